@@ -1,5 +1,6 @@
 package io.towline.raft.core;
 
+import io.towline.raft.core.election.CandidacyCheck;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.quorum.AddRaftVoterRequest;
 import io.towline.protocol.message.quorum.BeginQuorumEpochRequest;
@@ -60,6 +61,7 @@ public final class RaftCore extends AbstractReplica {
   private final LeaderHealth health;
   private final Campaign campaign;
   private final VoteHandler voteHandler;
+  private final CandidacyCheck candidacyCheck;
   private final EpochHandler epochHandler;
   private final FetchServer fetchServer;
   private final LeaderConfirmation confirmation;
@@ -93,6 +95,7 @@ public final class RaftCore extends AbstractReplica {
     resignation = new Resignation(context, replica, leadership);
     campaign = new Campaign(context, replica, leadership);
     voteHandler = new VoteHandler(context, replica, recovery);
+    candidacyCheck = new CandidacyCheck(context, replica, this::answerVote);
     epochHandler = new EpochHandler(context, replica, leadership);
     confirmation = new LeaderConfirmation(replica);
     health = new LeaderHealth(context, replica, leadership, observers.getContacts(), effects);
@@ -119,6 +122,7 @@ public final class RaftCore extends AbstractReplica {
     do {
       role = replica.getRole();
       recovery.poll();
+      candidacyCheck.poll();
       observerIdCheck.poll();
       if (!observerIdCheck.isFetchDelayed()) {
         fetcher.poll();
@@ -165,9 +169,7 @@ public final class RaftCore extends AbstractReplica {
         fetchServer.handleFetch(inbound, request);
       }
       case FetchSnapshotRequest request -> fetchServer.handleFetchSnapshot(inbound, request);
-      case VoteRequest request ->
-          outbox.respond(
-              inbound, replica.persistOnce(() -> voteHandler.handleVote(request, listenerName)));
+      case VoteRequest request -> candidacyCheck.handleVote(inbound, request);
       case BeginQuorumEpochRequest request ->
           outbox.respond(inbound, epochHandler.handleBegin(request, listenerName));
       case EndQuorumEpochRequest request ->
@@ -180,6 +182,16 @@ public final class RaftCore extends AbstractReplica {
       case RemoveRaftVoterRequest request -> voterChanges.handleRemove(inbound, request);
       default -> throw new IllegalArgumentException("Not a quorum request: " + inbound.request());
     }
+  }
+
+  private void answerVote(InboundRequest inbound, boolean mayGrant) {
+    var request = (VoteRequest) inbound.request();
+    context
+        .outbox()
+        .respond(
+            inbound,
+            replica.persistOnce(
+                () -> voteHandler.handleVote(request, inbound.listenerName(), mayGrant)));
   }
 
   @Override

@@ -79,6 +79,8 @@ final class DirectoryLoader {
     LogPosition snapshotId =
         entries.isEmpty() ? MetadataPaths.BOOTSTRAP_ID : entries.getLast().id();
     cutUnreliableBatches(log, entries, exactWitness, quorumState.election().epoch());
+    var lastEpochFile = new LastEpochFile(disk, partitionDirectory);
+    cutDamage(log, lastEpochFile.findDamage(log));
     alignLog(log, snapshotId);
 
     List<ByteBuffer> snapshotControlBatches =
@@ -114,7 +116,7 @@ final class DirectoryLoader {
             GenerationFile.read(disk, partitionDirectory),
             witness);
     advanceWitness(witness, stored.log().end());
-    return new MetadataDirectory(disk, config, log, snapshots, witnesses, stored);
+    return new MetadataDirectory(disk, config, log, snapshots, witnesses, lastEpochFile, stored);
   }
 
   /**
@@ -187,7 +189,10 @@ final class DirectoryLoader {
             .mapToInt(LogPosition::epoch)
             .findFirst()
             .orElse(-1);
-    EpochAudit.Finding finding = EpochAudit.findDamage(log, startEpoch, electionEpoch, witness);
+    cutDamage(log, EpochAudit.findDamage(log, startEpoch, electionEpoch, witness));
+  }
+
+  private void cutDamage(Log log, EpochAudit.@Nullable Finding finding) throws IOException {
     if (finding != null) {
       damage.add(finding.description());
       log.truncate(finding.offset());

@@ -1,5 +1,7 @@
 package io.towline.raft.disk;
 
+import io.towline.protocol.control.LeaderChangeMessage;
+import io.towline.protocol.control.ControlRecords;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.raft.core.model.Witness;
 import io.towline.storage.EpochCache;
@@ -51,6 +53,29 @@ final class EpochAudit {
       }
       previousStartOffset = offset;
     }
-    return null;
+    return findLoweredLastEpoch(log, startEpoch);
+  }
+
+  /** Finds a final LeaderChange record that has the epoch of the record before it. */
+  private static @Nullable Finding findLoweredLastEpoch(Log log, int startEpoch) throws IOException {
+    if (log.getEndOffset() == log.getStartOffset()) {
+      return null;
+    }
+    RecordBatch last =
+        RecordBatch.wrap(log.read(log.getEndOffset() - 1, log.getEndOffset(), 0, true));
+    long offset = last.baseOffset();
+    int previousEpoch =
+        offset > log.getStartOffset() ? log.getEpochs().getEpochAt(offset - 1) : startEpoch;
+    // The record of a forced recovery, which lists one voter, ends its epoch.
+    boolean isDamaged =
+        last.isControl()
+            && last.leaderEpoch() == previousEpoch
+            && ControlRecords.readBatch(last).stream()
+                .anyMatch(record -> record instanceof LeaderChangeMessage change && change.voters().size() > 1);
+    return isDamaged
+        ? new Finding(
+            offset,
+            "the LeaderChange record at offset %d continues epoch %d".formatted(offset, previousEpoch))
+        : null;
   }
 }

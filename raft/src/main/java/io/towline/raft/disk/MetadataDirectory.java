@@ -42,7 +42,9 @@ public final class MetadataDirectory implements RaftStore, Closeable {
   private final Log log;
   private final SnapshotStore snapshots;
   private final @Nullable WitnessStore witnesses;
+  private final LastEpochFile lastEpochFile;
   private final StoredState storedState;
+  private int electionEpoch;
   private @Nullable PartialSnapshot download;
   private long rolledAtSnapshotOffset;
   private long unflushedBytes;
@@ -55,13 +57,16 @@ public final class MetadataDirectory implements RaftStore, Closeable {
       Log log,
       SnapshotStore snapshots,
       @Nullable WitnessStore witnesses,
+      LastEpochFile lastEpochFile,
       StoredState storedState) {
     this.disk = disk;
     this.config = config;
     this.log = log;
     this.snapshots = snapshots;
     this.witnesses = witnesses;
+    this.lastEpochFile = lastEpochFile;
     this.storedState = storedState;
+    electionEpoch = storedState.election().epoch();
     SnapshotFile latest = storedState.log().findLatestSnapshot();
     rolledAtSnapshotOffset = latest == null ? 0 : latest.id().endOffset();
   }
@@ -108,6 +113,8 @@ public final class MetadataDirectory implements RaftStore, Closeable {
   @Override
   public void writeElection(ElectionState election, short kraftVersion, VoterSet voterSet)
       throws IOException {
+    electionEpoch = election.epoch();
+    updateLastEpochFile();
     QuorumStateFile.write(disk, config.getPartitionDirectory(), election, kraftVersion, voterSet);
   }
 
@@ -123,12 +130,14 @@ public final class MetadataDirectory implements RaftStore, Closeable {
   @Override
   public void truncate(long endOffset) throws IOException {
     log.truncate(endOffset);
+    updateLastEpochFile();
     log.flush();
   }
 
   @Override
   public void syncLog() throws IOException {
     unflushedBytes = 0;
+    updateLastEpochFile();
     log.flush();
     if (activeSegment != null) {
       activeSegment.setEnd(SegmentEnd.find(log));
@@ -264,6 +273,13 @@ public final class MetadataDirectory implements RaftStore, Closeable {
     return (hasSizeLimit && sizeBytes > config.retentionBytes())
         || (config.retentionMs() >= 0
             && wallClockMs - oldest.lastTimestampMs > config.retentionMs());
+  }
+
+  /** An observer has no witness, and its log wins no election. */
+  private void updateLastEpochFile() throws IOException {
+    if (witnesses != null) {
+      lastEpochFile.update(log, electionEpoch);
+    }
   }
 
   private PartialSnapshot getDownload(LogPosition id) {

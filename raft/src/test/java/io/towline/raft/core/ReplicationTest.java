@@ -273,6 +273,42 @@ class ReplicationTest {
         .hasMessageContaining("towline quorum recover");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "40000000, 100, -1, INVALID_REQUEST",
+    "40000000, 100, 5, NONE",
+    "40000000, 2, -1, NONE",
+    "2000, 100, -1, NONE"
+  })
+  void haltsAStartingStockObserverWithRecordsThatAForcedRecoveryDiscarded(
+      int epoch, int senderId, long highWatermark, ErrorCode expectedError) {
+    ScriptedReplica leader = start(new ElectionState(epoch - 1, -1, null), false);
+    leader.grantVotes(_ -> true);
+    leader.grantVotes(_ -> true);
+    var sender = new ReplicaKey(senderId, Uuid.ZERO);
+
+    FetchResponse.Partition answer =
+        getPartition(
+            leader.call(
+                new QuorumRequests(createConfig(1, false))
+                    .buildFetch(sender, epoch, new LogPosition(9, 1), highWatermark)));
+
+    assertThat(ErrorCode.forCode(answer.errorCode())).isEqualTo(expectedError);
+    assertThat(answer.divergingEpoch()).isEqualTo(new FetchResponse.DivergingEpoch(1, 2));
+  }
+
+  @Test
+  void truncatesOnTheResponseThatHaltsStock() {
+    ScriptedReplica follower = startFollower();
+
+    follower.answerFetch(partition ->
+        partition
+            .setErrorCode(ErrorCode.INVALID_REQUEST.code())
+            .setDivergingEpoch(new FetchResponse.DivergingEpoch(1, 1)));
+
+    assertThat(follower.getView().log().endOffset()).isOne();
+  }
+
   @Test
   void suspectsNoLeaderWhileItsResponseIsArriving() {
     ScriptedReplica follower = startFollower();

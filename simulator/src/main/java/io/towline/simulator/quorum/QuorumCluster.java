@@ -123,7 +123,8 @@ public final class QuorumCluster {
       ReplicaHost host = node.findHost();
       if (host == null
           || host.getDeliveredOffset() < offset
-          || host.getView().recoveryPhase() != RecoveryPhase.CURRENT) {
+          || host.getView().recoveryPhase() != RecoveryPhase.CURRENT
+          || host.getView().recoveryStatus() != null) {
         return false;
       }
     }

@@ -1,5 +1,7 @@
 package io.towline.simulator.quorum;
 
+import io.towline.protocol.message.fetch.FetchResponse;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.protocol.record.RecordBatch;
@@ -99,6 +101,32 @@ class DamagedDiskTest {
     damaged.start();
 
     assertThat(damaged.getView().log().endOffset()).isZero();
+    quorum.waitForConvergence();
+  }
+
+  /** The damaged epoch is that of the record before, or that of a later election. */
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 1})
+  void damagedEpochOfAFinalLeaderChangeIsDetectedAfterAReboot(int epochDelta) {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(3), 0, true);
+    quorum.waitForConvergence();
+    long offset = quorum.getCommitOffset();
+    quorum.getLeader().getHost().resign(1);
+    quorum.runFor(1000);
+    QuorumNode damaged = quorum.getFollowers().getLast();
+    assertThat(damaged.getView().log().end()).isEqualTo(new LogPosition(offset + 1, 2));
+    quorum.network.block(message ->
+        message.destinationId() == damaged.getId() && message.body() instanceof FetchResponse);
+    quorum.getLeader().getHost().resign(2);
+    quorum.waitUntil(() -> damaged.getView().epoch() == 3 && damaged.getView().isEpochDurable());
+
+    damaged.losePower();
+    damaged.changeDisk("change the last epoch", disk -> writeLastEpoch(disk, 2 + epochDelta));
+    damaged.start();
+
+    assertThat(damaged.getView().log().endOffset()).isEqualTo(offset);
+    assertThat(damaged.getView().canReportLog()).isFalse();
+    quorum.network.heal();
     quorum.waitForConvergence();
   }
 
@@ -271,6 +299,20 @@ class DamagedDiskTest {
             }
           }
         });
+  }
+
+  private static void writeLastEpoch(MemoryDisk disk, int epoch) throws IOException {
+    Path path = findLastFile(disk, ".log");
+    ByteBuffer content = ByteBuffer.wrap(disk.readAll(path));
+    int position = 0;
+    while (RecordBatch.wrap(content, position).leaderEpoch() < 2) {
+      position += RecordBatch.wrap(content, position).sizeBytes();
+    }
+    RecordBatch.wrap(content, position).setLeaderEpoch(epoch);
+    try (DiskFile file = disk.openForWrite(path)) {
+      file.write(List.of(content), 0);
+      file.sync();
+    }
   }
 
   private static Path findLastFile(MemoryDisk disk, String suffix) throws IOException {

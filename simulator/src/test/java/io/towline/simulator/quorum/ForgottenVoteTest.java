@@ -1,5 +1,7 @@
 package io.towline.simulator.quorum;
 
+import java.util.Collections;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.protocol.message.quorum.VoteRequest;
@@ -64,6 +66,30 @@ class ForgottenVoteTest {
     assertThat(candidate.getView().role()).isNotEqualTo(RoleName.LEADER);
     leader.getHost().getProcess().resume();
     quorum.cluster.getNode(5).getHost().getProcess().resume();
+    quorum.waitForConvergence();
+  }
+
+  /** A 3.9 voter has no pre-vote, so it raises its epoch while it is isolated. */
+  @Test
+  void candidateWithoutPreVoteGetsNoVoteAboveTheEpochFloorOfARecovery() {
+    var voters = new ArrayList<>(Collections.nCopies(4, Implementation.TOWLINE));
+    voters.add(Implementation.STOCK_3_9);
+    var quorum = new ScriptedQuorum(ClusterSpec.create(voters));
+    quorum.waitForConvergence();
+    QuorumNode candidate = quorum.cluster.getNode(5);
+    QuorumNode voter = quorum.getFollowers().getFirst();
+    int epoch = quorum.getEpoch();
+    assertThat(quorum.getLeader()).isNotEqualTo(candidate);
+    quorum.isolate(candidate);
+    quorum.waitUntil(() -> candidate.getView().epoch() >= epoch + 2);
+
+    quorum.network.heal();
+    quorum.isolate(candidate, voter);
+    quorum.waitUntil(() -> voter.getView().epoch() > epoch + 1);
+
+    // After the loss of its disk, a survey of the other three would put its floor at epoch + 1.
+    assertThat(voter.getView().election().getVotedId()).isNotEqualTo(candidate.getId());
+    quorum.network.heal();
     quorum.waitForConvergence();
   }
 }

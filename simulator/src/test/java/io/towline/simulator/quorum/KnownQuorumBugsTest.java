@@ -86,4 +86,30 @@ class KnownQuorumBugsTest {
         .isInstanceOf(SafetyViolation.class)
         .hasMessageContainingAll("leader 1 of epoch", "lacks the committed");
   }
+
+  // journal/bug-Q-6-restored-before-voter-change.md
+  @Test
+  void copiesOfEveryEarlierVoterDoNotElectWhileTheLaterVotersAreAbsent() {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(3).withDynamicVoters(2, false), 0, true);
+    quorum.waitForConvergence();
+    List<QuorumNode> earlier = quorum.cluster.getNodes().subList(0, 3);
+    var backups =
+        earlier.stream().map(node -> node.createBackup(QuorumNode.METADATA_DIRECTORY)).toList();
+    for (QuorumNode added : quorum.cluster.getNodes().subList(3, 5)) {
+      quorum.runFor(100);
+      quorum.call(
+          quorum.getLeader(), AdminRequests.buildAddition(added), AddRaftVoterResponse.class);
+      quorum.waitForConvergence();
+    }
+    assertThat(quorum.getLeader().getView().voterSet().size()).isEqualTo(5);
+    quorum.cluster.getNodes().forEach(QuorumNode::losePower);
+    for (int index = 0; index < earlier.size(); index++) {
+      earlier.get(index).restore(backups.get(index));
+    }
+    earlier.forEach(QuorumNode::start);
+
+    assertThatThrownBy(() -> quorum.runFor(ABSTENTION_MS))
+        .isInstanceOf(SafetyViolation.class)
+        .hasMessageContaining("lacks the committed");
+  }
 }

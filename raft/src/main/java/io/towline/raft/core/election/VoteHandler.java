@@ -40,7 +40,8 @@ public final class VoteHandler {
     this.recovery = recovery;
   }
 
-  public VoteResponse handleVote(VoteRequest request, String listenerName) {
+  /** Answers {@code request}. Unless {@code mayGrant}, a binding vote is denied. */
+  public VoteResponse handleVote(VoteRequest request, String listenerName, boolean mayGrant) {
     VoteRequest.Partition vote =
         MetadataPartition.findOnly(request.topics(), VoteRequest.Topic::partitions);
     boolean isAddressed =
@@ -59,7 +60,7 @@ public final class VoteHandler {
       error =
           RequestChecks.checkVoterKey(context.config(), request.voterId(), vote.voterDirectoryId());
     }
-    boolean isGranted = error == ErrorCode.NONE && !isIgnored && decideRequest(vote);
+    boolean isGranted = error == ErrorCode.NONE && !isIgnored && decideRequest(vote, mayGrant);
     QuorumView view = replica.getView();
     var partition =
         new VoteResponse.Partition(
@@ -108,12 +109,12 @@ public final class VoteHandler {
     return RequestChecks.checkSender(replica.getEpoch(), vote.replicaEpoch(), vote.replicaId());
   }
 
-  private boolean decideRequest(VoteRequest.Partition vote) {
+  private boolean decideRequest(VoteRequest.Partition vote, boolean mayGrant) {
     if (vote.replicaId() == context.config().localId()
         || (!vote.preVote() && vote.lastOffsetEpoch() == vote.replicaEpoch())) {
       return false;
     }
-    if (!recovery.evaluateVoteRequest(vote)) {
+    if (!recovery.evaluateVoteRequest(vote) || !mayGrant) {
       return false;
     }
     var candidateEnd = new LogPosition(vote.lastOffset(), vote.lastOffsetEpoch());

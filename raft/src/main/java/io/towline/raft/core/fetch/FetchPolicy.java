@@ -1,5 +1,6 @@
 package io.towline.raft.core.fetch;
 
+import io.towline.raft.core.log.ForcedRecord;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Records;
 import io.towline.protocol.Uuid;
@@ -184,9 +185,26 @@ public final class FetchPolicy {
           : assembleResponse(view, call, ErrorCode.NONE, Records.EMPTY, latest.id(), null);
     }
     LogPosition divergence = findDivergence(log, position);
-    return divergence == null
-        ? null
-        : assembleResponse(view, call, ErrorCode.NONE, Records.EMPTY, divergence, null);
+    if (divergence == null) {
+      return null;
+    }
+    ErrorCode error =
+        mayLoadDiscardedSnapshot(view, call, divergence) ? ErrorCode.INVALID_REQUEST : ErrorCode.NONE;
+    return assembleResponse(view, call, error, Records.EMPTY, divergence, null);
+  }
+
+  /**
+   * Returns whether a starting observer holds records that a forced recovery has discarded. Stock
+   * would truncate them, but load its snapshot of them and skip the new records at those offsets.
+   * INVALID_REQUEST halts it instead, whereas Towline acts on the divergence in that response.
+   */
+  private static boolean mayLoadDiscardedSnapshot(
+      QuorumView view, FetchCall call, LogPosition divergence) {
+    return !isVoter(view, call.replicaKey())
+        && (call.version() < FetchCall.HIGH_WATERMARK_VERSION || call.reportsNoHighWatermark())
+        && divergence.endOffset() < Math.min(call.fetchOffset(), view.log().endOffset())
+        && ForcedRecord.isForcedEpoch(
+            view.log().epochs().getEpochAt(divergence.endOffset()), divergence.epoch());
   }
 
   /** Returns where the epoch of {@code position} ends in {@code log}, or null if they agree. */

@@ -188,10 +188,14 @@ public final class Fetcher {
       return;
     }
     FetchResponse.Partition partition = response.responses().getFirst().partitions().getFirst();
-    if (!acceptResponse(follower, hint, partition.errorCode())) {
+    FetchResponse.DivergingEpoch divergence = partition.divergingEpoch();
+    // This error is meant for stock: see FetchPolicy.mayLoadDiscardedSnapshot.
+    boolean isErrorIgnored =
+        partition.errorCode() == ErrorCode.INVALID_REQUEST.code() && divergence.epoch() >= 0;
+    if (!acceptResponse(
+        follower, hint, isErrorIgnored ? ErrorCode.NONE.code() : partition.errorCode())) {
       return;
     }
-    FetchResponse.DivergingEpoch divergence = partition.divergingEpoch();
     FetchResponse.SnapshotId snapshotId = partition.snapshotId();
     long previousHighWatermark = log.getHighWatermark();
     follower.setLeaderHighWatermark(partition.highWatermark());

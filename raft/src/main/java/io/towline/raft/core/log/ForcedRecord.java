@@ -14,7 +14,15 @@ public final class ForcedRecord {
   /** The margin for epochs that only lost voters, or brokers that were not inspected, have seen. */
   public static final int MIN_EPOCH_INCREMENT = 1000;
 
+  /** Below every epoch that derives from the clock, and above what elections reach. */
+  private static final int MIN_CLOCK_EPOCH = 1_000_000;
+
   private ForcedRecord() {}
+
+  /** Returns whether only a forced recovery explains that {@code epoch} follows in a log. */
+  public static boolean isForcedEpoch(int epoch, int previousEpoch) {
+    return epoch >= MIN_CLOCK_EPOCH && epoch - previousEpoch >= MIN_EPOCH_INCREMENT;
+  }
 
   public static LeaderChangeMessage create(int nodeId) {
     var voters = List.of(new LeaderChangeMessage.Voter(nodeId, Uuid.ZERO));

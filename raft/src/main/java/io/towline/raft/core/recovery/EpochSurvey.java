@@ -81,8 +81,8 @@ final class EpochSurvey {
   /**
    * Returns the highest epoch in which this node may have voted. A candidate persists its epoch
    * before it asks for votes, so the answers of all voters bound it. An absent voter can be a
-   * candidate one epoch above a sufficient survey, because a majority granted its pre-vote, or
-   * elected the leader that named it, in the epoch before.
+   * candidate one epoch above a sufficient survey, because this node votes only once a majority
+   * has reached the epoch before (see {@code CandidacyCheck}).
    */
   int getEpochFloor() {
     int highestEpoch =
