@@ -1,11 +1,16 @@
-# Q-12: a voter runs on a copy of its directory, and then on the original (open)
+# Q-12: a voter runs on a copy of its directory, and then on the original
 
 - **Found by:** an independent test of suspected limits.
 - **Symptom:** The original voted at once, and elected a lagging voter while the holder of a commit was absent.
 - **Cause:** The original and its witness still match, because the copy had a witness of its own.
-- **Fix:** None. The original's files equal those after a plain restart. Peers could remember each voter's latest start, but the lagging
-  voter may have been down during the copy's run. Only a survey of all voters at every restart covers that, which ends the tolerance of one
-  failed voter. Neither was built.
-- **Test:** None.
-- **Cost:** None.
-- **Same kind:** A virtual machine that is restored with its memory.
+- **Fix:** The copy must recover first, and its survey reaches a voter of every majority. Each recovery now has a *generation*, the time in
+  milliseconds or one more than any known value, and an answer counts only once its sender has stored that in `towline-generations`.
+  A voter that matches its witness neither votes nor leads until a majority, itself included, knows no later generation of it. If one
+  does, it recovers (`GenerationCheck`). A recovering voter learns the others' generations again from their answers.
+- **Test:** `OutdatedWitnessTest.supersededDirectoryDoesNotVoteWithItsWitness`.
+- **Cost:** One new file, which every voter writes at each recovery of any of them. One probe to each voter at a start. A restarted static
+  voter that can reach no majority does not vote.
+- **Same kind:** The former disk of a static voter that was replaced on another host; the same test covers it.
+- **Not covered:** Stock and 0.2.0 voters store no generation, and `quorum trust` on the copy skips the survey. An old dynamic log may have
+  no running voter's address, and only a leader can replace it, so its check ends 4 s after the first request for a vote. A virtual machine
+  that is restored with its memory does not start again, and has the same generation.

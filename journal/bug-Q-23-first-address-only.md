@@ -12,5 +12,7 @@ An independent check then found that any timeout moved a sender to the next addr
 fenced a healthy broker. A sender now moves on only if the connection never completed its setup
 (`SenderTest.reconnectsToTheSameAddressAfterARequestTimesOut`). After a failed setup, an unreachable address still costs the setup timeout.
 
-Open, as in 0.2.0: `Dialer`'s fallback within one attempt always fails, because it reuses a handler that is not `@Sharable`. A killed broker
-whose name has two addresses is therefore fenced only at its session timeout. A fix must report a refusal only if every address refuses.
+`Dialer`'s fallback within one attempt always failed, as in 0.2.0, because it reused a handler that is not `@Sharable`. A killed broker
+whose name has two addresses was therefore fenced only at its session timeout. Each channel now gets its own handler, and the attempt
+reports a refusal only if every address refuses (`SenderTest.triesEveryAddressInOneAttempt` and
+`.reportsNoRefusalWhileAnAddressDropsConnections`). An address that drops SYNs after one that refuses now costs the setup timeout.

@@ -1,9 +1,12 @@
-# Q-27: a stock broker keeps lost metadata after a restore (open)
+# Q-27: a stock broker keeps lost metadata after a restore
 
 - **Found by:** an independent test of the operator's procedures.
 - **Symptom:** It was unfenced with discarded topics and leaders, and its partitions stayed offline.
-- **Cause:** Inferred: it loads its own snapshot, which is later than the backup, and skips the new history's records at those offsets.
-- **Fix:** None in the code. The runbook now removes the metadata log of every stock broker. Keeping such a broker fenced was not tried.
-- **Test:** None.
-- **Cost:** None.
-- **Same kind:** None found.
+- **Cause:** It truncates its log but not its snapshots. It then loads one that is later than the backup, and skips the new history's
+  records at those offsets.
+- **Fix:** The leader cannot see that snapshot, but sees a starting observer whose log diverges where the epoch of a forced recovery begins.
+  It adds INVALID_REQUEST to that divergence. Stock halts on it at every start, before it loads anything, until the operator moves its
+  metadata log away. Towline ignores the error and truncates as before.
+- **Test:** `ReplicationTest.haltsAStartingStockObserverWithRecordsThatAForcedRecoveryDiscarded` and `.truncatesOnTheResponseThatHaltsStock`.
+- **Cost:** A stock broker without such a snapshot halts too, and a starting 0.2.0 broker waits. Both need the runbook's step.
+- **Same kind:** A stock leader has no such guard, so the runbook starts the recovered controller with Towline.

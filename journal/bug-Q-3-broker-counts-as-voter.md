@@ -8,6 +8,14 @@
   `controller.quorum.voters`, if set (`ObserverIdCheck`).
 - **Test:** `RaftDriverTest.brokerWithIdOfVoterCompletesNoMajority`.
 - **Cost:** Without that key, a broker of a static quorum is missing from the observers of DescribeQuorum if it lacks `DESCRIBE` on the cluster.
-- **Same kind:** A broker that `add-controller` names becomes anonymous with that record. A stock broker with a static voter's id still
-  counts, as it does under a stock leader: its Fetch equals that voter's.
-- **Expected to fail:** `KnownQuorumBugsTest.stockBrokerWithIdOfStaticVoterCompletesNoMajority`.
+- **Same kind:** A broker that `add-controller` names becomes anonymous with that record. A stock broker that is a dynamic voter syncs its log.
+
+A stock or 0.2.0 broker with a static voter's id still counted, because its Fetch differs from that voter's only in the directory id, which
+a static voter list lacks. The leader now sends that id in a BeginQuorumEpoch to the voter's address, and counts the sender only if the
+answer is not INVALID_VOTER_KEY (`VoterKeyCheck`). The result lasts for the process, so a reconnection does not depend on it.
+
+- **Test:** `VoterAddressTest.stockBrokerWithIdOfStaticVoterCompletesNoMajority`.
+- **Cost:** One request for each voter at a process's first leadership, in parallel with the first commit. A static voter that its leader
+  has never reached does not count.
+- **Not covered:** A stock leader, which makes the decision itself. A verified voter that restarts as a stock broker on the same directory
+  under the same leader process, without `controller.quorum.voters`.

@@ -16,4 +16,10 @@
   protected against the cut-off copy only once its operator extends the list.
 - **Same kind:** A snapshot below the committed offset replaced the log without that check
   (`ReplicationTest.haltsInsteadOfLoadingSnapshotBelowCommittedRecords`).
+- **Regression:** A leader that had removed itself from a quorum of two campaigned with a later log, and blocked the remaining voter for
+  good (`quorum` seed 743). A campaign no longer blocks once its sender has reported the surveyed voters
+  (`DynamicRecoveryTest.remainingVoterResumesWhileItsRemovedLeaderHasTheLongerLog`).
+- **No fix for the cut-off copy:** Take a sole voter that loses power at time t, and one that grows after t and is then restored to t, with
+  its configuration, and cut off. Both have the same disk and no witness, know no other address and receive nothing. A single node must
+  resume after a power loss without an operator, so the copy leads too. Nothing that the growth writes can reach a copy from before it.
 - **Expected to fail:** `KnownQuorumBugsTest.isolatedCopyOfASoleVoterWithoutOtherBootstrapServersDoesNotLead`.

@@ -10,5 +10,11 @@
   (`DynamicRecoveryTest.formerHostOfAReplacedVoterDoesNotAnswerForItsSuccessor`).
 - **Test:** `VoterAddressTest.voterAtTwoAddressesCountsOnce`.
 - **Cost:** The answer uses three more fields of a Fetch error response.
-- **Same kind:** Q-18. An answer without a name still counts for the epoch of the voter whose address it has.
-- **Expected to fail:** `KnownQuorumBugsTest.stockVoterAtTwoAddressesCountsOnce`.
+- **Same kind:** Q-18.
+
+An answer without a name still counted for the epoch of the voter whose address it had. Stock and 0.2.0 do check the receiver's key in a
+Vote, so `Prober` now accepts such an answer only after a Vote in the same epoch has passed that check. It is a pre-vote where the peer has
+those, for an empty log, and from an id that no voter has, so that 0.2.0 takes it for nobody's log end.
+
+- **Test:** `VoterAddressTest.stockVoterAtTwoAddressesCountsOnce`.
+- **Cost:** One more request for each such voter and epoch. A 3.9 voter refuses a Vote in epoch 0, so it counts only from its first candidacy.

@@ -7,13 +7,13 @@ resent at once after NOT_CONTROLLER, which stock also sends for appended records
 
 **Cause:** The kind of the controller came from a registration of any age.
 
-**Fix:** The broker trusts the refusal only once it has replayed a record of that leader's epoch, and so every earlier registration.
+**Fix:** A Towline controller marks its refusal to a Towline broker with one byte of response data. The broker resends at once only after
+that. Any other refusal is treated as stock's, whatever the registration says. A first fix waited for a record of the leader's epoch, and
+missed a stock leader that was deposed before its registration committed.
 
-**Test:** `ForwarderTest.trustsARefusalOnlyOnceItHasReplayedTheEpochOfItsSender`.
+**Test:** `ForwarderTest.doesNotTrustNotControllerFromAStockController`.
 
-**Cost:** After an election, a refused change waits until the broker has the new epoch's first commit.
+**Cost:** After a refusal by a 0.2.0 controller, or of the broker's own request, the resend waits for the next commit: up to 500 ms.
 
-**Of the same kind:** One window remains: stock is elected, appends the change and is deposed, all before its own registration commits.
-Neither its replies nor its epoch's records differ from Towline's until then.
-
-**Expected to fail:** `KnownForwardingBugsTest.doesNotResendAfterARefusalByAStockLeaderThatHasNotRegistered`.
+**Of the same kind:** An unanswered copy is still judged by the registration. It runs twice only if the network
+[delays it and its connection's close](delayed-requests.md) until that unregistered stock process leads a second time.

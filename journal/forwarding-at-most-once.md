@@ -39,7 +39,7 @@ early: no check of the log at seed 9, no wait for a later epoch at seed 0, and N
 ## What is left
 
 - A stock broker resends after a lost connection, and no controller can recognize the copy.
-- A controller that was just swapped back counts as enforcing the epoch if it leads, and is deposed, before its new registration commits.
+- A controller that was just swapped back counts as enforcing the epoch for an unanswered copy until its new registration commits.
 - Quotas, tokens, features and ACL deletions are compared by record type alone, so an unrelated change of that type prevents a resend.
 
 ## The rules as built
@@ -66,7 +66,7 @@ and 16 bulk ones at a time. If no result comes back, it decides from the committ
 
 | The first copy | The broker |
 |---|---|
-| Was never written to a connection, or got `NOT_CONTROLLER` from a Towline controller | Resends; in the second case once it has replayed a record of that epoch |
+| Was never written to a connection, or got a `NOT_CONTROLLER` that a Towline controller has marked as final | Resends |
 | Is unanswered by a Towline controller | Resends once a later epoch has committed with no record that the request could have written. The connection's client id names the epoch, and the controller refuses a delayed copy in any other |
 | Went to a stock controller or an earlier Towline release | Resends once that controller has answered `NOT_CONTROLLER` or refuses connections, and a later record has committed with no such record before it |
 | May have taken effect, or is undecided after 15 s | Answers `REQUEST_TIMED_OUT`, which clients do not resend on. Read the state to learn the outcome |

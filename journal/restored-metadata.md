@@ -32,7 +32,7 @@ Partitions with one replica or with unclean elections keep their leader. The lat
 The data batches first came directly before the forced record. Start-up refused the directory, because an epoch that begins
 without a LeaderChange record counts as damage. A LeaderChange without voters now opens the epoch.
 
-Skipping the reset when the compared directories are a majority was rejected: they can all be backups. The operator says so with `--keep-leaders`.
+Skipping the reset when the compared directories are a majority was rejected: they can all be backups. An option for the operator to say so was [removed](bug-U-3-recovery-reuses-counters.md).
 
 ## What `quorum recover` writes
 

@@ -35,7 +35,7 @@ class KnownRecoveryBugsTest {
   /** The clock at a second restore of the same backup, which is a day behind the first. */
   private static final Instant WRONG_TIME = FIRST_TIME.minus(Duration.ofDays(1));
 
-  // journal/bug-Q-11-second-restore.md
+  // journal/bug-U-3-recovery-reuses-counters.md
   @Test
   void secondRestoreWithAWrongClockGetsALaterQuorumEpoch() {
     var log = new LogView(0, new LogPosition(9, 3), EpochCache.EMPTY, List.of(), LogTail.EMPTY);
@@ -50,7 +50,7 @@ class KnownRecoveryBugsTest {
         .isInstanceOf(AssertionError.class);
   }
 
-  // journal/bug-Q-11-second-restore.md
+  // journal/bug-U-3-recovery-reuses-counters.md
   @Test
   void secondRestoreWithAWrongClockGetsLaterProducerIds() {
     long firstId = recoverNextProducerId(FIRST_TIME);
