@@ -113,9 +113,17 @@ public final class SnapshotStore implements Closeable {
     if (entry == null) {
       return Records.EMPTY;
     }
-    entry.pinnedUntilMs = wallClockMs + PIN_MS;
+    pinSnapshot(id, wallClockMs);
     return entry.file.getRegion(
         position, (int) Math.min(maxBytes, entry.description.sizeBytes() - position));
+  }
+
+  /** Keeps the snapshot {@code id} from retention until the next chunk of a download is due. */
+  public void pinSnapshot(LogPosition id, long wallClockMs) {
+    Entry entry = find(id);
+    if (entry != null) {
+      entry.pinnedUntilMs = wallClockMs + PIN_MS;
+    }
   }
 
   /**

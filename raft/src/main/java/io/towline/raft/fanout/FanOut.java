@@ -216,6 +216,9 @@ public final class FanOut {
     if (view.voterSet().find(exchange.request().replicaId()) != null) {
       FetchSnapshotRequest request = exchange.request();
       if (snapshotPolicy.findError(view, request, exchange.listenerName()) == null) {
+        directory
+            .getSnapshotStore()
+            .pinSnapshot(SnapshotPolicy.getSnapshotId(request), System.currentTimeMillis());
         catchUpLoops.getFirst().execute(() -> verifySnapshot(request));
       }
       handOverToVoterPath(exchange);

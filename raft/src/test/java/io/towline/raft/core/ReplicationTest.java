@@ -1,5 +1,7 @@
 package io.towline.raft.core;
 
+import io.towline.raft.core.fetch.FetchPolicy;
+import io.towline.raft.core.fetch.FetchCall;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -295,6 +297,22 @@ class ReplicationTest {
 
     assertThat(ErrorCode.forCode(answer.errorCode())).isEqualTo(expectedError);
     assertThat(answer.divergingEpoch()).isEqualTo(new FetchResponse.DivergingEpoch(1, 2));
+  }
+
+  /** A stock broker halts on a leader id for which it has no address. */
+  @ParameterizedTest
+  @CsvSource({"CONTROLLER, 2", "SECOND, -1"})
+  void followerNamesItsLeaderOnlyWithAnAddressOnTheListener(String listenerName, int expectedId) {
+    ScriptedReplica follower = startFollower();
+    follower.poll();
+    FetchCall call =
+        FetchCall.parse(createFetch(OBSERVER, LogPosition.ORIGIN, -1), (short) 18, listenerName);
+
+    FetchResponse response =
+        FetchPolicy.rejectPartition(follower.getView(), call, ErrorCode.NOT_LEADER_OR_FOLLOWER)
+            .response();
+
+    assertThat(getPartition(response).currentLeader().leaderId()).isEqualTo(expectedId);
   }
 
   @Test

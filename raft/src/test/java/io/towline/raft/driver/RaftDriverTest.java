@@ -1,5 +1,7 @@
 package io.towline.raft.driver;
 
+import io.towline.raft.MonotonicClock;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static io.towline.raft.driver.TestQuorum.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -123,6 +125,29 @@ class RaftDriverTest {
     List<TestNode> returned = List.of(quorum.start(followerId), quorum.start(10));
     quorum.waitUntilAllHaveCommittedValues();
     assertThat(returned).allMatch(node -> node.getSnapshotChunkCount() > 0);
+  }
+
+  @Test
+  void retentionKeepsTheSnapshotThatAVoterIsDownloading() throws IOException {
+    quorum.overrides.put("metadata.max.retention.bytes", "-1");
+    quorum.overrides.put("metadata.max.retention.ms", "1");
+    quorum.startControllers();
+    quorum.commitValues("first");
+    TestNode leader = quorum.waitForLeader();
+    LogPosition id = leader.writeSnapshot(quorum.committedValues);
+    waitUntil("it is served", () -> leader.driver.getStatus().latestSnapshot().equals(id));
+    int voterId = leader.id % 3 + 1;
+    long startMs = MonotonicClock.getMs();
+    fetchChunk(leader, voterId, id, 0, 1).join();
+
+    quorum.commitValues("second");
+    LogPosition laterId = leader.writeSnapshot(quorum.committedValues);
+    waitUntil("it is served", () -> leader.driver.getStatus().latestSnapshot().equals(laterId));
+
+    // This read follows the retention pass on the disk thread.
+    ByteBuffer chunk = fetchChunk(leader, voterId, id, 1, 1).join();
+    assumeTrue(MonotonicClock.getMs() - startMs < 9000, "the pin may have expired");
+    assertThat(chunk.remaining()).isOne();
   }
 
   @Test
@@ -419,12 +444,17 @@ class RaftDriverTest {
 
   private CompletableFuture<ByteBuffer> fetchChunk(
       TestNode leader, LogPosition id, long position, int maxBytes) {
+    return fetchChunk(leader, 10, id, position, maxBytes);
+  }
+
+  private CompletableFuture<ByteBuffer> fetchChunk(
+      TestNode leader, int senderId, LogPosition id, long position, int maxBytes) {
     var partition =
         new FetchSnapshotRequest.Partition(
             0, leader.ledEpoch, new SnapshotId(id.endOffset(), id.epoch()), position, Uuid.ZERO);
     var request =
         new FetchSnapshotRequest(
-            10,
+            senderId,
             maxBytes,
             List.of(
                 new FetchSnapshotRequest.Topic(MetadataPartition.TOPIC_NAME, List.of(partition))),

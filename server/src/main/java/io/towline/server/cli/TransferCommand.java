@@ -104,6 +104,8 @@ final class TransferCommand implements Callable<Integer> {
             "Leader %d and voter %d both run stock Kafka, which moves leadership only when the leader stops."
                 .formatted(leader.id(), target.id()));
       }
+      // The request has no cluster id, and another cluster's node would adopt its epoch.
+      quorum.requireFollower(description.getAddress(target.id()), leader);
       // A named successor asks for binding votes at once, and those depose the leader.
       errorCode =
           sendEndEpoch(

@@ -124,6 +124,23 @@ public final class QuorumClient implements AutoCloseable {
         });
   }
 
+  /** Throws unless the node at {@code address} names {@code leader} and its epoch. */
+  public void requireFollower(InetSocketAddress address, Leader leader) throws IOException {
+    FetchResponse response = client.send(address, buildFetchRequest(0, new LogPosition(0, 0), 0));
+    RequestException.requireSuccess("Fetch", response.errorCode());
+    FetchResponse.CurrentLeader named = readPartition(response).currentLeader();
+    if (named.leaderId() != leader.id() || named.leaderEpoch() != leader.epoch()) {
+      throw new RequestException(
+          "%s names leader %d of epoch %d, expected leader %d of epoch %d"
+              .formatted(
+                  ToolClient.formatAddress(address),
+                  named.leaderId(),
+                  named.leaderEpoch(),
+                  leader.id(),
+                  leader.epoch()));
+    }
+  }
+
   /** Returns the leader that the first answer names, at an address that this tool can use. */
   Leader findLeader() throws IOException {
     Leader named =

@@ -382,6 +382,19 @@ class ElectionTest {
     assertThat(observer.getView().leaderId()).isEqualTo(leader.getId());
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {500, 700})
+  void electsAlthoughEveryDiskIsSlow(int syncMs) {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(3));
+    quorum.waitForConvergence();
+    // The election state takes two syncs.
+    quorum.cluster.getNodes().forEach(node -> node.getMachine().setDiskLatencyUs(2000L * syncMs));
+
+    quorum.getLeader().kill();
+
+    quorum.commitRecord();
+  }
+
   private static ErrorCode transfer(ScriptedQuorum quorum, int successorId) {
     QuorumNode leader = quorum.getLeader();
     EndQuorumEpochResponse response =

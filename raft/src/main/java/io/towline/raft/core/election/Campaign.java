@@ -30,6 +30,9 @@ public final class Campaign {
   /** How long a won round of pre-votes waits for the remaining answers. */
   private static final int REMAINING_ANSWERS_WAIT_MS = 50;
 
+  /** A shorter write of a vote takes a negligible part of the election timeout. */
+  private static final int SLOW_WRITE_MS = 250;
+
   private final ReplicaContext context;
   private final Replica replica;
   private final Leadership leadership;
@@ -46,6 +49,9 @@ public final class Campaign {
 
   private long remainingAnswersDeadlineMs;
 
+  /** When the pending write of a vote began, or -1. */
+  private long voteWriteStartMs = -1;
+
   public Campaign(ReplicaContext context, Replica replica, Leadership leadership) {
     this.context = context;
     this.replica = replica;
@@ -54,6 +60,9 @@ public final class Campaign {
 
   public void poll() {
     warnWhileLeaderless();
+    if (pollVoteWrite()) {
+      return;
+    }
     switch (replica.getRole()) {
       case Role.Unattached _, Role.Resigned _ -> startRoundWhenDue();
       case Follower follower -> {
@@ -65,6 +74,28 @@ public final class Campaign {
       case Role.Candidate candidate -> pollRound(candidate.tally(), false);
       case Leader _ -> {}
     }
+  }
+
+  /**
+   * Returns whether a slow write of this node's vote is pending. Afterwards the election gets a new
+   * timeout, and as long again for the write of the other side.
+   */
+  private boolean pollVoteWrite() {
+    long nowMs = context.clock().getNowMs();
+    boolean hasVoted =
+        replica.getElection().votedKey() != null && replica.getElection().leaderId() < 0;
+    if (hasVoted && context.outbox().isWithholding()) {
+      voteWriteStartMs = voteWriteStartMs < 0 ? nowMs : voteWriteStartMs;
+      return nowMs - voteWriteStartMs >= SLOW_WRITE_MS;
+    }
+    if (hasVoted && voteWriteStartMs >= 0 && nowMs - voteWriteStartMs >= SLOW_WRITE_MS) {
+      replica
+          .getTimer()
+          .startExtendedElectionTimeout(
+              Math.min(nowMs - voteWriteStartMs, context.config().timeouts().requestMs()));
+    }
+    voteWriteStartMs = -1;
+    return false;
   }
 
   private void warnWhileLeaderless() {

@@ -1,5 +1,6 @@
 package io.towline.raft.core.fetch;
 
+import io.towline.raft.core.model.RoleName;
 import io.towline.raft.core.log.ForcedRecord;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Records;
@@ -268,6 +269,9 @@ public final class FetchPolicy {
       Records records,
       @Nullable LogPosition divergence,
       @Nullable LogPosition snapshotId) {
+    Endpoint leader = Endpoint.find(view.leaderEndpoints(), call.listenerName());
+    // A follower may know only the first listener, and stock halts on a leader without an address.
+    int leaderId = leader == null && view.role() != RoleName.LEADER ? -1 : view.leaderId();
     var partition =
         new FetchResponse.Partition(
             MetadataPartition.INDEX,
@@ -281,11 +285,10 @@ public final class FetchPolicy {
             divergence == null
                 ? FetchResponse.DivergingEpoch.NONE
                 : new FetchResponse.DivergingEpoch(divergence.epoch(), divergence.endOffset()),
-            new FetchResponse.CurrentLeader(view.leaderId(), view.epoch()),
+            new FetchResponse.CurrentLeader(leaderId, view.epoch()),
             snapshotId == null
                 ? FetchResponse.SnapshotId.NONE
                 : new FetchResponse.SnapshotId(snapshotId.endOffset(), snapshotId.epoch()));
-    Endpoint leader = Endpoint.find(view.leaderEndpoints(), call.listenerName());
     return new FetchResponse(
         0,
         ErrorCode.NONE.code(),

@@ -45,6 +45,13 @@ public final class ElectionTimer {
     return timeoutMs;
   }
 
+  /** Starts an election timeout that is {@code extraMs} longer. */
+  public void startExtendedElectionTimeout(long extraMs) {
+    startElectionTimeout();
+    deadlineMs += extraMs;
+    earliestStartMs = deadlineMs;
+  }
+
   /** Waits in proportion to {@code rank}, so that votes do not split. */
   public void startRanked(int rank) {
     deadlineMs = Math.max(earliestStartMs, clock.getNowMs() + (long) rank * STAGGER_MS);
