@@ -1,0 +1,8 @@
+# Q-29: slow disks prevent every election
+
+- **Found by:** a check of the leads from an independent test of the quorum.
+- **Symptom:** With syncs of 500 or 700 ms on all voters, the epoch rose and nobody was elected.
+- **Cause:** The election timeout included the writes of the candidate's and the voter's `quorum-state`, of two syncs each.
+- **Fix:** After a write of its vote that took over 250 ms, a node starts a new timeout, extended by that write's duration.
+- **Test:** `ElectionTest.electsAlthoughEveryDiskIsSlow`.
+- **Cost:** Such a node repeats a failed election later. A write that takes longer than `controller.quorum.request.timeout.ms` still needs a higher value.
