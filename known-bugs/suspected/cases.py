@@ -54,26 +54,6 @@ def check_replaced_and_restored_of_three():
 
 
 @register_case
-def check_original_volume_restarts():
-    """A voter ran on a copy of its directory, then on the unchanged original: a commit is lost. CONTROL=1 deletes the original's witness."""
-    with Cluster(broker_count=0, controller_count=3) as cluster:
-        holder_id, moved_id, lagging_id = start_quorum(cluster)
-        node = cluster.nodes[moved_id]
-        cluster.stop_nodes(moved_id)
-        cluster.copy_volumes(moved_id)
-        original_directories, node.log_directories = node.log_directories, [node.directory / "copy"]
-        cluster.start_nodes(moved_id)
-        wait_until(lambda: cluster.read_log(moved_id).count("Recovered in") >= 2, 40, "the recovery on the copy")
-        cluster.kill_nodes(lagging_id)
-        cluster.commit_retention(NEW_RETENTION_MS)
-        cluster.kill_nodes(holder_id, moved_id)
-        node.log_directories = original_directories
-        cluster.delete_witnesses(*[moved_id] * IS_CONTROL)
-        cluster.start_nodes(moved_id, lagging_id)
-        return verify_commit(cluster, holder_id)
-
-
-@register_case
 def check_evicted_producer_retry():
     """After its state is evicted, a producer's retry with new timestamps is stored twice. CONTROL=1 has 1,000 other producers, not 200,000."""
     with Cluster(broker_count=1, heap="256m") as cluster:

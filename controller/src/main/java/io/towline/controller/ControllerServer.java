@@ -1,6 +1,5 @@
 package io.towline.controller;
 
-import io.towline.node.EpochFence;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.netty.channel.EventLoop;
 import io.towline.config.Config;
@@ -26,6 +25,7 @@ import io.towline.network.Server;
 import io.towline.node.ActiveControllerChannel;
 import io.towline.node.ApiVersionsHandler;
 import io.towline.node.ControllerChannel;
+import io.towline.node.EpochFence;
 import io.towline.node.IncarnationIds;
 import io.towline.node.NetworkQuorumLink;
 import io.towline.node.admin.LocalAdminApis;

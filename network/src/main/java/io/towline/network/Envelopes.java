@@ -1,20 +1,20 @@
 package io.towline.network;
 
-import io.towline.protocol.Response;
-import java.util.Arrays;
-import io.towline.protocol.message.common.EnvelopeResponse;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ApiKey;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.MalformedInputException;
 import io.towline.protocol.Principal;
 import io.towline.protocol.RequestHeader;
+import io.towline.protocol.Response;
 import io.towline.protocol.WireReader;
 import io.towline.protocol.WireWriter;
 import io.towline.protocol.message.common.EnvelopeRequest;
+import io.towline.protocol.message.common.EnvelopeResponse;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.OptionalLong;
 import java.util.Set;

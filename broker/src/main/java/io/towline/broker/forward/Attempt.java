@@ -1,7 +1,7 @@
 package io.towline.broker.forward;
 
-import io.towline.network.Envelopes;
 import io.towline.network.ConnectionException;
+import io.towline.network.Envelopes;
 import io.towline.network.Futures;
 import io.towline.node.QuorumLink;
 import io.towline.protocol.Response;

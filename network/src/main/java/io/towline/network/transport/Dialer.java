@@ -1,6 +1,5 @@
 package io.towline.network.transport;
 
-import org.jspecify.annotations.Nullable;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.ChannelFuture;
@@ -19,6 +18,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /** Opens outbound TCP connections. Host names are resolved each time, off the event loop. */
 record Dialer(Executor blockingExecutor, Resolver resolver) {

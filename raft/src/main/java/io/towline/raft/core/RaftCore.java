@@ -1,6 +1,5 @@
 package io.towline.raft.core;
 
-import io.towline.raft.core.election.CandidacyCheck;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.quorum.AddRaftVoterRequest;
 import io.towline.protocol.message.quorum.BeginQuorumEpochRequest;
@@ -12,6 +11,7 @@ import io.towline.protocol.message.quorum.UpdateRaftVoterRequest;
 import io.towline.protocol.message.quorum.VoteRequest;
 import io.towline.raft.RaftListener;
 import io.towline.raft.core.election.Campaign;
+import io.towline.raft.core.election.CandidacyCheck;
 import io.towline.raft.core.election.EpochHandler;
 import io.towline.raft.core.election.Leadership;
 import io.towline.raft.core.election.Resignation;

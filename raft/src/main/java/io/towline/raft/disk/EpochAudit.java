@@ -1,7 +1,7 @@
 package io.towline.raft.disk;
 
-import io.towline.protocol.control.LeaderChangeMessage;
 import io.towline.protocol.control.ControlRecords;
+import io.towline.protocol.control.LeaderChangeMessage;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.raft.core.model.Witness;
 import io.towline.storage.EpochCache;
@@ -57,7 +57,8 @@ final class EpochAudit {
   }
 
   /** Finds a final LeaderChange record that has the epoch of the record before it. */
-  private static @Nullable Finding findLoweredLastEpoch(Log log, int startEpoch) throws IOException {
+  private static @Nullable Finding findLoweredLastEpoch(Log log, int startEpoch)
+      throws IOException {
     if (log.getEndOffset() == log.getStartOffset()) {
       return null;
     }
@@ -71,11 +72,13 @@ final class EpochAudit {
         last.isControl()
             && last.leaderEpoch() == previousEpoch
             && ControlRecords.readBatch(last).stream()
-                .anyMatch(record -> record instanceof LeaderChangeMessage change && change.voters().size() > 1);
+                .anyMatch(record ->
+                    record instanceof LeaderChangeMessage change && change.voters().size() > 1);
     return isDamaged
         ? new Finding(
             offset,
-            "the LeaderChange record at offset %d continues epoch %d".formatted(offset, previousEpoch))
+            "the LeaderChange record at offset %d continues epoch %d"
+                .formatted(offset, previousEpoch))
         : null;
   }
 }

@@ -1,6 +1,5 @@
 package io.towline.raft.disk;
 
-import java.util.TreeMap;
 import io.towline.protocol.control.ControlRecord;
 import io.towline.protocol.control.ControlRecords;
 import io.towline.protocol.control.LeaderChangeMessage;
@@ -20,6 +19,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Makes one stopped voter's log the history of its quorum, at an operator's request. */

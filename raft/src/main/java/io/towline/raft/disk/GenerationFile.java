@@ -25,7 +25,8 @@ final class GenerationFile {
     Path path = partitionDirectory.resolve(FILE_NAME);
     var generations = new TreeMap<Integer, Long>();
     if (disk.exists(path)) {
-      for (String line : new String(disk.readAll(path), StandardCharsets.US_ASCII).lines().toList()) {
+      for (String line :
+          new String(disk.readAll(path), StandardCharsets.US_ASCII).lines().toList()) {
         Matcher matcher = LINE.matcher(line);
         if (matcher.matches() && Long.parseLong(matcher.group(1)) <= Integer.MAX_VALUE) {
           generations.put(Integer.parseInt(matcher.group(1)), Long.parseLong(matcher.group(2)));
@@ -43,6 +44,7 @@ final class GenerationFile {
         generations.entrySet().stream()
             .map(entry -> entry.getKey() + " " + entry.getValue() + "\n")
             .collect(Collectors.joining());
-    disk.replace(partitionDirectory.resolve(FILE_NAME), content.getBytes(StandardCharsets.US_ASCII));
+    disk.replace(
+        partitionDirectory.resolve(FILE_NAME), content.getBytes(StandardCharsets.US_ASCII));
   }
 }

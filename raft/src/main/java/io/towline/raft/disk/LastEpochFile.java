@@ -1,8 +1,8 @@
 package io.towline.raft.disk;
 
 import io.towline.protocol.record.RecordBatch;
-import io.towline.storage.log.Log;
 import io.towline.storage.disk.Disk;
+import io.towline.storage.log.Log;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -38,7 +38,8 @@ final class LastEpochFile {
         log.getEpochs().getEpochAt(log.getEndOffset() - 1) < electionEpoch
             ? findSoleBatch(log)
             : null;
-    String updated = batch == null ? content : identifyBatch(batch) + " " + batch.leaderEpoch() + "\n";
+    String updated =
+        batch == null ? content : identifyBatch(batch) + " " + batch.leaderEpoch() + "\n";
     if (!updated.equals(content)) {
       disk.replace(path, updated.getBytes(StandardCharsets.US_ASCII));
       content = updated;
@@ -68,7 +69,8 @@ final class LastEpochFile {
       return null;
     }
     long startOffset = log.getEpochs().truncateFromEnd(endOffset).entries().getLast().startOffset();
-    if (startOffset < log.getStartOffset() || endOffset - startOffset > MAX_FIRST_BATCH_RECORD_COUNT) {
+    if (startOffset < log.getStartOffset()
+        || endOffset - startOffset > MAX_FIRST_BATCH_RECORD_COUNT) {
       return null;
     }
     RecordBatch batch = RecordBatch.wrap(log.read(startOffset, endOffset, 0, true));

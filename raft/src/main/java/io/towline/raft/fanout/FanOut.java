@@ -1,6 +1,5 @@
 package io.towline.raft.fanout;
 
-import io.towline.raft.core.wire.GenerationReport;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.towline.config.Config;
@@ -22,6 +21,7 @@ import io.towline.raft.core.io.ObserverRegistry;
 import io.towline.raft.core.model.QuorumView;
 import io.towline.raft.core.model.RaftConfig;
 import io.towline.raft.core.model.RoleName;
+import io.towline.raft.core.wire.GenerationReport;
 import io.towline.raft.disk.MetadataDirectory;
 import java.io.IOException;
 import java.util.ArrayList;

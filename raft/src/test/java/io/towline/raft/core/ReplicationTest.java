@@ -1,7 +1,5 @@
 package io.towline.raft.core;
 
-import io.towline.raft.core.fetch.FetchPolicy;
-import io.towline.raft.core.fetch.FetchCall;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,6 +14,8 @@ import io.towline.protocol.message.quorum.VoteResponse;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordBatchBuilder;
 import io.towline.raft.LogPosition;
+import io.towline.raft.core.fetch.FetchCall;
+import io.towline.raft.core.fetch.FetchPolicy;
 import io.towline.raft.core.model.ElectionState;
 import io.towline.raft.core.model.Endpoint;
 import io.towline.raft.core.model.RaftConfig;

@@ -1,7 +1,5 @@
 package io.towline.raft.core;
 
-import io.towline.raft.core.wire.GenerationReport;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.protocol.Api;
@@ -35,6 +33,7 @@ import io.towline.raft.core.model.RaftConfig;
 import io.towline.raft.core.model.ReplicaKey;
 import io.towline.raft.core.model.SnapshotFile;
 import io.towline.raft.core.model.Witness;
+import io.towline.raft.core.wire.GenerationReport;
 import io.towline.raft.core.wire.MetadataPartition;
 import io.towline.raft.core.wire.QuorumRequests;
 import io.towline.storage.EpochCache;
@@ -43,6 +42,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;

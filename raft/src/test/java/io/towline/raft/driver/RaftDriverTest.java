@@ -1,9 +1,8 @@
 package io.towline.raft.driver;
 
-import io.towline.raft.MonotonicClock;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static io.towline.raft.driver.TestQuorum.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.towline.config.NodeSettings;
 import io.towline.protocol.ErrorCode;
@@ -16,6 +15,7 @@ import io.towline.protocol.message.quorum.FetchSnapshotRequest;
 import io.towline.protocol.message.quorum.SnapshotId;
 import io.towline.protocol.message.quorum.VoteRequest;
 import io.towline.raft.LogPosition;
+import io.towline.raft.MonotonicClock;
 import io.towline.raft.RaftStatus;
 import io.towline.raft.TestBatches;
 import io.towline.raft.core.wire.MetadataPartition;

@@ -1,28 +1,26 @@
 package io.towline.server.inspect;
 
-import java.util.stream.Stream;
-import java.util.LinkedHashMap;
-import java.util.ArrayList;
-import io.towline.protocol.message.fetch.FetchResponse;
-import io.towline.protocol.message.fetch.FetchRequestBuilder;
-import io.towline.protocol.message.fetch.FetchRequest;
-import io.towline.protocol.ErrorCode;
-import io.towline.protocol.Uuid;
-import io.towline.node.IncarnationIds;
-import io.towline.controller.comparison.BrokerChannel;
 import io.towline.config.Config;
+import io.towline.controller.comparison.BrokerChannel;
 import io.towline.controller.comparison.NetworkBrokerChannel;
 import io.towline.controller.partition.PartitionSettings;
 import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataImage;
 import io.towline.network.Futures;
 import io.towline.network.transport.NettyNetwork;
+import io.towline.node.IncarnationIds;
 import io.towline.node.security.ClusterSecurity;
-import io.towline.protocol.message.common.ApiVersionsRequest;
-import io.towline.protocol.message.common.ApiVersionsResponse;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Uuid;
+import io.towline.protocol.message.fetch.FetchRequest;
+import io.towline.protocol.message.fetch.FetchRequestBuilder;
+import io.towline.protocol.message.fetch.FetchResponse;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Stream;
 
 /** Checks that a controller's file lets it ask the brokers about their logs. */
 final class ComparisonCheck {
@@ -91,7 +89,10 @@ final class ComparisonCheck {
     var topics = new ArrayList<FetchRequest.Topic>();
     indexesByTopicId.forEach((topicId, index) -> {
       FetchRequest.Partition partition =
-          new FetchRequestBuilder.Partition().setPartition(index).setFetchOffset(Long.MAX_VALUE).build();
+          new FetchRequestBuilder.Partition()
+              .setPartition(index)
+              .setFetchOffset(Long.MAX_VALUE)
+              .build();
       topics.add(new FetchRequest.Topic("", topicId, List.of(partition)));
     });
     int senderId = isTowline ? Integer.MAX_VALUE : FetchRequest.ANY_REPLICA_READER_ID;

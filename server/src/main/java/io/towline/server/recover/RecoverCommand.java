@@ -1,11 +1,11 @@
 package io.towline.server.recover;
 
-import io.towline.metadata.MetadataImage;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.config.Config;
 import io.towline.config.ConfigException;
 import io.towline.config.ConfigFile;
+import io.towline.metadata.MetadataImage;
 import io.towline.metadata.config.EffectiveConfigs;
 import io.towline.raft.QuorumSettings;
 import io.towline.raft.core.model.Endpoint;
@@ -23,7 +23,6 @@ import io.towline.storage.disk.LocalDisk;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;

@@ -3,15 +3,11 @@ package io.towline.server.recover;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.towline.config.Config;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.MetadataImageBuilder;
-import io.towline.metadata.config.EffectiveConfigs;
 import io.towline.metadata.feature.MetadataVersion;
-import io.towline.metadata.log.BatchReplay;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.metadata.FeatureLevelRecord;
-import io.towline.protocol.record.RecordBatch;
 import io.towline.raft.LogPosition;
 import io.towline.raft.core.model.LogTail;
 import io.towline.raft.core.model.LogView;
@@ -20,12 +16,10 @@ import io.towline.raft.core.model.VoterSet;
 import io.towline.raft.disk.DirectorySummary;
 import io.towline.storage.EpochCache;
 import io.towline.storage.MetaProperties;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Open bugs. The final assertion of each test is the correct behavior, and is expected to fail. */

@@ -1,6 +1,5 @@
 package io.towline.simulator.check;
 
-import java.util.Map;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.raft.LogPosition;
 import io.towline.raft.core.io.RaftStore;
@@ -11,6 +10,7 @@ import io.towline.raft.core.model.Witness;
 import io.towline.simulator.engine.Machine;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Map;
 
 /** Tells the checker what a store has made durable, independently of the core's own accounting. */
 public final class AuditedStore implements RaftStore {

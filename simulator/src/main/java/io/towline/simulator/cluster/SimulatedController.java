@@ -1,6 +1,5 @@
 package io.towline.simulator.cluster;
 
-import io.towline.node.EpochFence;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.controller.ControllerCore;
@@ -22,6 +21,7 @@ import io.towline.network.Endpoint;
 import io.towline.network.Envelopes;
 import io.towline.network.SecurityProtocol;
 import io.towline.node.ActiveControllerChannel;
+import io.towline.node.EpochFence;
 import io.towline.node.IncarnationIds;
 import io.towline.node.follower.MetadataListener;
 import io.towline.node.follower.MetadataUpdate;

@@ -1,6 +1,5 @@
 package io.towline.simulator.search;
 
-import java.util.Map;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.raft.LogPosition;
 import io.towline.raft.core.io.StoredState;
@@ -11,10 +10,15 @@ import io.towline.raft.core.model.Witness;
 import io.towline.storage.EpochCache;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What outlives a voter's process: its directory, and its witness in memory. */
-record DiskImage(ElectionState election, List<ByteBuffer> batches, Map<Integer, Long> generations, @Nullable Witness witness) {
+record DiskImage(
+    ElectionState election,
+    List<ByteBuffer> batches,
+    Map<Integer, Long> generations,
+    @Nullable Witness witness) {
   static final DiskImage EMPTY =
       new DiskImage(new ElectionState(0, ElectionState.NO_LEADER, null), List.of(), Map.of(), null);
 

@@ -1,6 +1,5 @@
 package io.towline.simulator.search;
 
-import java.util.Map;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.raft.LogPosition;
 import io.towline.raft.core.io.RaftStore;
@@ -12,6 +11,7 @@ import io.towline.simulator.check.SafetyViolation;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** A store without snapshots, whose content is a {@link DiskImage}. */
 final class ImageStore implements RaftStore {

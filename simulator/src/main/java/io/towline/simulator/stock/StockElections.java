@@ -91,7 +91,8 @@ final class StockElections {
     BeginQuorumEpochRequest.Partition begin = request.topics().getFirst().partitions().getFirst();
     ErrorCode error = adoptSender(begin.leaderEpoch(), begin.leaderId(), request.leaderEndpoints());
     if (error == ErrorCode.NONE) {
-      error = RequestChecks.checkVoterKey(state.config, request.voterId(), begin.voterDirectoryId());
+      error =
+          RequestChecks.checkVoterKey(state.config, request.voterId(), begin.voterDirectoryId());
     }
     return EpochResponses.buildBegin(state.getView(), error, state.config.listenerName());
   }

@@ -1,9 +1,8 @@
 package io.towline.simulator.quorum;
 
-import io.towline.protocol.message.fetch.FetchResponse;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.raft.LogPosition;
 import io.towline.raft.core.model.RecoveryPhase;
@@ -15,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

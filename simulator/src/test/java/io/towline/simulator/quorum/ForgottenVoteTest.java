@@ -1,7 +1,5 @@
 package io.towline.simulator.quorum;
 
-import java.util.Collections;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.protocol.message.quorum.VoteRequest;
@@ -10,6 +8,8 @@ import io.towline.raft.core.model.RaftConfig;
 import io.towline.raft.core.model.RecoveryPhase;
 import io.towline.raft.core.model.RoleName;
 import io.towline.simulator.engine.SimulatedNetwork;
+import java.util.ArrayList;
+import java.util.Collections;
 import org.junit.jupiter.api.Test;
 
 /** A candidacy outlives the recovery of a voter that has forgotten its vote for it. */

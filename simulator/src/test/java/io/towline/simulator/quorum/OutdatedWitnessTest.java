@@ -1,20 +1,20 @@
 package io.towline.simulator.quorum;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import io.towline.raft.core.model.RecoveryPhase;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.protocol.record.RecordBatch;
 import io.towline.raft.LogPosition;
+import io.towline.raft.core.model.RecoveryPhase;
 import io.towline.raft.disk.MetadataPaths;
 import io.towline.simulator.disk.MemoryDisk;
 import io.towline.storage.disk.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Faults at the moments at which a witness could be behind what its voter has reported. */

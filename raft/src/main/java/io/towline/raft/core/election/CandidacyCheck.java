@@ -1,16 +1,16 @@
 package io.towline.raft.core.election;
 
-import io.towline.protocol.message.quorum.VoteRequest;
 import io.towline.protocol.message.fetch.FetchResponse;
-import io.towline.raft.core.wire.MetadataPartition;
-import io.towline.raft.core.wire.ProbeAnswer;
-import io.towline.raft.core.model.Endpoint;
-import io.towline.raft.core.model.Voter;
+import io.towline.protocol.message.quorum.VoteRequest;
 import io.towline.raft.core.io.InboundRequest;
 import io.towline.raft.core.io.OutboundRequest;
+import io.towline.raft.core.model.Endpoint;
+import io.towline.raft.core.model.Voter;
 import io.towline.raft.core.runtime.RequestTracker;
 import io.towline.raft.core.state.Replica;
 import io.towline.raft.core.state.ReplicaContext;
+import io.towline.raft.core.wire.MetadataPartition;
+import io.towline.raft.core.wire.ProbeAnswer;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -19,8 +19,8 @@ import java.util.function.BiConsumer;
 
 /**
  * Delays a vote in an epoch until a majority is known to have reached the epoch before. A recovery
- * without the candidate's answer relies on that to bound the votes that it has forgotten. A pre-vote
- * or a leader normally shows it, but a 3.9 voter raises its epoch alone.
+ * without the candidate's answer relies on that to bound the votes that it has forgotten. A
+ * pre-vote or a leader normally shows it, but a 3.9 voter raises its epoch alone.
  */
 public final class CandidacyCheck {
   private static final int TIMEOUT_MS = 500;

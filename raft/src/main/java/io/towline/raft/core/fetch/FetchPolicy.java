@@ -1,19 +1,19 @@
 package io.towline.raft.core.fetch;
 
-import io.towline.raft.core.model.RoleName;
-import io.towline.raft.core.log.ForcedRecord;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Records;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.raft.LogPosition;
+import io.towline.raft.core.log.ForcedRecord;
 import io.towline.raft.core.model.Endpoint;
 import io.towline.raft.core.model.LogView;
 import io.towline.raft.core.model.QuorumView;
 import io.towline.raft.core.model.RaftConfig;
 import io.towline.raft.core.model.RecoveryPhase;
 import io.towline.raft.core.model.ReplicaKey;
+import io.towline.raft.core.model.RoleName;
 import io.towline.raft.core.model.SnapshotFile;
 import io.towline.raft.core.wire.MetadataPartition;
 import io.towline.raft.core.wire.ProbeAnswer;
@@ -190,7 +190,9 @@ public final class FetchPolicy {
       return null;
     }
     ErrorCode error =
-        mayLoadDiscardedSnapshot(view, call, divergence) ? ErrorCode.INVALID_REQUEST : ErrorCode.NONE;
+        mayLoadDiscardedSnapshot(view, call, divergence)
+            ? ErrorCode.INVALID_REQUEST
+            : ErrorCode.NONE;
     return assembleResponse(view, call, error, Records.EMPTY, divergence, null);
   }
 

@@ -1,10 +1,7 @@
 package io.towline.raft.core.fetch;
 
-import io.towline.raft.core.wire.GenerationReport;
-import io.towline.raft.core.wire.ProbeAnswer;
-import io.towline.raft.core.state.Generations;
-import io.towline.protocol.Records;
 import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Records;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchResponse;
@@ -14,12 +11,15 @@ import io.towline.raft.core.io.ObserverRegistry;
 import io.towline.raft.core.model.QuorumView;
 import io.towline.raft.core.model.ReplicaKey;
 import io.towline.raft.core.model.RoleName;
+import io.towline.raft.core.state.Generations;
 import io.towline.raft.core.state.Leader;
 import io.towline.raft.core.state.Replica;
 import io.towline.raft.core.state.ReplicaContext;
 import io.towline.raft.core.state.VoterProgress;
+import io.towline.raft.core.wire.GenerationReport;
 import io.towline.raft.core.wire.HealthReport;
 import io.towline.raft.core.wire.MetadataPartition;
+import io.towline.raft.core.wire.ProbeAnswer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -141,7 +141,8 @@ public final class FetchServer {
 
   private void answerReport(InboundRequest inbound, FetchCall call, GenerationReport report) {
     // Epoch 0 has no leader, so every probe gets a reply without records.
-    var reply = (FetchDecision.Reply) fetchPolicy.decideResponse(replica.getView(), call, -1, false);
+    var reply =
+        (FetchDecision.Reply) fetchPolicy.decideResponse(replica.getView(), call, -1, false);
     Generations generations = context.generations();
     context
         .outbox()

@@ -1,17 +1,17 @@
 package io.towline.raft.core.fetch;
 
-import io.towline.protocol.message.quorum.BeginQuorumEpochResponse;
 import io.towline.protocol.ErrorCode;
-import io.towline.raft.core.wire.LeaderHint;
-import io.towline.raft.core.wire.MetadataPartition;
-import io.towline.raft.core.model.Endpoint;
+import io.towline.protocol.Uuid;
+import io.towline.protocol.message.quorum.BeginQuorumEpochResponse;
 import io.towline.raft.core.io.OutboundRequest;
-import io.towline.raft.core.runtime.RequestTracker;
+import io.towline.raft.core.model.Endpoint;
 import io.towline.raft.core.model.ReplicaKey;
+import io.towline.raft.core.runtime.RequestTracker;
 import io.towline.raft.core.runtime.WarningTimer;
 import io.towline.raft.core.state.Replica;
 import io.towline.raft.core.state.ReplicaContext;
-import io.towline.protocol.Uuid;
+import io.towline.raft.core.wire.LeaderHint;
+import io.towline.raft.core.wire.MetadataPartition;
 import java.util.HashMap;
 import java.util.Map;
 import org.slf4j.Logger;

@@ -1,12 +1,12 @@
 package io.towline.raft.core.io;
 
-import java.util.Map;
 import io.towline.raft.LogPosition;
 import io.towline.raft.core.model.ElectionState;
 import io.towline.raft.core.model.LogMark;
 import io.towline.raft.core.model.VoterSet;
 import io.towline.raft.core.model.Witness;
 import java.nio.ByteBuffer;
+import java.util.Map;
 
 /** One step of disk work. Tasks run in the order of submission. */
 public sealed interface DiskTask {

@@ -1,6 +1,5 @@
 package io.towline.raft.core.io;
 
-import java.util.Map;
 import io.towline.raft.LogPosition;
 import io.towline.raft.core.model.ElectionState;
 import io.towline.raft.core.model.LogMark;
@@ -9,6 +8,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** Runs disk tasks in groups that share one log sync, and keeps the witness in step with them. */
 public final class DiskWorker {

@@ -1,6 +1,5 @@
 package io.towline.raft.core.io;
 
-import java.util.Map;
 import io.towline.raft.LogPosition;
 import io.towline.raft.core.model.ElectionState;
 import io.towline.raft.core.model.LogMark;
@@ -8,6 +7,7 @@ import io.towline.raft.core.model.VoterSet;
 import io.towline.raft.core.model.Witness;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Map;
 
 /** The files of one replica. Calls block; {@link DiskWorker} makes them from one thread. */
 public interface RaftStore {

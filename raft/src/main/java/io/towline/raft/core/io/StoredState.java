@@ -1,11 +1,11 @@
 package io.towline.raft.core.io;
 
-import java.util.Map;
 import io.towline.raft.core.model.ElectionState;
 import io.towline.raft.core.model.LogView;
 import io.towline.raft.core.model.Witness;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**

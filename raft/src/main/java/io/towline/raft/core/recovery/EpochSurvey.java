@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the epoch floor from the epochs that the voters report after the recovery has begun. */
 final class EpochSurvey {
-  private record Answer(Evidence evidence, int epoch, @Nullable ReplicaKey sender, long generation) {
+  private record Answer(
+      Evidence evidence, int epoch, @Nullable ReplicaKey sender, long generation) {
     static final Answer NONE = new Answer(Evidence.NO_ANSWER, 0, null, -1);
   }
 
@@ -81,8 +82,8 @@ final class EpochSurvey {
   /**
    * Returns the highest epoch in which this node may have voted. A candidate persists its epoch
    * before it asks for votes, so the answers of all voters bound it. An absent voter can be a
-   * candidate one epoch above a sufficient survey, because this node votes only once a majority
-   * has reached the epoch before (see {@code CandidacyCheck}).
+   * candidate one epoch above a sufficient survey, because this node votes only once a majority has
+   * reached the epoch before (see {@code CandidacyCheck}).
    */
   int getEpochFloor() {
     int highestEpoch =

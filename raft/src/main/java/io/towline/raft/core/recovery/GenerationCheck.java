@@ -1,15 +1,15 @@
 package io.towline.raft.core.recovery;
 
 import io.towline.protocol.message.fetch.FetchResponse;
-import io.towline.raft.core.model.Witness;
-import io.towline.raft.core.wire.ProbeAnswer;
+import io.towline.raft.core.io.OutboundRequest;
 import io.towline.raft.core.model.Endpoint;
 import io.towline.raft.core.model.Voter;
 import io.towline.raft.core.model.VoterSet;
-import io.towline.raft.core.io.OutboundRequest;
+import io.towline.raft.core.model.Witness;
 import io.towline.raft.core.runtime.RequestTracker;
 import io.towline.raft.core.state.Replica;
 import io.towline.raft.core.state.ReplicaContext;
+import io.towline.raft.core.wire.ProbeAnswer;
 import java.util.HashSet;
 import java.util.Set;
 

@@ -1,19 +1,19 @@
 package io.towline.raft.core.recovery;
 
-import io.towline.protocol.Uuid;
 import io.towline.protocol.ErrorCode;
-import io.towline.raft.core.wire.MetadataPartition;
-import io.towline.raft.core.model.ReplicaKey;
-import java.util.HashMap;
-import io.towline.protocol.message.quorum.VoteResponse;
+import io.towline.protocol.Uuid;
 import io.towline.protocol.message.fetch.FetchResponse;
+import io.towline.protocol.message.quorum.VoteResponse;
 import io.towline.raft.core.io.OutboundRequest;
 import io.towline.raft.core.model.Endpoint;
+import io.towline.raft.core.model.ReplicaKey;
 import io.towline.raft.core.model.Voter;
 import io.towline.raft.core.runtime.RequestTracker;
 import io.towline.raft.core.state.Replica;
 import io.towline.raft.core.state.ReplicaContext;
+import io.towline.raft.core.wire.MetadataPartition;
 import io.towline.raft.core.wire.ProbeAnswer;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
@@ -66,7 +66,8 @@ final class Prober {
       }
     }
     targets.forEach((targetId, endpoint) ->
-        probeNode(targetId, endpoint, answer -> attributeAnswer(targetId, endpoint, answer, onAnswer)));
+        probeNode(
+            targetId, endpoint, answer -> attributeAnswer(targetId, endpoint, answer, onAnswer)));
   }
 
   /** Sends a probe unless one is in flight or was answered within {@link #RETRY_INTERVAL_MS}. */

@@ -1,8 +1,8 @@
 package io.towline.raft.core.state;
 
 import io.towline.raft.core.io.DiskTask;
-import io.towline.raft.core.runtime.Outbox;
 import io.towline.raft.core.runtime.DiskQueue;
+import io.towline.raft.core.runtime.Outbox;
 import io.towline.raft.core.runtime.ReplicaClock;
 import java.util.Collections;
 import java.util.Map;

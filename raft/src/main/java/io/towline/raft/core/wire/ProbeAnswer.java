@@ -1,9 +1,9 @@
 package io.towline.raft.core.wire;
 
-import io.towline.protocol.message.fetch.FetchResponseBuilder;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.fetch.FetchResponse;
+import io.towline.protocol.message.fetch.FetchResponseBuilder;
 import io.towline.raft.LogPosition;
 import io.towline.raft.core.model.Endpoint;
 import io.towline.raft.core.model.QuorumView;
@@ -149,7 +149,17 @@ public record ProbeAnswer(
 
   /** Returns this answer as that of an unnamed node which has lost its log. */
   public ProbeAnswer withoutHistory() {
-    return new ProbeAnswer(-1, Uuid.ZERO, hint, true, isEpochDurable, null, -1, VoterSet.EMPTY, -1, receiverGeneration);
+    return new ProbeAnswer(
+        -1,
+        Uuid.ZERO,
+        hint,
+        true,
+        isEpochDurable,
+        null,
+        -1,
+        VoterSet.EMPTY,
+        -1,
+        receiverGeneration);
   }
 
   /** Returns whether the sender's log names the same node ids as {@code voterSet}. */

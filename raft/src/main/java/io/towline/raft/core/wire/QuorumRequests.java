@@ -138,12 +138,11 @@ public final class QuorumRequests {
   public FetchRequest buildRecoveryProbe(long generation, boolean hasAddress) {
     Endpoint local = Endpoint.find(config.localEndpoints(), config.listenerName());
     String address = local == null || !hasAddress ? "" : local.host() + ":" + local.port();
-    return buildFetch(ANONYMOUS, 0, LogPosition.ORIGIN, -1, 0, generation, config.localId(), address);
+    return buildFetch(
+        ANONYMOUS, 0, LogPosition.ORIGIN, -1, 0, generation, config.localId(), address);
   }
 
-  /**
-   * Returns the address in a request from {@link #buildRecoveryProbe} of this cluster, or null.
-   */
+  /** Returns the address in a request from {@link #buildRecoveryProbe} of this cluster, or null. */
   public @Nullable Endpoint readSenderAddress(FetchRequest request) {
     Matcher address = SENDER_ADDRESS.matcher(request.rackId());
     int port =
@@ -184,7 +183,14 @@ public final class QuorumRequests {
       int maxWaitMs,
       HealthReport report) {
     return buildFetch(
-        sender, epoch, logEnd, highWatermark, maxWaitMs, report.delayMs(), report.observerCount(), "");
+        sender,
+        epoch,
+        logEnd,
+        highWatermark,
+        maxWaitMs,
+        report.delayMs(),
+        report.observerCount(),
+        "");
   }
 
   private FetchRequest buildFetch(
