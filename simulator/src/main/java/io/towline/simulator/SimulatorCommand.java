@@ -31,13 +31,15 @@ public final class SimulatorCommand implements Callable<Integer> {
               new DiskLossScenario(),
               "cluster",
               new ClusterScenario(),
+              "compaction",
+              ClusterScenario.createWithCompaction(),
               "transactions",
               ClusterScenario.createWithTransactions()));
   private static final double MS_PER_HOUR = 3_600_000;
 
   @Option(
       names = "--scenario",
-      description = "What to simulate: quorum, disk-loss, cluster or transactions.")
+      description = "What to simulate: quorum, disk-loss, cluster, compaction or transactions.")
   private String scenarioName = "quorum";
 
   @Option(names = "--first-seed", description = "The first seed.")

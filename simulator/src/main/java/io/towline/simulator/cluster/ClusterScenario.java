@@ -1,5 +1,6 @@
 package io.towline.simulator.cluster;
 
+import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.broker.lifecycle.LifecycleSettings;
@@ -41,12 +42,14 @@ public final class ClusterScenario implements Scenario {
   private static final int MIN_RECOVERY_RECORD_COUNT = 5;
 
   private final boolean hasTransactions;
+  private final boolean hasCompaction;
 
   public ClusterScenario() {
-    this(false);
+    this(false, false);
   }
 
-  private ClusterScenario(boolean hasTransactions) {
+  private ClusterScenario(boolean hasTransactions, boolean hasCompaction) {
+this.hasCompaction = hasCompaction;
     this.hasTransactions = hasTransactions;
   }
 
@@ -55,7 +58,12 @@ public final class ClusterScenario implements Scenario {
    * all end.
    */
   public static ClusterScenario createWithTransactions() {
-    return new ClusterScenario(true);
+    return new ClusterScenario(true, false);
+  }
+
+  /** Adds a compacted topic, a second log directory and slow moves to it, and loses no disks. */
+  public static ClusterScenario createWithCompaction() {
+    return new ClusterScenario(false, true);
   }
 
   @Override
@@ -67,12 +75,20 @@ public final class ClusterScenario implements Scenario {
               ? scheduler.pickRandom(List.of(MetadataVersion.values()))
               : MetadataVersion.LATEST;
 
-      boolean losesDisks = random.nextBoolean();
+      boolean losesDisks = random.nextBoolean() && !hasCompaction;
       ClusterSpec spec = drawSpec(scheduler);
       scheduler.trace(
           () -> "%s, metadata.version=%s, losesDisks=%b".formatted(spec, version, losesDisks));
-      var cluster =
-          new SimulatedCluster(scheduler, failures, spec, version, drawSettings(scheduler));
+      var settings = new HashMap<>(drawSettings(scheduler));
+      if (hasCompaction) {
+        settings.put(
+            ReplicaSettings.LOG_DIR_MOVE_RATE.name(),
+            Long.toString(scheduler.drawLogUniform(200, 3_000)));
+      }
+      var cluster = new SimulatedCluster(scheduler, failures, spec, version, settings);
+      if (hasCompaction) {
+        cluster.addSecondDirectories();
+      }
       startCluster(cluster);
       List<DataClients> clients =
           cluster.getTrackers().stream()
@@ -81,13 +97,41 @@ public final class ClusterScenario implements Scenario {
               .toList();
       clients.forEach(DataClients::start);
       TransactionClients transactions = hasTransactions ? startTransactions(cluster) : null;
+      CompactedTable table = hasCompaction ? startTable(cluster) : null;
       runFaults(cluster, losesDisks);
       DivergenceOperator.start(cluster);
       checkRecovery(cluster, clients);
       if (transactions != null) {
         checkTransactions(cluster, transactions);
       }
+      if (table != null) {
+        checkTable(cluster, table);
+      }
     }
+  }
+
+  private static CompactedTable startTable(SimulatedCluster cluster) {
+    cluster.sendRequest(
+        requireNonNull(cluster.getQuorum().findLeader()),
+        new CreateTopicsRequest(List.of(CompactedTable.createTopic()), 0, false),
+        _ -> {});
+    waitUntil(
+        cluster,
+        "the compacted topic exists",
+        () -> cluster.getHistory().getLatestImage().getTopic(CompactedTable.TOPIC_NAME) != null);
+    var table = new CompactedTable(cluster);
+    table.start();
+    return table;
+  }
+
+  private static void checkTable(SimulatedCluster cluster, CompactedTable table) {
+    int recordCount = table.getRecordCount();
+    waitUntil(
+        cluster,
+        "the compacted topic takes new records",
+        () -> table.getRecordCount() > recordCount + MIN_RECOVERY_RECORD_COUNT);
+    table.stop();
+    waitUntil(cluster, "every compacted replica is in sync", table::isReplicated);
   }
 
   private static TransactionClients startTransactions(SimulatedCluster cluster) {

@@ -1,5 +1,11 @@
 package io.towline.simulator.cluster;
 
+import io.towline.storage.log.Log;
+import java.util.Comparator;
+import io.towline.protocol.message.data.AlterReplicaLogDirsRequest;
+import io.towline.storage.store.LogStores;
+import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.broker.coordinator.CoordinatorThread;
@@ -60,6 +66,7 @@ final class SimulatedBroker implements MetadataListener, Peers {
   static final Path DATA_DIRECTORY = Path.of("/data");
   static final String LISTENER_NAME = "PLAINTEXT";
 
+  private static final Path SECOND_DIRECTORY = Path.of("/data-2");
   private static final int MAINTENANCE_INTERVAL_MS = 400;
   private static final int RESTART_DELAY_MS = 250;
 
@@ -76,7 +83,7 @@ final class SimulatedBroker implements MetadataListener, Peers {
   private final MetadataApplier applier;
   private final Forwarder forwarder;
   private final SimulatedCoordinators coordinators;
-  private @Nullable LogStore store;
+  private final List<LogStore> stores = new ArrayList<>();
   private @Nullable DataPlane plane;
   private @Nullable BrokerLifecycle lifecycle;
   private boolean isServing;
@@ -142,6 +149,40 @@ final class SimulatedBroker implements MetadataListener, Peers {
             }));
   }
 
+  void compactLogs() {
+    thread.execute(() ->
+        runOnStore(store -> {
+          store.getLogs().stream().filter(log -> log.getPolicy().compacts()).forEach(Log::roll);
+          store.compact(thread.getWallClockMs());
+          store.removeDeletedFiles();
+        }));
+  }
+
+  /** Starts to move a random replica to a random directory, which can also cancel a move. */
+  void moveReplica() {
+    thread.execute(() -> {
+      List<PartitionReplica> replicas =
+          requireNonNull(plane).getReplicas().getAll().stream()
+              .sorted(Comparator.comparing(PartitionReplica::toString))
+              .toList();
+      if (replicas.isEmpty()) {
+        return;
+      }
+      PartitionReplica replica = cluster.getScheduler().pickRandom(replicas);
+      var topic =
+          new AlterReplicaLogDirsRequest.Topic(
+              replica.getTopic(), new int[] {replica.getId().index()});
+      Path target = cluster.getScheduler().pickRandom(stores).getDirectory();
+      var directory = new AlterReplicaLogDirsRequest.Directory(target.toString(), List.of(topic));
+      cluster.getScheduler().countEvent("move between directories");
+      cluster.getScheduler().trace(() -> "move %s on %d to %s".formatted(replica, brokerId, target));
+      var _ =
+          requireNonNull(plane)
+              .createLogDirsHandler()
+              .alterReplicaLogDirs(new AlterReplicaLogDirsRequest(List.of(directory)), Messages.CALLER);
+    });
+  }
+
   @Override
   public void handleUpdate(MetadataUpdate update) {
     cluster.getHistory().checkImage(brokerId, update.image());
@@ -176,24 +217,9 @@ final class SimulatedBroker implements MetadataListener, Peers {
   private void recoverAndRegister() {
     Config config = cluster.createConfig(host.getNode());
     MemoryDisk disk = host.getNode().getMachine().getDisk();
-    try {
-      disk.createDirectories(DATA_DIRECTORY);
-      store =
-          LogStore.open(
-              disk,
-              getWitnessLocation(),
-              cluster.getDirectoryId(brokerId),
-              StoreConfig.from(config));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    store
-        .getDamage()
-        .forEach(damage -> cluster.getScheduler().trace(() -> brokerId + ": " + damage));
-    var directory = new DataDirectory(cluster.getDirectoryId(brokerId), DATA_DIRECTORY, store);
     var directories =
         new LogDirectories(
-            List.of(directory), thread.getWallClockMs(), new MemoryPool(Long.MAX_VALUE));
+            openDirectories(disk, config), thread.getWallClockMs(), new MemoryPool(Long.MAX_VALUE));
     var controller =
         new ActiveControllerChannel(
             new SimulatedLink(host, thread), "data-plane", SimulatedCluster.ATTEMPT_TIMEOUT_MS);
@@ -244,11 +270,48 @@ final class SimulatedBroker implements MetadataListener, Peers {
     thread.repeat(() -> runOnStore(LogStore::writeStrayCopies), MAINTENANCE_INTERVAL_MS);
   }
 
+  private List<DataDirectory> openDirectories(MemoryDisk disk, Config config) {
+    var locations = new LinkedHashMap<Uuid, WitnessLocation>();
+    try {
+      for (var entry : getDirectoryIds().entrySet()) {
+        disk.createDirectories(entry.getKey());
+        locations.put(entry.getValue(), getWitnessLocation(entry.getKey()));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    var opened = new ArrayList<DataDirectory>();
+    LogStores.openAll(
+            disk,
+            locations,
+            StoreConfig.from(config),
+            (_, error) -> {
+              throw new UncheckedIOException(error);
+            })
+        .forEach((directoryId, store) -> {
+          stores.add(store);
+          opened.add(new DataDirectory(directoryId, store.getDirectory(), store));
+          store
+              .getDamage()
+              .forEach(damage -> cluster.getScheduler().trace(() -> brokerId + ": " + damage));
+        });
+    return opened;
+  }
+
+  private Map<Path, Uuid> getDirectoryIds() {
+    Uuid firstId = cluster.getDirectoryId(brokerId);
+    var ids = new LinkedHashMap<>(Map.of(DATA_DIRECTORY, firstId));
+    if (cluster.hasTwoDirectories()) {
+      ids.put(SECOND_DIRECTORY, new Uuid(firstId.high(), ~firstId.low()));
+    }
+    return ids;
+  }
+
   /** Two of three brokers have the default location. */
-  private WitnessLocation getWitnessLocation() {
+  private WitnessLocation getWitnessLocation(Path directory) {
     return brokerId % 3 == 0
-        ? new WitnessLocation.OtherDevice(DATA_DIRECTORY, Path.of("/data-witness"))
-        : new WitnessLocation.Memory(DATA_DIRECTORY, Machine.MEMORY_DIRECTORY, DATA_DIRECTORY);
+        ? new WitnessLocation.OtherDevice(directory, Path.of("/data-witness"))
+        : new WitnessLocation.Memory(directory, Machine.MEMORY_DIRECTORY, directory);
   }
 
   private SimulatedLink createLink() {
@@ -309,7 +372,7 @@ final class SimulatedBroker implements MetadataListener, Peers {
 
     @Override
     public Map<Path, Uuid> getDirectoryIds() {
-      return Map.of(DATA_DIRECTORY, cluster.getDirectoryId(brokerId));
+      return SimulatedBroker.this.getDirectoryIds();
     }
 
     @Override
@@ -324,7 +387,7 @@ final class SimulatedBroker implements MetadataListener, Peers {
 
     @Override
     public WitnessLocation getWitnessLocation(Config config, Path logDirectory) {
-      return SimulatedBroker.this.getWitnessLocation();
+      return SimulatedBroker.this.getWitnessLocation(logDirectory);
     }
 
     @Override
@@ -356,8 +419,8 @@ final class SimulatedBroker implements MetadataListener, Peers {
 
   private void scheduleCommit() {
     if (!isCommitScheduled
-        && store != null
-        && store.getLogs().stream()
+        && stores.stream()
+            .flatMap(store -> store.getLogs().stream())
             .anyMatch(log -> log.getDurableEndOffset() < log.getEndOffset())) {
       isCommitScheduled = true;
       host.getProcess()
@@ -373,7 +436,9 @@ final class SimulatedBroker implements MetadataListener, Peers {
 
   private void runOnStore(StoreTask task) {
     try {
-      task.run(requireNonNull(store));
+      for (LogStore store : stores) {
+ task.run(store);
+}
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -57,6 +57,7 @@ final class SimulatedCluster {
   private final Map<Integer, Boolean> fenceSupport = new HashMap<>();
   private final List<QuorumNode> brokerNodes;
   private final List<RecordTracker> trackers = new ArrayList<>();
+  private boolean hasTwoDirectories;
 
   SimulatedCluster(
       Scheduler scheduler,
@@ -126,6 +127,15 @@ final class SimulatedCluster {
   Partition getPartition(RecordTracker tracker) {
     return requireNonNull(
         history.getLatestImage().getPartition(tracker.getId().topicId(), tracker.getId().index()));
+  }
+
+  /** Must precede the start of the brokers. */
+  void addSecondDirectories() {
+    hasTwoDirectories = true;
+  }
+
+  boolean hasTwoDirectories() {
+    return hasTwoDirectories;
   }
 
   Uuid getDirectoryId(int brokerId) {

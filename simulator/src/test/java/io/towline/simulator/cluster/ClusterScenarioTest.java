@@ -58,6 +58,16 @@ class ClusterScenarioTest {
   }
 
   @Test
+  void keepsDeletedKeysDeletedUnderCompactionMovesAndRandomFaults() {
+    SeedRunner.Report report = SeedRunner.run(ClusterScenario.createWithCompaction(), 0, 60, 4, 1);
+    assertThat(report.failures())
+        .map(failure -> SimulatorCommand.describeFailure("compaction", failure))
+        .isEmpty();
+    assertThat(report.counters())
+        .containsKeys("compacted replica checked", "move between directories");
+  }
+
+  @Test
   void seedDeterminesTheWholeRun() {
     SeedRunner.Report first = SeedRunner.run(new ClusterScenario(), 0, 30, 2, 1);
     assertThat(SeedRunner.run(new ClusterScenario(), 0, 30, 2, 1)).isEqualTo(first);
