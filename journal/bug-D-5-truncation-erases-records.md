@@ -19,8 +19,13 @@ replicas first.
 goes offline.
 
 **Of the same kind:** A running broker deleted every reassigned replica; it now follows the rule of start-up. A copy that restarts at a gap
-keeps a stray too, except in a compacted topic. There the leader has the same records, compacted, and a stray after every long outage would
-double the broker's disk use.
+keeps a stray too.
+
+In a compacted topic the leader should have the same records, compacted, and a permanent stray after every long outage would double the broker's
+disk use. There the stray stays until the new copy has passed its end without a filler, and in the same history (`DiscardedLog`); otherwise it
+stays for good, with an error. That costs one more write of the log. It is omitted, with an error, if such strays would take over half of the free
+space, since a full volume would take all its replicas offline. `TombstoneReplicationTest`: `keepsADiscardedLog*` and
+`copiesAgainOnAVolumeWithoutSpaceForAStray`.
 
 **Found by the test of this fix:** A reassignment deleted a log during its stray copy; the whole log now becomes a stray
 (`keepsAReplicaThatIsReassignedBeforeItsStrayCopyIsWritten`). A compacted topic also keeps a stray if the gap ends in the filler of a

@@ -10,8 +10,12 @@ no longer enforced.
 **Fix:** For a 3.9 broker, `preflight` fails while a limit depends on the removed key, and warns of the new default. Applying the key
 instead would make the swap of a 4.x broker, which ignores a stored one, refuse records.
 
+The first start as Towline makes the same check, and exits before it converts anything.
+
 **Test:** `TimestampChecksTest`.
 
-**Cost:** None.
+**Cost:** An operator who skips `preflight` finds that broker stopped, and sets the keys or starts stock again.
 
-**Of the same kind:** The limits still change for an operator who skips `preflight`, as in stock's upgrade to 4.0.
+**Still open:** Without `log.message.timestamp.after.max.ms`, a record over an hour ahead gets INVALID_TIMESTAMP after the swap, as after stock's
+upgrade to 4.0. The first start logs that warning. Nothing is stored or acknowledged wrongly. A default by `metadata.version` would lift the limit
+of a 4.x broker whose cluster has an older level, and a refusal would stop every 3.9 broker with an unchanged file.

@@ -12,6 +12,10 @@
 
 **Cost:** A copy that always takes longer never ends, until an operator raises the value or a Towline broker leads. A warning says so.
 
+That is open: `KnownStorageBugsTest.copyFromAStockLeaderEndsAlthoughItOutlastsTheTombstones`. Stock's responses are the same whether or not a gap
+held a tombstone, so one pass cannot be safe. A second pass over the older records could be, while the follower reads the tail without a gap. It
+was not built: stock adds a follower to the ISR as soon as it reaches that tail, and could elect it before the second pass has ended.
+
 **Of the same kind:** Stock counts from the start of the cleaner's pass, so a copy that begins during a pass has that much less time.
 
 **Found by the test of this fix:** With `delete.retention.ms=0`, even a small copy restarted 100 times a second. A copy now has at least 1

@@ -16,5 +16,6 @@ checkpoint, up to 60 s later. A slow controller clock delays retention.
 
 **Of the same kind:** A node that is both the active controller and the partition's leader has only one clock.
 
-**Found by the test of this fix:** Still open: a leader of release 0.2.0 does not announce the new start offset of an idle partition. Its
-follower keeps the expired records until the next append, or its own first retention check as leader.
+**Found by the test of this fix:** A leader of release 0.2.0 does not announce the new start offset of an idle partition, so its follower kept
+the expired records. A follower now lists all its partitions every 5 s for a leader of another build, which then reports them
+(`learnsTheStartOffsetOfAnIdlePartitionFromALeaderOfAnotherBuild`).

@@ -45,4 +45,4 @@ passed a segment that held only headers. Such a read now continues at the next b
 At the end of the log no such batch follows, and the Java consumer needs the header to reach the end offset. With `max.compaction.lag.ms`,
 an idle log's last tombstone expired, and kafka-go then received 1,495 records from a topic of three. Stock's tombstone is still in its
 active segment. So compaction now keeps a tombstone while it is the last record. A log can still end with an empty batch if its last record
-had no key, or if release 0.1.0 compacted it, until the next append.
+had no key, or if release 0.1.0 compacted it, until the next append ([U-12](bug-U-12-kafka-go-rewinds.md)).

@@ -30,6 +30,8 @@ class InterruptedRegistrationTest {
       List<Node> followers =
           cluster.getControllers().stream().filter(node -> !node.equals(leader)).toList();
       broker.terminate();
+      // Release 0.2.0 kept the pending registration there.
+      Files.write(broker.getDataDirectory().resolve("towline-registration"), new byte[24]);
       followers.forEach(Node::pause);
       broker.start();
       cluster.waitUntil("the registration", () -> leader.readLog().contains(": clean restart"));

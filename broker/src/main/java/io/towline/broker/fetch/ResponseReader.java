@@ -43,6 +43,7 @@ import org.slf4j.LoggerFactory;
 public final class ResponseReader {
   private static final Logger LOG = LoggerFactory.getLogger(ResponseReader.class);
   private static final int FIRST_ZSTD_VERSION = 10;
+  private static final int LAST_KAFKA_GO_VERSION = 10;
   private static final int FIRST_STORAGE_ERROR_VERSION = 6;
   private static final int FIRST_LEADER_HINT_VERSION = 16;
 
@@ -273,7 +274,13 @@ public final class ResponseReader {
       if (plan.throttle() != null) {
         plan.throttle().recordBytes(records.sizeBytes());
       }
-      return omitsEmptyBatches ? EmptyBatches.omitAllButLast(records) : records;
+      if (!omitsEmptyBatches) {
+        return records;
+      }
+      Records kept = EmptyBatches.omitAllButLast(records);
+      return fetcher.version() <= LAST_KAFKA_GO_VERSION && EmptyBatches.hasOnlyEmptyBatches(kept)
+          ? EmptyBatches.appendIncompleteBatch(kept)
+          : kept;
     }
 
     /** Returns null if the read needs the disk and must not block. */

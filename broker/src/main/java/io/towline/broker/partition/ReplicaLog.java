@@ -46,6 +46,7 @@ public final class ReplicaLog {
   private @Nullable TransactionRebuild rebuild;
   private @Nullable StrayCopy strayCopy;
   private @Nullable DiscardedState discarded;
+  private @Nullable DiscardedLog discardedLog;
 
   private final LogCopy logCopy = new LogCopy();
 
@@ -123,7 +124,9 @@ public final class ReplicaLog {
 
   /** Returns whether this closed log still had committed records to save that its leader lacks. */
   public boolean cancelStrayCopy() {
-    return strayCopy != null && strayCopy.cancel();
+    boolean isIncomplete = strayCopy != null && !strayCopy.isTemporary() && strayCopy.cancel();
+    replaceStrayCopy(null);
+    return isIncomplete;
   }
 
   /** Extends this copy of {@code source} by {@code batches}, which were read after its end. */
@@ -302,11 +305,12 @@ public final class ReplicaLog {
         // The leader's log starts inside this batch.
         restartWithProducers(batch.baseOffset());
       }
+      if (discardedLog != null && discardedLog.mayHaveOnlyCopy(batch, log.getEndOffset())) {
+        keepDiscardedLog();
+      }
       if (LogCopy.hasGap(log.getEndOffset(), batch)
           && !logCopy.allowsGap(log.getEndOffset(), leaderEpoch, response.highWatermark())) {
-        // A filler, or any gap without compaction, shows that the leader may have lost segments.
-        if ((LogCopy.isFiller(batch) || !log.getPolicy().compacts())
-            && !saveCommittedRecords(log.getStartOffset(), "its leader has a gap")) {
+        if (!saveLogBeforeNewCopy(batch, leaderEpoch)) {
           return false;
         }
         LOG.info(
@@ -328,7 +332,65 @@ public final class ReplicaLog {
       log.setHighWatermark(highWatermark);
     }
     advanceStartOffset(Math.min(response.logStartOffset(), log.getHighWatermark()));
+    resolveDiscardedLog(leaderEpoch);
+    if (strayCopy != null && !strayCopy.includesOffset(Long.MAX_VALUE)) {
+      replaceStrayCopy(null);
+    }
     return true;
+  }
+
+  /** Returns whether the log may be discarded because of the gap in or before {@code batch}. */
+  private boolean saveLogBeforeNewCopy(RecordBatch batch, int leaderEpoch) {
+    // A filler, or any gap without compaction, shows that the leader may have lost segments.
+    if (LogCopy.isFiller(batch) || !log.getPolicy().compacts()) {
+      return saveCommittedRecords(log.getStartOffset(), "its leader has a gap");
+    }
+    resolveDiscardedLog(leaderEpoch);
+    if (discardedLog != null || !hasCommittedRecords(log.getStartOffset())) {
+      return true;
+    }
+    if (strayCopy == null || !strayCopy.includesOffset(log.getStartOffset())) {
+      replaceStrayCopy(store.copyToTemporaryStray(log));
+    }
+    StrayCopy copy = Objects.requireNonNull(strayCopy);
+    if (!copy.isDurable()) {
+      return copy.lacksSpace();
+    }
+    if (copy.isTemporary()) {
+      discardedLog = new DiscardedLog(copy, log.getRevision(), leaderEpoch);
+      strayCopy = null;
+    }
+    return true;
+  }
+
+  /** Removes a temporary stray whose log was not discarded after all. */
+  private void replaceStrayCopy(@Nullable StrayCopy next) {
+    if (strayCopy != null && strayCopy.isTemporary()) {
+      store.removeStray(strayCopy);
+    }
+    strayCopy = next;
+  }
+
+  private void resolveDiscardedLog(int leaderEpoch) {
+    if (discardedLog == null || log.getEndOffset() < discardedLog.end().endOffset()) {
+      return;
+    }
+    if (discardedLog.isRedundant(log, leaderEpoch)) {
+      store.removeStray(discardedLog.stray());
+      discardedLog = null;
+    } else {
+      keepDiscardedLog();
+    }
+  }
+
+  private void keepDiscardedLog() {
+    if (discardedLog != null) {
+      LOG.error(
+          "Keeping {}: the leader of {} may lack some of its committed records",
+          discardedLog.stray().getDirectory(),
+          this);
+      discardedLog = null;
+    }
   }
 
   /**
@@ -437,15 +499,20 @@ public final class ReplicaLog {
    * requires a copy in a stray directory, which this starts.
    */
   private boolean saveCommittedRecords(long offset, String reason) {
-    long committedOffset =
-        log.getOrigin() == LogOrigin.ADOPTED ? log.getEndOffset() : log.getHighWatermark();
-    if (Math.max(offset, log.getStartOffset()) >= committedOffset) {
+    if (!hasCommittedRecords(offset)) {
       return true;
     }
-    if (strayCopy == null || !strayCopy.includesOffset(offset)) {
-      strayCopy = store.copyToStray(log, offset, reason);
+    keepDiscardedLog();
+    if (strayCopy == null || !strayCopy.includesOffset(offset) || strayCopy.isTemporary()) {
+      replaceStrayCopy(store.copyToStray(log, offset, reason));
     }
-    return strayCopy.isDurable();
+    return Objects.requireNonNull(strayCopy).isDurable();
+  }
+
+  private boolean hasCommittedRecords(long offset) {
+    long committedOffset =
+        log.getOrigin() == LogOrigin.ADOPTED ? log.getEndOffset() : log.getHighWatermark();
+    return Math.max(offset, log.getStartOffset()) < committedOffset;
   }
 
   private boolean tryTruncate(long offset, Executor diskExecutor) {

@@ -9,6 +9,8 @@ import io.towline.metadata.Broker;
 import io.towline.network.Futures;
 import io.towline.network.RequestSender;
 import io.towline.network.VersionRange;
+import io.towline.node.BuildId;
+import io.towline.node.IncarnationIds;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.MalformedInputException;
 import io.towline.protocol.Records;
@@ -28,6 +30,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.function.IntSupplier;
@@ -46,6 +49,7 @@ final class LeaderFetcher {
   private static final long MAX_THROTTLE_STEP_MS = 1_000;
   private static final long OVERLOAD_BACKOFF_MS = 2;
   private static final int TIMEOUT_MS = 30_000;
+  private static final long RELISTING_INTERVAL_MS = 5_000;
 
   /** Earlier versions lack topic ids. */
   static final VersionRange VERSIONS = VersionRange.atLeast(13);
@@ -100,6 +104,7 @@ final class LeaderFetcher {
 
   private final Backoff reconnectBackoff = new Backoff();
   private long reconnectMs = Long.MIN_VALUE;
+  private long nextRelistingMs = Long.MIN_VALUE;
 
   LeaderFetcher(
       LocalBroker broker,
@@ -179,6 +184,7 @@ final class LeaderFetcher {
       return;
     }
     overloadedStore = null;
+    relistPartitions(nowMs);
     while (!delays.isEmpty() && canResume(delays.element(), nowMs)) {
       Entry entry = delays.remove().entry;
       if (entry.equals(entries.get(entry.replica.getId())) && !delayIfThrottled(entry)) {
@@ -224,6 +230,23 @@ final class LeaderFetcher {
    */
   private boolean canResume(Delay delay, long nowMs) {
     return delay.untilMs <= nowMs && !forgotten.contains(delay.entry.replica.getId());
+  }
+
+  /** Release 0.2.0 reports what retention has deleted from an idle partition only on request. */
+  private void relistPartitions(long nowMs) {
+    if (nowMs < nextRelistingMs) {
+      return;
+    }
+    nextRelistingMs = nowMs + RELISTING_INTERVAL_MS;
+    Broker leader = broker.getImage().getBroker(leaderId);
+    if (leader != null
+        && !IncarnationIds.findBuild(leader.incarnationId()).equals(Optional.of(BuildId.CURRENT))) {
+      listSessionEntries();
+    }
+  }
+
+  private void listSessionEntries() {
+    entries.values().stream().filter(entry -> entry.position != null).forEach(changed::add);
   }
 
   private boolean hasSessionEntry() {
@@ -473,6 +496,6 @@ final class LeaderFetcher {
     sessionId = 0;
     sessionEpoch = 0;
     forgotten.clear();
-    entries.values().stream().filter(entry -> entry.position != null).forEach(changed::add);
+    listSessionEntries();
   }
 }

@@ -9,6 +9,7 @@ import io.towline.network.Network;
 import io.towline.server.client.QuorumClient;
 import io.towline.server.client.ToolClient;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,18 +20,33 @@ public final class ConversionCheck {
 
   private ConversionCheck() {}
 
-  /** Throws if the cluster uses what only stock brokers serve. */
+  /** Throws if the cluster uses what only stock brokers serve or enforce. */
   public static void requireAdmission(Config config, String clusterId, Network network)
       throws IOException {
-    int brokerId = config.get(NodeSettings.NODE_ID);
     MetadataImage stored =
         new StoredMetadata(NodeSettings.getMetadataDirectory(config)).replayUntilDamage();
     try {
-      StockFeatureCheck.requireAdmission(stored, brokerId, network);
+      checkImage(config, stored, network);
     } catch (BrokerStartException refusal) {
       // The stored copy lacks what the operator has deleted since the broker stopped.
-      StockFeatureCheck.requireAdmission(
-          readQuorumImage(config, clusterId).orElseThrow(() -> refusal), brokerId, network);
+      checkImage(config, readQuorumImage(config, clusterId).orElseThrow(() -> refusal), network);
+    }
+  }
+
+  private static void checkImage(Config config, MetadataImage image, Network network)
+      throws BrokerStartException {
+    StockFeatureCheck.requireAdmission(image, config.get(NodeSettings.NODE_ID), network);
+    checkTimestamps(config, image);
+  }
+
+  static void checkTimestamps(Config config, MetadataImage image) throws BrokerStartException {
+    var failures = new ArrayList<String>();
+    TimestampChecks.checkLimits(
+        config, image, failures::add, warning -> LOG.warn("Timestamp limits: {}", warning));
+    if (!failures.isEmpty()) {
+      throw new BrokerStartException(
+          "Broker %d cannot run Towline: %s. Run towline preflight for all findings."
+              .formatted(config.get(NodeSettings.NODE_ID), failures.getFirst()));
     }
   }
 

@@ -11,6 +11,7 @@ import io.towline.metadata.config.TopicConfigs;
 import io.towline.metadata.feature.Feature;
 import io.towline.metadata.feature.MetadataVersion;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /** The timestamp limits that change when a broker leaves Kafka 3.9, for Towline or for 4.0. */
 final class TimestampChecks {
@@ -23,6 +24,11 @@ final class TimestampChecks {
 
   /** Reports nothing unless the node of {@code config} is registered as a 3.9 broker. */
   static void checkLimits(Config config, MetadataImage image, Findings findings) {
+    checkLimits(config, image, findings::reportFailure, findings::reportWarning);
+  }
+
+  static void checkLimits(
+      Config config, MetadataImage image, Consumer<String> failures, Consumer<String> warnings) {
     Broker broker = image.getBroker(config.get(NodeSettings.NODE_ID));
     if (broker == null
         || Feature.isSupported(
@@ -34,21 +40,22 @@ final class TimestampChecks {
             .resolveConfig(key -> key.startsWith(BROKER_PREFIX))
             .values();
     if (dependsOnDifference(defaults, BROKER_PREFIX)) {
-      findings.reportFailure(describeReplacement("this broker", BROKER_PREFIX));
+      failures.accept(describeReplacement("this broker", BROKER_PREFIX));
     } else if (!defaults.containsKey(BROKER_PREFIX + AFTER_KEY)) {
-      findings.reportWarning(
+      warnings.accept(
           "unlike Kafka 3.9, Towline refuses timestamps over an hour ahead; to accept them, set %s%s=%d"
               .formatted(BROKER_PREFIX, AFTER_KEY, Long.MAX_VALUE));
     }
     for (Topic topic : image.getTopics()) {
       if (dependsOnDifference(image.configs().get(ConfigResource.ofTopic(topic.name())), "")) {
-        findings.reportFailure(describeReplacement("topic " + topic.name(), ""));
+        failures.accept(describeReplacement("topic " + topic.name(), ""));
       }
     }
   }
 
   private static boolean dependsOnDifference(Map<String, String> values, String prefix) {
-    return values.containsKey(prefix + DIFFERENCE_KEY)
+    String unlimited = Long.toString(Long.MAX_VALUE);
+    return !values.getOrDefault(prefix + DIFFERENCE_KEY, unlimited).strip().equals(unlimited)
         && !(values.containsKey(prefix + BEFORE_KEY) && values.containsKey(prefix + AFTER_KEY));
   }
 

@@ -1,7 +1,9 @@
 package io.towline.server.inspect;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.towline.broker.lifecycle.BrokerStartException;
 import io.towline.config.Config;
 import io.towline.metadata.ConfigResource;
 import io.towline.metadata.MetadataImage;
@@ -13,10 +15,13 @@ import io.towline.protocol.metadata.SupportedFeature;
 import io.towline.protocol.metadata.TopicRecord;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class TimestampChecksTest {
+  private static final Config CONFIG = new Config("node.properties", Map.of("node.id", "1"));
+
   @ParameterizedTest
   @CsvSource({
     "21, difference, false",
@@ -26,6 +31,23 @@ class TimestampChecksTest {
   })
   void failsIfTheSwapWouldDropATopicsLimit(
       short brokerLevel, String limitNames, boolean isPassing) {
+    MetadataImage image = createImage(brokerLevel, limitNames);
+    var findings = new Findings();
+
+    assertThat(
+            findings.runCheck("test", () -> TimestampChecks.checkLimits(CONFIG, image, findings)))
+        .isEqualTo(isPassing);
+  }
+
+  @Test
+  void refusesAFirstStartThatWouldDropATopicsLimit() {
+    assertThatThrownBy(
+            () -> ConversionCheck.checkTimestamps(CONFIG, createImage((short) 21, "difference")))
+        .isInstanceOf(BrokerStartException.class)
+        .hasMessageContaining("topic orders has message.timestamp.difference.max.ms");
+  }
+
+  private static MetadataImage createImage(short brokerLevel, String limitNames) {
     MetadataImageBuilder builder = MetadataImage.EMPTY.toBuilder();
     builder.replay(
         new RegisterBrokerRecordBuilder()
@@ -41,12 +63,6 @@ class TimestampChecksTest {
               "message.timestamp.%s.max.ms".formatted(name),
               "60000"));
     }
-    var config = new Config("node.properties", Map.of("node.id", "1"));
-    var findings = new Findings();
-
-    assertThat(
-            findings.runCheck(
-                "test", () -> TimestampChecks.checkLimits(config, builder.build(), findings)))
-        .isEqualTo(isPassing);
+    return builder.build();
   }
 }

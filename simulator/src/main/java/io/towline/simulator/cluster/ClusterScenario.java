@@ -1,6 +1,5 @@
 package io.towline.simulator.cluster;
 
-import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.broker.lifecycle.LifecycleSettings;
@@ -24,6 +23,7 @@ import io.towline.simulator.quorum.QuorumCluster;
 import io.towline.storage.StorageSettings;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
@@ -49,7 +49,7 @@ public final class ClusterScenario implements Scenario {
   }
 
   private ClusterScenario(boolean hasTransactions, boolean hasCompaction) {
-this.hasCompaction = hasCompaction;
+    this.hasCompaction = hasCompaction;
     this.hasTransactions = hasTransactions;
   }
 

@@ -1,30 +1,30 @@
 package io.towline.simulator.cluster;
 
-import java.io.UncheckedIOException;
-import java.io.IOException;
-import java.nio.ByteBuffer;
-import io.towline.simulator.check.SafetyViolation;
-import io.towline.protocol.ErrorCode;
-import io.towline.protocol.record.RecordCursor;
-import io.towline.protocol.record.RecordBatchBuilder;
-import io.towline.protocol.record.RecordBatch;
-import io.towline.protocol.Records;
-import io.towline.protocol.message.data.ProduceResponse;
-import io.towline.protocol.message.data.ProduceRequest;
-import io.towline.protocol.message.topic.CreateTopicsRequest;
-import io.towline.metadata.Partition;
-import io.towline.metadata.Topic;
-import java.util.function.Consumer;
-import java.util.Arrays;
-import java.util.List;
-import java.util.TreeMap;
-import java.util.Map;
-import io.towline.broker.partition.PartitionReplica;
-import io.towline.broker.partition.PartitionId;
-import io.towline.simulator.engine.Scheduler;
 import static java.util.Objects.requireNonNull;
 
+import io.towline.broker.partition.PartitionId;
+import io.towline.broker.partition.PartitionReplica;
+import io.towline.metadata.Partition;
+import io.towline.metadata.Topic;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Records;
+import io.towline.protocol.message.data.ProduceRequest;
+import io.towline.protocol.message.data.ProduceResponse;
+import io.towline.protocol.message.topic.CreateTopicsRequest;
+import io.towline.protocol.record.RecordBatch;
+import io.towline.protocol.record.RecordBatchBuilder;
+import io.towline.protocol.record.RecordCursor;
+import io.towline.simulator.check.SafetyViolation;
+import io.towline.simulator.engine.Scheduler;
 import io.towline.storage.log.PartitionLog;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /**
  * Writes and deletes a few keys of one compacted partition, while the brokers compact it and move

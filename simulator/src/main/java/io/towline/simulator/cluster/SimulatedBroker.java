@@ -1,11 +1,5 @@
 package io.towline.simulator.cluster;
 
-import io.towline.storage.log.Log;
-import java.util.Comparator;
-import io.towline.protocol.message.data.AlterReplicaLogDirsRequest;
-import io.towline.storage.store.LogStores;
-import java.util.LinkedHashMap;
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.broker.coordinator.CoordinatorThread;
@@ -39,6 +33,7 @@ import io.towline.protocol.Api;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
 import io.towline.protocol.Uuid;
+import io.towline.protocol.message.data.AlterReplicaLogDirsRequest;
 import io.towline.protocol.message.quorum.DescribeQuorumRequest;
 import io.towline.protocol.message.quorum.DescribeQuorumResponse;
 import io.towline.protocol.message.topic.CreateTopicsRequest;
@@ -51,12 +46,17 @@ import io.towline.simulator.engine.Call;
 import io.towline.simulator.engine.Machine;
 import io.towline.simulator.quorum.QuorumCluster;
 import io.towline.simulator.quorum.ReplicaHost;
+import io.towline.storage.log.Log;
 import io.towline.storage.store.LogStore;
+import io.towline.storage.store.LogStores;
 import io.towline.storage.store.StoreConfig;
 import io.towline.storage.witness.WitnessLocation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -175,11 +175,14 @@ final class SimulatedBroker implements MetadataListener, Peers {
       Path target = cluster.getScheduler().pickRandom(stores).getDirectory();
       var directory = new AlterReplicaLogDirsRequest.Directory(target.toString(), List.of(topic));
       cluster.getScheduler().countEvent("move between directories");
-      cluster.getScheduler().trace(() -> "move %s on %d to %s".formatted(replica, brokerId, target));
+      cluster
+          .getScheduler()
+          .trace(() -> "move %s on %d to %s".formatted(replica, brokerId, target));
       var _ =
           requireNonNull(plane)
               .createLogDirsHandler()
-              .alterReplicaLogDirs(new AlterReplicaLogDirsRequest(List.of(directory)), Messages.CALLER);
+              .alterReplicaLogDirs(
+                  new AlterReplicaLogDirsRequest(List.of(directory)), Messages.CALLER);
     });
   }
 
@@ -437,8 +440,8 @@ final class SimulatedBroker implements MetadataListener, Peers {
   private void runOnStore(StoreTask task) {
     try {
       for (LogStore store : stores) {
- task.run(store);
-}
+        task.run(store);
+      }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

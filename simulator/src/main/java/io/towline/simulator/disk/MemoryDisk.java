@@ -178,6 +178,11 @@ public final class MemoryDisk implements Disk {
 
   /** This disk has no clock, so its files never age. */
   @Override
+  public synchronized long getUsableBytes(Path directory) {
+    return Math.max(0, capacityBytes - root.getSizeBytes());
+  }
+
+  @Override
   public long getModifiedTimeMs(Path path) {
     return Long.MAX_VALUE;
   }

@@ -5,6 +5,9 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.towline.broker.fetch.ConsumerConfirmations;
+import io.towline.broker.fetch.FetchOrigin;
+import io.towline.network.RequestMemory;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.data.ProduceResponse;
 import io.towline.protocol.message.fetch.FetchRequest;
@@ -22,7 +25,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -146,6 +151,29 @@ class CompactedReplicationTest {
     assertThat(fetchBatches(100))
         .map(RecordBatch::recordCount, RecordBatch::endOffset)
         .containsExactly(tuple(0, 10L));
+
+    // kafka-go keeps its position only if the response seems to be cut off.
+    var result = new CompletableFuture<FetchResponse>();
+    ScriptedBroker leader = cluster.getBroker(1);
+    var origin =
+        new FetchOrigin(
+            ScriptedBroker.CALLER,
+            (short) 10,
+            ScriptedBroker.LISTENER,
+            leader.getScheduler(),
+            new ConsumerConfirmations(),
+            RequestMemory.UNCOUNTED,
+            result::complete);
+    leader
+        .getPlane()
+        .getFetchHandler()
+        .handle(
+            Batches.buildFetch(cluster.getTopicId(), Batches.createPosition(0, 0)).build(), origin);
+    FetchResponse.Partition response =
+        cluster.awaitResponse(result).responses().getFirst().partitions().getFirst();
+    ByteBuffer bytes = Objects.requireNonNull(response.records()).toBuffer();
+    assertThat(RecordBatch.split(bytes)).map(RecordBatch::endOffset).containsExactly(10L);
+    assertThat(bytes.remaining()).isEqualTo(2 * RecordBatch.HEADER_BYTES);
   }
 
   private List<RecordBatch> fetchBatches(int maxBytes) {

@@ -1,11 +1,22 @@
 package io.towline.simulator.dataplane;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.towline.metadata.ConfigResource;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.metadata.ConfigRecord;
+import io.towline.protocol.metadata.RegisterBrokerRecordBuilder;
+import io.towline.protocol.record.RecordBatch;
+import io.towline.protocol.record.RecordBatchBuilder;
 import io.towline.storage.log.PartitionLog;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Open bugs. The final assertion of each test is the correct behavior, and is expected to fail. */
@@ -36,6 +47,88 @@ class KnownStorageBugsTest {
     assertThat(values).contains("later");
 
     assertThatThrownBy(() -> assertThat(values).contains("committed"))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  // journal/bug-M-8-slow-copy-from-stock.md
+  @Test
+  void copyFromAStockLeaderEndsAlthoughItOutlastsTheTombstones() throws IOException {
+    ScriptedBroker third = cluster.getBroker(3);
+    third.isIsolated = true;
+    cluster.electLeader(1, 1, 2);
+    cluster.setTopicConfig("cleanup.policy", "compact");
+    cluster.setTopicConfig("delete.retention.ms", "1000");
+    List<String> keys = List.of("a", "b", "c", "d", "d");
+    for (int sequence = 0; sequence < keys.size(); sequence++) {
+      cluster.writeAndCommit(
+          Batches.createKeyedBatch(keys.get(sequence), sequence, "v".repeat(2_000)));
+    }
+    // A stock leader has an incarnation id without Towline's mark.
+    cluster.applyRecord(
+        new RegisterBrokerRecordBuilder()
+            .setBrokerId(1)
+            .setBrokerEpoch(1)
+            .setFenced(false)
+            .build());
+    first.compactLog(Duration.ofDays(2));
+    cluster.setTopicConfig("follower.replication.throttled.replicas", "*");
+    cluster.applyRecord(
+        new ConfigRecord(
+            ConfigResource.BROKER, "3", "follower.replication.throttled.rate", "1000"));
+    third.isIsolated = false;
+    cluster.runFor(60_000);
+
+    assertThatThrownBy(() -> assertThat(cluster.getPartition().isr()).contains(3))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  // journal/bug-M-30-new-copy-refuses-retry.md
+  @Test
+  void newCopyOfALogThatStockHasCompactedConfirmsARetry() throws IOException {
+    cluster.setTopicConfig("cleanup.policy", "compact");
+    cluster.getBroker(2).isIsolated = true;
+    cluster.electLeader(1, 1, 3);
+    // Stock keeps no empty batches for retries.
+    first.getReplica(0).getLog().setSequenceRunSupplier(Map::of);
+    for (int sequence = 0; sequence < 4; sequence++) {
+      cluster.writeAndCommit(Batches.createKeyedBatch("key", sequence, "v"));
+    }
+    first.compactLog(Duration.ofDays(2));
+    cluster.getBroker(2).isIsolated = false;
+    cluster.electLeaderOnceInSync(2);
+    ErrorCode error =
+        cluster.awaitError(
+            cluster.getBroker(2).produce(-1, Batches.createKeyedBatch("key", 2, "v")));
+
+    assertThatThrownBy(() -> assertThat(error).isNotEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  // journal/bug-U-2-damaged-offset-in-gap.md
+  @Test
+  void conversionDetectsABaseOffsetThatMovedWithinAGap() throws IOException {
+    cluster.setTopicConfig("cleanup.policy", "compact");
+    for (String key : List.of("b", "b", "a", "b", "b")) {
+      cluster.writeAndCommit(
+          new RecordBatchBuilder()
+              .append(Batches.TIMESTAMP, UTF_8.encode(key), UTF_8.encode(key))
+              .build(0, -1));
+    }
+    first.compactLog(Duration.ofDays(2));
+    Path segment = StockFiles.getPath(first.getReplica(0).getLog().getDirectory(), 0, ".log");
+    StockFiles.stopAsStock(first);
+    cluster.electLeader(2, 2, 3);
+    byte[] content = first.disk.readAll(segment);
+    RecordBatch damaged = RecordBatch.split(ByteBuffer.wrap(content)).get(1);
+    assertThat(damaged.baseOffset()).isEqualTo(2);
+    damaged.setBaseOffset(3);
+    first.disk.replace(segment, content);
+    StockFiles.convertDirectory(first);
+    cluster.start(1);
+    cluster.electLeaderOnceInSync(1);
+    List<String> values = Batches.readValues(cluster.fetchAsConsumer(1, 3));
+
+    assertThatThrownBy(() -> assertThat(values).doesNotContain("a"))
         .isInstanceOf(AssertionError.class);
   }
 }

@@ -3,8 +3,10 @@ package io.towline.simulator.dataplane;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.broker.lifecycle.ControllerClock;
+import io.towline.broker.partition.PartitionReplica;
 import io.towline.metadata.MetadataImage;
 import io.towline.node.follower.MetadataUpdate;
+import io.towline.protocol.metadata.RegisterBrokerRecordBuilder;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 
@@ -20,6 +22,36 @@ class RetentionTest {
   void deletesOnTheLeaderAndThenOnItsIdleFollowers() throws IOException {
     applyRetention(1);
     assertStartOffsets(1);
+  }
+
+  /** Release 0.2.0 reports a start offset only for a partition that a request lists. */
+  @Test
+  void learnsTheStartOffsetOfAnIdlePartitionFromALeaderOfAnotherBuild() {
+    cluster.applyRecord(
+        new RegisterBrokerRecordBuilder()
+            .setBrokerId(1)
+            .setBrokerEpoch(1)
+            .setFenced(false)
+            .build());
+    cluster.runFor(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
+
+    cluster.getBroker(1).getReplica(0).getLog().deletePrefix(1);
+    cluster.runFor(6_000);
+
+    assertStartOffsets(1);
+  }
+
+  @Test
+  void countsAFollowersStartOffsetOnlyOnceItIsDurable() {
+    PartitionReplica leader = cluster.getBroker(1).getReplica(0);
+    cluster.getBroker(2).isDiskStalled = true;
+    leader.deleteRecords(1);
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+    assertThat(leader.getLowWatermark()).isZero();
+
+    cluster.getBroker(2).isDiskStalled = false;
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+    assertThat(leader.getLowWatermark()).isOne();
   }
 
   @Test

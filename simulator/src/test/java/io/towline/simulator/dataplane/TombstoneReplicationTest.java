@@ -11,8 +11,10 @@ import io.towline.protocol.record.RecordCursor;
 import io.towline.simulator.disk.MemoryDisk;
 import io.towline.storage.log.FollowerOffsets;
 import io.towline.storage.log.PartitionLog;
+import io.towline.storage.segment.DirectoryNames;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -195,6 +197,63 @@ class TombstoneReplicationTest {
   }
 
   @Test
+  void keepsADiscardedLogAsAStrayUntilTheNewCopyHasItsOffsets() throws IOException {
+    restartCopyUnderThrottle();
+    assertThat(readKeys(3)).containsExactly("first");
+    assertThat(listStrays())
+        .singleElement()
+        .satisfies(stray ->
+            assertThat(third.disk.readAll(StockFiles.getPath(stray, 0, ".log")))
+                .hasSizeGreaterThan(3 * LARGE_VALUE.length()));
+
+    cluster.setTopicConfig("follower.replication.throttled.replicas", "");
+    waitUntilInSync();
+    third.getReplica(0).getStore().removeDeletedFiles();
+
+    assertThat(third.disk.list(third.paths.getFirst()))
+        .noneMatch(path -> path.toString().contains(ScriptedCluster.TOPIC + "-0."));
+  }
+
+  @Test
+  void keepsADiscardedLogIfTheNextLeaderLacksItsRecords() throws IOException {
+    restartCopyUnderThrottle();
+    cluster.setTopicConfig("min.insync.replicas", "1");
+    cluster.getBroker(1).losePower();
+    cluster.getBroker(2).losePower();
+    cluster.electLeader(3, 3);
+    for (int count = 0; count < 5; count++) {
+      writeBatch("other=1");
+    }
+    cluster.getBroker(2).disk.erase(cluster.getBroker(2).paths.getFirst());
+    cluster.start(2);
+    cluster.runFor(2 * ScriptedCluster.MAX_LAG_MS);
+    cluster.electLeader(2, 2, 3);
+    writeBatch("other=2");
+
+    assertThat(listStrays()).hasSize(1);
+  }
+
+  @Test
+  void copiesAgainOnAVolumeWithoutSpaceForAStray() throws IOException {
+    for (int count = 0; count < 10; count++) {
+      writeBatch(count + "=" + LARGE_VALUE.repeat(10));
+    }
+    third.isIsolated = true;
+    cluster.electLeader(1, 1, 2);
+    writeBatch("0");
+    writeBatch("later=1");
+    expireTombstones(1);
+    third.getReplica(0).getStore().checkpoint();
+    long usedBytes = Long.MAX_VALUE - third.disk.getUsableBytes(third.paths.getFirst());
+    third.disk.setCapacityBytes(usedBytes + 1_500_000);
+    third.isIsolated = false;
+
+    waitUntilInSync();
+
+    assertThat(readKeys(3)).hasSize(10).doesNotContain("0");
+  }
+
+  @Test
   void avoidsAFullCopyAfterAShortOutage() throws IOException {
     writeBatch("key=1");
     third.losePower();
@@ -207,6 +266,30 @@ class TombstoneReplicationTest {
     assertThat(third.readLog()).containsExactly("1", "2", "3");
     cluster.getBroker(1).compactLog(Duration.ofMinutes(11));
     assertThat(cluster.getBroker(1).readLog()).containsExactly("3");
+  }
+
+  private void restartCopyUnderThrottle() throws IOException {
+    for (String key : List.of("first", "second", "deleted")) {
+      writeBatch(key + "=" + LARGE_VALUE);
+    }
+    cluster.runFor(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
+    third.isIsolated = true;
+    cluster.electLeader(1, 1, 2);
+    writeBatch("deleted");
+    writeBatch("later=1");
+    expireTombstones(1);
+    cluster.setTopicConfig("follower.replication.throttled.replicas", "*");
+    cluster.applyRecord(
+        new ConfigRecord(
+            ConfigResource.BROKER, "3", "follower.replication.throttled.rate", "1000"));
+    third.isIsolated = false;
+    cluster.runFor(2 * ScriptedCluster.MAX_LAG_MS);
+  }
+
+  private List<Path> listStrays() throws IOException {
+    return third.disk.list(third.paths.getFirst()).stream()
+        .filter(DirectoryNames::isStray)
+        .toList();
   }
 
   /** A record without {@code =} is a tombstone. */

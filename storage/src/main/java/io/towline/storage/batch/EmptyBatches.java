@@ -46,6 +46,21 @@ public final class EmptyBatches {
     return Records.concatenate(kept);
   }
 
+  /**
+   * Appends the header of an incomplete batch, which every consumer ignores, to empty {@code
+   * records}. kafka-go keeps its position after such a response, and otherwise rewinds to offset 1.
+   */
+  public static Records appendIncompleteBatch(Records records) {
+    var buffers = new ArrayList<>(Batches.listBuffers(records));
+    RecordBatch last = RecordBatch.split(buffers.getLast()).getLast();
+    buffers.add(
+        new RecordBatchBuilder()
+            .append(Batches.NO_TIMESTAMP, null, null)
+            .build(last.endOffset(), last.leaderEpoch())
+            .slice(0, RecordBatch.HEADER_BYTES));
+    return Records.concatenate(buffers);
+  }
+
   /** Returns whether {@code records} has at least one batch, and no batch with a record. */
   public static boolean hasOnlyEmptyBatches(Records records) {
     for (ByteBuffer bytes : Batches.listBuffers(records)) {

@@ -26,6 +26,9 @@ public interface Disk {
   /** Returns false for a file or an absent {@code path}, and throws at any other error. */
   boolean isDirectory(Path path) throws IOException;
 
+  /** Returns the free space of the file system that holds {@code directory}. */
+  long getUsableBytes(Path directory) throws IOException;
+
   long getModifiedTimeMs(Path path) throws IOException;
 
   void setModifiedTimeMs(Path path, long timeMs) throws IOException;

@@ -59,6 +59,11 @@ public final class LocalDisk implements Disk {
   }
 
   @Override
+  public long getUsableBytes(Path directory) {
+    return directory.toFile().getUsableSpace();
+  }
+
+  @Override
   public long getModifiedTimeMs(Path path) throws IOException {
     return Files.getLastModifiedTime(path).toMillis();
   }

@@ -38,6 +38,7 @@ public final class DirectoryNames {
               "\\d{20}\\.log(\\.cleaned|\\.deleted)?",
               "partition\\.metadata(\\.tmp)?",
               "towline-gap",
+              StrayMarker.FILE_NAME,
               TOWLINE_FILE_NAME.pattern(),
               STOCK_FILE_NAME.pattern()));
 
@@ -79,7 +80,7 @@ public final class DirectoryNames {
   /**
    * Renames the directory of a deleted log, without a sync. Only the new name permits its removal.
    */
-  static Path renameToDeleted(Disk disk, Path directory) throws IOException {
+  public static Path renameToDeleted(Disk disk, Path directory) throws IOException {
     Path deleted = findUnusedSibling(disk, directory, DELETED_SUFFIX);
     disk.rename(directory, deleted);
     return deleted;

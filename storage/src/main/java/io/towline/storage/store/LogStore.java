@@ -78,6 +78,11 @@ public final class LogStore implements Closeable {
   /** Each log waits for its copy before it changes again. */
   private final Queue<StrayCopy> strayCopies = new ConcurrentLinkedQueue<>();
 
+  private final Queue<StrayCopy> redundantStrays = new ConcurrentLinkedQueue<>();
+
+  /** Only {@link #writeStrayCopies} uses it. */
+  private long temporaryStrayBytes;
+
   @GuardedBy("itself")
   private final SequencedMap<PartitionLog, Long> truncationReads = new LinkedHashMap<>();
 
@@ -245,7 +250,22 @@ public final class LogStore implements Closeable {
    * background.
    */
   public StrayCopy copyToStray(PartitionLog log, long offset, String reason) {
-    var copy = new StrayCopy(log, offset, reason);
+    return scheduleCopy(new StrayCopy(log, offset, reason));
+  }
+
+  /** Starts to copy all of {@code log} to a stray that {@link #removeStray} later removes. */
+  public StrayCopy copyToTemporaryStray(PartitionLog log) {
+    return scheduleCopy(new StrayCopy(log, log.getStartOffset(), null));
+  }
+
+  /** Removes the directory of a temporary {@code copy}, in the background. */
+  public void removeStray(StrayCopy copy) {
+    var _ = copy.cancel();
+    redundantStrays.add(copy);
+    workers.signalStrayWriter();
+  }
+
+  private StrayCopy scheduleCopy(StrayCopy copy) {
     strayCopies.add(copy);
     workers.signalStrayWriter();
     return copy;
@@ -369,7 +389,17 @@ public final class LogStore implements Closeable {
     for (StrayCopy copy = strayCopies.poll();
         copy != null && !workers.isStopping();
         copy = strayCopies.poll()) {
-      copy.writeFiles(files.getDisk(), workers::isStopping);
+      copy.writeFiles(files.getDisk(), temporaryStrayBytes, workers::isStopping);
+      temporaryStrayBytes += copy.isTemporary() && copy.isDurable() ? copy.getSizeBytes() : 0;
+    }
+    for (StrayCopy copy = redundantStrays.poll(); copy != null; copy = redundantStrays.poll()) {
+      temporaryStrayBytes -= copy.isDurable() ? copy.getSizeBytes() : 0;
+      Path stray = copy.getDirectory();
+      // An operator may have moved it.
+      if (stray != null && files.getDisk().exists(stray)) {
+        remover.addPath(DirectoryNames.renameToDeleted(files.getDisk(), stray));
+        workers.signalRemover();
+      }
     }
   }
 

@@ -15,6 +15,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,17 +26,24 @@ public final class StrayCopy {
   private final PartitionLog log;
   private final long startOffset;
   private final long endOffset;
+  private final long sizeBytes;
   private final long truncationCount;
-  private final String reason;
+
+  /** Why the leader lacks the records, or null for a temporary copy. */
+  private final @Nullable String reason;
+
+  private volatile @Nullable Path directory;
+  private volatile boolean lacksSpace;
   private volatile boolean isDurable;
   private volatile boolean isCanceled;
 
-  StrayCopy(PartitionLog log, long startOffset, String reason) {
+  StrayCopy(PartitionLog log, long startOffset, @Nullable String reason) {
     this.log = log;
     this.startOffset = startOffset;
     this.reason = reason;
     synchronized (log) {
       endOffset = log.getEndOffset();
+      sizeBytes = log.getSizeBytes();
       truncationCount = log.getSegments().getTruncationCount();
     }
   }
@@ -54,6 +62,20 @@ public final class StrayCopy {
     return isDurable;
   }
 
+  public boolean isTemporary() {
+    return reason == null;
+  }
+
+  /** Whether this temporary copy was omitted, because it could have filled the volume. */
+  public boolean lacksSpace() {
+    return lacksSpace;
+  }
+
+  /** Returns null until the copy has started. */
+  public @Nullable Path getDirectory() {
+    return directory;
+  }
+
   /** Ends the copy before its log is removed, and returns whether it may be incomplete. */
   public boolean cancel() {
     boolean isIncomplete = !isDurable && includesOffset(startOffset);
@@ -61,20 +83,44 @@ public final class StrayCopy {
     return isIncomplete;
   }
 
-  /** A copy that ends early has no {@code partition.metadata}, and the log keeps its records. */
-  void writeFiles(Disk disk, BooleanSupplier isStopping) throws IOException {
+  long getSizeBytes() {
+    return sizeBytes;
+  }
+
+  /**
+   * A copy that ends early has no {@code partition.metadata}, and the log keeps its records.
+   *
+   * @param reservedBytes what the logs of the existing temporary strays have yet to fetch, at most
+   */
+  void writeFiles(Disk disk, long reservedBytes, BooleanSupplier isStopping) throws IOException {
     if (!includesOffset(startOffset)) {
       return;
     }
+    long usableBytes = disk.getUsableBytes(Disk.getParent(log.getDirectory()));
+    // Half of the free space stays for the other logs.
+    if (isTemporary() && reservedBytes + sizeBytes > usableBytes / 2) {
+      LOG.error(
+          "{} is copied again without a stray of its {} bytes: its volume has only {} bytes free",
+          log.getDirectory(),
+          sizeBytes,
+          usableBytes);
+      lacksSpace = true;
+      return;
+    }
     Path stray = DirectoryNames.createStray(disk, log.getDirectory());
+    directory = stray;
     long offset = Math.max(startOffset, log.getStartOffset());
-    LOG.error(
-        "{} loses committed records: {}. Keeping offsets {} to {} in {}",
-        log.getDirectory(),
-        reason,
-        offset,
-        endOffset - 1,
-        stray);
+    if (isTemporary()) {
+      LOG.warn("Keeping {} in {} until it is copied again", log.getDirectory(), stray);
+    } else {
+      LOG.error(
+          "{} loses committed records: {}. Keeping offsets {} to {} in {}",
+          log.getDirectory(),
+          reason,
+          offset,
+          endOffset - 1,
+          stray);
+    }
     while (offset < endOffset) {
       if (isStopping.getAsBoolean() || !includesOffset(startOffset)) {
         return;
