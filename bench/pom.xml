@@ -56,5 +56,11 @@
       <groupId>com.fasterxml.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
     </dependency>
+    <!-- Builds the distribution that ObserverBurstTest starts. -->
+    <dependency>
+      <groupId>io.towline</groupId>
+      <artifactId>towline-server</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -77,6 +77,15 @@ public final class Cluster implements AutoCloseable, ClientAccess {
     return getNodes().stream().filter(node -> node.getId() == id).findFirst().orElseThrow();
   }
 
+  /**
+   * Formats a broker that replaces {@code broker} as another machine would. It uses the last two
+   * ports of the block, and the caller must stop it.
+   */
+  public Node formatReplacement(Node broker) throws IOException {
+    return broker.formatReplacement(
+        ports.getPort(PortBlock.SIZE - 2), ports.getPort(PortBlock.SIZE - 1));
+  }
+
   public String getBootstrapServers() {
     return ClusterBuilder.joinNodes(brokers, Node::getAddress);
   }

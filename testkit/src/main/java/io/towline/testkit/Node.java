@@ -238,6 +238,26 @@ public final class Node {
     return "node " + id + " (" + distribution + ")";
   }
 
+  /** Formats a broker with this one's id and settings, in a subdirectory and on other ports. */
+  Node formatReplacement(int newPort, int newHttpPort) throws IOException {
+    Path newDirectory = Files.createDirectories(directory.resolve("replacement"));
+    var replacement = new Node(id, newPort, newHttpPort, newDirectory, distribution);
+    Files.writeString(replacement.getConfigFile(), Files.readString(getConfigFile()));
+    replacement.setProperty("listeners", "BROKER://" + replacement.getAddress());
+    replacement.setProperty("towline.http.listener", replacement.getHttpAddress());
+    replacement.setProperty("log.dirs", replacement.getDataDirectory().toString());
+    replacement.setProperty("towline.witness.dir", newDirectory.resolve("witness").toString());
+    replacement.launcher = launcher;
+    replacement.formatArguments =
+        formatArguments.stream()
+            .map(argument ->
+                argument.replace(
+                    getConfigFile().toString(), replacement.getConfigFile().toString()))
+            .toList();
+    replacement.formatStorage();
+    return replacement;
+  }
+
   void setFormatArguments(List<String> arguments) {
     formatArguments = arguments;
   }
@@ -264,7 +284,8 @@ public final class Node {
     return command;
   }
 
-  private ChildProcess detachProcess() {
+  /** Hands the process to the caller, which must close it. Its exit is then no crash. */
+  public ChildProcess detachProcess() {
     requireNoCrash();
     ChildProcess current = getProcess();
     process = null;

@@ -88,7 +88,7 @@ public final class TopicConfigs {
               MAX_ARRAY_LENGTH,
               1,
               MAX_ARRAY_LENGTH,
-              "The size limit after decompression."),
+              "The size limit after decompression. A Towline broker accepts at most 128 MiB."),
           "max.decompressed.message.bytes");
   public static final ConfigKey<List<String>> CLEANUP_POLICY =
       KEYS.add(

@@ -23,7 +23,7 @@ import picocli.CommandLine.Parameters;
     name = "server",
     description = {
       "Runs a node in the foreground.",
-      "SIGTERM hands over its leadership and stops it. Exit status: 2 for a configuration error, 70 for an internal error, 1 for another failure."
+      "SIGTERM hands over its leadership and stops it. Exit status: 2 for a configuration error, 70 for an internal error, 3 for heap exhaustion, 1 for another failure."
     },
     footer = {"", "Example:", "  towline server /etc/kafka/controller.properties"})
 final class ServerCommand implements Callable<Integer> {

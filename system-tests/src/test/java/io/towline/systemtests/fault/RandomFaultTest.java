@@ -1,5 +1,8 @@
 package io.towline.systemtests.fault;
 
+import java.util.stream.Collectors;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.testkit.check.Report;
@@ -26,7 +29,21 @@ class RandomFaultTest {
           FaultKind.KILL_ALL_AND_RESTORE,
           FaultKind.REBOOT_ALL_AND_RESTORE);
 
-  private static final Set<FaultKind> OTHER_FAULTS = EnumSet.complementOf(ROLLBACKS_AND_SLOW_NODES);
+  private static final Set<FaultKind> OTHER_FAULTS =
+      EnumSet.complementOf(ROLLBACKS_AND_SLOW_NODES).stream()
+          .filter(kind -> !kind.isBrokerSequence())
+          .collect(Collectors.toSet());
+
+  /** The faults that take no data from a node, since a stock broker does not sync. */
+  private static final Set<FaultKind> CRASHES_AND_PARTITIONS =
+      EnumSet.of(
+          FaultKind.KILL,
+          FaultKind.TERMINATE,
+          FaultKind.KILL_ALL,
+          FaultKind.PAUSE,
+          FaultKind.PARTITION,
+          FaultKind.PARTITION_PARTIAL,
+          FaultKind.ISOLATE_LEADER);
 
   @TempDir Path directory;
 
@@ -50,6 +67,35 @@ class RandomFaultTest {
   void keepsEveryGuaranteeWithThreeVotersUnderRollbacksAndSlowNodes() throws Exception {
     verifyReport(
         createRun(3, 0, Variant.FOLLOWER_READS).injectFaults(ROLLBACKS_AND_SLOW_NODES, 1, 1));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"STOCK_BROKERS", "MIXED_BROKERS"})
+  void keepsEveryGuaranteeWithStockBrokers(Variant brokers) throws Exception {
+    verifyReport(createRun(3, 0, brokers).injectFaults(CRASHES_AND_PARTITIONS, 1, 4));
+  }
+
+  @Test
+  void keepsEveryGuaranteeWhileTheMinimumIsrChanges() throws Exception {
+    var kinds =
+        Set.of(FaultKind.LOWER_MIN_ISR, FaultKind.RAISE_MIN_ISR);
+    verifyReport(createRun(3, 0).injectFaults(kinds, 1, 5));
+  }
+
+  @Test
+  void keepsEveryGuaranteeWhileReplicasProcessesAndDirectoriesAreReplaced() throws Exception {
+    var kinds =
+        Set.of(
+            FaultKind.CANCEL_REASSIGNMENT,
+            FaultKind.REPLACE_PROCESS,
+            FaultKind.REMOVE_DIRECTORY);
+    verifyReport(createRun(3, 0, Variant.NO_ELR).injectFaults(kinds, 1, 6));
+  }
+
+  @Test
+  void keepsEveryGuaranteeWhileProposalsAreDelayedAndReplicasMove() throws Exception {
+    var kinds = Set.of(FaultKind.DELAY_ISR_EXPANSION, FaultKind.MOVE_REPLICAS);
+    verifyReport(createRun(3, 0, Variant.NO_SUSPICION).injectFaults(kinds, 1, 7));
   }
 
   private FaultRun createRun(int controllerCount, int stockControllerCount, Variant... variants) {

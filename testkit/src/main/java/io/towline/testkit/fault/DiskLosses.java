@@ -39,13 +39,17 @@ final class DiskLosses {
 
   void wipeDisk(Node node, List<Node> killedNodes) throws IOException {
     control.stopNodes(killedNodes, Node::kill);
-    runShell(node, "rm -r data");
-    if (!random.nextBoolean()) {
-      node.deleteMemoryWitnesses();
-    }
-    node.formatStorage();
+    replaceDisk(node);
     control.startNodes(killedNodes);
     control.waitForRecovery(node);
+  }
+
+  void replaceDisk(Node stoppedNode) throws IOException {
+    runShell(stoppedNode, "rm -r data");
+    if (!random.nextBoolean()) {
+      stoppedNode.deleteMemoryWitnesses();
+    }
+    stoppedNode.formatStorage();
   }
 
   void deleteWitnesses() throws IOException {
@@ -128,7 +132,7 @@ final class DiskLosses {
     }
   }
 
-  private static void runShell(Node node, String script) {
+  static void runShell(Node node, String script) {
     ChildProcess.run(
             new ProcessBuilder("sh", "-c", script).directory(node.getDirectory().toFile()),
             node.getDirectory())

@@ -47,6 +47,9 @@ final class FaultInjector {
   private final HistoryWriter history;
   private final Random random;
   private final DiskLosses diskLosses;
+  private final ReplicationFaults replicationFaults;
+  private final DirectoryChanges directoryChanges;
+  private final BusiestPartition busiestPartition;
 
   FaultInjector(NodeControl control, List<Node> nodes, HistoryWriter history, long seed) {
     this.control = control;
@@ -56,6 +59,9 @@ final class FaultInjector {
     isControllerRole = nodes.equals(cluster.getControllers());
     random = new Random(seed);
     diskLosses = new DiskLosses(control, nodes, random);
+    replicationFaults = new ReplicationFaults(control);
+    directoryChanges = new DirectoryChanges(control, random);
+    busiestPartition = new BusiestPartition(cluster, history);
   }
 
   /** Injects each of {@code enabledKinds} once, in random order. */
@@ -63,6 +69,10 @@ final class FaultInjector {
     var kinds = new ArrayList<>(List.of(FaultKind.values()));
     kinds.removeIf(
         kind -> !enabledKinds.contains(kind) || !(isControllerRole || kind.appliesToBrokers()));
+    if (isControllerRole
+        || cluster.getNodes().stream().anyMatch(node -> node.getDistribution().isStock())) {
+      kinds.removeIf(FaultKind::isBrokerSequence);
+    }
     Collections.shuffle(kinds, random);
     for (FaultKind kind : kinds) {
       Waits.sleep(Duration.ofMillis(random.nextInt(MAX_GAP_MS)));
@@ -84,7 +94,7 @@ final class FaultInjector {
 
   private Node chooseFaultedNode(FaultKind kind) {
     if (kind == FaultKind.ISOLATE_LEADER || kind == FaultKind.LOSE_RESPONSES) {
-      return isControllerRole ? cluster.findLeader() : control.findBusiestLeader();
+      return isControllerRole ? cluster.findLeader() : busiestPartition.findLeader();
     }
     List<Node> eligible =
         nodes.stream()
@@ -167,6 +177,13 @@ final class FaultInjector {
               faultedNode, duration.dividedBy(2), kind == FaultKind.REBOOT_AND_RESTORE_DISK);
       case KILL_ALL_AND_RESTORE, REBOOT_ALL_AND_RESTORE ->
           diskLosses.restoreDuringOutage(faultedNode, kind == FaultKind.REBOOT_ALL_AND_RESTORE);
+      case LOWER_MIN_ISR -> replicationFaults.lowerMinIsr();
+      case RAISE_MIN_ISR -> replicationFaults.raiseMinIsr();
+      case DELAY_ISR_EXPANSION -> replicationFaults.delayIsrExpansion();
+      case CANCEL_REASSIGNMENT -> replicationFaults.cancelReassignment(diskLosses);
+      case REPLACE_PROCESS -> replicationFaults.replaceProcess();
+      case MOVE_REPLICAS -> directoryChanges.moveReplicas(busiestPartition.findLeader());
+      case REMOVE_DIRECTORY -> directoryChanges.removeDirectory(busiestPartition.findLeader());
     }
   }
 

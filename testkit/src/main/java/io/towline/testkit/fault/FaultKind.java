@@ -37,11 +37,43 @@ public enum FaultKind {
   /** Kills all nodes and wipes one of them, which then starts while no node leads. */
   KILL_ALL_AND_WIPE,
   /** Kills all controllers and deletes their witnesses, so that every Towline voter recovers. */
-  DELETE_WITNESSES;
+  DELETE_WITNESSES,
+  /** See {@link ReplicationFaults#lowerMinIsr}. */
+  LOWER_MIN_ISR,
+  /** See {@link ReplicationFaults#raiseMinIsr}. */
+  RAISE_MIN_ISR,
+  /** See {@link ReplicationFaults#delayIsrExpansion}. */
+  DELAY_ISR_EXPANSION,
+  /** See {@link ReplicationFaults#cancelReassignment}. */
+  CANCEL_REASSIGNMENT,
+  /** See {@link ReplicationFaults#replaceProcess}. */
+  REPLACE_PROCESS,
+  /** See {@link DirectoryChanges#moveReplicas}. */
+  MOVE_REPLICAS,
+  /** See {@link DirectoryChanges#removeDirectory}. */
+  REMOVE_DIRECTORY;
 
-  /** Returns whether the fault is the same on every node of the role. */
+  /**
+   * Returns whether the fault is a sequence of steps on brokers. Stock loses records in several of
+   * them, so a cluster with a stock node gets none.
+   */
+  public boolean isBrokerSequence() {
+    return switch (this) {
+      case LOWER_MIN_ISR,
+          RAISE_MIN_ISR,
+          DELAY_ISR_EXPANSION,
+          CANCEL_REASSIGNMENT,
+          REPLACE_PROCESS,
+          MOVE_REPLICAS,
+          REMOVE_DIRECTORY ->
+          true;
+      default -> false;
+    };
+  }
+
+  /** Returns whether the fault can stop any node of the role. */
   boolean hitsAllNodes() {
-    return this == KILL_ALL || this == DELETE_WITNESSES;
+    return this == KILL_ALL || this == DELETE_WITNESSES || isBrokerSequence();
   }
 
   /** Returns whether the fault also hits brokers, and not only controllers. */

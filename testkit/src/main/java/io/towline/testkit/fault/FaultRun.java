@@ -54,6 +54,10 @@ public record FaultRun(
      * The cluster has {@code transaction.version} 1, so producers add their partitions themselves.
      */
     TRANSACTION_VERSION_1,
+    /** The cluster lacks eligible leader replicas, as after a swap from stock 4.0. */
+    NO_ELR,
+    /** Only a fence takes a broker's leaderships and keeps it out of ISRs, as on stock. */
+    NO_SUSPICION,
     /** The brokers are stock 4.4.0. */
     STOCK_BROKERS,
     /** Two brokers are stock 4.4.0, with three fetchers for each leader. */
@@ -152,6 +156,12 @@ public record FaultRun(
     }
     if (variants.contains(Variant.SECURITY)) {
       builder.enableSecurity();
+    }
+    if (variants.contains(Variant.NO_ELR)) {
+      builder.addFormatArguments("--feature", "eligible.leader.replicas.version=0");
+    }
+    if (variants.contains(Variant.NO_SUSPICION)) {
+      builder.setProperty("towline.controller.suspicion.timeout.ms", "0");
     }
     int stockBrokerCount = variants.contains(Variant.STOCK_BROKERS) ? BROKER_COUNT : 0;
     if (variants.contains(Variant.MIXED_BROKERS)) {

@@ -61,18 +61,6 @@ record NodeControl(
     return cluster.getControllers().contains(node);
   }
 
-  /** Returns the leader of the partition that the producers favor. */
-  Node findBusiestLeader() {
-    return Waits.retryUntilSuccess(
-        "a partition leader",
-        () ->
-            cluster.getNode(
-                describePartitions(List.of(DataTopic.PLAIN.getTopicName()))
-                    .getFirst()
-                    .leader()
-                    .id()));
-  }
-
   private boolean isInSync(Node broker) throws ExecutionException, InterruptedException {
     return describePartitions(replicatedTopics).stream()
         .filter(partition ->

@@ -1,5 +1,7 @@
 package io.towline.testkit.fault;
 
+import io.towline.protocol.ApiKey;
+import java.nio.ByteBuffer;
 import io.towline.testkit.Cluster;
 import io.towline.testkit.Node;
 import io.towline.testkit.PortBlock;
@@ -31,11 +33,31 @@ public final class ProxyNetwork implements AutoCloseable {
   /** One direction between two nodes, on the connections that either of them opened. */
   public record Link(Node sender, Node receiver) {}
 
-  /** Delays each buffer on {@code links}. Without a delay, it holds all bytes until its removal. */
-  public record Impairment(Set<Link> links, Optional<Duration> delay) {}
+  /**
+   * Delays each buffer on {@code links}. Without a delay, it holds the bytes until its removal.
+   *
+   * @param apiKey limits it to the buffers that start a plaintext request with this key
+   */
+  public record Impairment(Set<Link> links, Optional<Duration> delay, Optional<ApiKey> apiKey) {
+    public Impairment(Set<Link> links, Optional<Duration> delay) {
+      this(links, delay, Optional.empty());
+    }
+
+    private boolean appliesTo(Link link, ByteBuffer bytes) {
+      return links.contains(link) && apiKey.map(key -> isRequest(bytes, key)).orElse(true);
+    }
+
+    /** A response has the upper half of its correlation id where a request has its key. */
+    private static boolean isRequest(ByteBuffer bytes, ApiKey key) {
+      return bytes.limit() >= Integer.BYTES + Short.BYTES
+          && bytes.getShort(Integer.BYTES) == key.id();
+    }
+  }
 
   private final List<Node> nodes;
   private final List<Impairment> impairments = new CopyOnWriteArrayList<>();
+  private final Set<Impairment> limitedImpairments = ConcurrentHashMap.newKeySet();
+  private final Map<Socket, Impairment> impairmentsByHeldSource = new ConcurrentHashMap<>();
   private final Map<Link, ServerSocket> listeners = new ConcurrentHashMap<>();
   private final Map<Socket, Link> waitingLinksByDestination = new ConcurrentHashMap<>();
 
@@ -63,6 +85,20 @@ public final class ProxyNetwork implements AutoCloseable {
 
   public void removeImpairment(Impairment impairment) {
     impairments.remove(impairment);
+    limitedImpairments.remove(impairment);
+  }
+
+  /**
+   * Disconnects the senders of the bytes that {@code impairment} holds, and lets their new
+   * connections pass. The held bytes still arrive when it is removed.
+   */
+  void disconnectSenders(Impairment impairment) throws IOException {
+    limitedImpairments.add(impairment);
+    for (Map.Entry<Socket, Impairment> held : impairmentsByHeldSource.entrySet()) {
+      if (held.getValue().equals(impairment)) {
+        held.getKey().close();
+      }
+    }
   }
 
   /** Removes {@code impairment} after it has closed the connections on which it holds bytes. */
@@ -142,7 +178,7 @@ public final class ProxyNetwork implements AutoCloseable {
         count = source.getInputStream().read(buffer);
         // The end of the stream is held as well, since a partition would also lose it.
         waitingLinksByDestination.put(destination, link);
-        waitForLink(link);
+        waitForLink(link, source, ByteBuffer.wrap(buffer, 0, Math.max(count, 0)));
         waitingLinksByDestination.remove(destination);
         destination.getOutputStream().write(buffer, 0, Math.max(count, 0));
       } while (count >= 0);
@@ -151,13 +187,15 @@ public final class ProxyNetwork implements AutoCloseable {
     }
   }
 
-  private void waitForLink(Link link) {
+  private void waitForLink(Link link, Socket source, ByteBuffer bytes) {
     for (Impairment impairment : impairments) {
-      if (impairment.links().contains(link)) {
+      if (impairment.appliesTo(link, bytes) && !limitedImpairments.contains(impairment)) {
         impairment.delay().ifPresent(Waits::sleep);
+        impairmentsByHeldSource.put(source, impairment);
         while (impairment.delay().isEmpty() && impairments.contains(impairment)) {
           Waits.sleep(POLL_INTERVAL);
         }
+        impairmentsByHeldSource.remove(source);
       }
     }
   }

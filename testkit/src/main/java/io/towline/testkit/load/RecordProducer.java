@@ -33,13 +33,14 @@ final class RecordProducer implements Client {
    */
   RecordProducer(
       int producerId,
+      Duration requestTimeout,
       Map<TopicPartition, Long> acknowledgedOffsets,
       Target target,
       HistoryWriter history) {
     this.acknowledgedOffsets = acknowledgedOffsets;
     this.history = history;
     this.producerId = producerId;
-    var properties = Map.of("acks", "all", "enable.idempotence", "true", "linger.ms", "0");
+    var properties = Map.of("acks", "all", "enable.idempotence", "true", "linger.ms", "0", "request.timeout.ms", Long.toString(requestTimeout.toMillis()));
     producer =
         new KafkaProducer<>(
             target.buildClientProperties(properties),

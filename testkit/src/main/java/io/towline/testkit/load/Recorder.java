@@ -1,5 +1,6 @@
 package io.towline.testkit.load;
 
+import java.time.Duration;
 import io.towline.testkit.Waits;
 import io.towline.testkit.history.DataTopic;
 import io.towline.testkit.history.Event.Completion;
@@ -26,7 +27,10 @@ import org.apache.kafka.common.TopicPartition;
 public final class Recorder implements AutoCloseable {
   static final String OFFSETS_TOPIC = "__consumer_offsets";
 
-  private static final int PRODUCER_COUNT = 3;
+  /** The last is the client's default, so that producer gets the answer of a paused leader. */
+  private static final List<Duration> PRODUCER_TIMEOUTS =
+      List.of(Target.REQUEST_TIMEOUT, Target.REQUEST_TIMEOUT, Target.REQUEST_TIMEOUT, Duration.ofSeconds(30));
+
   private static final List<String> GROUP_PROTOCOLS = List.of("classic", "consumer");
   private static final int MEMBERS_PER_GROUP = 2;
 
@@ -188,8 +192,8 @@ public final class Recorder implements AutoCloseable {
     }
     DataTopics.NAMES.forEach(
         topic -> clients.add(new RetryingProducer(new TopicPartition(topic, 0), target, history)));
-    IntStream.range(0, PRODUCER_COUNT)
-        .forEach(id -> clients.add(new RecordProducer(id, acknowledgedOffsets, target, history)));
+    IntStream.range(0, PRODUCER_TIMEOUTS.size())
+        .forEach(id -> clients.add(new RecordProducer(id, PRODUCER_TIMEOUTS.get(id), acknowledgedOffsets, target, history)));
     return clients;
   }
 }
