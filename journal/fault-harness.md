@@ -309,3 +309,18 @@ capacity. It changes no clock and flips no bit; the [simulator](../docs/simulato
 
 One exception of stock's consumer is no violation: "Cannot set a new position without a valid current position", a race
 between two of the client's own threads. The group member restarts from its committed offsets, and the report counts it.
+
+## Sequences behind the losses of 0.2.0
+
+Single random faults found almost none of the losses of 0.2.0, so a round also has their triggers. Each ran alone against 6cf777d1 with
+`--voters 1 --faults FAULT --launcher ...`. The sequence's timing is not seeded, so a round can miss.
+
+| Fault | Bug | Variant | Rounds | Result at 6cf777d1 |
+|---|---|---|---|---|
+| `LOWER_MIN_ISR` | R-1 | | 2 | 2 records lost. It needs the producer with the default `request.timeout.ms`; the others have disconnected by then |
+| `RAISE_MIN_ISR` | R-2 | | 1 | Records lost |
+| `DELAY_ISR_EXPANSION` | R-4 | `NO_SUSPICION` | 3 | Records lost. Under load, a suspicion keeps that follower out of the ISR |
+| `REPLACE_PROCESS` | R-5 | | 1 | Records lost |
+| `CANCEL_REASSIGNMENT` | R-6 | | 1 | Records lost |
+| `REMOVE_DIRECTORY` | D-1 | `NO_ELR` | 1 | Records lost. With the ELR it passed |
+| `MOVE_REPLICAS` | D-4 | `NO_ELR` | 4 | Passed: D-4 needs both kills within milliseconds of given writes. `ManualDirectoryChangesTest` places them |

@@ -101,8 +101,10 @@ final class ReplicationFaults {
     Waits.sleep(WRITE_DURATION);
     network.removeImpairment(controllerCut);
     Waits.sleep(EXPIRY_DURATION);
+    // A running leader would remove the follower again.
+    leader.pause();
     network.removeImpairment(proposalDelay);
-    Waits.sleep(WRITE_DURATION.dividedBy(2));
+    Waits.sleep(WRITE_DURATION);
     control.stopNodes(List.of(leader), Node::kill);
     network.removeImpairment(leaderCut);
     control.startNodes(List.of(leader));
