@@ -1,5 +1,9 @@
 package io.towline.bench.quorum;
 
+import io.towline.testkit.Waits;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Timeout;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.testkit.ChildProcess;
@@ -16,9 +20,10 @@ class ObserverBurstTest {
   @TempDir Path directory;
 
   @Test
+  @Timeout(value = 15, unit = TimeUnit.MINUTES)
   void everyObserverGetsTheCommittedLogWhileOtherChangesCommit() throws Exception {
     try (PortBlock ports = PortBlock.reserve()) {
-      runBurst(ports).requireSuccess();
+      runBurst(ports);
     }
 
     Map<String, Double> figures = Report.readFigures(directory);
@@ -27,7 +32,7 @@ class ObserverBurstTest {
     assertThat(figures.get("burst.probe_sample_count")).isPositive();
   }
 
-  private ChildProcess.Result runBurst(PortBlock ports) throws IOException {
+  private void runBurst(PortBlock ports) {
     Path launcher = Distribution.getOutputDirectory("server").resolve("dist/bin/towline");
     var command =
         new ProcessBuilder(
@@ -56,6 +61,12 @@ class ObserverBurstTest {
                 + " format --config {config} --cluster-id {cluster_id}",
             "towline.server.command=" + launcher + " server {config}");
     command.environment().put("JAVA_HOME", System.getProperty("java.home"));
-    return ChildProcess.run(command, directory);
+    try (var run = ChildProcess.start(command, directory.resolve("run.log"))) {
+      // Each of the run's own waits has a timeout.
+      while (run.isAlive()) {
+        Waits.sleep(Duration.ofMillis(200));
+      }
+      new ChildProcess.Result(run.waitForExit(), run.readOutput()).requireSuccess();
+    }
   }
 }

@@ -56,6 +56,8 @@ public record FaultRun(
     TRANSACTION_VERSION_1,
     /** The cluster lacks eligible leader replicas, as after a swap from stock 4.0. */
     NO_ELR,
+    /** The load has no transactions, which a stock 4.4.0 coordinator breaks (KAFKA-20734). */
+    NO_TRANSACTIONS,
     /** Only a fence takes a broker's leaderships and keeps it out of ISRs, as on stock. */
     NO_SUSPICION,
     /** The brokers are stock 4.4.0. */
@@ -145,7 +147,7 @@ public record FaultRun(
 
   /** Release 0.1.0 has no transactions, so another build gets them only with their variant. */
   private boolean usesTransactions() {
-    return launcher.isEmpty() || variants.contains(Variant.TRANSACTION_VERSION_1);
+    return !variants.contains(Variant.NO_TRANSACTIONS) && (launcher.isEmpty() || variants.contains(Variant.TRANSACTION_VERSION_1));
   }
 
   private Cluster formatCluster() throws IOException {
