@@ -1,18 +1,17 @@
 package io.towline.bench.quorum;
 
-import io.towline.testkit.Waits;
-import java.time.Duration;
-import java.util.concurrent.TimeUnit;
-import org.junit.jupiter.api.Timeout;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.testkit.ChildProcess;
 import io.towline.testkit.Distribution;
 import io.towline.testkit.PortBlock;
-import java.io.IOException;
+import io.towline.testkit.Waits;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Five real controllers deliver a burst of 50,000 records to 300 observers that long-poll. */

@@ -1,8 +1,5 @@
 package io.towline.systemtests.fault;
 
-import java.util.stream.Collectors;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.testkit.check.Report;
@@ -13,8 +10,11 @@ import java.nio.file.Path;
 import java.util.EnumSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** One round of the fault harness: every kind of fault hits a controller and a broker. */
 @NeedsCompiler
@@ -73,30 +73,36 @@ class RandomFaultTest {
   @ParameterizedTest
   @EnumSource(names = {"STOCK_BROKERS", "MIXED_BROKERS"})
   void keepsEveryGuaranteeWithStockBrokers(Variant brokers) throws Exception {
-    verifyReportWithoutTransactions(createRun(3, 0, brokers, Variant.NO_TRANSACTIONS).injectFaults(CRASHES_AND_PARTITIONS, 1, 4));
+    verifyReportWithoutTransactions(
+        createRun(3, 0, brokers, Variant.NO_TRANSACTIONS)
+            .injectFaults(CRASHES_AND_PARTITIONS, 1, 4));
   }
 
   @Test
   void keepsEveryGuaranteeWhileTheMinimumIsrChanges() throws Exception {
-    var kinds =
-        Set.of(FaultKind.LOWER_MIN_ISR, FaultKind.RAISE_MIN_ISR);
-    verifyReport(createRun(3, 0).injectFaults(kinds, 1, 5));
+    var kinds = Set.of(FaultKind.LOWER_MIN_ISR, FaultKind.RAISE_MIN_ISR);
+    verifySequences(createRun(3, 0), kinds, 5);
   }
 
   @Test
   void keepsEveryGuaranteeWhileReplicasProcessesAndDirectoriesAreReplaced() throws Exception {
     var kinds =
         Set.of(
-            FaultKind.CANCEL_REASSIGNMENT,
-            FaultKind.REPLACE_PROCESS,
-            FaultKind.REMOVE_DIRECTORY);
-    verifyReport(createRun(3, 0, Variant.NO_ELR).injectFaults(kinds, 1, 6));
+            FaultKind.CANCEL_REASSIGNMENT, FaultKind.REPLACE_PROCESS, FaultKind.REMOVE_DIRECTORY);
+    verifySequences(createRun(3, 0, Variant.NO_ELR), kinds, 6);
   }
 
   @Test
   void keepsEveryGuaranteeWhileProposalsAreDelayedAndReplicasMove() throws Exception {
     var kinds = Set.of(FaultKind.DELAY_ISR_EXPANSION, FaultKind.MOVE_REPLICAS);
-    verifyReport(createRun(3, 0, Variant.NO_SUSPICION).injectFaults(kinds, 1, 7));
+    verifySequences(createRun(3, 0, Variant.NO_SUSPICION), kinds, 7);
+  }
+
+  /** Runs {@code sequences} on the brokers, and kills the quorum's leader meanwhile. */
+  private void verifySequences(FaultRun run, Set<FaultKind> sequences, long seed) throws Exception {
+    var kinds = EnumSet.of(FaultKind.LOSE_RESPONSES);
+    kinds.addAll(sequences);
+    verifyReport(run.injectFaults(kinds, 1, seed));
   }
 
   private FaultRun createRun(int controllerCount, int stockControllerCount, Variant... variants) {

@@ -147,7 +147,8 @@ public record FaultRun(
 
   /** Release 0.1.0 has no transactions, so another build gets them only with their variant. */
   private boolean usesTransactions() {
-    return !variants.contains(Variant.NO_TRANSACTIONS) && (launcher.isEmpty() || variants.contains(Variant.TRANSACTION_VERSION_1));
+    return !variants.contains(Variant.NO_TRANSACTIONS)
+        && (launcher.isEmpty() || variants.contains(Variant.TRANSACTION_VERSION_1));
   }
 
   private Cluster formatCluster() throws IOException {

@@ -2,9 +2,7 @@ package io.towline.testkit.fault;
 
 import io.towline.testkit.Cluster;
 import io.towline.testkit.Node;
-import io.towline.testkit.Waits;
 import io.towline.testkit.WireConnection;
-import io.towline.testkit.history.DataTopic;
 import io.towline.testkit.history.Event.Exit;
 import io.towline.testkit.history.HistoryWriter;
 import java.io.IOException;

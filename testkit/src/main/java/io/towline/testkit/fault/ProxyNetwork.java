@@ -1,7 +1,6 @@
 package io.towline.testkit.fault;
 
 import io.towline.protocol.ApiKey;
-import java.nio.ByteBuffer;
 import io.towline.testkit.Cluster;
 import io.towline.testkit.Node;
 import io.towline.testkit.PortBlock;
@@ -11,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;

@@ -40,7 +40,16 @@ final class RecordProducer implements Client {
     this.acknowledgedOffsets = acknowledgedOffsets;
     this.history = history;
     this.producerId = producerId;
-    var properties = Map.of("acks", "all", "enable.idempotence", "true", "linger.ms", "0", "request.timeout.ms", Long.toString(requestTimeout.toMillis()));
+    var properties =
+        Map.of(
+            "acks",
+            "all",
+            "enable.idempotence",
+            "true",
+            "linger.ms",
+            "0",
+            "request.timeout.ms",
+            Long.toString(requestTimeout.toMillis()));
     producer =
         new KafkaProducer<>(
             target.buildClientProperties(properties),

@@ -1,12 +1,12 @@
 package io.towline.testkit.load;
 
-import java.time.Duration;
 import io.towline.testkit.Waits;
 import io.towline.testkit.history.DataTopic;
 import io.towline.testkit.history.Event.Completion;
 import io.towline.testkit.history.Event.Consumed;
 import io.towline.testkit.history.Event.Setup;
 import io.towline.testkit.history.HistoryWriter;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +29,11 @@ public final class Recorder implements AutoCloseable {
 
   /** The last is the client's default, so that producer gets the answer of a paused leader. */
   private static final List<Duration> PRODUCER_TIMEOUTS =
-      List.of(Target.REQUEST_TIMEOUT, Target.REQUEST_TIMEOUT, Target.REQUEST_TIMEOUT, Duration.ofSeconds(30));
+      List.of(
+          Target.REQUEST_TIMEOUT,
+          Target.REQUEST_TIMEOUT,
+          Target.REQUEST_TIMEOUT,
+          Duration.ofSeconds(30));
 
   private static final List<String> GROUP_PROTOCOLS = List.of("classic", "consumer");
   private static final int MEMBERS_PER_GROUP = 2;
@@ -193,7 +197,10 @@ public final class Recorder implements AutoCloseable {
     DataTopics.NAMES.forEach(
         topic -> clients.add(new RetryingProducer(new TopicPartition(topic, 0), target, history)));
     IntStream.range(0, PRODUCER_TIMEOUTS.size())
-        .forEach(id -> clients.add(new RecordProducer(id, PRODUCER_TIMEOUTS.get(id), acknowledgedOffsets, target, history)));
+        .forEach(id ->
+            clients.add(
+                new RecordProducer(
+                    id, PRODUCER_TIMEOUTS.get(id), acknowledgedOffsets, target, history)));
     return clients;
   }
 }
