@@ -28,7 +28,8 @@ import java.io.UncheckedIOException;
 import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -42,6 +43,7 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
 final class ActiveControllerChannelTest {
+  private static final List<Socket> RESERVATIONS = new ArrayList<>();
   private static final int TIMEOUT_MS = 50_000;
   private static final LogPosition LOG_START = new LogPosition(0, 0);
   private static final RaftStatus STATUS =
@@ -143,8 +145,13 @@ final class ActiveControllerChannelTest {
     final Network network;
 
     MockController() {
-      try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-        port = socket.getLocalPort();
+      // The port stays bound without listening, so that no other socket takes it first.
+      var reservation = new Socket();
+      RESERVATIONS.add(reservation);
+      try {
+reservation.setReuseAddress(true);
+reservation.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+        port = reservation.getLocalPort();
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }

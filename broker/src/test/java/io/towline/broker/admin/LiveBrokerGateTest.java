@@ -3,6 +3,7 @@ package io.towline.broker.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.towline.broker.PortReservation;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
 import io.towline.metadata.MetadataImage;
@@ -24,17 +25,19 @@ import io.towline.protocol.metadata.RegisterBrokerRecordBuilder;
 import io.towline.protocol.metadata.RegisteredEndpoint;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
 class LiveBrokerGateTest {
-  private static final String HOST = "127.0.0.2";
+  private static final String HOST = PortReservation.HOST;
+
+  @AutoClose private final PortReservation reservation = new PortReservation();
   private static final int TIMEOUT_MS = 30_000;
 
   @Test
@@ -53,12 +56,9 @@ class LiveBrokerGateTest {
         .hasCauseInstanceOf(ConnectionException.class);
   }
 
-  private static MetadataResponse requestMetadata(Supplier<MetadataImage> images)
+  private MetadataResponse requestMetadata(Supplier<MetadataImage> images)
       throws IOException {
-    int port;
-    try (var socket = new ServerSocket(0, 1, InetAddress.ofLiteral(HOST))) {
-      port = socket.getLocalPort();
-    }
+    int port = reservation.getPort();
     var config =
         new Config(
             "node.properties",

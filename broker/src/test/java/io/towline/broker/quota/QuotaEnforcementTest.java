@@ -2,6 +2,7 @@ package io.towline.broker.quota;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.towline.broker.PortReservation;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
 import io.towline.metadata.MetadataImage;
@@ -17,36 +18,22 @@ import io.towline.protocol.metadata.ClientQuotaRecord;
 import io.towline.protocol.metadata.QuotaEntityPart;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 /** The quotas of a broker's listeners, on real sockets. */
 @Timeout(60)
 class QuotaEnforcementTest {
-  /** No outbound connection has this source address, so none takes a port that was found free. */
-  private static final String HOST = "127.0.0.2";
+  private static final String HOST = PortReservation.HOST;
 
-  private int saslPort;
-  private int clientPort;
-  private int interBrokerPort;
-
-  @BeforeEach
-  void findFreePorts() throws IOException {
-    InetAddress address = InetAddress.ofLiteral(HOST);
-    try (var first = new ServerSocket(0, 1, address);
-        var second = new ServerSocket(0, 1, address);
-        var third = new ServerSocket(0, 1, address)) {
-      saslPort = first.getLocalPort();
-      clientPort = second.getLocalPort();
-      interBrokerPort = third.getLocalPort();
-    }
-  }
+  @AutoClose private final PortReservation saslPort = new PortReservation();
+  @AutoClose private final PortReservation clientPort = new PortReservation();
+  @AutoClose private final PortReservation interBrokerPort = new PortReservation();
 
   @Test
   void chargesNoAccountBeforeTheLogin() throws IOException {
@@ -73,8 +60,8 @@ class QuotaEnforcementTest {
   }
 
   /** Returns whether ApiVersions gets a response on a new connection. */
-  private static boolean isServed(int port) throws IOException {
-    try (var socket = new Socket(InetAddress.ofLiteral(HOST), port)) {
+  private static boolean isServed(PortReservation port) throws IOException {
+    try (var socket = new Socket(InetAddress.ofLiteral(HOST), port.getPort())) {
       socket.getOutputStream().write(HexFormat.of().parseHex("0000000a0012000000000007ffff"));
       return socket.getInputStream().read() >= 0;
     }
@@ -93,7 +80,7 @@ class QuotaEnforcementTest {
                       "process.roles", "broker",
                       "listeners",
                           "SASL://%1$s:%2$d,CLIENT://%1$s:%3$d,INTERNAL://%1$s:%4$d"
-                              .formatted(HOST, saslPort, clientPort, interBrokerPort),
+                              .formatted(HOST, saslPort.getPort(), clientPort.getPort(), interBrokerPort.getPort()),
                       "listener.security.protocol.map",
                           "SASL:SASL_PLAINTEXT,CLIENT:PLAINTEXT,INTERNAL:PLAINTEXT,CONTROLLER:PLAINTEXT",
                       "sasl.enabled.mechanisms", "SCRAM-SHA-256",
