@@ -302,6 +302,14 @@ final class ProducerEntry {
         || (batch.baseSequence() == 0 && !BatchFingerprints.mayMatch(firstBatchFingerprint, batch));
   }
 
+  /** Whether {@code batch} has other records than the first batch, which is {@code stored}. */
+  boolean restartsSequences(RecordBatch batch, AppendResult stored) {
+    // With LogAppendTime, a stock leader's recompression replaces the timestamps in the fingerprint.
+    return batch.baseSequence() == 0
+        && (!batch.isLogAppendTime() || batch.baseTimestamp() > stored.maxTimestamp())
+        && !BatchFingerprints.mayMatch(firstBatchFingerprint, batch);
+  }
+
   private static long packSequences(RecordBatch batch) {
     return packSequences(batch.baseSequence(), batch.lastSequence());
   }

@@ -201,11 +201,12 @@ final class ProducerStates {
   /**
    * Checks the epoch and the sequence of a data batch.
    *
+   * @param renewsTimestamps whether the client gives a retry new timestamps
    * @return the earlier outcome if the batch is a retry, or null if it is to be appended
    * @throws ApiException if the batch is fenced, out of order, or may be an evicted producer's
    *     retry
    */
-  @Nullable AppendResult validateBatch(RecordBatch batch) {
+  @Nullable AppendResult validateBatch(RecordBatch batch, boolean renewsTimestamps) {
     if (batch.producerId() < 0) {
       return null;
     }
@@ -227,7 +228,7 @@ final class ProducerStates {
     } else {
       expectedSequence = entry.getNextSequence();
       AppendResult duplicate = entry.findDuplicate(batch);
-      if (duplicate != null) {
+      if (duplicate != null && (renewsTimestamps || !entry.restartsSequences(batch, duplicate))) {
         return duplicate;
       }
     }

@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A producer reuses sequences of its epoch for new records, as franz-go does after a purge. */
 class RestartedSequenceTest {
@@ -58,6 +59,23 @@ class RestartedSequenceTest {
     cluster.setTopicConfig("compression.type", secondCodec);
     assertThat(produce(createBatch(0, 0, "new"))).isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
     assertThat(produce(createBatch(0, 0, "old"))).isEqualTo(ErrorCode.DUPLICATE_SEQUENCE_NUMBER);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"CreateTime", "LogAppendTime"})
+  void refusesAnotherFirstBatchWhileTheFirstIsCached(String timestampType) {
+    cluster.setTopicConfig("message.timestamp.type", timestampType);
+    cluster.writeAndCommit(createBatch(0, 0, "old"));
+    assertThat(produce(createBatch(0, 60_000, "new")))
+        .isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
+    assertThat(cluster.writeAndCommit(createBatch(0, 0, "old"))).isZero();
+  }
+
+  @Test
+  void confirmsTheRetryOfKafkajsWithItsNewTimestamp() {
+    cluster.getBroker(1).isClientKafkajs = true;
+    cluster.writeAndCommit(createBatch(0, 0, "old"));
+    assertThat(cluster.writeAndCommit(createBatch(0, 1, "old"))).isZero();
   }
 
   private void writeBatches() {
