@@ -25,6 +25,7 @@ import java.net.InetAddress;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,10 @@ public final class ClientQuotas implements ApiRegistry {
 
   private static final AttributeKey<Limits> LIMITS =
       AttributeKey.valueOf(ClientQuotas.class, "limits");
+
+  /** Whether the quota allowed no records in a connection's latest Fetch response. */
+  private static final AttributeKey<AtomicBoolean> IS_FETCH_REFUSED =
+      AttributeKey.valueOf(ClientQuotas.class, "isFetchRefused");
 
   private final Server server;
   private final Supplier<MetadataImage> images;
@@ -122,12 +127,23 @@ public final class ClientQuotas implements ApiRegistry {
             exchange,
             fetchLimit == null
                 ? exchange.memory()
-                : new QuotaLimitedMemory(
-                    exchange.memory(), () -> tracker.getAllowance(fetchLimit, System.nanoTime())),
+                : limitResponse(exchange, fetchLimit),
             throttleMs,
             sizeBytes -> tracker.charge(fetchLimit, sizeBytes, System.nanoTime())));
     long endNanos = System.nanoTime();
     tracker.charge(limits.time(), (double) (endNanos - startNanos) / NANOS_PER_TIME_UNIT, endNanos);
+  }
+
+  private QuotaLimitedMemory limitResponse(Exchange<?, ?> exchange, QuotaTracker.Limit limit) {
+    AtomicBoolean isRefused = exchange.connection().getOrCreateAttribute(IS_FETCH_REFUSED, AtomicBoolean::new);
+    boolean wasRefused = isRefused.get();
+    return new QuotaLimitedMemory(
+        exchange.memory(),
+        () -> {
+          int allowanceBytes = tracker.getAllowance(limit, wasRefused, System.nanoTime());
+          isRefused.set(allowanceBytes == 0);
+          return allowanceBytes;
+        });
   }
 
   /** Such a request has no user yet, so anybody could overdraw the account that it would use. */

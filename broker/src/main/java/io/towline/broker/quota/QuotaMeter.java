@@ -51,7 +51,7 @@ final class QuotaMeter {
     return bucket.isFull(nowNanos);
   }
 
-  synchronized boolean isOverdrawn(long nowNanos) {
-    return bucket.getDelayMs(nowNanos) > 0;
+  synchronized int getDelayMs(long nowNanos) {
+    return bucket.getDelayMs(nowNanos);
   }
 }

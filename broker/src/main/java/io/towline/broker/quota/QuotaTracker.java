@@ -98,11 +98,19 @@ final class QuotaTracker {
     return throttleMs;
   }
 
-  /** Returns the units that one response may use: none while the account is overdrawn. */
-  int getAllowance(Limit limit, long nowNanos) {
-    return getOrCreateMeter(limit, nowNanos).isOverdrawn(nowNanos)
-        ? 0
-        : (int) Math.ceil(limit.ratePerSecond() * burstSeconds);
+  /**
+   * Returns the units that one response may use: none while the account is overdrawn. All of its
+   * clients resume at the same time, and the fastest overdraws it again, so one that {@code
+   * wasRefused} gets a second of the rate, up to a debt of two bursts.
+   */
+  int getAllowance(Limit limit, boolean wasRefused, long nowNanos) {
+    int delayMs = getOrCreateMeter(limit, nowNanos).getDelayMs(nowNanos);
+    if (delayMs == 0) {
+      return (int) Math.ceil(limit.ratePerSecond() * burstSeconds);
+    }
+    return wasRefused && delayMs <= burstSeconds * SECONDS.toMillis(2)
+        ? (int) Math.ceil(limit.ratePerSecond())
+        : 0;
   }
 
   QuotaStatus getStatus(long nowNanos) {

@@ -36,9 +36,9 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(60)
 class LiveBrokerGateTest {
   private static final String HOST = PortReservation.HOST;
+  private static final int TIMEOUT_MS = 30_000;
 
   @AutoClose private final PortReservation reservation = new PortReservation();
-  private static final int TIMEOUT_MS = 30_000;
 
   @Test
   void answersOnlyOnceABrokerIsUnfenced() throws IOException {

@@ -77,6 +77,18 @@ final class QuotaTrackerTest {
     assertThat(tracker.charge(findLimit("alice", "last"), 500, 0)).isEqualTo(500);
   }
 
+  @Test
+  void servesARefusedClientAfterAFasterOneHasOverdrawnTheAccount() {
+    setQuota(List.of(createClient(null)), 1000);
+    QuotaTracker.Limit limit = findLimit("alice", "app");
+    tracker.charge(limit, 20_000, 0);
+    assertThat(tracker.getAllowance(limit, /* wasRefused= */ false, 0)).isZero();
+    assertThat(tracker.getAllowance(limit, /* wasRefused= */ true, 0)).isEqualTo(1000);
+
+    tracker.charge(limit, 10_001, 0);
+    assertThat(tracker.getAllowance(limit, /* wasRefused= */ true, 0)).isZero();
+  }
+
   private QuotaTracker.Limit findLimit(String user, String clientId) {
     return QuotaTracker.findLimit(quotas, KIND, user, clientId);
   }
