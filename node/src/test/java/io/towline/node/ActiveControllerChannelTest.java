@@ -149,8 +149,8 @@ final class ActiveControllerChannelTest {
       var reservation = new Socket();
       RESERVATIONS.add(reservation);
       try {
-reservation.setReuseAddress(true);
-reservation.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+        reservation.setReuseAddress(true);
+        reservation.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
         port = reservation.getLocalPort();
       } catch (IOException e) {
         throw new UncheckedIOException(e);

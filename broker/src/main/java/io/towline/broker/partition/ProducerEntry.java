@@ -304,7 +304,8 @@ final class ProducerEntry {
 
   /** Whether {@code batch} has other records than the first batch, which is {@code stored}. */
   boolean restartsSequences(RecordBatch batch, AppendResult stored) {
-    // With LogAppendTime, a stock leader's recompression replaces the timestamps in the fingerprint.
+    // With LogAppendTime, a stock leader's recompression replaces the timestamps in the
+    // fingerprint.
     return batch.baseSequence() == 0
         && (!batch.isLogAppendTime() || batch.baseTimestamp() > stored.maxTimestamp())
         && !BatchFingerprints.mayMatch(firstBatchFingerprint, batch);

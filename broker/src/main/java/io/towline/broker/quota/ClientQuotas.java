@@ -43,7 +43,7 @@ public final class ClientQuotas implements ApiRegistry {
   private static final AttributeKey<Limits> LIMITS =
       AttributeKey.valueOf(ClientQuotas.class, "limits");
 
-  /** Whether the quota allowed no records in a connection's latest Fetch response. */
+  /** Whether a connection's latest Fetch was refused the full allowance of its quota. */
   private static final AttributeKey<AtomicBoolean> IS_FETCH_REFUSED =
       AttributeKey.valueOf(ClientQuotas.class, "isFetchRefused");
 
@@ -125,9 +125,7 @@ public final class ClientQuotas implements ApiRegistry {
     handler.accept(
         new ThrottledExchange<>(
             exchange,
-            fetchLimit == null
-                ? exchange.memory()
-                : limitResponse(exchange, fetchLimit),
+            fetchLimit == null ? exchange.memory() : limitResponse(exchange, fetchLimit),
             throttleMs,
             sizeBytes -> tracker.charge(fetchLimit, sizeBytes, System.nanoTime())));
     long endNanos = System.nanoTime();
@@ -135,13 +133,14 @@ public final class ClientQuotas implements ApiRegistry {
   }
 
   private QuotaLimitedMemory limitResponse(Exchange<?, ?> exchange, QuotaTracker.Limit limit) {
-    AtomicBoolean isRefused = exchange.connection().getOrCreateAttribute(IS_FETCH_REFUSED, AtomicBoolean::new);
+    AtomicBoolean isRefused =
+        exchange.connection().getOrCreateAttribute(IS_FETCH_REFUSED, AtomicBoolean::new);
     boolean wasRefused = isRefused.get();
     return new QuotaLimitedMemory(
         exchange.memory(),
         () -> {
           int allowanceBytes = tracker.getAllowance(limit, wasRefused, System.nanoTime());
-          isRefused.set(allowanceBytes == 0);
+          isRefused.set(allowanceBytes <= Math.ceil(limit.ratePerSecond()));
           return allowanceBytes;
         });
   }

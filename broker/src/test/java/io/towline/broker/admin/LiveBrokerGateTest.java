@@ -24,7 +24,6 @@ import io.towline.protocol.message.common.ApiVersionsResponseBuilder;
 import io.towline.protocol.metadata.RegisterBrokerRecordBuilder;
 import io.towline.protocol.metadata.RegisteredEndpoint;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -56,8 +55,7 @@ class LiveBrokerGateTest {
         .hasCauseInstanceOf(ConnectionException.class);
   }
 
-  private MetadataResponse requestMetadata(Supplier<MetadataImage> images)
-      throws IOException {
+  private MetadataResponse requestMetadata(Supplier<MetadataImage> images) throws IOException {
     int port = reservation.getPort();
     var config =
         new Config(

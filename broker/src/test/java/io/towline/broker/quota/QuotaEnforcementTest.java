@@ -80,7 +80,11 @@ class QuotaEnforcementTest {
                       "process.roles", "broker",
                       "listeners",
                           "SASL://%1$s:%2$d,CLIENT://%1$s:%3$d,INTERNAL://%1$s:%4$d"
-                              .formatted(HOST, saslPort.getPort(), clientPort.getPort(), interBrokerPort.getPort()),
+                              .formatted(
+                                  HOST,
+                                  saslPort.getPort(),
+                                  clientPort.getPort(),
+                                  interBrokerPort.getPort()),
                       "listener.security.protocol.map",
                           "SASL:SASL_PLAINTEXT,CLIENT:PLAINTEXT,INTERNAL:PLAINTEXT,CONTROLLER:PLAINTEXT",
                       "sasl.enabled.mechanisms", "SCRAM-SHA-256",
