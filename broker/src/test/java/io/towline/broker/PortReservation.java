@@ -2,6 +2,7 @@ package io.towline.broker;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 
@@ -14,7 +15,7 @@ public final class PortReservation implements AutoCloseable {
   public PortReservation() {
     try {
       socket.setReuseAddress(true);
-      socket.bind(new InetSocketAddress(HOST, 0));
+      socket.bind(new InetSocketAddress(InetAddress.ofLiteral(HOST), 0));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
