@@ -8,6 +8,7 @@ import io.towline.metadata.MetadataImage;
 import io.towline.network.ApiRegistry;
 import io.towline.network.Caller;
 import io.towline.network.Exchange;
+import io.towline.network.Futures;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
@@ -174,12 +175,26 @@ record CommitHandlers(
                             shard ->
                                 CompletableFuture.completedFuture(
                                     shard.commitInTransaction(filtered, writer))));
-    return origin.isRetried()
-        ? attempt.get()
-        : transactions.repeatWhileLeading(
-            request.groupId(),
-            () -> exchange.connection().isOpen() && !origin.connection().hasRefused(origin.api()),
-            attempt);
+    if (origin.isRetried()) {
+      return attempt.get();
+    }
+    BooleanSupplier mayRepeat =
+        () -> exchange.connection().isOpen() && !origin.connection().hasRefused(origin.api());
+    if (exchange.version() < LOADING_ERROR_VERSION) {
+      return transactions.repeatWhileLeading(request.groupId(), mayRepeat, attempt);
+    }
+    // kafka-python hangs after any error. After a disconnect it finds the next coordinator, but
+    // hangs once this broker is the coordinator again, so that is the last resort.
+    return transactions
+        .repeatUntilLeading(request.groupId(), mayRepeat, attempt)
+        .exceptionallyCompose(failure -> {
+          if (Futures.unwrapFailure(failure) instanceof ApiException refused
+              && refused.error().isRetriable()) {
+            exchange.closeConnection();
+            return new CompletableFuture<>();
+          }
+          return CompletableFuture.failedFuture(failure);
+        });
   }
 
   private static RequestOrder.Verdict checkTransactionalOrder(

@@ -11,6 +11,7 @@ import io.towline.broker.produce.TransactionVerifier;
 import io.towline.coordinator.GroupCoordinator;
 import io.towline.coordinator.TransactionalWriter;
 import io.towline.coordinator.shard.Coordinator;
+import io.towline.metadata.Partition;
 import io.towline.metadata.Topic;
 import io.towline.network.Futures;
 import io.towline.protocol.ApiException;
@@ -21,6 +22,7 @@ import io.towline.protocol.record.RecordBatch;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -29,6 +31,9 @@ import java.util.function.Supplier;
  */
 final class OffsetTransactions {
   private static final long RETRY_DELAY_MS = 50;
+
+  /** Below kafka-python's default {@code request_timeout_ms} of 30 s. */
+  private static final long RETURN_TIMEOUT_MS = 25_000;
 
   private final GroupCoordinator coordinator;
   private final Replicas replicas;
@@ -119,7 +124,30 @@ final class OffsetTransactions {
       String groupId, BooleanSupplier mayRepeat, Supplier<CompletableFuture<T>> attempt) {
     long deadlineMs = scheduler.getNowMs() + timeoutMs;
     return repeatAttempt(
-        () -> scheduler.getNowMs() < deadlineMs && isLeading(groupId) && mayRepeat.getAsBoolean(),
+        () ->
+            scheduler.getNowMs() < deadlineMs
+                && matchesPartition(
+                    groupId, partition -> partition.leader() == replicas.getBroker().getId())
+                && mayRepeat.getAsBoolean(),
+        attempt);
+  }
+
+  /**
+   * Like {@link #repeatWhileLeading}, but also waits for the leadership to return to this broker if
+   * it is the preferred leader, as it does after a suspicion.
+   */
+  <T> CompletableFuture<T> repeatUntilLeading(
+      String groupId, BooleanSupplier mayRepeat, Supplier<CompletableFuture<T>> attempt) {
+    long deadlineMs = scheduler.getNowMs() + RETURN_TIMEOUT_MS;
+    int brokerId = replicas.getBroker().getId();
+    return repeatAttempt(
+        () ->
+            scheduler.getNowMs() < deadlineMs
+                && matchesPartition(
+                    groupId,
+                    partition ->
+                        partition.leader() == brokerId || partition.replicas()[0] == brokerId)
+                && mayRepeat.getAsBoolean(),
         attempt);
   }
 
@@ -139,13 +167,11 @@ final class OffsetTransactions {
         });
   }
 
-  private boolean isLeading(String groupId) {
+  private boolean matchesPartition(String groupId, Predicate<Partition> condition) {
     Topic topic = replicas.getBroker().getImage().getTopic(GroupCoordinator.TOPIC);
     return topic != null
-        && topic
-                .requirePartition(Coordinator.getPartitionIndex(groupId, topic.partitionCount()))
-                .leader()
-            == replicas.getBroker().getId();
+        && condition.test(
+            topic.requirePartition(Coordinator.getPartitionIndex(groupId, topic.partitionCount())));
   }
 
   /** Appends {@code marker} and applies it to the offsets. Returns an error of WriteTxnMarkers. */

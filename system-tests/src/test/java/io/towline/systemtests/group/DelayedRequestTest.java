@@ -11,6 +11,7 @@ import io.towline.protocol.Records;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
 import io.towline.protocol.Uuid;
+import io.towline.protocol.message.client.MetadataRequestBuilder;
 import io.towline.protocol.message.common.ApiVersionsRequest;
 import io.towline.protocol.message.common.ApiVersionsRequestBuilder;
 import io.towline.protocol.message.data.InitProducerIdRequest;
@@ -41,6 +42,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.Function;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -208,6 +211,41 @@ class DelayedRequestTest {
     endTransaction(true);
     cluster.waitUntil("the markers", () -> readState() == TransactionState.COMPLETE_COMMIT);
     assertThat(group.readCommittedOffsets()).isEqualTo(Map.of(0, 2L));
+  }
+
+  /** kafka-python hangs after any error of TxnOffsetCommit, and retries after a disconnect. */
+  @Test
+  void formerCoordinatorDisconnectsKafkaPython() throws Exception {
+    try (var connection = new WireConnection(cluster.getNode(OTHER_BROKER_ID))) {
+      assertThatThrownBy(() -> connection.send(createOffsetCommit(1), KAFKA_PYTHON_VERSION))
+          .isInstanceOf(IOException.class);
+    }
+  }
+
+  @Test
+  void preferredCoordinatorHoldsKafkaPythonUntilItLeadsAgain() throws Exception {
+    writeOffset(1);
+    movePartition(GroupCoordinator.TOPIC, OTHER_BROKER_ID);
+    AdminOperations.reassignPartition(
+        cluster.getAdmin(), GroupCoordinator.TOPIC, 0, List.of(BROKER_ID, OTHER_BROKER_ID));
+    var metadataRequest = new MetadataRequestBuilder().setTopics(null).build();
+    cluster.waitUntil(
+        "the replica in the broker's own metadata",
+        () ->
+            abandoned.send(metadataRequest, VERSION).topics().stream()
+                .anyMatch(topic ->
+                    GroupCoordinator.TOPIC.equals(topic.name())
+                        && topic.partitions().getFirst().isrNodes().length == 2));
+
+    try (var connection = new WireConnection(cluster.getNode(BROKER_ID));
+        ExecutorService executor = Executors.newSingleThreadExecutor()) {
+      var response =
+          executor.submit(() -> connection.send(createOffsetCommit(2), KAFKA_PYTHON_VERSION));
+      Thread.sleep(500);
+      movePartition(GroupCoordinator.TOPIC, BROKER_ID);
+
+      assertThat(response.get().topics().getFirst().partitions().getFirst().errorCode()).isZero();
+    }
   }
 
   @Test
