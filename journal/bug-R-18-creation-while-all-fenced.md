@@ -1,8 +1,11 @@
-# R-18: CreateTopics gets a final error while every broker is fenced (open)
+# R-18: CreateTopics gets a final error while every broker is fenced
 
 - **Found by:** an independent test with random faults
-- **Symptom:** The answer is INVALID_REPLICATION_FACTOR, as on stock. That error is not retriable, although the condition is temporary.
-- **Cause:** `ReplicaPlacer` has the same error for no unfenced broker as for too few registered ones.
-- **Fix:** None. It needs a retriable error that every client handles.
-- **Expected to fail:** `KnownTopicBugsTest.creationGetsNoFinalErrorWhileEveryBrokerIsFenced`.
-- **Same kind:** Every broker is shutting down.
+- **Symptom:** The answer was INVALID_REPLICATION_FACTOR, as on stock. That error is not retriable, although the condition is temporary.
+- **Cause:** `ReplicaPlacer` had the same error for no unfenced broker as for too few registered ones.
+- **Fix:** If enough brokers are registered, CreateTopics and CreatePartitions get REQUEST_TIMED_OUT, with the reason. Clients already get
+  that error from these requests during a failover.
+- **Test:** `FencedCreationTest`
+- **Cost:** The error differs from stock's.
+- **Same kind:** The fix covers brokers that are shutting down. A manual assignment to fenced brokers alone still gets stock's
+  INVALID_REPLICA_ASSIGNMENT, since its sender can choose others.

@@ -1,7 +1,10 @@
-# R-30: an unanswered ISR expansion blocks writes under a stock controller (open)
+# R-30: An unanswered ISR expansion blocks writes under a stock controller
 
-- **Found by** an independent test of the fix of [R-4](bug-R-4-delayed-isr-expansion.md), which caused it.
-- **Cause.** The leader counts a proposed member until the partition epoch rises, and an ISR of one cannot raise it under a stock or 0.2.0
-  controller. With `min.insync.replicas=1`, `acks=all` waits until the follower returns.
-- **No fix yet.** Forgetting the proposal reopens R-4, which loses records.
-- **Test.** `KnownBugsTest`, case `unanswered-expansion-blocks-acks-one`.
+- **Found by:** an independent test of the fix of [R-4](bug-R-4-delayed-isr-expansion.md), which caused it
+- **Symptom:** With `min.insync.replicas=1`, `acks=all` waited until a failed follower returned.
+- **Cause:** The leader counts a proposed member until the partition epoch rises, and a stock or 0.2.0 controller writes no record for an
+  unchanged ISR of one. Forgetting the proposal would reopen R-4.
+- **Fix:** After such an answer, the leader assigns its replica to the UNASSIGNED directory, which raises the epoch, and then reports the
+  real directory again.
+- **Test:** `ElectableReplicaTest.unansweredExpansionOfASingleMemberEndsUnderAStockController`
+- **Cost:** Two metadata records. Below `metadata.version` 3.7, which has no directories, the wait remains.

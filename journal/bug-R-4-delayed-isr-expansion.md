@@ -9,8 +9,7 @@
   the leader forces that rise by proposing its ISR in another order, for which stock controllers also write a record. A Towline controller
   also does for an unchanged ISR from a Towline leader.
 - **Test:** `ElectableReplicaTest.unansweredExpansionCountsUntilThePartitionEpochRises`
-- **Cost:** One metadata record after such a refusal. An ISR of one cannot be reordered: under a stock or 0.2.0 controller and a minimum ISR
-  of 1, `acks=all` then waits until the follower returns or the partition changes. `acks=1` does not wait, but its records are not served until then.
+- **Cost:** One metadata record after such a refusal. An ISR of one cannot be reordered; see [R-30](bug-R-30-unanswered-expansion.md).
 - **Same kind:** A stock leader still reverts its proposal, as under a stock controller. Raising the epoch at every refusal would guard it,
   but would write a record for each retry of each partition. A proposal that the controller accepted without a change stayed pending for
   ever; it now ends.

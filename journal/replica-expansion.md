@@ -16,7 +16,7 @@ It also undid every deliberate reduction of a coordinator's topic within a secon
 
 A reduction is remembered in a cluster default, because stock accepts unknown broker keys and not unknown topic keys. It counts as
 deliberate only if it leaves a registered broker unused, so a rebalance of two brokers does not prevent the third replica.
-A client's topic is expanded only while [another cluster default](bug-R-13-topics-keep-one-replica.md) lists it.
+A client's topic is expanded only while [the metadata](bug-R-33-expandable-topics-key.md) lists it.
 
 A stock controller has no such condition, so it gets no request. Creating `__consumer_offsets` with one replica and never expanding it would lose
 offsets with one disk, so the topic then needs three brokers, as on stock.

@@ -1,5 +1,6 @@
 package io.towline.controller;
 
+import io.towline.controller.partition.ReplicaExpansions;
 import io.towline.config.Config;
 import io.towline.controller.operation.ChangeSet;
 import io.towline.metadata.ConfigResource;
@@ -30,6 +31,7 @@ final class Activation {
       changes.append(new AbortTransactionRecord("Controller failover"));
     }
     if (image.features().isBootstrapped()) {
+      ReplicaExpansions.migrateClusterDefault(changes);
       return;
     }
     List<MetadataRecord> records = BootstrapRecords.read(bootstrapBatches.get());

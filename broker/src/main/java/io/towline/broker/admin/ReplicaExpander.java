@@ -84,7 +84,7 @@ final class ReplicaExpander implements AutoCloseable {
     List<Broker> brokers = image.getBrokers().stream().filter(Broker::isActive).toList();
     var changes = new ArrayList<AlterPartitionReassignmentsRequest.Topic>();
     int remainingCount = MAX_PARTITIONS_PER_REQUEST;
-    for (Topic topic : listWatchedTopics(image)) {
+    for (Topic topic : brokers.size() > 1 ? listWatchedTopics(image) : List.<Topic>of()) {
       List<AlterPartitionReassignmentsRequest.Partition> targets =
           IntStream.range(0, topic.partitionCount())
               .filter(index -> canExpand(topic.requirePartition(index), brokers))

@@ -1,5 +1,6 @@
 package io.towline.broker.directory;
 
+import io.towline.metadata.DirectoryIds;
 import io.towline.broker.partition.LocalBroker;
 import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.PartitionReplica;
@@ -52,6 +53,16 @@ public final class DirectoryReports {
         && !state.getDirectory(broker.getId()).equals(directoryId)
         && !mustStayOffline(state)) {
       submit(replica.getId(), directoryId);
+    }
+  }
+
+  /**
+   * Raises the partition epoch of {@code id} by withdrawing its directory, which the broker reports
+   * again once it has applied that change. Thread-safe.
+   */
+  public void withdrawDirectory(PartitionId id) {
+    if (broker.getImage().metadataVersion().supportsDirectoryAssignment()) {
+      submit(id, DirectoryIds.UNASSIGNED);
     }
   }
 

@@ -1,5 +1,7 @@
 package io.towline.broker.lifecycle;
 
+import io.towline.node.RegistrationOrder;
+import java.util.concurrent.atomic.AtomicBoolean;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
@@ -107,6 +109,7 @@ public final class BrokerLifecycle {
   /** The other brokers in controlled shutdown. It belongs to the applier's thread. */
   private final Set<Integer> stoppingBrokerIds = new HashSet<>();
 
+  private final AtomicBoolean isRefreshing = new AtomicBoolean();
   private volatile @Nullable Heartbeats heartbeats;
 
   @GuardedBy("this")
@@ -313,6 +316,7 @@ public final class BrokerLifecycle {
         stoppingBrokerIds.remove(id);
       }
     }
+    refreshRegistration(changes.current());
     // A stopping broker is released once every other one has reported the changes that it caused.
     boolean isAwaited =
         !stoppingBrokerIds.isEmpty()
@@ -322,6 +326,30 @@ public final class BrokerLifecycle {
         || changes.getChangedConfigResources().contains(ConfigResource.ofBroker(brokerId))) {
       triggerHeartbeat();
     }
+  }
+
+  /** Registers the directories once an upgrade of {@code metadata.version} lets the log store them. */
+  private void refreshRegistration(MetadataImage image) {
+    Broker registration = image.getBroker(brokerId);
+    if (registration == null
+        || !registration.logDirs().isEmpty()
+        || !image.metadataVersion().supportsDirectoryAssignment()
+        || state != State.RUNNING
+        || !isRefreshing.compareAndSet(false, true)) {
+      return;
+    }
+    Futures.handleResult(
+        registrar.register(
+            registration.incarnationId(),
+            List.copyOf(member.getDirectoryIds().values()),
+            RegistrationOrder.encodeObservedEpoch(registration.epoch()),
+            () -> image),
+        (_, failure) -> {
+          if (failure != null) {
+            LOG.warn("Cannot register the log directories; retrying: {}", failure.getMessage());
+            isRefreshing.set(false);
+          }
+        });
   }
 
   /** Sends the next heartbeat without waiting for the interval. */

@@ -75,8 +75,8 @@ final class ReplicaRoles {
     this.fetchers = fetchers;
     this.followerNotifier = followerNotifier;
     broker = replicas.getBroker();
-    proposals = new IsrProposals(broker, environment.controller());
     directoryReports = new DirectoryReports(broker, directories, environment.controller());
+    proposals = new IsrProposals(broker, environment.controller(), directoryReports::withdrawDirectory);
     moves = new ReplicaMoves(replicas, directories, directoryReports, environment.diskExecutor());
   }
 
@@ -115,6 +115,11 @@ final class ReplicaRoles {
           .forEach(entry -> applyPartition(entry.topic(), entry.index(), null, entry.partition()));
     } else {
       applyChanges(changes);
+      Broker previous = changes.previous().getBroker(broker.getId());
+      if (previous != null && previous.logDirs().isEmpty() && registration != null && !registration.logDirs().isEmpty()) {
+        // An upgrade of metadata.version has left every replica without a directory.
+        replicas.getAll().forEach(directoryReports::reportDirectory);
+      }
     }
     fetchers.commitChanges();
     expectedFollowers.forEach(followerNotifier::accept);

@@ -1,5 +1,7 @@
 package io.towline.broker.partition;
 
+import io.towline.protocol.message.cluster.AllocateProducerIdsRequest;
+import io.towline.node.IncarnationIds;
 import io.towline.broker.partition.LeadershipClaim.Verdict;
 import io.towline.metadata.BrokerIds;
 import io.towline.metadata.Partition;
@@ -20,11 +22,12 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
- * Asks the active controller whether leader epochs are current, without changing anything.
+ * Asks the active controller whether leader epochs are current.
  *
  * <p>The request is an AlterPartition with an outdated partition epoch. A controller checks that
  * epoch only after the leader and the leader epoch, so INVALID_UPDATE_VERSION confirms both. A
- * Towline controller responds only after a later commit has confirmed its own leadership.
+ * Towline controller responds only after a later commit has confirmed its own leadership. A stock
+ * one answers from its own state, even if it is deposed, so it must first commit a producer id block.
  */
 record ControllerProbe(LocalBroker broker, ControllerChannel controller) {
   /** The controller paces a request of 1,000 partitions as bulk work. */
@@ -34,6 +37,27 @@ record ControllerProbe(LocalBroker broker, ControllerChannel controller) {
 
   /** Calls back, on any thread, with the verdict on each of {@code claims}. */
   void verifyClaims(
+      List<LeadershipClaim> claims, Consumer<Function<LeadershipClaim, Verdict>> callback) {
+    if (IncarnationIds.hasOnlyTowlineControllers(broker.getImage().cluster())) {
+      sendProbe(claims, callback);
+      return;
+    }
+    Futures.handleResult(
+        controller.send(
+            new AllocateProducerIdsRequest(broker.getId(), broker.getEpoch()),
+            ControllerResponse::isNotController,
+            LeadershipConfirmer.TIMEOUT_MS),
+        (response, _) -> {
+          // The probe goes to the same controller or a successor, which both have every earlier commit.
+          if (response != null && response.errorCode() == ErrorCode.NONE.code()) {
+            sendProbe(claims, callback);
+          } else {
+            callback.accept(_ -> Verdict.UNKNOWN);
+          }
+        });
+  }
+
+  private void sendProbe(
       List<LeadershipClaim> claims, Consumer<Function<LeadershipClaim, Verdict>> callback) {
     Map<PartitionId, Integer> epochs = new LinkedHashMap<>();
     claims.forEach(claim -> epochs.merge(claim.replica().getId(), claim.leaderEpoch(), Math::max));

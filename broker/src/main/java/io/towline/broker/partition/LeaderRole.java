@@ -1,5 +1,7 @@
 package io.towline.broker.partition;
 
+import io.towline.broker.partition.LeadershipClaim.Verdict;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.metadata.Partition;
@@ -69,7 +71,7 @@ public final class LeaderRole {
 
   /** See {@link PartitionReplica#startVerification}. */
   @Nullable VerificationGuard startVerification(long producerId, short producerEpoch) {
-    requireClusterContact();
+    requireClusterContact(/* waitsForReplicas= */ true);
     if (getProducers().hasOpenTransaction(producerId, producerEpoch)) {
       return null;
     }
@@ -88,7 +90,7 @@ public final class LeaderRole {
   /** See {@link PartitionReplica#append}. */
   AppendResult append(RecordBatch batch, AppendRequest request, @Nullable VerificationGuard guard) {
     if (request.expectedLeaderEpoch() == PartitionReplica.ANY_EPOCH) {
-      requireClusterContact();
+      requireClusterContact(request.waitsForReplicas());
     }
     requireMinIsr(request);
     long nowMs = broker.getScheduler().getNowMs();
@@ -293,7 +295,11 @@ public final class LeaderRole {
         replica, leaderEpoch, leadership.listPossibleSuccessors(isAnyElectable));
   }
 
-  void recordConfirmation(boolean isConfirmed) {
+  void recordConfirmation(Verdict verdict, Set<Integer> missingFollowerIds) {
+    boolean isConfirmed = verdict == Verdict.SUPPORTED;
+    leadership.isUnconfirmedByIsr =
+        verdict == Verdict.REFUTED
+            || (!isConfirmed && missingFollowerIds.stream().anyMatch(leadership::mayBeInIsr));
     if (leadership.isUnconfirmed == isConfirmed) {
       leadership.isUnconfirmed = !isConfirmed;
       replica.notifyWatchers(ReplicaWatcher.Change.STATE);
@@ -329,10 +335,15 @@ public final class LeaderRole {
         || (leadership.hasServedProducer && !hasLease());
   }
 
-  /** A producer refreshes its metadata for this error, but not for a timeout. */
-  private void requireClusterContact() {
+  /**
+   * A producer refreshes its metadata for this error, but not for a timeout. A silent replica
+   * outside the ISR is no reason to refuse a write that can otherwise succeed.
+   */
+  private void requireClusterContact(boolean waitsForReplicas) {
     leadership.hasServedProducer = true;
-    if (leadership.isUnconfirmed && !hasLease()) {
+    boolean isRefused =
+        waitsForReplicas && isBelowMinIsr() ? leadership.isUnconfirmed : leadership.isUnconfirmedByIsr;
+    if (isRefused && !hasLease()) {
       throw new ApiException(ErrorCode.NOT_LEADER_OR_FOLLOWER);
     }
   }

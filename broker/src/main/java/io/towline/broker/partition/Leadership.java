@@ -59,6 +59,9 @@ final class Leadership {
   /** Whether the latest attempt to confirm this leadership has failed. */
   boolean isUnconfirmed;
 
+  /** Whether that attempt was refuted, or lacked the support of a possible member of the ISR. */
+  boolean isUnconfirmedByIsr;
+
   boolean hasServedConsumer;
   boolean hasServedProducer;
   private int partitionEpoch = -1;
@@ -147,6 +150,10 @@ final class Leadership {
         Math.clamp(2 * proposalBackoffMs, MIN_PROPOSAL_BACKOFF_MS, MAX_PROPOSAL_BACKOFF_MS);
     nextProposalMs = broker.getScheduler().getNowMs() + proposalBackoffMs;
     return wasExpansion && possibleMembers.length > 0 ? createEpochBump() : null;
+  }
+
+  boolean hasUnansweredProposal() {
+    return possibleMembers.length > 0;
   }
 
   /** Returns a proposal that invalidates the unanswered ones, or null if there is none to make. */
@@ -378,7 +385,7 @@ final class Leadership {
   }
 
   /** A proposed member counts at once, and a member counts until its removal has committed. */
-  private boolean mayBeInIsr(int brokerId) {
+  boolean mayBeInIsr(int brokerId) {
     return isInIsr(brokerId)
         || (proposal != null && proposal.contains(brokerId))
         || BrokerIds.contains(possibleMembers, brokerId);

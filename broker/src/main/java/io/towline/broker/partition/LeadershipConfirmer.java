@@ -1,5 +1,6 @@
 package io.towline.broker.partition;
 
+import java.util.HashSet;
 import io.towline.broker.partition.LeadershipClaim.Verdict;
 import io.towline.node.ControllerChannel;
 import java.util.ArrayList;
@@ -55,14 +56,14 @@ public final class LeadershipConfirmer {
     /** The sources in whose queues this query may be. */
     final List<Source> sources = new ArrayList<>();
 
-    int missingFollowerCount;
+    final Set<Integer> missingFollowerIds;
     boolean usesController;
 
     Query(Call call, LeadershipClaim claim, long startMs) {
       this.call = call;
       this.claim = claim;
       this.startMs = startMs;
-      missingFollowerCount = claim.successorIds().size();
+      missingFollowerIds = new HashSet<>(claim.successorIds());
     }
   }
 
@@ -153,8 +154,8 @@ public final class LeadershipConfirmer {
 
   private void startQuery(Query query) {
     pending.add(query);
-    if (query.missingFollowerCount == 0) {
-      finishQuery(query, true);
+    if (query.missingFollowerIds.isEmpty()) {
+      finishQuery(query, Verdict.SUPPORTED);
       return;
     }
     query.claim.successorIds().forEach(followerId -> askFollower(query, followerId));
@@ -168,13 +169,13 @@ public final class LeadershipConfirmer {
     }
   }
 
-  private void finishQuery(Query query, boolean isConfirmed) {
+  private void finishQuery(Query query, Verdict verdict) {
     pending.remove(query);
     query.sources.forEach(source -> source.queue.remove(query));
     LeadershipClaim claim = query.claim;
 
-    claim.replica().recordConfirmation(claim.leaderEpoch(), isConfirmed);
-    if (isConfirmed) {
+    claim.replica().recordConfirmation(claim.leaderEpoch(), verdict, query.missingFollowerIds);
+    if (verdict == Verdict.SUPPORTED) {
       query.call.confirmedEpochs.put(claim.replica(), claim.leaderEpoch());
     }
     query.call.countDown();
@@ -185,7 +186,7 @@ public final class LeadershipConfirmer {
     for (Query query : List.copyOf(pending)) {
       if (nowMs - query.startMs >= TIMEOUT_MS
           || !query.claim.replica().isLeaderIn(query.claim.leaderEpoch())) {
-        finishQuery(query, false);
+        finishQuery(query, Verdict.UNKNOWN);
       } else if (nowMs - query.startMs >= FOLLOWER_TIMEOUT_MS) {
         askController(query);
       }
@@ -289,8 +290,8 @@ public final class LeadershipConfirmer {
     void applyVerdict(Query query, Verdict verdict) {
       if (verdict != Verdict.SUPPORTED) {
         askController(query);
-      } else if (--query.missingFollowerCount == 0) {
-        finishQuery(query, true);
+      } else if (query.missingFollowerIds.remove(followerId) && query.missingFollowerIds.isEmpty()) {
+        finishQuery(query, Verdict.SUPPORTED);
       }
     }
   }
@@ -311,7 +312,7 @@ public final class LeadershipConfirmer {
     @Override
     void applyVerdict(Query query, Verdict verdict) {
       if (verdict != Verdict.UNKNOWN) {
-        finishQuery(query, verdict == Verdict.SUPPORTED);
+        finishQuery(query, verdict);
       }
     }
   }

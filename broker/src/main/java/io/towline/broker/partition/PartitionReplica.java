@@ -1,5 +1,6 @@
 package io.towline.broker.partition;
 
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.metadata.BrokerIds;
@@ -414,6 +415,11 @@ public final class PartitionReplica {
     }
   }
 
+  /** Whether the controller may yet apply an earlier proposal of this leader. */
+  public synchronized boolean hasUnansweredProposal() {
+    return leader != null && leader.getLeadership().hasUnansweredProposal();
+  }
+
   /** Applies the controller's answer to {@code proposal}. */
   public synchronized void completeProposal(
       IsrProposal proposal, AlterPartitionResponse.Partition result) {
@@ -521,9 +527,9 @@ public final class PartitionReplica {
     return leader == null ? null : leader.createClaim();
   }
 
-  synchronized void recordConfirmation(int epoch, boolean isConfirmed) {
+  synchronized void recordConfirmation(int epoch, LeadershipClaim.Verdict verdict, Set<Integer> missingFollowerIds) {
     if (leader != null && epoch == leaderEpoch) {
-      leader.recordConfirmation(isConfirmed);
+      leader.recordConfirmation(verdict, missingFollowerIds);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.towline.broker.replication;
 
+import java.util.function.Consumer;
 import io.towline.broker.partition.IsrProposal;
 import io.towline.broker.partition.LocalBroker;
 import io.towline.broker.partition.PartitionId;
@@ -40,10 +41,16 @@ public final class IsrProposals {
 
   private final LocalBroker broker;
   private final ControllerChannel controller;
+  private final Consumer<PartitionId> epochRaiser;
   private final LinkedHashMap<PartitionId, Pending> queue = new LinkedHashMap<>();
   private boolean isSending;
 
-  public IsrProposals(LocalBroker broker, ControllerChannel controller) {
+  /**
+   * Takes {@code epochRaiser}, which raises a partition's epoch without an AlterPartition. A stock
+   * controller writes no record for an unchanged ISR of one.
+   */
+  public IsrProposals(LocalBroker broker, ControllerChannel controller, Consumer<PartitionId> epochRaiser) {
+    this.epochRaiser = epochRaiser;
     this.broker = broker;
     this.controller = controller;
   }
@@ -129,6 +136,11 @@ public final class IsrProposals {
           Pending pending = sent.remove(new PartitionId(topic.topicId(), result.partitionIndex()));
           if (pending != null) {
             pending.replica.completeProposal(pending.proposal, result);
+            if (result.errorCode() == ErrorCode.NONE.code()
+                && result.partitionEpoch() == pending.proposal.partitionEpoch()
+                && pending.replica.hasUnansweredProposal()) {
+              epochRaiser.accept(pending.replica.getId());
+            }
           }
         }
       }

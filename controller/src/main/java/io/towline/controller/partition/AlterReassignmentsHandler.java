@@ -16,7 +16,6 @@ import io.towline.protocol.message.topic.AlterPartitionReassignmentsRequest;
 import io.towline.protocol.message.topic.AlterPartitionReassignmentsResponse;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
 
 /** Starts, changes and cancels partition reassignments. */
 public final class AlterReassignmentsHandler
@@ -51,10 +50,9 @@ public final class AlterReassignmentsHandler
       AlterPartitionReassignmentsRequest request, RequestContext context, ChangeSet changes) {
     context.requireClusterAccess(AclOperation.ALTER);
     boolean isExpansion = ReplicaExpansions.isExpansion(context);
-    var fixedNames = new HashSet<String>();
     var topics = new ArrayList<AlterPartitionReassignmentsResponse.Topic>(request.topics().size());
     for (AlterPartitionReassignmentsRequest.Topic topic : request.topics()) {
-
+      boolean isFixed = false;
       var results =
           new ArrayList<AlterPartitionReassignmentsResponse.Partition>(topic.partitions().size());
       for (AlterPartitionReassignmentsRequest.Partition partition : topic.partitions()) {
@@ -77,7 +75,7 @@ public final class AlterReassignmentsHandler
 
           if (!isExpansion
               && ReplicaExpansions.endsExpansion(changes.getImage(), partition.replicas())) {
-            fixedNames.add(topic.name());
+            isFixed = true;
           }
           results.add(
               new AlterPartitionReassignmentsResponse.Partition(
@@ -88,10 +86,9 @@ public final class AlterReassignmentsHandler
                   index, e.error().code(), e.getMessage()));
         }
       }
-
+      ReplicaExpansions.reviewTopic(changes, topic.name(), isFixed);
       topics.add(new AlterPartitionReassignmentsResponse.Topic(topic.name(), results));
     }
-    ReplicaExpansions.removeTopics(changes, fixedNames);
     return new AlterPartitionReassignmentsResponse(
         0, request.allowReplicationFactorChange(), ErrorCode.NONE.code(), null, topics);
   }

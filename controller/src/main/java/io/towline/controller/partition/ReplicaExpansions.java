@@ -1,5 +1,6 @@
 package io.towline.controller.partition;
 
+import io.towline.config.Setting;
 import io.towline.controller.operation.ChangeSet;
 import io.towline.controller.operation.RequestContext;
 import io.towline.metadata.BrokerIds;
@@ -19,9 +20,7 @@ import io.towline.protocol.Uuid;
 import io.towline.protocol.metadata.ConfigRecord;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,29 +30,44 @@ import org.jspecify.annotations.Nullable;
  * journal/replica-expansion.md.
  */
 public final class ReplicaExpansions {
-  /** Keeps the list of ids within the 32,767 bytes of a config value. */
-  private static final int MAX_TOPIC_COUNT = 1_400;
-
   private ReplicaExpansions() {}
 
   /** Lists the new topics {@code topicIds}, whose default factor the broker count has limited. */
   public static void addTopics(ChangeSet changes, List<Uuid> topicIds) {
     if (!topicIds.isEmpty() && hasTowlineBroker(changes.getImage())) {
-      storeTopicIds(
-          changes,
-          Stream.concat(
-              ExpandableTopics.listTopics(changes.getImage()).stream().map(Topic::id),
-              topicIds.stream()));
+      topicIds.forEach(topicId -> changes.append(ExpandableTopics.createRecord(topicId, true)));
     }
   }
 
-  /** Unlists the topics that are expanded, deleted or among {@code fixedNames}. */
-  static void removeTopics(ChangeSet changes, Set<String> fixedNames) {
-    storeTopicIds(
-        changes,
-        ExpandableTopics.listTopics(changes.getImage()).stream()
-            .filter(topic -> !fixedNames.contains(topic.name()))
-            .map(Topic::id));
+  public static void removeTopic(ChangeSet changes, Uuid topicId) {
+    if (ExpandableTopics.isListed(changes.getImage(), topicId)) {
+      changes.append(ExpandableTopics.createRecord(topicId, false));
+    }
+  }
+
+  /** Unlists a reassigned topic if it is fully expanded, or if {@code isFixed} by an operator. */
+  static void reviewTopic(ChangeSet changes, String topicName, boolean isFixed) {
+    Topic topic = changes.getImage().getTopic(topicName);
+    if (topic != null
+        && ExpandableTopics.isListed(changes.getImage(), topic.id())
+        && (isFixed || !ExpandableTopics.lacksReplicas(topic))) {
+      removeTopic(changes, topic.id());
+    }
+  }
+
+  /** Replaces the cluster default in which earlier builds listed the topics. */
+  public static void migrateClusterDefault(ChangeSet changes) {
+    MetadataView image = changes.getImage();
+    String value = image.configs().get(ConfigResource.CLUSTER_DEFAULT).get(BrokerConfigs.EXPANDABLE_TOPIC_IDS);
+    if (value != null) {
+      addTopics(
+          changes,
+          Setting.parseList(value).stream()
+              .flatMap(text -> Stream.ofNullable(ExpandableTopics.findTopic(image, text)))
+              .map(Topic::id)
+              .toList());
+      changes.append(new ConfigRecord(ConfigResource.BROKER, "", BrokerConfigs.EXPANDABLE_TOPIC_IDS, null));
+    }
   }
 
   /** Whether an operator's {@code target}, or a cancellation if it is null, ends an expansion. */
@@ -105,26 +119,13 @@ public final class ReplicaExpansions {
   private static boolean isExpandable(MetadataView image, Topic topic) {
     return TopicNames.isInternal(topic.name())
         ? !BrokerConfigs.listFixedReplicationTopics(image).contains(topic.name())
-        : ExpandableTopics.getValue(image).contains(topic.id().toString());
+        : ExpandableTopics.isListed(image, topic.id());
   }
 
   /**
-   * Only Towline brokers expand, and on a stock one the keys break the kafka-configs of Kafka 3.9.
+   * Only Towline brokers expand, and on a stock one the cluster default breaks the kafka-configs of Kafka 3.9.
    */
   private static boolean hasTowlineBroker(MetadataView image) {
     return IncarnationIds.listStockBrokerIds(image).size() < image.cluster().brokers().size();
-  }
-
-  private static void storeTopicIds(ChangeSet changes, Stream<Uuid> topicIds) {
-    String value =
-        topicIds.limit(MAX_TOPIC_COUNT).map(Uuid::toString).collect(Collectors.joining(","));
-    if (!value.equals(ExpandableTopics.getValue(changes.getImage()))) {
-      changes.append(
-          new ConfigRecord(
-              ConfigResource.BROKER,
-              "",
-              BrokerConfigs.EXPANDABLE_TOPIC_IDS,
-              value.isEmpty() ? null : value));
-    }
   }
 }

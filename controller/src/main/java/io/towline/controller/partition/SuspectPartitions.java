@@ -1,5 +1,6 @@
 package io.towline.controller.partition;
 
+import io.towline.metadata.PartitionCondition;
 import io.towline.controller.operation.ChangeSet;
 import io.towline.metadata.Broker;
 import io.towline.metadata.BrokerIds;
@@ -60,6 +61,9 @@ public final class SuspectPartitions {
   /** Adds to {@code moved} the partitions that prefer {@code brokerId} but have another leader. */
   public static void addPreferredLeaderships(
       MetadataView image, int brokerId, Set<MovedLeadership> moved) {
+    if (image.countPartitions(PartitionCondition.NOT_ON_PREFERRED_LEADER) == 0) {
+      return;
+    }
     for (PartitionEntry entry : image.getPartitionsOfBroker(brokerId)) {
       if (entry.partition().replicas()[0] == brokerId && !entry.partition().hasPreferredLeader()) {
         moved.add(new MovedLeadership(entry.topic().id(), entry.index(), brokerId));

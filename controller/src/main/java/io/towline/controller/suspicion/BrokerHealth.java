@@ -46,7 +46,7 @@ final class BrokerHealth {
   private final Map<Integer, Long> proposalTimesMs = new TreeMap<>();
 
   long heartbeatMs;
-  long leaseStartMs;
+  long leaseEndMs;
 
   /** Whether the broker may hold a long lease from a controller that suspects no one. */
   boolean mayHoldLongLease;

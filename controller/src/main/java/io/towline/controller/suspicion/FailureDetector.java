@@ -37,6 +37,9 @@ public final class FailureDetector implements Suspects {
   private static final Logger LOG = LoggerFactory.getLogger(FailureDetector.class);
   private static final int CHECKS_PER_TIMEOUT = 20;
 
+  /** Bounds every controller's leases, so that a successor with another timeout can outwait them. */
+  private static final int MAX_LEASE_MS = 600;
+
   /** How often a suspect's partitions are scanned, since new ones and elections can involve it. */
   private static final long SCAN_INTERVAL_MS = 250;
 
@@ -129,9 +132,9 @@ public final class FailureDetector implements Suspects {
             && request.currentMetadataOffset() >= health.minLeaseOffset
             && controller.isCommitting(nowMs);
     if (isGranted) {
-      health.leaseStartMs = nowMs;
+      health.leaseEndMs = Math.max(health.leaseEndMs, nowMs + Math.min(timeoutMs, MAX_LEASE_MS));
     }
-    return LeadershipLease.encodeLease(response, timeoutMs, isGranted);
+    return LeadershipLease.encodeLease(response, Math.min(timeoutMs, MAX_LEASE_MS), isGranted);
   }
 
   @Override
@@ -168,9 +171,10 @@ public final class FailureDetector implements Suspects {
             previous == null ? new LinkedHashSet<>() : previous.movedLeaderships);
     // The previous controller may just have granted a lease, or have moved leaderships.
     health.heartbeatMs = changes.getMonotonicMs();
-    health.leaseStartMs = changes.getMonotonicMs();
+    health.leaseEndMs = changes.getMonotonicMs() + MAX_LEASE_MS;
     health.minLeaseOffset = changes.getImage().endOffset() - 1;
-    health.isFenced = previous != null;
+    // The previous controller's list of moved leaderships is lost, so the first heartbeat rebuilds it.
+    health.isFenced = true;
     health.mayHoldLongLease = !areAllControllersSuspecting(changes.getImage());
     brokers.put(broker.id(), health);
     return health;
@@ -306,7 +310,7 @@ public final class FailureDetector implements Suspects {
         maxCount += health.movedLeaderships.size() / RESTORATION_DIVISOR;
       }
       partitions.restoreLeaderships(changes, health.brokerId, health.movedLeaderships, maxCount);
-    } else if (changes.getMonotonicMs() - health.leaseStartMs > timeoutMs) {
+    } else if (changes.getMonotonicMs() > health.leaseEndMs) {
       partitions.excludeBroker(changes, health.brokerId, health.movedLeaderships);
       if (changes.getRecordCount() > 0) {
         health.minLeaseOffset = changes.getImage().endOffset() - 1;

@@ -1,5 +1,6 @@
 package io.towline.controller.topic;
 
+import io.towline.controller.partition.ReplicaExpansions;
 import io.towline.config.Config;
 import io.towline.controller.operation.ChangeSet;
 import io.towline.controller.operation.Lookups;
@@ -105,6 +106,7 @@ public final class DeleteTopicsHandler
         }
         account.charge(topic.partitionCount());
         changes.append(new RemoveTopicRecord(topic.id()));
+        ReplicaExpansions.removeTopic(changes, topic.id());
         results.add(
             new DeleteTopicsResponse.Topic(topic.name(), topic.id(), ErrorCode.NONE.code(), null));
       } catch (ApiException e) {

@@ -111,17 +111,18 @@ final class ReplicaPlacer {
   }
 
   private void checkCapacity(int replicationFactor) {
-    if (leaders.isEmpty()) {
-      throw new ApiException(
-          ErrorCode.INVALID_REPLICATION_FACTOR,
-          "Cannot place %d replica(s): every broker is fenced, shutting down or cordoned."
-              .formatted(replicationFactor));
-    }
     if (replicationFactor > candidateCount) {
       throw new ApiException(
           ErrorCode.INVALID_REPLICATION_FACTOR,
           "Cannot place %d replicas: only %d broker(s) are registered and accept replicas."
               .formatted(replicationFactor, candidateCount));
+    }
+    if (leaders.isEmpty()) {
+      // The condition is temporary, and this is the error for which applications repeat a creation.
+      throw new ApiException(
+          ErrorCode.REQUEST_TIMED_OUT,
+          "Cannot place %d replica(s) now: every broker that accepts replicas is fenced or shutting down."
+              .formatted(replicationFactor));
     }
   }
 

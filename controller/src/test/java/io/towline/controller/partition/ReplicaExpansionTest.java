@@ -1,5 +1,12 @@
 package io.towline.controller.partition;
 
+import io.towline.protocol.message.topic.DeleteTopicsRequestBuilder;
+import io.towline.protocol.message.topic.DeleteTopicsRequest;
+import io.towline.protocol.message.topic.CreateTopicsRequest;
+import java.util.stream.IntStream;
+import io.towline.protocol.metadata.ConfigRecord;
+import io.towline.protocol.Uuid;
+import io.towline.metadata.config.ExpandableTopics;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.controller.ControllerFixture;
@@ -83,16 +90,68 @@ class ReplicaExpansionTest {
     controller.call(ControllerFixture.buildCreation("default", 1, -1));
     controller.startNewEpoch();
     controller.startBrokers(3);
-    assertThat(getClusterDefaults())
-        .containsEntry(
-            "towline.expandable.topic.ids", controller.getTopic("default").id().toString());
+    assertThat(isListed("default")).isTrue();
     assertThat(expandPartition("default", 1, 2, 3)).isEqualTo(ErrorCode.NONE);
     controller.alterIsr(controller.buildIsrChange("default", 1, 2, 3));
 
     reassignPartition("default", 1);
 
     assertThat(expandPartition("default", 1, 2)).isEqualTo(ErrorCode.REASSIGNMENT_IN_PROGRESS);
-    assertThat(getClusterDefaults()).doesNotContainKey("towline.expandable.topic.ids");
+    assertThat(isListed("default")).isFalse();
+  }
+
+  @Test
+  void listsAnyNumberOfTopicsOutsideTheClusterDefaults() {
+    Map<String, String> defaults = getClusterDefaults();
+    List<CreateTopicsRequest.Topic> topics =
+        IntStream.range(0, 1_500)
+            .mapToObj(index -> ControllerFixture.buildCreation("topic-" + index, 1, -1).topics().getFirst())
+            .toList();
+    controller.call(new CreateTopicsRequest(topics, 0, false));
+
+    assertThat(ExpandableTopics.listTopics(controller.getImage())).hasSameSizeAs(topics);
+    assertThat(getClusterDefaults()).isEqualTo(defaults);
+  }
+
+  @Test
+  void unlistsDeletedAndExpandedTopics() {
+    controller.call(ControllerFixture.buildCreation("deleted", 1, -1));
+    controller.call(ControllerFixture.buildCreation("expanded", 1, -1));
+    Uuid deletedId = controller.getTopic("deleted").id();
+    assertThat(isListed("deleted") && isListed("expanded")).isTrue();
+
+    controller.call(new DeleteTopicsRequestBuilder().setTopics(List.of(new DeleteTopicsRequest.Topic(null, deletedId))).build());
+    controller.startBrokers(3);
+    expandPartition("expanded", 1, 2, 3);
+
+    assertThat(ExpandableTopics.isListed(controller.getImage(), deletedId)).isFalse();
+    assertThat(isListed("expanded")).isFalse();
+  }
+
+  @Test
+  void unlistsAPartlyExpandedTopicThatAnOperatorReduces() {
+    controller.call(ControllerFixture.buildCreation("default", 2, -1));
+    controller.startBrokers(3);
+    expandPartition("default", 1, 2, 3);
+    controller.alterIsr(controller.buildIsrChange("default", 1, 2, 3));
+    assertThat(isListed("default")).isTrue();
+
+    reassignPartition("default", 1, 2);
+
+    assertThat(isListed("default")).isFalse();
+  }
+
+  @Test
+  void movesTheListOfAnEarlierBuildOutOfTheClusterDefaults() {
+    String key = "towline.expandable.topic.ids";
+    controller.startNewEpoch(new ConfigRecord(ConfigResource.BROKER, "", key, "invalid," + controller.getTopic("events").id()));
+
+    assertThat(isListed("events")).isTrue();
+    assertThat(getClusterDefaults()).doesNotContainKey(key);
+  }
+
+  private boolean isListed(String topicName) {
+    return ExpandableTopics.isListed(controller.getImage(), controller.getTopic(topicName).id());
   }
 
   private Map<String, String> getClusterDefaults() {

@@ -88,6 +88,17 @@ class FailureDetectorTest {
   }
 
   @Test
+  void returnsLeadershipsThatAPreviousControllerHasMoved() {
+    controller.runFor(SILENCE_MS, OTHER_IDS);
+    controller.startNewEpoch();
+    controller.runFor(100, ALL_IDS);
+    controller.alterIsr(controller.buildIsrChange("led", 1, 2, 3));
+    controller.runFor(1_000, ALL_IDS);
+
+    assertPartition("led", 1, 1, 2, 3);
+  }
+
+  @Test
   void toleratesShorterSilences() {
     for (int count = 0; count < 10; count++) {
       controller.runFor(400, OTHER_IDS);

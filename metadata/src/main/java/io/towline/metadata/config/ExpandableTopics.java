@@ -1,50 +1,76 @@
 package io.towline.metadata.config;
 
-import io.towline.config.Setting;
 import io.towline.metadata.Cluster;
 import io.towline.metadata.ConfigResource;
 import io.towline.metadata.MetadataView;
 import io.towline.metadata.Partition;
 import io.towline.metadata.Topic;
 import io.towline.protocol.Uuid;
+import io.towline.protocol.metadata.ConfigRecord;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the cluster default of {@link BrokerConfigs#EXPANDABLE_TOPIC_IDS}. */
+/**
+ * The topics whose default replication factor the broker count has limited. Each is a config key of
+ * one of the {@value #SHARD_COUNT} highest broker ids. Stock keeps such keys, and no client sees or
+ * changes the configs of an id that is not registered.
+ */
 public final class ExpandableTopics {
+  private static final String KEY_PREFIX = "towline.expandable.";
+
+  /** A change copies one resource's keys. */
+  private static final int SHARD_COUNT = 256;
+
   private ExpandableTopics() {}
 
   /** Returns the listed topics that exist and still lack replicas. */
   public static List<Topic> listTopics(MetadataView image) {
     var topics = new ArrayList<Topic>();
-    for (String text : Setting.parseList(getValue(image))) {
-      Topic topic = findTopic(image, text);
-      if (topic != null
-          && topic.partitions().streamValues().anyMatch(ExpandableTopics::lacksReplicas)) {
-        topics.add(topic);
+    for (int shard = 0; shard < SHARD_COUNT; shard++) {
+      for (String key : image.configs().get(getResource(shard)).keySet()) {
+        Topic topic = findTopic(image, key);
+        if (topic != null && lacksReplicas(topic)) {
+          topics.add(topic);
+        }
       }
     }
     return topics;
   }
 
-  public static String getValue(MetadataView image) {
-    return image
-        .configs()
-        .get(ConfigResource.CLUSTER_DEFAULT)
-        .getOrDefault(BrokerConfigs.EXPANDABLE_TOPIC_IDS, "");
+  public static boolean isListed(MetadataView image, Uuid topicId) {
+    return image.configs().get(getResource(topicId)).containsKey(KEY_PREFIX + topicId);
+  }
+
+  /** Returns the record that lists or unlists {@code topicId}. */
+  public static ConfigRecord createRecord(Uuid topicId, boolean isListed) {
+    return new ConfigRecord(
+        ConfigResource.BROKER, getResource(topicId).name(), KEY_PREFIX + topicId, isListed ? "true" : null);
+  }
+
+  public static boolean lacksReplicas(Topic topic) {
+    return topic.partitions().streamValues().anyMatch(ExpandableTopics::lacksReplicas);
   }
 
   public static boolean lacksReplicas(Partition partition) {
     return partition.replicas().length < Cluster.SAFE_REPLICATION_FACTOR;
   }
 
-  private static @Nullable Topic findTopic(MetadataView image, String idText) {
+  /** Returns the topic with the id in {@code key}, which may lack the prefix, or null. */
+  public static @Nullable Topic findTopic(MetadataView image, String key) {
     try {
-      return image.getTopic(Uuid.parse(idText));
+      return image.getTopic(Uuid.parse(key.replace(KEY_PREFIX, "")));
     } catch (IllegalArgumentException _) {
-      // An operator can store any text.
+      // An operator can store any key for a broker that has such an id.
       return null;
     }
+  }
+
+  private static ConfigResource getResource(Uuid topicId) {
+    return getResource(Math.floorMod(topicId.low(), SHARD_COUNT));
+  }
+
+  private static ConfigResource getResource(int shard) {
+    return ConfigResource.ofBroker(Integer.MAX_VALUE - shard);
   }
 }

@@ -184,6 +184,25 @@ class ElectableReplicaTest {
   }
 
   @Test
+  void unansweredExpansionOfASingleMemberEndsUnderAStockController() {
+    cluster.controller.isStock = true;
+    cluster.setTopicConfig("min.insync.replicas", "1");
+    cluster.getBroker(3).isIsolated = true;
+    cluster.controller.isUnreachable = true;
+    cluster.electLeader(1, 1);
+    int proposalEpoch = cluster.getPartition().partitionEpoch();
+    cluster.runFor(ScriptedCluster.MAX_LAG_MS);
+    cluster.getBroker(2).isIsolated = true;
+    cluster.controller.ineligibleBrokerId = 2;
+    cluster.controller.isUnreachable = false;
+    cluster.runFor(ScriptedCluster.MAX_LAG_MS);
+
+    cluster.writeAndCommit("a");
+    assertThat(cluster.getPartition().partitionEpoch()).isGreaterThan(proposalEpoch);
+    assertThat(cluster.getPartition().getDirectory(1)).isEqualTo(leader.getDirectoryId(0));
+  }
+
+  @Test
   void leaderThatIsBeingRemovedAcknowledgesOnlyWhatItsIsrHas() {
     cluster.controller.isUnreachable = true;
     cluster.applyRecord(cluster.buildChange().setRemovingReplicas(new int[] {1}).build());

@@ -1,5 +1,7 @@
 package io.towline.simulator.dataplane;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.protocol.ErrorCode;
@@ -40,5 +42,22 @@ class IsolatedBrokerTest {
     leader.isIsolated = false;
     cluster.runFor(4_000);
     cluster.writeAndCommit("b");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, -1, NONE", "false, 1, NONE", "false, -1, NOT_LEADER_OR_FOLLOWER"})
+  void silentReplicaOutsideTheIsrStopsNoWriteDuringAQuorumOutage(boolean isUnclean, int acks, ErrorCode expected) {
+    ScriptedBroker leader = cluster.getBroker(1);
+    cluster.setTopicConfig("unclean.leader.election.enable", Boolean.toString(isUnclean));
+    cluster.getBroker(2).isIsolated = !isUnclean;
+    cluster.getBroker(3).isIsolated = true;
+    cluster.controller.isUnreachable = true;
+    cluster.runFor(ScriptedCluster.MAX_LAG_MS);
+    cluster.electLeader(1, isUnclean ? new int[] {1, 2} : new int[] {1});
+    leader.getPlane().getReplicas().getBroker().getLease().invalidate();
+    assertThat(cluster.awaitError(leader.produce(1, Batches.createBatch("a")))).isEqualTo(ErrorCode.NONE);
+    cluster.runFor(4_000);
+
+    assertThat(cluster.awaitError(leader.produce(acks, Batches.createBatch("b")))).isEqualTo(expected);
   }
 }

@@ -81,6 +81,15 @@ class LeadershipConfirmationTest {
   }
 
   @Test
+  void deposedStockControllerProvesNothing() {
+    first.isIsolated = true;
+    deposeFirst(2, 2, 3);
+    cluster.controller.isUnreachable = false;
+    cluster.controller.isDeposed = true;
+    assertUnconfirmed(sendQuery(Query.END_OFFSET));
+  }
+
+  @Test
   void followerThatStillFetchesOtherPartitionsProvesNothing() {
     cluster.getBroker(3).isMetadataDelayed = true;
     deposeFirst(2, 2, 3);

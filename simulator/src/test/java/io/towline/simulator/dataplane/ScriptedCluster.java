@@ -1,5 +1,9 @@
 package io.towline.simulator.dataplane;
 
+import io.towline.protocol.message.cluster.AllocateProducerIdsResponseCodec;
+import io.towline.protocol.message.cluster.AllocateProducerIdsResponse;
+import io.towline.protocol.message.cluster.AllocateProducerIdsRequest;
+import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -229,17 +233,25 @@ final class ScriptedCluster {
   final class ScriptedController implements ControllerChannel {
     boolean isUnreachable;
 
+    /** Like a stock controller, it then writes no record for an unchanged ISR. */
+    boolean isStock;
+
+    /** Like a deposed stock controller, it then commits nothing and supports every probe. */
+    boolean isDeposed;
+
     /** A proposal with this member gets INELIGIBLE_REPLICA. */
     int ineligibleBrokerId = -1;
 
     @Override
     public <R extends Response> CompletableFuture<R> send(
         Request<R> request, Predicate<R> isNotController, int timeoutMs, Runnable retryListener) {
-      if (isUnreachable) {
+      if (isUnreachable || (isDeposed && !(request instanceof AlterPartitionRequest))) {
         return CompletableFuture.failedFuture(new IOException("No controller"));
       }
       ByteBuffer response =
-          request instanceof AlterPartitionRequest alter
+          request instanceof AllocateProducerIdsRequest
+              ? AllocateProducerIdsResponseCodec.INSTANCE.encode(new AllocateProducerIdsResponse(0, ErrorCode.NONE.code(), 0, 1_000), (short) 0)
+              : request instanceof AlterPartitionRequest alter
               ? AlterPartitionResponseCodec.INSTANCE.encode(alterPartitions(alter), (short) 3)
               : AssignReplicasToDirsResponseCodec.INSTANCE.encode(
                   assignDirectories((AssignReplicasToDirsRequest) request), (short) 0);
@@ -260,14 +272,16 @@ final class ScriptedCluster {
             requireNonNull(metadata.getPartition(topicId, index)).partitionEpoch()
                 == proposal.partitionEpoch();
         boolean isEligible = !BrokerIds.contains(proposal.newIsr(), ineligibleBrokerId);
-        if (isCurrent && isEligible) {
+        boolean isIgnored =
+            isStock && Arrays.equals(proposal.newIsr(), requireNonNull(metadata.getPartition(topicId, index)).isr());
+        if (isCurrent && isEligible && !isIgnored) {
           metadata.replay(buildChange().setPartitionId(index).setIsr(proposal.newIsr()).build());
         }
         Partition state = requireNonNull(metadata.getPartition(topicId, index));
         ErrorCode error = isCurrent ? ErrorCode.NONE : ErrorCode.INVALID_UPDATE_VERSION;
         if (isCurrent && !isEligible) {
           error = ErrorCode.INELIGIBLE_REPLICA;
-        } else if (proposal.leaderEpoch() < state.leaderEpoch()) {
+        } else if (proposal.leaderEpoch() < state.leaderEpoch() && !isDeposed) {
           error = ErrorCode.FENCED_LEADER_EPOCH;
         }
         results.add(

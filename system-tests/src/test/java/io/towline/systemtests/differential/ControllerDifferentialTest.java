@@ -1,5 +1,8 @@
 package io.towline.systemtests.differential;
 
+import io.towline.protocol.message.topic.CreatePartitionsRequest;
+import io.towline.protocol.message.topic.CreateTopicsRequest;
+import io.towline.protocol.ErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.controller.partition.ReplicaTargets;
@@ -131,6 +134,14 @@ class ControllerDifferentialTest {
             .formatted(step, call.version(), call.user(), stock.formatValue(call.request()));
     String expected = stock.execute(call);
     String actual = towline.execute(generator.apply(new RequestChoices(seed, towline)));
+    if ((call.request() instanceof CreateTopicsRequest || call.request() instanceof CreatePartitionsRequest)
+        && before.getBrokers().stream().noneMatch(broker -> broker.isActive() && !ReplicaTargets.isFullyCordoned(broker))) {
+      // Towline's error is retriable while no broker can lead a new partition.
+      actual =
+          actual.replaceAll(
+              "errorCode=%d\\b".formatted(ErrorCode.REQUEST_TIMED_OUT.code()),
+              "errorCode=%d".formatted(ErrorCode.INVALID_REPLICATION_FACTOR.code()));
+    }
     if (!actual.equals(expected)) {
       responseDifferences.add(
           "%n%s%n  stock:   %s%n  Towline: %s".formatted(description, expected, actual));
