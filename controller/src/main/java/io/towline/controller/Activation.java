@@ -1,8 +1,8 @@
 package io.towline.controller;
 
-import io.towline.controller.partition.ReplicaExpansions;
 import io.towline.config.Config;
 import io.towline.controller.operation.ChangeSet;
+import io.towline.controller.partition.ReplicaExpansions;
 import io.towline.metadata.ConfigResource;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.MetadataImageBuilder;

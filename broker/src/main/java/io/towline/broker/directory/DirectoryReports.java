@@ -1,10 +1,10 @@
 package io.towline.broker.directory;
 
-import io.towline.metadata.DirectoryIds;
 import io.towline.broker.partition.LocalBroker;
 import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.PartitionReplica;
 import io.towline.metadata.BrokerIds;
+import io.towline.metadata.DirectoryIds;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Partition;
 import io.towline.network.Futures;

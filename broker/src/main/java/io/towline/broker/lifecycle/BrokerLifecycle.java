@@ -1,7 +1,5 @@
 package io.towline.broker.lifecycle;
 
-import io.towline.node.RegistrationOrder;
-import java.util.concurrent.atomic.AtomicBoolean;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
@@ -16,6 +14,7 @@ import io.towline.node.ActiveControllerChannel;
 import io.towline.node.ControllerChannel;
 import io.towline.node.LeadershipLease;
 import io.towline.node.QuorumLink;
+import io.towline.node.RegistrationOrder;
 import io.towline.protocol.Uuid;
 import io.towline.storage.witness.WitnessLocation;
 import java.io.File;
@@ -27,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -328,7 +328,9 @@ public final class BrokerLifecycle {
     }
   }
 
-  /** Registers the directories once an upgrade of {@code metadata.version} lets the log store them. */
+  /**
+   * Registers the directories once an upgrade of {@code metadata.version} lets the log store them.
+   */
   private void refreshRegistration(MetadataImage image) {
     Broker registration = image.getBroker(brokerId);
     if (registration == null

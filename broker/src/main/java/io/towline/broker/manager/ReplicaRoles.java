@@ -76,7 +76,8 @@ final class ReplicaRoles {
     this.followerNotifier = followerNotifier;
     broker = replicas.getBroker();
     directoryReports = new DirectoryReports(broker, directories, environment.controller());
-    proposals = new IsrProposals(broker, environment.controller(), directoryReports::withdrawDirectory);
+    proposals =
+        new IsrProposals(broker, environment.controller(), directoryReports::withdrawDirectory);
     moves = new ReplicaMoves(replicas, directories, directoryReports, environment.diskExecutor());
   }
 
@@ -116,7 +117,10 @@ final class ReplicaRoles {
     } else {
       applyChanges(changes);
       Broker previous = changes.previous().getBroker(broker.getId());
-      if (previous != null && previous.logDirs().isEmpty() && registration != null && !registration.logDirs().isEmpty()) {
+      if (previous != null
+          && previous.logDirs().isEmpty()
+          && registration != null
+          && !registration.logDirs().isEmpty()) {
         // An upgrade of metadata.version has left every replica without a directory.
         replicas.getAll().forEach(directoryReports::reportDirectory);
       }

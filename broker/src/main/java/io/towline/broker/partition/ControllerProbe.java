@@ -1,15 +1,15 @@
 package io.towline.broker.partition;
 
-import io.towline.protocol.message.cluster.AllocateProducerIdsRequest;
-import io.towline.node.IncarnationIds;
 import io.towline.broker.partition.LeadershipClaim.Verdict;
 import io.towline.metadata.BrokerIds;
 import io.towline.metadata.Partition;
 import io.towline.network.Futures;
 import io.towline.node.ControllerChannel;
+import io.towline.node.IncarnationIds;
 import io.towline.protocol.ControllerResponse;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
+import io.towline.protocol.message.cluster.AllocateProducerIdsRequest;
 import io.towline.protocol.message.cluster.AlterPartitionRequest;
 import io.towline.protocol.message.cluster.AlterPartitionResponse;
 import java.util.ArrayList;
@@ -27,7 +27,8 @@ import java.util.function.Function;
  * <p>The request is an AlterPartition with an outdated partition epoch. A controller checks that
  * epoch only after the leader and the leader epoch, so INVALID_UPDATE_VERSION confirms both. A
  * Towline controller responds only after a later commit has confirmed its own leadership. A stock
- * one answers from its own state, even if it is deposed, so it must first commit a producer id block.
+ * one answers from its own state, even if it is deposed, so it must first commit a producer id
+ * block.
  */
 record ControllerProbe(LocalBroker broker, ControllerChannel controller) {
   /** The controller paces a request of 1,000 partitions as bulk work. */
@@ -48,7 +49,8 @@ record ControllerProbe(LocalBroker broker, ControllerChannel controller) {
             ControllerResponse::isNotController,
             LeadershipConfirmer.TIMEOUT_MS),
         (response, _) -> {
-          // The probe goes to the same controller or a successor, which both have every earlier commit.
+          // The probe goes to the same controller or a successor, which both have every earlier
+          // commit.
           if (response != null && response.errorCode() == ErrorCode.NONE.code()) {
             sendProbe(claims, callback);
           } else {

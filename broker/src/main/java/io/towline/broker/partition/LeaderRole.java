@@ -1,9 +1,8 @@
 package io.towline.broker.partition;
 
-import io.towline.broker.partition.LeadershipClaim.Verdict;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
+import io.towline.broker.partition.LeadershipClaim.Verdict;
 import io.towline.metadata.Partition;
 import io.towline.metadata.TopicNames;
 import io.towline.protocol.ApiException;
@@ -17,6 +16,7 @@ import io.towline.protocol.record.TransactionMarker;
 import io.towline.storage.batch.Batches;
 import io.towline.storage.log.PartitionLog;
 import java.nio.ByteBuffer;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -342,7 +342,9 @@ public final class LeaderRole {
   private void requireClusterContact(boolean waitsForReplicas) {
     leadership.hasServedProducer = true;
     boolean isRefused =
-        waitsForReplicas && isBelowMinIsr() ? leadership.isUnconfirmed : leadership.isUnconfirmedByIsr;
+        waitsForReplicas && isBelowMinIsr()
+            ? leadership.isUnconfirmed
+            : leadership.isUnconfirmedByIsr;
     if (isRefused && !hasLease()) {
       throw new ApiException(ErrorCode.NOT_LEADER_OR_FOLLOWER);
     }

@@ -1,10 +1,10 @@
 package io.towline.broker.partition;
 
-import java.util.HashSet;
 import io.towline.broker.partition.LeadershipClaim.Verdict;
 import io.towline.node.ControllerChannel;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -290,7 +290,8 @@ public final class LeadershipConfirmer {
     void applyVerdict(Query query, Verdict verdict) {
       if (verdict != Verdict.SUPPORTED) {
         askController(query);
-      } else if (query.missingFollowerIds.remove(followerId) && query.missingFollowerIds.isEmpty()) {
+      } else if (query.missingFollowerIds.remove(followerId)
+          && query.missingFollowerIds.isEmpty()) {
         finishQuery(query, Verdict.SUPPORTED);
       }
     }

@@ -1,6 +1,5 @@
 package io.towline.broker.partition;
 
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.metadata.BrokerIds;
@@ -22,6 +21,7 @@ import io.towline.storage.store.LogStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.BiConsumer;
@@ -527,7 +527,8 @@ public final class PartitionReplica {
     return leader == null ? null : leader.createClaim();
   }
 
-  synchronized void recordConfirmation(int epoch, LeadershipClaim.Verdict verdict, Set<Integer> missingFollowerIds) {
+  synchronized void recordConfirmation(
+      int epoch, LeadershipClaim.Verdict verdict, Set<Integer> missingFollowerIds) {
     if (leader != null && epoch == leaderEpoch) {
       leader.recordConfirmation(verdict, missingFollowerIds);
     }

@@ -1,6 +1,5 @@
 package io.towline.broker.replication;
 
-import java.util.function.Consumer;
 import io.towline.broker.partition.IsrProposal;
 import io.towline.broker.partition.LocalBroker;
 import io.towline.broker.partition.PartitionId;
@@ -17,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,7 +49,8 @@ public final class IsrProposals {
    * Takes {@code epochRaiser}, which raises a partition's epoch without an AlterPartition. A stock
    * controller writes no record for an unchanged ISR of one.
    */
-  public IsrProposals(LocalBroker broker, ControllerChannel controller, Consumer<PartitionId> epochRaiser) {
+  public IsrProposals(
+      LocalBroker broker, ControllerChannel controller, Consumer<PartitionId> epochRaiser) {
     this.epochRaiser = epochRaiser;
     this.broker = broker;
     this.controller = controller;

@@ -58,7 +58,8 @@ public final class ReplicaExpansions {
   /** Replaces the cluster default in which earlier builds listed the topics. */
   public static void migrateClusterDefault(ChangeSet changes) {
     MetadataView image = changes.getImage();
-    String value = image.configs().get(ConfigResource.CLUSTER_DEFAULT).get(BrokerConfigs.EXPANDABLE_TOPIC_IDS);
+    String value =
+        image.configs().get(ConfigResource.CLUSTER_DEFAULT).get(BrokerConfigs.EXPANDABLE_TOPIC_IDS);
     if (value != null) {
       addTopics(
           changes,
@@ -66,7 +67,8 @@ public final class ReplicaExpansions {
               .flatMap(text -> Stream.ofNullable(ExpandableTopics.findTopic(image, text)))
               .map(Topic::id)
               .toList());
-      changes.append(new ConfigRecord(ConfigResource.BROKER, "", BrokerConfigs.EXPANDABLE_TOPIC_IDS, null));
+      changes.append(
+          new ConfigRecord(ConfigResource.BROKER, "", BrokerConfigs.EXPANDABLE_TOPIC_IDS, null));
     }
   }
 
@@ -123,7 +125,8 @@ public final class ReplicaExpansions {
   }
 
   /**
-   * Only Towline brokers expand, and on a stock one the cluster default breaks the kafka-configs of Kafka 3.9.
+   * Only Towline brokers expand, and on a stock one the cluster default breaks the kafka-configs of
+   * Kafka 3.9.
    */
   private static boolean hasTowlineBroker(MetadataView image) {
     return IncarnationIds.listStockBrokerIds(image).size() < image.cluster().brokers().size();

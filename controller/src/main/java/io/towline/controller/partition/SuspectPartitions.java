@@ -1,6 +1,5 @@
 package io.towline.controller.partition;
 
-import io.towline.metadata.PartitionCondition;
 import io.towline.controller.operation.ChangeSet;
 import io.towline.metadata.Broker;
 import io.towline.metadata.BrokerIds;
@@ -8,6 +7,7 @@ import io.towline.metadata.ConfigResource;
 import io.towline.metadata.Configs;
 import io.towline.metadata.MetadataView;
 import io.towline.metadata.Partition;
+import io.towline.metadata.PartitionCondition;
 import io.towline.metadata.PartitionEntry;
 import io.towline.metadata.Topic;
 import io.towline.metadata.config.TopicConfigs;

@@ -37,7 +37,9 @@ public final class FailureDetector implements Suspects {
   private static final Logger LOG = LoggerFactory.getLogger(FailureDetector.class);
   private static final int CHECKS_PER_TIMEOUT = 20;
 
-  /** Bounds every controller's leases, so that a successor with another timeout can outwait them. */
+  /**
+   * Bounds every controller's leases, so that a successor with another timeout can outwait them.
+   */
   private static final int MAX_LEASE_MS = 600;
 
   /** How often a suspect's partitions are scanned, since new ones and elections can involve it. */
@@ -173,7 +175,8 @@ public final class FailureDetector implements Suspects {
     health.heartbeatMs = changes.getMonotonicMs();
     health.leaseEndMs = changes.getMonotonicMs() + MAX_LEASE_MS;
     health.minLeaseOffset = changes.getImage().endOffset() - 1;
-    // The previous controller's list of moved leaderships is lost, so the first heartbeat rebuilds it.
+    // The previous controller's list of moved leaderships is lost, so the first heartbeat rebuilds
+    // it.
     health.isFenced = true;
     health.mayHoldLongLease = !areAllControllersSuspecting(changes.getImage());
     brokers.put(broker.id(), health);

@@ -1,6 +1,5 @@
 package io.towline.controller.topic;
 
-import io.towline.controller.partition.ReplicaExpansions;
 import io.towline.config.Config;
 import io.towline.controller.operation.ChangeSet;
 import io.towline.controller.operation.Lookups;
@@ -8,6 +7,7 @@ import io.towline.controller.operation.Priority;
 import io.towline.controller.operation.RequestContext;
 import io.towline.controller.operation.RequestHandler;
 import io.towline.controller.operation.RequestItems;
+import io.towline.controller.partition.ReplicaExpansions;
 import io.towline.metadata.MetadataView;
 import io.towline.metadata.Topic;
 import io.towline.protocol.ApiException;

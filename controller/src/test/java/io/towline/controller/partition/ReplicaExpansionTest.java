@@ -1,24 +1,24 @@
 package io.towline.controller.partition;
 
-import io.towline.protocol.message.topic.DeleteTopicsRequestBuilder;
-import io.towline.protocol.message.topic.DeleteTopicsRequest;
-import io.towline.protocol.message.topic.CreateTopicsRequest;
-import java.util.stream.IntStream;
-import io.towline.protocol.metadata.ConfigRecord;
-import io.towline.protocol.Uuid;
-import io.towline.metadata.config.ExpandableTopics;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.controller.ControllerFixture;
 import io.towline.metadata.ConfigResource;
 import io.towline.metadata.config.BrokerConfigs;
+import io.towline.metadata.config.ExpandableTopics;
 import io.towline.node.EpochFence;
 import io.towline.node.IncarnationIds;
 import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Uuid;
 import io.towline.protocol.message.topic.AlterPartitionReassignmentsRequest;
+import io.towline.protocol.message.topic.CreateTopicsRequest;
+import io.towline.protocol.message.topic.DeleteTopicsRequest;
+import io.towline.protocol.message.topic.DeleteTopicsRequestBuilder;
+import io.towline.protocol.metadata.ConfigRecord;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -105,7 +105,8 @@ class ReplicaExpansionTest {
     Map<String, String> defaults = getClusterDefaults();
     List<CreateTopicsRequest.Topic> topics =
         IntStream.range(0, 1_500)
-            .mapToObj(index -> ControllerFixture.buildCreation("topic-" + index, 1, -1).topics().getFirst())
+            .mapToObj(index ->
+                ControllerFixture.buildCreation("topic-" + index, 1, -1).topics().getFirst())
             .toList();
     controller.call(new CreateTopicsRequest(topics, 0, false));
 
@@ -120,7 +121,10 @@ class ReplicaExpansionTest {
     Uuid deletedId = controller.getTopic("deleted").id();
     assertThat(isListed("deleted") && isListed("expanded")).isTrue();
 
-    controller.call(new DeleteTopicsRequestBuilder().setTopics(List.of(new DeleteTopicsRequest.Topic(null, deletedId))).build());
+    controller.call(
+        new DeleteTopicsRequestBuilder()
+            .setTopics(List.of(new DeleteTopicsRequest.Topic(null, deletedId)))
+            .build());
     controller.startBrokers(3);
     expandPartition("expanded", 1, 2, 3);
 
@@ -144,7 +148,9 @@ class ReplicaExpansionTest {
   @Test
   void movesTheListOfAnEarlierBuildOutOfTheClusterDefaults() {
     String key = "towline.expandable.topic.ids";
-    controller.startNewEpoch(new ConfigRecord(ConfigResource.BROKER, "", key, "invalid," + controller.getTopic("events").id()));
+    controller.startNewEpoch(
+        new ConfigRecord(
+            ConfigResource.BROKER, "", key, "invalid," + controller.getTopic("events").id()));
 
     assertThat(isListed("events")).isTrue();
     assertThat(getClusterDefaults()).doesNotContainKey(key);

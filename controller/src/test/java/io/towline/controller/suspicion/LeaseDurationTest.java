@@ -20,7 +20,9 @@ class LeaseDurationTest {
     assertThat(hasLeaseWhenReplaced(previousTimeoutMs, timeoutMs)).isFalse();
   }
 
-  /** Returns whether broker 1, silent since a failover, still has its lease as its leadership moves. */
+  /**
+   * Returns whether broker 1, silent since a failover, still has its lease as its leadership moves.
+   */
   static boolean hasLeaseWhenReplaced(int previousTimeoutMs, int timeoutMs) {
     ControllerFixture predecessor = createController(previousTimeoutMs);
     var lease = new LeadershipLease();
@@ -49,7 +51,10 @@ class LeaseDurationTest {
             .build());
     for (int brokerId = 1; brokerId <= 3; brokerId++) {
       controller.startBroker(
-          controller.beginRegistration(brokerId).setIncarnationId(IncarnationIds.generateWithLeases(random)).build());
+          controller
+              .beginRegistration(brokerId)
+              .setIncarnationId(IncarnationIds.generateWithLeases(random))
+              .build());
     }
     controller.createTopic("a", 1, 2, 3);
     controller.runFor(500, 1, 2, 3);

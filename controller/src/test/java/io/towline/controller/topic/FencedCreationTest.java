@@ -21,6 +21,10 @@ class FencedCreationTest {
 
   private ErrorCode createTopic(int replicationFactor) {
     return ErrorCode.forCode(
-        controller.call(ControllerFixture.buildCreation("a", 1, replicationFactor)).topics().getFirst().errorCode());
+        controller
+            .call(ControllerFixture.buildCreation("a", 1, replicationFactor))
+            .topics()
+            .getFirst()
+            .errorCode());
   }
 }

@@ -22,14 +22,18 @@ public final class BrokerConfigs {
   public static final String CORDONED_LOG_DIRS = "cordoned.log.dirs";
 
   /**
-   * A cluster default of release 0.2.0. A new active controller marks the topic values of its rule, and deletes it.
+   * A cluster default of release 0.2.0. A new active controller marks the topic values of its rule,
+   * and deletes it.
    */
   public static final String TWO_REPLICA_MIN_ISR_ENABLE = "towline.two.replica.min.isr.enable";
 
   /** The coordinators' topics to which no broker adds replicas automatically. */
   public static final String FIXED_REPLICATION_TOPICS = "towline.fixed.replication.topics";
 
-  /** A cluster default of earlier builds, which a new active controller moves to {@link ExpandableTopics}. */
+  /**
+   * A cluster default of earlier builds, which a new active controller moves to {@link
+   * ExpandableTopics}.
+   */
   public static final String EXPANDABLE_TOPIC_IDS = "towline.expandable.topic.ids";
 
   private static final String LISTENER_PREFIX = "listener.name.";

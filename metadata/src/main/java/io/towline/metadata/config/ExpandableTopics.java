@@ -45,7 +45,10 @@ public final class ExpandableTopics {
   /** Returns the record that lists or unlists {@code topicId}. */
   public static ConfigRecord createRecord(Uuid topicId, boolean isListed) {
     return new ConfigRecord(
-        ConfigResource.BROKER, getResource(topicId).name(), KEY_PREFIX + topicId, isListed ? "true" : null);
+        ConfigResource.BROKER,
+        getResource(topicId).name(),
+        KEY_PREFIX + topicId,
+        isListed ? "true" : null);
   }
 
   public static boolean lacksReplicas(Topic topic) {

@@ -1,13 +1,13 @@
 package io.towline.simulator.dataplane;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.protocol.ErrorCode;
 import java.io.IOException;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Producers continue while one broker is cut off from the other nodes. */
 class IsolatedBrokerTest {
@@ -46,7 +46,8 @@ class IsolatedBrokerTest {
 
   @ParameterizedTest
   @CsvSource({"true, -1, NONE", "false, 1, NONE", "false, -1, NOT_LEADER_OR_FOLLOWER"})
-  void silentReplicaOutsideTheIsrStopsNoWriteDuringAQuorumOutage(boolean isUnclean, int acks, ErrorCode expected) {
+  void silentReplicaOutsideTheIsrStopsNoWriteDuringAQuorumOutage(
+      boolean isUnclean, int acks, ErrorCode expected) {
     ScriptedBroker leader = cluster.getBroker(1);
     cluster.setTopicConfig("unclean.leader.election.enable", Boolean.toString(isUnclean));
     cluster.getBroker(2).isIsolated = !isUnclean;
@@ -55,9 +56,11 @@ class IsolatedBrokerTest {
     cluster.runFor(ScriptedCluster.MAX_LAG_MS);
     cluster.electLeader(1, isUnclean ? new int[] {1, 2} : new int[] {1});
     leader.getPlane().getReplicas().getBroker().getLease().invalidate();
-    assertThat(cluster.awaitError(leader.produce(1, Batches.createBatch("a")))).isEqualTo(ErrorCode.NONE);
+    assertThat(cluster.awaitError(leader.produce(1, Batches.createBatch("a"))))
+        .isEqualTo(ErrorCode.NONE);
     cluster.runFor(4_000);
 
-    assertThat(cluster.awaitError(leader.produce(acks, Batches.createBatch("b")))).isEqualTo(expected);
+    assertThat(cluster.awaitError(leader.produce(acks, Batches.createBatch("b"))))
+        .isEqualTo(expected);
   }
 }

@@ -1,9 +1,5 @@
 package io.towline.simulator.dataplane;
 
-import io.towline.protocol.message.cluster.AllocateProducerIdsResponseCodec;
-import io.towline.protocol.message.cluster.AllocateProducerIdsResponse;
-import io.towline.protocol.message.cluster.AllocateProducerIdsRequest;
-import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -21,6 +17,9 @@ import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
 import io.towline.protocol.Uuid;
+import io.towline.protocol.message.cluster.AllocateProducerIdsRequest;
+import io.towline.protocol.message.cluster.AllocateProducerIdsResponse;
+import io.towline.protocol.message.cluster.AllocateProducerIdsResponseCodec;
 import io.towline.protocol.message.cluster.AlterPartitionRequest;
 import io.towline.protocol.message.cluster.AlterPartitionResponse;
 import io.towline.protocol.message.cluster.AlterPartitionResponseCodec;
@@ -42,6 +41,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -250,11 +250,12 @@ final class ScriptedCluster {
       }
       ByteBuffer response =
           request instanceof AllocateProducerIdsRequest
-              ? AllocateProducerIdsResponseCodec.INSTANCE.encode(new AllocateProducerIdsResponse(0, ErrorCode.NONE.code(), 0, 1_000), (short) 0)
+              ? AllocateProducerIdsResponseCodec.INSTANCE.encode(
+                  new AllocateProducerIdsResponse(0, ErrorCode.NONE.code(), 0, 1_000), (short) 0)
               : request instanceof AlterPartitionRequest alter
-              ? AlterPartitionResponseCodec.INSTANCE.encode(alterPartitions(alter), (short) 3)
-              : AssignReplicasToDirsResponseCodec.INSTANCE.encode(
-                  assignDirectories((AssignReplicasToDirsRequest) request), (short) 0);
+                  ? AlterPartitionResponseCodec.INSTANCE.encode(alterPartitions(alter), (short) 3)
+                  : AssignReplicasToDirsResponseCodec.INSTANCE.encode(
+                      assignDirectories((AssignReplicasToDirsRequest) request), (short) 0);
       publishImage();
       Api<?, R> api = Api.forRequest(request);
       return CompletableFuture.completedFuture(
@@ -273,7 +274,9 @@ final class ScriptedCluster {
                 == proposal.partitionEpoch();
         boolean isEligible = !BrokerIds.contains(proposal.newIsr(), ineligibleBrokerId);
         boolean isIgnored =
-            isStock && Arrays.equals(proposal.newIsr(), requireNonNull(metadata.getPartition(topicId, index)).isr());
+            isStock
+                && Arrays.equals(
+                    proposal.newIsr(), requireNonNull(metadata.getPartition(topicId, index)).isr());
         if (isCurrent && isEligible && !isIgnored) {
           metadata.replay(buildChange().setPartitionId(index).setIsr(proposal.newIsr()).build());
         }

@@ -97,7 +97,7 @@ class PlantedClusterBugTest {
             new PlantedBug(
                 "complete a reassignment at once",
                 "Records:|inconsistent|Progress",
-                new Mutation(partitionChange, "if (canCompleteReassignment()) {", "if (true) {")),
+                new Mutation(partitionChange, "if (isComplete && !awaitsLeader) {", "if (true) {")),
             new PlantedBug(
                 "commit below the minimum ISR",
                 "Records:",

@@ -32,19 +32,23 @@ class DirectoryUpgradeTest {
       cluster.getAdmin().createTopics(List.of(new NewTopic("events", 1, (short) 1))).all().get();
       var identity = new Properties();
       try (Reader reader =
-          Files.newBufferedReader(cluster.getBrokers().getFirst().getDataDirectory().resolve("meta.properties"))) {
+          Files.newBufferedReader(
+              cluster.getBrokers().getFirst().getDataDirectory().resolve("meta.properties"))) {
         identity.load(reader);
       }
       String directoryId = identity.getProperty("directory.id");
 
-      var upgrade = new FeatureUpdate(MetadataVersion.V3_9_IV0.level(), FeatureUpdate.UpgradeType.UPGRADE);
+      var upgrade =
+          new FeatureUpdate(MetadataVersion.V3_9_IV0.level(), FeatureUpdate.UpgradeType.UPGRADE);
       cluster.getAdmin().updateFeatures(Map.of("metadata.version", upgrade)).all().get();
 
       for (String type : List.of("RegisterBrokerRecord", "PartitionRecord")) {
         cluster.waitUntil(
             "a %s with directory %s".formatted(type, directoryId),
-            () -> MetadataFiles.replayLog(cluster.getControllers().getFirst(), Long.MAX_VALUE).stream()
-                .anyMatch(line -> line.contains(type) && line.contains(directoryId)));
+            () ->
+                MetadataFiles.replayLog(cluster.getControllers().getFirst(), Long.MAX_VALUE)
+                    .stream()
+                    .anyMatch(line -> line.contains(type) && line.contains(directoryId)));
       }
       cluster.requireNoCrash();
     }

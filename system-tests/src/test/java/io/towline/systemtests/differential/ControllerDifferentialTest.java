@@ -1,8 +1,5 @@
 package io.towline.systemtests.differential;
 
-import io.towline.protocol.message.topic.CreatePartitionsRequest;
-import io.towline.protocol.message.topic.CreateTopicsRequest;
-import io.towline.protocol.ErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.controller.partition.ReplicaTargets;
@@ -16,10 +13,13 @@ import io.towline.metadata.PartitionEntry;
 import io.towline.metadata.Topic;
 import io.towline.metadata.feature.MetadataVersion;
 import io.towline.metadata.log.RecordFraming;
+import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.admin.AlterConfigsRequest;
 import io.towline.protocol.message.admin.DescribeConfigsRequest;
 import io.towline.protocol.message.admin.IncrementalAlterConfigsRequest;
 import io.towline.protocol.message.cluster.AlterPartitionRequest;
+import io.towline.protocol.message.topic.CreatePartitionsRequest;
+import io.towline.protocol.message.topic.CreateTopicsRequest;
 import io.towline.protocol.message.topic.DeleteTopicsRequest;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.testkit.Distribution;
@@ -134,8 +134,10 @@ class ControllerDifferentialTest {
             .formatted(step, call.version(), call.user(), stock.formatValue(call.request()));
     String expected = stock.execute(call);
     String actual = towline.execute(generator.apply(new RequestChoices(seed, towline)));
-    if ((call.request() instanceof CreateTopicsRequest || call.request() instanceof CreatePartitionsRequest)
-        && before.getBrokers().stream().noneMatch(broker -> broker.isActive() && !ReplicaTargets.isFullyCordoned(broker))) {
+    if ((call.request() instanceof CreateTopicsRequest
+            || call.request() instanceof CreatePartitionsRequest)
+        && before.getBrokers().stream()
+            .noneMatch(broker -> broker.isActive() && !ReplicaTargets.isFullyCordoned(broker))) {
       // Towline's error is retriable while no broker can lead a new partition.
       actual =
           actual.replaceAll(

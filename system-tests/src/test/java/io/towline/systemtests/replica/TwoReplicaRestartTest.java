@@ -65,10 +65,13 @@ class TwoReplicaRestartTest {
   }
 
   /** The target broker is stopped, so the copy lasts as long as one of a large log. */
-  private static void assertWritableWhileOnlyReplicaMoves(Cluster cluster, Distribution distribution) throws Exception {
+  private static void assertWritableWhileOnlyReplicaMoves(
+      Cluster cluster, Distribution distribution) throws Exception {
     // A stock leader counts the adding replica toward the minimum's cap.
-    Map<String, String> configs = distribution == Distribution.TOWLINE ? Map.of() : Map.of("min.insync.replicas", "1");
-    var topic = new TopicFixture(cluster, new NewTopic("single", Map.of(0, List.of(101))).configs(configs));
+    Map<String, String> configs =
+        distribution == Distribution.TOWLINE ? Map.of() : Map.of("min.insync.replicas", "1");
+    var topic =
+        new TopicFixture(cluster, new NewTopic("single", Map.of(0, List.of(101))).configs(configs));
     cluster.getNode(102).terminate();
     AdminOperations.reassignPartition(cluster.getAdmin(), "single", 0, List.of(102));
     cluster.waitUntil(
