@@ -342,7 +342,7 @@ public final class LeaderRole {
   private void requireClusterContact(boolean waitsForReplicas) {
     leadership.hasServedProducer = true;
     boolean isRefused =
-        waitsForReplicas && isBelowMinIsr()
+        (waitsForReplicas && isBelowMinIsr())
             ? leadership.isUnconfirmed
             : leadership.isUnconfirmedByIsr;
     if (isRefused && !hasLease()) {
