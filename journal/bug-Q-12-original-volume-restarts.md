@@ -14,3 +14,5 @@
 - **Not covered:** Stock and 0.2.0 voters store no generation, and `quorum trust` on the copy skips the survey. An old dynamic log may have
   no running voter's address, and only a leader can replace it, so its check ends 4 s after the first request for a vote. A virtual machine
   that is restored with its memory does not start again, and has the same generation.
+  Beside a stock voter no fix is possible: it and the original have the disks and messages of a plain restart of both, after which they must elect.
+- **Expected to fail:** `KnownQuorumBugsTest.supersededDirectoryElectsNoLaggingStockVoter`.

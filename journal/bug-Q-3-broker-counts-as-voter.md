@@ -19,3 +19,6 @@ answer is not INVALID_VOTER_KEY (`VoterKeyCheck`). The result lasts for the proc
   has never reached does not count.
 - **Not covered:** A stock leader, which makes the decision itself. A verified voter that restarts as a stock broker on the same directory
   under the same leader process, without `controller.quorum.voters`.
+  Verifying each connection would cover that, and was not built: a voter that restarts at a new address would be ready but not count
+  until the leader resolves its name again, so a rolling restart could lose the majority.
+- **Expected to fail:** `KnownQuorumBugsTest.stockBrokerOnTheDirectoryOfAVerifiedVoterCompletesNoMajority`.

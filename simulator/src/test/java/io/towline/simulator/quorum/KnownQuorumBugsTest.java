@@ -1,5 +1,7 @@
 package io.towline.simulator.quorum;
 
+import io.towline.protocol.message.fetch.FetchRequest;
+import io.towline.raft.core.wire.QuorumRequests;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -106,5 +108,56 @@ class KnownQuorumBugsTest {
     assertThatThrownBy(() -> quorum.runFor(ABSTENTION_MS))
         .isInstanceOf(SafetyViolation.class)
         .hasMessageContaining("lacks the committed");
+  }
+
+  // journal/bug-Q-12-original-volume-restarts.md
+  @Test
+  void supersededDirectoryElectsNoLaggingStockVoter() {
+    var quorum =
+        new ScriptedQuorum(
+            ClusterSpec.create(
+                List.of(Implementation.TOWLINE, Implementation.TOWLINE, Implementation.STOCK_4_4)));
+    quorum.waitForConvergence();
+    QuorumNode stock = quorum.cluster.getNode(3);
+    QuorumNode moved = quorum.getFollowers().getFirst();
+    moved.kill();
+    MemoryDisk.Backup original = moved.createBackup(QuorumNode.METADATA_DIRECTORY);
+    MemoryDisk.Backup originalWitness = moved.createBackup(QuorumNode.WITNESS_DIRECTORY);
+    moved.deleteWitness();
+    moved.start();
+    quorum.waitForConvergence();
+    stock.kill();
+    quorum.commitRecord();
+    quorum.cluster.getNodes().forEach(QuorumNode::kill);
+    moved.restore(original);
+    moved.restore(originalWitness);
+    moved.start();
+    stock.start();
+
+    assertThatThrownBy(() -> quorum.runFor(ABSTENTION_MS))
+        .isInstanceOf(SafetyViolation.class)
+        .hasMessageContaining("lacks the committed");
+  }
+
+  // journal/bug-Q-3-broker-counts-as-voter.md
+  @Test
+  void stockBrokerOnTheDirectoryOfAVerifiedVoterCompletesNoMajority() {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(3));
+    quorum.waitForConvergence();
+    quorum.runFor(100);
+    QuorumNode leader = quorum.getLeader();
+    QuorumNode voter = quorum.getFollowers().getFirst();
+    quorum.getFollowers().forEach(QuorumNode::kill);
+    quorum.appendRecord(leader);
+    quorum.runFor(100);
+
+    FetchRequest fetch =
+        new QuorumRequests(quorum.cluster.createRaftConfig(voter))
+            .buildFetch(voter.getKey(), quorum.getEpoch(), leader.getView().log().end(), -1);
+    quorum.cluster.sendRequest(leader, fetch, _ -> {});
+
+    assertThatThrownBy(() -> quorum.runFor(1_000))
+        .isInstanceOf(SafetyViolation.class)
+        .hasMessageContaining("which 1 of 3 voters have synced");
   }
 }
