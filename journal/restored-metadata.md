@@ -25,7 +25,7 @@ acknowledged records were missing.
 
 The command writes these records itself, as PartitionRecords that replace the existing ones, so no controller serves the old values.
 
-Partitions with one replica or with unclean elections keep their leader. The latter would otherwise elect their first replica at once.
+Partitions with one replica keep their leader. The others get [no automatic unclean election](bug-Q-34-restore-with-unclean-elections.md).
 
 ## What failed
 

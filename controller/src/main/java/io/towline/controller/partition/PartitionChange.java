@@ -14,6 +14,7 @@ import io.towline.node.IncarnationIds;
 import io.towline.node.LeaderHandover;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.metadata.PartitionChangeRecord;
+import io.towline.raft.core.log.ForcedRecord;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -356,7 +357,19 @@ final class PartitionChange {
 
   private boolean allowsAnyReplica(Election election) {
     return election == Election.UNCLEAN
-        || (election == Election.CONFIGURED && rules.allowsUncleanElection(image, topic));
+        || (election == Election.CONFIGURED
+            && rules.allowsUncleanElection(image, topic)
+            && !isResetByRecovery(current));
+  }
+
+  /**
+   * Returns whether {@code towline quorum recover} has withdrawn the ISR. No replica has failed
+   * then, so the first one to register must not win before the logs are compared.
+   */
+  private static boolean isResetByRecovery(Partition partition) {
+    return partition.isr().length + partition.elr().length + partition.lastKnownElr().length == 0
+        && partition.leaderRecoveryState() == Partition.RECOVERING
+        && partition.leaderEpoch() >= ForcedRecord.MIN_CLOCK_EPOCH;
   }
 
   private int electUncleanly(Election election) {

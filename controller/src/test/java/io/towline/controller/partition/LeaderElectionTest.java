@@ -3,6 +3,7 @@ package io.towline.controller.partition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.controller.ControllerFixture;
+import io.towline.metadata.BrokerIds;
 import io.towline.metadata.ConfigResource;
 import io.towline.metadata.Partition;
 import io.towline.metadata.PartitionCondition;
@@ -144,6 +145,34 @@ class LeaderElectionTest {
         new ConfigRecord(ConfigResource.TOPIC, "a", "unclean.leader.election.enable", "true"));
     controller.runFor(1_000, 3);
     assertThat(describePartition()).isEqualTo("leader=3 isr=[3] elr=[] last=[] recovery=1");
+  }
+
+  @Test
+  void partitionThatAQuorumRecoveryHasResetGetsNoAutomaticUncleanElection() {
+    controller.killBrokers(3, 2, 1);
+    Partition current = controller.getPartition("a");
+    var reset =
+        new Partition(
+            current.replicas(),
+            current.directories(),
+            BrokerIds.NONE,
+            BrokerIds.NONE,
+            BrokerIds.NONE,
+            BrokerIds.NONE,
+            BrokerIds.NONE,
+            Partition.NO_LEADER,
+            Partition.RECOVERING,
+            40_000_000,
+            40_000_000);
+    controller.commitRecords(
+        new ConfigRecord(ConfigResource.TOPIC, "a", "unclean.leader.election.enable", "true"),
+        reset.toRecord(controller.getImage().getTopic("a").id(), 0));
+
+    controller.startBrokers(1, 2);
+    controller.killBrokers(1);
+    controller.startBrokers(1);
+
+    assertThat(describePartition()).isEqualTo("leader=-1 isr=[] elr=[] last=[] recovery=1");
   }
 
   @Test

@@ -82,7 +82,7 @@ public final class NodeFormatter {
     return directories;
   }
 
-  private void checkQuorumKind(FormatOptions options) {
+  private void checkQuorumKind(FormatOptions options) throws IOException {
     boolean hasStaticVoters = !config.get(QuorumSettings.VOTERS).isEmpty();
     boolean isStatic = options.quorumKind() == QuorumKind.STATIC;
     if (hasStaticVoters
@@ -92,7 +92,11 @@ public final class NodeFormatter {
           QuorumSettings.VOTERS,
           "--standalone and --initial-controllers make a dynamic quorum; set controller.quorum.bootstrap.servers instead of this key");
     }
-    if (isController && isStatic && !hasStaticVoters) {
+    // Only an unformatted metadata directory gets a voter set.
+    if (isController
+        && isStatic
+        && !hasStaticVoters
+        && MetaProperties.read(DISK, metadataDirectory).isEmpty()) {
       throw config.createError(
           QuorumSettings.VOTERS,
           "set this key, or choose a dynamic quorum with --standalone, --initial-controllers or --no-initial-controllers");

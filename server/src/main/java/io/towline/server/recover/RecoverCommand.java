@@ -6,7 +6,6 @@ import io.towline.config.Config;
 import io.towline.config.ConfigException;
 import io.towline.config.ConfigFile;
 import io.towline.metadata.MetadataImage;
-import io.towline.metadata.config.EffectiveConfigs;
 import io.towline.raft.QuorumSettings;
 import io.towline.raft.core.model.Endpoint;
 import io.towline.raft.core.model.RaftConfig;
@@ -81,14 +80,12 @@ public final class RecoverCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Config config = ConfigFile.load(configFile);
     try (var controller = StoppedController.open(config)) {
-      recoverDirectory(
-          new EffectiveConfigs(config), controller.directoryConfig(), controller.raftConfig());
+      recoverDirectory(controller.directoryConfig(), controller.raftConfig());
     }
     return 0;
   }
 
-  private void recoverDirectory(
-      EffectiveConfigs topicConfigs, DirectoryConfig directoryConfig, RaftConfig config)
+  private void recoverDirectory(DirectoryConfig directoryConfig, RaftConfig config)
       throws IOException {
     var copies = new ArrayList<RecoveryPlan.Copy>();
     copies.add(readCopy(directoryConfig.metadataDirectory(), directoryConfig, config));
@@ -124,7 +121,7 @@ public final class RecoverCommand implements Callable<Integer> {
           "Nothing was changed: node %d has no records, so keeping its log would erase all metadata. Recover from the controller with the latest log, or add --accept-loss."
               .formatted(config.localId()));
     }
-    var records = new RecoveryRecords(replayCopy(copies.getFirst()), topicConfigs, Instant.now());
+    var records = new RecoveryRecords(replayCopy(copies.getFirst()), Instant.now());
     for (RecoveryPlan.Copy other : copies.subList(1, copies.size())) {
       records.raiseCountersAbove(replayCopy(other));
     }

@@ -4,8 +4,6 @@ import io.towline.metadata.BrokerIds;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Partition;
 import io.towline.metadata.Topic;
-import io.towline.metadata.config.EffectiveConfigs;
-import io.towline.metadata.config.TopicConfigs;
 import io.towline.metadata.log.MetadataBatchBuilder;
 import io.towline.protocol.metadata.MetadataRecord;
 import io.towline.protocol.metadata.ProducerIdsRecord;
@@ -27,14 +25,12 @@ final class RecoveryRecords {
   private static final int MAX_RECORDS_PER_BATCH = 1_000;
 
   private final MetadataImage image;
-  private final EffectiveConfigs configs;
   private final Instant now;
   private int minEpoch;
   private long minProducerId;
 
-  RecoveryRecords(MetadataImage image, EffectiveConfigs configs, Instant now) {
+  RecoveryRecords(MetadataImage image, Instant now) {
     this.image = image;
-    this.configs = configs;
     this.now = now;
     minEpoch = ClockEpochs.computeEpoch(now);
     minProducerId = Math.max(minEpoch * PRODUCER_IDS_PER_EPOCH, raiseProducerId(image));
@@ -69,20 +65,17 @@ final class RecoveryRecords {
     }
     records.add(new ProducerIdsRecord(-1, -1, minProducerId));
     for (Topic topic : image.getTopics()) {
-      // Without a leader, such a topic would elect its first replica before any comparison.
-      boolean electsUncleanly =
-          configs.getTopicValue(image, topic.name(), TopicConfigs.UNCLEAN_LEADER_ELECTION_ENABLE);
       for (int index = 0; index < topic.partitionCount(); index++) {
         Partition partition = topic.requirePartition(index);
-        records.add(
-            resetPartition(partition, electsUncleanly || partition.replicas().length == 1)
-                .toRecord(topic.id(), index));
+        records.add(resetPartition(partition).toRecord(topic.id(), index));
       }
     }
     return records;
   }
 
-  private Partition resetPartition(Partition partition, boolean keepsLeader) {
+  /** RECOVERING without any ISR keeps the controller from an automatic unclean election. */
+  private Partition resetPartition(Partition partition) {
+    boolean keepsLeader = partition.replicas().length == 1;
     return new Partition(
         partition.replicas(),
         partition.directories(),
@@ -92,7 +85,7 @@ final class RecoveryRecords {
         keepsLeader ? partition.elr() : BrokerIds.NONE,
         keepsLeader ? partition.lastKnownElr() : BrokerIds.NONE,
         keepsLeader ? partition.leader() : Partition.NO_LEADER,
-        partition.leaderRecoveryState(),
+        keepsLeader ? partition.leaderRecoveryState() : Partition.RECOVERING,
         raiseEpoch(partition.leaderEpoch()),
         raiseEpoch(partition.partitionEpoch()));
   }

@@ -2,14 +2,14 @@ package io.towline.server.recover;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.towline.config.Config;
+import io.towline.metadata.ConfigResource;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.MetadataImageBuilder;
 import io.towline.metadata.Partition;
-import io.towline.metadata.config.EffectiveConfigs;
 import io.towline.metadata.feature.MetadataVersion;
 import io.towline.metadata.log.BatchReplay;
 import io.towline.protocol.Uuid;
+import io.towline.protocol.metadata.ConfigRecord;
 import io.towline.protocol.metadata.FeatureLevelRecord;
 import io.towline.protocol.metadata.PartitionRecordBuilder;
 import io.towline.protocol.metadata.TopicRecord;
@@ -18,7 +18,6 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class RecoveryRecordsTest {
@@ -26,7 +25,16 @@ class RecoveryRecordsTest {
   private static final Instant FIRST_TIME = Instant.parse("2027-01-01T00:00:00Z");
 
   @Test
-  void secondRestoreWithAWrongClockExceedsTheCountersOfAComparedDirectory() {
+  void withdrawsTheLeaderOfATopicThatAllowsUncleanElections() {
+    MetadataImage recovered = recoverImage(createBackup(), FIRST_TIME, MetadataImage.EMPTY);
+
+    Partition partition = recovered.getTopic(TOPIC_ID).requirePartition(0);
+    assertThat(partition.hasLeader()).isFalse();
+    assertThat(partition.isr()).isEmpty();
+    assertThat(partition.leaderRecoveryState()).isEqualTo(Partition.RECOVERING);
+  }
+
+  private static MetadataImage createBackup() {
     MetadataImageBuilder builder = MetadataImage.EMPTY.toBuilder();
     builder.replay(new FeatureLevelRecord("metadata.version", MetadataVersion.LATEST.level()));
     builder.replay(new TopicRecord("orders", TOPIC_ID));
@@ -34,12 +42,19 @@ class RecoveryRecordsTest {
         new PartitionRecordBuilder()
             .setTopicId(TOPIC_ID)
             .setPartitionId(0)
-            .setReplicas(new int[] {1})
+            .setReplicas(new int[] {1, 2})
             .setIsr(new int[] {1})
             .setLeader(1)
-            .setDirectories(List.of(Uuid.ZERO))
+            .setDirectories(List.of(Uuid.ZERO, Uuid.ZERO))
             .build());
-    MetadataImage backup = builder.build().withEndOffset(0);
+    builder.replay(
+        new ConfigRecord(ConfigResource.TOPIC, "orders", "unclean.leader.election.enable", "true"));
+    return builder.build().withEndOffset(0);
+  }
+
+  @Test
+  void secondRestoreWithAWrongClockExceedsTheCountersOfAComparedDirectory() {
+    MetadataImage backup = createBackup();
     MetadataImage first = recoverImage(backup, FIRST_TIME, MetadataImage.EMPTY);
 
     MetadataImage second = recoverImage(backup, FIRST_TIME.minus(Duration.ofDays(1)), first);
@@ -53,8 +68,7 @@ class RecoveryRecordsTest {
 
   /** Returns {@code backup} after a recovery at {@code now} that has compared {@code other}. */
   static MetadataImage recoverImage(MetadataImage backup, Instant now, MetadataImage other) {
-    var configs = new EffectiveConfigs(new Config("test", Map.of("node.id", "1")));
-    var records = new RecoveryRecords(backup, configs, now);
+    var records = new RecoveryRecords(backup, now);
     records.raiseCountersAbove(other);
     MetadataImageBuilder recovered = backup.toBuilder();
     for (ByteBuffer batch : records.buildBatches()) {

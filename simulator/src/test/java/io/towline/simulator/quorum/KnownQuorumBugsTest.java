@@ -1,16 +1,16 @@
 package io.towline.simulator.quorum;
 
-import io.towline.protocol.message.fetch.FetchRequest;
-import io.towline.raft.core.wire.QuorumRequests;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.protocol.control.ControlRecords;
+import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.quorum.AddRaftVoterResponse;
 import io.towline.protocol.message.quorum.EndQuorumEpochResponse;
 import io.towline.raft.core.log.VoterRecords;
 import io.towline.raft.core.model.Voter;
 import io.towline.raft.core.model.VoterSet;
+import io.towline.raft.core.wire.QuorumRequests;
 import io.towline.simulator.check.SafetyViolation;
 import io.towline.simulator.disk.MemoryDisk;
 import java.util.ArrayList;

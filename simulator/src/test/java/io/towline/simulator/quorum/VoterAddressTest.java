@@ -12,6 +12,8 @@ import io.towline.protocol.message.quorum.EndQuorumEpochResponse;
 import io.towline.raft.core.model.RecoveryPhase;
 import io.towline.raft.core.model.ReplicaKey;
 import io.towline.raft.core.wire.QuorumRequests;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -118,6 +120,26 @@ class VoterAddressTest {
     quorum.cluster.getNodes().forEach(QuorumNode::changeAddress);
 
     quorum.cluster.getNode(1).forceRecovery(1, quorum.cluster.getNodes());
+    quorum.cluster.startAll();
+
+    quorum.waitForConvergence();
+  }
+
+  @Test
+  void forcedRecoveryChangesEveryAddressBesideAStockVoter() {
+    var voters = new ArrayList<>(Collections.nCopies(4, Implementation.TOWLINE));
+    voters.add(Implementation.STOCK_4_4);
+    var quorum =
+        new ScriptedQuorum(ClusterSpec.create(voters).withDynamicVoters(0, false), 0, true);
+    quorum.waitForConvergence();
+    quorum.cluster.getNodes().forEach(QuorumNode::losePower);
+    quorum.cluster.getNodes().forEach(QuorumNode::changeAddress);
+
+    quorum
+        .cluster
+        .getNode(1)
+        .forceRecovery(
+            quorum.cluster.getChecker().getLatestLeaderEpoch(), quorum.cluster.getNodes());
     quorum.cluster.startAll();
 
     quorum.waitForConvergence();

@@ -202,7 +202,7 @@ public final class LogLoader {
         // A partition log's recovery point decides instead, and its tail may be any size.
         if (damage == null
             && !isPartitionLog
-            && !(isLast && TornTailDetector.isTorn(file, segment.sizeBytes))) {
+            && !(isLast && TornTailDetector.isTorn(file, segment.sizeBytes, segment.endOffset))) {
           damage =
               "%s has an invalid batch at position=%d, offset=%d"
                   .formatted(segment.path, segment.sizeBytes, segment.endOffset);

@@ -1,5 +1,6 @@
 package io.towline.storage.segment;
 
+import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.batch.Batches;
 import io.towline.storage.disk.DiskFile;
 import java.io.IOException;
@@ -18,11 +19,14 @@ public final class TornTailDetector {
 
   private TornTailDetector() {}
 
-  /** Returns whether a crash explains the invalid bytes that begin at {@code position}. */
-  static boolean isTorn(DiskFile file, int position) throws IOException {
+  /**
+   * Returns whether a crash explains the invalid bytes that begin at {@code position}, where the
+   * batch with {@code baseOffset} belongs.
+   */
+  static boolean isTorn(DiskFile file, int position, long baseOffset) throws IOException {
     ByteBuffer tail =
         file.read(position, (int) Math.min(file.getSize() - position, MAX_INSPECTED_BYTES));
-    int blankIndex = findBlankSector(tail, position);
+    int blankIndex = findBlankSector(tail, position, baseOffset);
     if (blankIndex < Batches.HEADER_BYTES) {
       return true;
     }
@@ -38,8 +42,15 @@ public final class TornTailDetector {
   }
 
   /** Returns the index in {@code tail} of its first blank sector, or its size. */
-  private static int findBlankSector(ByteBuffer tail, int position) {
-    int start = 0;
+  private static int findBlankSector(ByteBuffer tail, int position, long baseOffset) {
+    // The start of a header is mostly zeros. If it is the expected one, it shows no missing write.
+    int firstBytes = SECTOR_BYTES - position % SECTOR_BYTES;
+    int offsetBytes = Math.min(tail.limit(), Math.min(firstBytes, Long.BYTES));
+    boolean isFirstSectorWritten =
+        firstBytes < RecordBatch.PREFIX_BYTES
+            && tail.slice(0, offsetBytes)
+                .equals(ByteBuffer.allocate(Long.BYTES).putLong(baseOffset).slice(0, offsetBytes));
+    int start = isFirstSectorWritten ? firstBytes : 0;
     while (start < tail.limit()) {
       int end = Math.min(tail.limit(), start + SECTOR_BYTES - (position + start) % SECTOR_BYTES);
       // The last sector of preallocated space continues with zeros, so both count as blank.

@@ -47,6 +47,29 @@ class LogTest {
     }
   }
 
+  /** The first bytes of a base offset are zeros, like those of a sector that was not written. */
+  @Test
+  void reportsAFlippedBitInABatchThatStartsAtTheEndOfASector() throws IOException {
+    for (int paddingBytes = 425; paddingBytes < 445; paddingBytes++) {
+      Path logDirectory = Files.createDirectory(directory.resolve("log-" + paddingBytes));
+      int position;
+      try (Log log = TestLogs.openLog(logDirectory)) {
+        TestLogs.append(log, 0, "a=" + "v".repeat(paddingBytes));
+        TestLogs.append(log, 0, "b=damaged");
+        TestLogs.append(log, 0, "c=later");
+        position = TestLogs.readBatches(log).getFirst().sizeBytes();
+        log.flush();
+      }
+      byte[] bytes = Files.readAllBytes(logDirectory.resolve(FIRST_SEGMENT));
+      bytes[position + RecordBatch.HEADER_BYTES + 8] ^= 1;
+      Files.write(logDirectory.resolve(FIRST_SEGMENT), bytes);
+
+      try (Log log = TestLogs.openLog(logDirectory)) {
+        assertThat(log.getDamage()).as("position=%d", position).isPresent();
+      }
+    }
+  }
+
   @Test
   void opensAStockDirectoryAndRemovesOnlyFilesThatStockRebuilds() throws IOException {
     Path fixture =

@@ -15,7 +15,7 @@ public final class ForcedRecord {
   public static final int MIN_EPOCH_INCREMENT = 1000;
 
   /** Below every epoch that derives from the clock, and above what elections reach. */
-  private static final int MIN_CLOCK_EPOCH = 1_000_000;
+  public static final int MIN_CLOCK_EPOCH = 1_000_000;
 
   private ForcedRecord() {}
 

@@ -50,19 +50,25 @@ final class SurveyScope {
    */
   List<VoterSet> listVoterSets() {
     VoterSet local = context.getVoterSet();
+    VoterSet latest = getLatestVoterSet();
+    return latest.listKeys().equals(local.listKeys()) ? List.of(local) : List.of(local, latest);
+  }
+
+  /**
+   * Returns the voters of the latest log, which can differ from the local ones in addresses only.
+   */
+  private VoterSet getLatestVoterSet() {
     return reports.values().stream()
         .max(Comparator.comparing(Report::logEnd))
-        .filter(latest ->
-            latest.logEnd.compareTo(context.log().getEnd()) > 0
-                && !latest.voterSet.listKeys().equals(local.listKeys()))
-        .map(latest -> List.of(local, latest.voterSet))
-        .orElse(List.of(local));
+        .filter(latest -> latest.logEnd.compareTo(context.log().getEnd()) > 0)
+        .map(Report::voterSet)
+        .orElse(context.getVoterSet());
   }
 
   /** Returns the members of all {@link #listVoterSets}, with the latest entry for each id. */
   VoterSet getAllVoters() {
     VoterSet all = context.getVoterSet();
-    for (Voter voter : listVoterSets().getLast().voters()) {
+    for (Voter voter : getLatestVoterSet().voters()) {
       all = all.with(voter);
     }
     return all;

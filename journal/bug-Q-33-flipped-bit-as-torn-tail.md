@@ -1,0 +1,11 @@
+# Q-33: a flipped bit is taken for a torn tail
+
+- **Found by:** an independent test of client histories under faults.
+- **Symptom:** A rebooted sole voter silently dropped every batch from the damaged one on, if that began in the last bytes of a sector.
+- **Cause:** `TornTailDetector` took the leading zeros of the base offset for a sector that was never written.
+- **Fix:** Such a fragment counts as written if it equals the expected base offset.
+- **Test:** `LogTest.reportsAFlippedBitInABatchThatStartsAtTheEndOfASector`.
+- **Cost:** None.
+- **Same kind:** Partition logs go by their recovery point, and the write-ahead log by later frames, so neither uses this rule.
+  A whole sector that damage has zeroed remains: a power loss can leave the same bytes, because the sectors of one write reach the disk in any
+  order. Only a witness or another voter tells them apart (`KnownLogBugsTest`).
