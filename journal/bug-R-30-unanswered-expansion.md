@@ -8,3 +8,4 @@
   real directory again.
 - **Test:** `ElectableReplicaTest.unansweredExpansionOfASingleMemberEndsUnderAStockController`
 - **Cost:** Two metadata records. Below `metadata.version` 3.7, which has no directories, the wait remains.
+- **Expected to fail:** `KnownReplicationBugsTest.unansweredExpansionEndsUnderAStockControllerWithoutDirectories`.

@@ -16,7 +16,8 @@
   `ElectableReplicaTest.leaderThatIsBeingRemovedAcknowledgesOnlyWhatItsIsrHas`,
   `ElectableReplicaTest.followerJoinsBelowTheMinimumIsrOnlyWithEveryAcknowledgedRecord`
 - **Cost:** `acks=1` has the latency of replication while such a follower joins. `acks=all` resumes only once the backlog is copied.
-  Removing a leader takes one more metadata record, and a stock controller logs a warning about the unknown feature.
-- **Same kind:** Any other election among members of the ISR loses the `acks=1` records that the new leader has not fetched. So does a
-  cancellation that removes the leader while an original replica is out of sync. A stock or 0.2.0 controller removes a leader at once, and a
+  Removing a leader takes one more metadata record, and a stock controller logs a warning about the unknown feature. A cancellation that
+  would remove the leader is refused while an original replica is out of sync (`.refusesACancellationThatRemovesTheLeaderWithoutAHandover`).
+- **Same kind:** Any other election among members of the ISR loses the `acks=1` records that the new leader has not fetched.
+  A stock or 0.2.0 controller removes a leader at once, and a
   stock leader admits followers by its own rule. For a shutdown, see [R-31](bug-R-31-shutdown-elects-eligible-replica.md).

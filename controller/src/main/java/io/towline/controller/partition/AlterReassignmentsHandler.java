@@ -5,10 +5,12 @@ import io.towline.controller.operation.Lookups;
 import io.towline.controller.operation.Priority;
 import io.towline.controller.operation.RequestContext;
 import io.towline.controller.operation.RequestHandler;
+import io.towline.metadata.Broker;
 import io.towline.metadata.BrokerIds;
 import io.towline.metadata.MetadataView;
 import io.towline.metadata.Partition;
 import io.towline.metadata.PartitionEntry;
+import io.towline.node.LeaderHandover;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.acl.AclOperation;
@@ -138,11 +140,25 @@ public final class AlterReassignmentsHandler
           "cannot be reverted while fewer than min.insync.replicas of the original replicas %s are in sync, because that could delete a needed copy. Reassign to them instead, which completes once they have caught up"
               .formatted(Arrays.toString(replicas)));
     }
-    if (BrokerIds.contains(partition.addingReplicas(), partition.leader())
-        && BrokerIds.containsAll(partition.isr(), replicas)) {
-      // The leader hands over its acks=1 records before it is removed.
-      startReassignment(changes, entry, replicas, /* allowsFactorChange= */ true);
-      return;
+    Broker leader = changes.getImage().getBroker(partition.leader());
+    if (leader != null
+        && BrokerIds.contains(partition.addingReplicas(), leader.id())
+        && LeaderHandover.isSupportedBy(leader)) {
+      // A leader hands over its acks=1 records only to a target that is in sync.
+      if (BrokerIds.containsAll(partition.isr(), replicas)) {
+        // It remains an addition, so that a repeated cancellation has the same target.
+        int[] leaderIds = {leader.id()};
+        new PartitionChange(rules, changes, entry)
+            .setAssignment(ReplicaLists.union(replicas, leaderIds), leaderIds, leaderIds)
+            .setIsr(ReplicaLists.union(isr, leaderIds))
+            .append(Election.CLEAN);
+        return;
+      }
+      if (!rules.allowsUncleanElection(changes.getImage(), entry.topic())) {
+        throw ReplicaTargets.createError(
+            "cannot be reverted while the added replica %d leads and one of the original replicas %s is out of sync, because that could delete acks=1 records. Reassign to them instead, or to those in sync"
+                .formatted(leader.id(), Arrays.toString(replicas)));
+      }
     }
     new PartitionChange(rules, changes, entry)
         .setAssignment(replicas, BrokerIds.NONE, BrokerIds.NONE)

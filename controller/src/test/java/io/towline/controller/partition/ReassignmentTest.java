@@ -253,10 +253,24 @@ class ReassignmentTest {
     controller.alterIsr(controller.buildIsrChange("a", 1, 2, 3, 4));
     controller.electLeader(0, "a");
     assertThat(send(true, null)).isEqualTo(ErrorCode.NONE);
+    assertThat(send(true, null)).isEqualTo(ErrorCode.NONE);
     assertThat(controller.getPartition("a").leader()).isEqualTo(4);
 
     controller.alterIsr(controller.buildIsrChange("a", 1, 2, 3, 4));
     assertThat(describePartition()).isEqualTo("replicas=[3, 1, 2] adding=[] removing=[] leader=3");
+  }
+
+  @Test
+  void refusesACancellationThatRemovesTheLeaderWithoutAHandover() {
+    registerHandover(4);
+    reassign(4, 5, 3);
+    controller.alterIsr(controller.buildIsrChange("a", 1, 2, 3, 4));
+    controller.killBrokers(1);
+    assertThat(send(true, null)).isEqualTo(ErrorCode.INVALID_REPLICA_ASSIGNMENT);
+
+    reassign(2, 3);
+    controller.alterIsr(controller.buildIsrChange("a", 2, 3, 4));
+    assertThat(describePartition()).isEqualTo("replicas=[2, 3] adding=[] removing=[] leader=2");
   }
 
   @Test

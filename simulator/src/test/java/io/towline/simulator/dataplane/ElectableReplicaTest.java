@@ -185,17 +185,7 @@ class ElectableReplicaTest {
 
   @Test
   void unansweredExpansionOfASingleMemberEndsUnderAStockController() {
-    cluster.controller.isStock = true;
-    cluster.setTopicConfig("min.insync.replicas", "1");
-    cluster.getBroker(3).isIsolated = true;
-    cluster.controller.isUnreachable = true;
-    cluster.electLeader(1, 1);
-    int proposalEpoch = cluster.getPartition().partitionEpoch();
-    cluster.runFor(ScriptedCluster.MAX_LAG_MS);
-    cluster.getBroker(2).isIsolated = true;
-    cluster.controller.ineligibleBrokerId = 2;
-    cluster.controller.isUnreachable = false;
-    cluster.runFor(ScriptedCluster.MAX_LAG_MS);
+    int proposalEpoch = abandonExpansionUnderAStockController(cluster);
 
     cluster.writeAndCommit("a");
     assertThat(cluster.getPartition().partitionEpoch()).isGreaterThan(proposalEpoch);
@@ -306,6 +296,25 @@ class ElectableReplicaTest {
     cluster.getBroker(3).isDiskStalled = false;
     cluster.runFor(ScriptedCluster.MAX_LAG_MS);
     assertThat(cluster.getPartition().isr()).containsExactly(1, 2, 3);
+  }
+
+  /**
+   * Fails broker 2 while its addition to an ISR of one is unanswered, and returns that partition
+   * epoch.
+   */
+  static int abandonExpansionUnderAStockController(ScriptedCluster cluster) {
+    cluster.controller.isStock = true;
+    cluster.setTopicConfig("min.insync.replicas", "1");
+    cluster.getBroker(3).isIsolated = true;
+    cluster.controller.isUnreachable = true;
+    cluster.electLeader(1, 1);
+    int proposalEpoch = cluster.getPartition().partitionEpoch();
+    cluster.runFor(ScriptedCluster.MAX_LAG_MS);
+    cluster.getBroker(2).isIsolated = true;
+    cluster.controller.ineligibleBrokerId = 2;
+    cluster.controller.isUnreachable = false;
+    cluster.runFor(ScriptedCluster.MAX_LAG_MS);
+    return proposalEpoch;
   }
 
   private void stopBroker(int brokerId) throws IOException {

@@ -25,12 +25,14 @@ final class TopicChannel {
   private final HistoryWriter history;
   private final int nodeId;
   private final boolean isBroker;
+  private final boolean hasStockController;
   private final NodeChannel channel;
 
   TopicChannel(Target target, int nodeId, HistoryWriter history) {
     this.history = history;
     this.nodeId = nodeId;
     isBroker = target.brokers().containsKey(nodeId);
+    hasStockController = !target.stockControllerIds().isEmpty();
     channel = target.createChannel(nodeId, Duration.ofMillis(TIMEOUT_MS));
   }
 
@@ -67,8 +69,9 @@ final class TopicChannel {
   Outcome recordChange(Change change, Optional<ErrorCode> reply, long startMicros) {
     ErrorCode error = reply.orElse(ErrorCode.NETWORK_EXCEPTION);
     Outcome outcome = classifyError(error);
-    // A controller's refusal has no effect, and as an unknown outcome it would weaken the check.
-    if (isBroker || error != ErrorCode.INVALID_REPLICATION_FACTOR) {
+    // A stock controller's refusal has no effect, and as an unknown outcome it would weaken the
+    // check.
+    if (isBroker || !hasStockController || error != ErrorCode.INVALID_REPLICATION_FACTOR) {
       history.append(
           new TopicOperation(
               change.topic(),
@@ -113,11 +116,12 @@ final class TopicChannel {
       case UNKNOWN_TOPIC_OR_PARTITION -> Outcome.NO_SUCH_TOPIC;
       case INVALID_PARTITIONS -> Outcome.TOO_FEW_PARTITIONS;
       case NOT_CONTROLLER -> isBroker ? Outcome.UNKNOWN : Outcome.NOT_CONTROLLER;
-      // The correct answer while every broker is fenced, which the history does not show. A stock
-      // broker may have resent a request that had succeeded.
-      case INVALID_REPLICATION_FACTOR -> Outcome.UNKNOWN;
       default -> {
-        if (!error.isRetriable()) {
+        // Stock's answer while every broker is fenced, which the history does not show. A stock
+        // broker may have resent a request that had succeeded.
+        boolean isStockRefusal =
+            hasStockController && error == ErrorCode.INVALID_REPLICATION_FACTOR;
+        if (!error.isRetriable() && !isStockRefusal) {
           history.appendFailure("topic client of node " + nodeId, error);
         }
         yield Outcome.UNKNOWN;
