@@ -11,8 +11,9 @@
   kafkajs keeps its metadata and reuses the sequences, so it stays stuck. Holding a request until the leadership returns does not help the clients
   that have learned the interim leader.
 - **Cost.** Until its metadata refresh (5 minutes), such a client's batches take a second hop, one request at a time. It leaves a cut-off leader after 10 s, not 3 s.
+  At that refresh, a concurrent idempotent `send` can overtake a forwarded one and fail: 45 of 50,000 with a refresh every 3 s and six pauses, and none was lost.
   Behind a 0.2.0 leader that is deposed too, a batch without a sequence can be stored twice, as by the client's own retry.
 - **Open.** If a broker dies during a `send`, its records never reach a live broker, and the retry sends no request for those whose new leader has answered.
   No broker can detect that. With a killed and restarted broker, stock 4.4.0 lost 1 to 4 records in each of six modes (idempotent, `acks=all` and `acks=1`; keyed
-  or not), and Towline 1 to 5. Keyless transactional sends also lose records on both after CONCURRENT_TRANSACTIONS.
+  or not), and Towline 1 to 5. Keyless transactional sends also lose records on both after CONCURRENT_TRANSACTIONS. With `acks=1`, a pause still lost up to 2 records, as it can for any client.
 - **Tests.** `ProduceForwardingTest`, `DeposedAppendTest`, `OutageMonitorTest`, `TransactionalAppendTest`. The open part: `KnownBugsTest`, case `kafkajs-killed-broker`.

@@ -11,6 +11,7 @@ import java.util.function.Consumer;
  *     only on the leader's
  * @param callback runs on {@code executor}, in the order of the appends
  * @param isKafkajs whether the batch may be from kafkajs, which can lose records in any retry
+ * @param reusedBatchOffset the stored batch that has this batch's sequence but other records
  */
 public record AppendRequest(
     int expectedLeaderEpoch,
@@ -18,13 +19,21 @@ public record AppendRequest(
     int timeoutMs,
     Executor executor,
     Consumer<ErrorCode> callback,
-    boolean isKafkajs) {
+    boolean isKafkajs,
+    long reusedBatchOffset) {
   public AppendRequest(
       int expectedLeaderEpoch,
       boolean waitsForReplicas,
       int timeoutMs,
       Executor executor,
       Consumer<ErrorCode> callback) {
-    this(expectedLeaderEpoch, waitsForReplicas, timeoutMs, executor, callback, false);
+    this(
+        expectedLeaderEpoch,
+        waitsForReplicas,
+        timeoutMs,
+        executor,
+        callback,
+        false,
+        ReusedSequences.NO_OFFSET);
   }
 }

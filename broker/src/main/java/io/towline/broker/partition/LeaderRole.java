@@ -99,7 +99,7 @@ public final class LeaderRole {
     // The group coordinator resends no batch, and starts each at sequence 0, as stock does.
     if (!batch.isTransactional() || !replica.getTopic().equals(TopicNames.CONSUMER_OFFSETS)) {
       producers.requireKnownSequences(batch, getLog(), broker.getDiskExecutor());
-      result = producers.validateBatch(batch, /* renewsTimestamps= */ request.isKafkajs());
+      result = producers.validateBatch(batch, request);
     }
     if (result == null) {
       validateTransaction(batch, guard);

@@ -140,7 +140,7 @@ public final class LocalBroker {
     return deferredBatches;
   }
 
-  Executor getDiskExecutor() {
+  public Executor getDiskExecutor() {
     return diskExecutor;
   }
 

@@ -209,6 +209,16 @@ final class ProducerEntry {
         : null;
   }
 
+  /** See {@link ReusedSequences#findLastBatchOffset}. */
+  long findLastBatchOffset(RecordBatch batch) {
+    int index = batches.length - STRIDE;
+    return index >= 0
+            && batch.producerEpoch() == epoch
+            && batch.baseSequence() == getBaseSequence(index)
+        ? batches[index + OFFSET]
+        : ReusedSequences.NO_OFFSET;
+  }
+
   /** Returns whether {@code batch} starts before all sequences that are known to be written. */
   boolean isOlderThanKnown(RecordBatch batch) {
     int distance = countSequencesSince(batch.baseSequence());

@@ -201,12 +201,11 @@ final class ProducerStates {
   /**
    * Checks the epoch and the sequence of a data batch.
    *
-   * @param renewsTimestamps whether the client gives a retry new timestamps
    * @return the earlier outcome if the batch is a retry, or null if it is to be appended
    * @throws ApiException if the batch is fenced, out of order, or may be an evicted producer's
    *     retry
    */
-  @Nullable AppendResult validateBatch(RecordBatch batch, boolean renewsTimestamps) {
+  @Nullable AppendResult validateBatch(RecordBatch batch, AppendRequest request) {
     if (batch.producerId() < 0) {
       return null;
     }
@@ -226,9 +225,15 @@ final class ProducerStates {
     if (batch.producerEpoch() > entry.getEpoch()) {
       expectedSequence = 0;
     } else {
+      if (request.reusedBatchOffset() != ReusedSequences.NO_OFFSET
+          && request.reusedBatchOffset() == entry.findLastBatchOffset(batch)) {
+        return null;
+      }
       expectedSequence = entry.getNextSequence();
       AppendResult duplicate = entry.findDuplicate(batch);
-      if (duplicate != null && (renewsTimestamps || !entry.restartsSequences(batch, duplicate))) {
+      // kafkajs renews the timestamps of a retry, which changes its fingerprint.
+      if (duplicate != null
+          && (request.isKafkajs() || !entry.restartsSequences(batch, duplicate))) {
         return duplicate;
       }
     }

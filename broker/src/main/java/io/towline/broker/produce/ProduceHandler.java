@@ -9,6 +9,7 @@ import io.towline.broker.partition.LeaderHint;
 import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.Replicas;
+import io.towline.broker.partition.ReusedSequences;
 import io.towline.broker.partition.Scheduler;
 import io.towline.broker.partition.TopicPolicy;
 import io.towline.broker.partition.TrafficCounters;
@@ -24,6 +25,7 @@ import io.towline.protocol.acl.ResourceType;
 import io.towline.protocol.message.data.ProduceRequest;
 import io.towline.protocol.message.data.ProduceResponse;
 import io.towline.protocol.record.RecordBatch;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -135,7 +137,7 @@ public final class ProduceHandler {
         }
       }
       checkBacklogs();
-      appends.forEach(Append::start);
+      appends.forEach(Append::startOnceCompared);
       countDown();
     }
 
@@ -209,6 +211,7 @@ public final class ProduceHandler {
       private @Nullable RecordBatch validBatch;
       private @Nullable ApiException validationFailure;
       private boolean usesLogAppendTime;
+      private long reusedBatchOffset = ReusedSequences.NO_OFFSET;
 
       Append(
           @Nullable Topic topic,
@@ -244,7 +247,44 @@ public final class ProduceHandler {
         }
       }
 
-      void start() {
+      /** Confirming other records as a retry would lose them, and refusing them stops kafkajs. */
+      void startOnceCompared() {
+        PartitionReplica replica = target;
+        RecordBatch batch = validBatch;
+        if (!producer.isKafkajs()
+            || validationFailure != null
+            || replica == null
+            || batch == null) {
+          start();
+          return;
+        }
+        long offset = ReusedSequences.findLastBatchOffset(replica, batch);
+        if (offset == ReusedSequences.NO_OFFSET) {
+          start();
+          return;
+        }
+        replicas
+            .getBroker()
+            .getDiskExecutor()
+            .execute(() -> {
+              try {
+                if (ReusedSequences.hasNewRecords(replica, offset, batch)) {
+                  reusedBatchOffset = offset;
+                }
+              } catch (IOException _) {
+                validationFailure = new ApiException(ErrorCode.KAFKA_STORAGE_ERROR);
+              }
+              // After a new election, the comparison may describe another log.
+              executor.execute(() -> {
+                if (replica.getLeaderEpoch() != targetEpoch) {
+                  validationFailure = new ApiException(ErrorCode.NOT_LEADER_OR_FOLLOWER);
+                }
+                start();
+              });
+            });
+      }
+
+      private void start() {
         try {
           if (validationFailure != null) {
             if (confirmStoredRetry(validationFailure)) {
@@ -338,7 +378,8 @@ public final class ProduceHandler {
             request.acks() == 0 ? Integer.MAX_VALUE : request.timeoutMs(),
             executor,
             error -> complete(error, batchRecordCount, batchBytes),
-            producer.isKafkajs());
+            producer.isKafkajs(),
+            reusedBatchOffset);
       }
 
       private void setResult(AppendResult result) {

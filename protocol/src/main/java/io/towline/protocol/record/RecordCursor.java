@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -132,6 +133,12 @@ public final class RecordCursor {
       throw new MalformedInputException("Record at offset=" + offset() + " has a null value");
     }
     return value;
+  }
+
+  /** Returns the record's bytes after its key size: the key, the value and the headers. */
+  public ByteBuffer sliceContent() {
+    int index = keyIndex + Math.min(0, keySize);
+    return Objects.requireNonNull(sliceField(index, (int) getPosition() - index));
   }
 
   /** Returns the decompressed size of the records up to and including the current one. */

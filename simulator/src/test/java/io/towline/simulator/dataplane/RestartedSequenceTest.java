@@ -78,6 +78,20 @@ class RestartedSequenceTest {
     assertThat(cluster.writeAndCommit(createBatch(0, 1, "old"))).isZero();
   }
 
+  @Test
+  void storesOtherRecordsOfKafkajsThatReuseItsLastSequence() throws IOException {
+    cluster.writeAndCommit(createBatch(0, 0, "first"));
+    cluster.writeAndCommit(createBatch(1, 1, "unanswered"));
+    cluster.electLeader(2, 1, 2, 3);
+    cluster.getBroker(2).isClientKafkajs = true;
+    assertThat(cluster.writeAndCommit(createBatch(1, 2, "other"))).isEqualTo(2);
+    assertThat(cluster.writeAndCommit(createBatch(1, 3, "other"))).as("its retry").isEqualTo(2);
+    cluster.writeAndCommit(createBatch(1, 1, "delayed"));
+    cluster.writeAndCommit(createBatch(2, 4, "next"));
+    assertThat(cluster.getBroker(3).readLog())
+        .containsExactly("first", "unanswered", "other", "next");
+  }
+
   private void writeBatches() {
     for (int sequence = 0; sequence < BATCH_COUNT; sequence++) {
       cluster.writeAndCommit(createBatch(sequence, 0, "old"));

@@ -101,8 +101,10 @@ class ProduceForwardingTest {
             writer, VERSION, 0, "test", createRequest(topic.name(), KAFKAJS_LEADER_EPOCH, value));
         connection.writeFrame(writer.toBuffer());
       }
-      moveLeader(topic, 0);
       for (int index = 0; index < values.size(); index++) {
+        if (index == 10) {
+          moveLeader(topic, 0);
+        }
         ByteBuffer frame = connection.readFrame();
         var reader = new WireReader(frame);
         api.readResponseHeader(reader, VERSION);

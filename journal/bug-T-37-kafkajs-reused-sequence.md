@@ -1,0 +1,13 @@
+# T-37: concurrent sends of kafkajs were confirmed as a retry
+
+- **Found by** an independent test of clients. Four callers shared an idempotent producer, with one record in each `send`. Pauses lost 11 acknowledged records, and a
+  rolling restart 13. Stock lost none and 9.
+- **Cause.** After an error, kafkajs rolls its sequence back, and another caller's batch takes it. If the failed batch was stored, the leader confirmed the new one by its sequences.
+- **Fix.** [Forwarding](bug-T-33-kafkajs-after-leader-move.md) removes the errors of a pause. For the rest, a batch of kafkajs that starts at its producer's last stored
+  sequence is compared with that batch in the log, without timestamps. Other records are appended with the reused sequence, which followers of any release accept.
+  A refusal would stop the producer, since it repeats that sequence for ever.
+- **Cost.** One log read for each retry. The failed `send` is stored twice, as before. The rolling restart then lost none of 48,761 records; 20 were stored twice, and 11 calls
+  failed with OUT_OF_ORDER_SEQUENCE_NUMBER.
+- **Not covered.** A batch with an earlier timestamp than the stored one counts as a delayed request, so explicit timestamps out of order can still be lost. So can batches that expand
+  beyond 4 MiB, or whose predecessor retention or compaction has removed.
+- **Test.** `RestartedSequenceTest.storesOtherRecordsOfKafkajsThatReuseItsLastSequence`.
