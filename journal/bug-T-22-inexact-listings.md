@@ -10,6 +10,9 @@
 - **Test:** `GroupReadTest.listsTheGroupsOfAReturnedBrokerThatTheClientDoesNotKnow`; `listsEachTransactionOnceAfterAMove`, which now
   restarts a broker and also lists with a used client id (C-3).
 - **Cost:** other clients get duplicates for 60 s after an unfencing too. Two new state filters between brokers, which 0.2.0 ignores.
-- **Of the same kind:** no request names its listing, so exactness across a move is impossible. A librdkafka client with an outdated broker
-  list can still miss entries on a new connection, within 2 s of a listing by another client with its id.
-- **Expected to fail:** `KnownListingBugsTest.suppliesAnOmittedPartitionAfterAnotherClientWithTheSameIdHasListed`.
+- **Of the same kind:** librdkafka opens new connections with an outdated broker list, so another client's listing with the same id made it miss
+  entries. The former coordinator now spares no duplicates within 4 s of a listing with that id on another connection.
+- **Open:** no request names its listing. Let client X ask only the former coordinator, while Y, with the same id, asks the successor and its
+  other request is late or absent. Both brokers see the same as when one client asks both. Supplying the entries gives that one client
+  duplicates, and omitting them fails X. The same holds for the duplicates of a client whose broker list has no known age.
+- **Expected to fail:** `KnownListingBugsTest`, for that omission and for the duplicates.

@@ -11,6 +11,8 @@ import io.towline.protocol.metadata.NoOpRecord;
 import io.towline.protocol.metadata.RemoveTopicRecord;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class PatternRefreshTest {
@@ -53,10 +55,45 @@ class PatternRefreshTest {
     assertThat(listMatchedNames()).containsExactly("events");
   }
 
+  @Test
+  void matchesACostlyPatternInTheBackground() {
+    int topicCount = 500;
+    for (int index = 0; index < topicCount; index++) {
+      harness.createTopic("x".repeat(50) + "tenant7-" + index, new Uuid(4, index), 1);
+    }
+    String regex =
+        IntStream.range(0, 100)
+            .mapToObj(index -> ".*tenant" + index + "-.*")
+            .collect(Collectors.joining("|"));
+    var names = new ArrayList<String>();
+
+    sendHeartbeat(regex, names);
+    assertThat(names).hasSizeBetween(1, topicCount / 10);
+    harness.advance(1);
+    assertThat(names).hasSizeLessThan(topicCount / 5);
+    harness.advance(1_000);
+    harness.apply(new RemoveTopicRecord(new Uuid(4, 0)));
+    harness.createTopic("tenant8-late", new Uuid(3, 3), 1);
+    sendHeartbeat(regex, names);
+    assertThat(harness.readValues(RecordType.REGEX).getFirst().topics()).hasSize(topicCount - 1);
+
+    harness.advance(5_000);
+    sendHeartbeat(regex, names);
+    assertThat(harness.readValues(RecordType.REGEX).getFirst().topics())
+        .hasSize(topicCount)
+        .contains("tenant8-late");
+  }
+
   /** Returns the topics that a heartbeat matches and authorizes after the refresh interval. */
   private List<String> listMatchedNames() {
     harness.advance(5_000);
     var names = new ArrayList<String>();
+    sendHeartbeat("ev.*", names);
+    return names;
+  }
+
+  /** Adds each topic that the coordinator authorizes for {@code regex} to {@code names}. */
+  private void sendHeartbeat(String regex, List<String> names) {
     var request =
         new ConsumerGroupHeartbeatRequest(
             CoordinatorHarness.GROUP,
@@ -66,7 +103,7 @@ class PatternRefreshTest {
             null,
             30_000,
             List.of(),
-            "ev.*",
+            regex,
             null,
             List.of());
     memberEpoch =
@@ -75,6 +112,5 @@ class PatternRefreshTest {
                 shard.handleHeartbeat(request, new Client("client", "host", (short) 1, names::add)))
             .resultNow()
             .memberEpoch();
-    return names;
   }
 }

@@ -177,6 +177,7 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
     Futures.handleResult(metadataBarrier.get(), (_, _) -> barrier.complete(true));
     scheduler.schedule(() -> barrier.complete(false), BARRIER_TIMEOUT_MS);
     int clientHash = Math.floorMod(Objects.hashCode(exchange.clientId()), CLIENT_HASH_BOUND);
+    int connectionId = System.identityHashCode(exchange.connection());
     // These clients read the broker list when they connect or list, and ask all brokers at once.
     long brokerListTimeMs =
         RequestOrigins.isJavaOrLibrdkafka(exchange.connection())
@@ -185,22 +186,25 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
     return barrier.thenComposeAsync(
         _ ->
             Responses.mapAll(
-                    List.copyOf(planListing(clientHash).entrySet()),
+                    List.copyOf(planListing(clientHash, connectionId).entrySet()),
                     entry -> {
                       if (entry.getKey() == broker.getId()) {
                         return coordinator.collectAll(entry.getValue(), query);
                       }
-                      List<String> selectors =
-                          createSelectors(
-                              entry.getKey(), entry.getValue(), clientHash, brokerListTimeMs);
+                      Supplier<List<String>> selectors =
+                          () ->
+                              createSelectors(
+                                  entry.getKey(), entry.getValue(), clientHash, brokerListTimeMs);
                       Supplier<CompletableFuture<List<T>>> peerQuery =
                           () ->
                               querySuccessor(
-                                      entry.getKey(), peerRequest.apply(selectors), peerErrorCode)
+                                      entry.getKey(),
+                                      peerRequest.apply(selectors.get()),
+                                      peerErrorCode)
                                   .thenApply(peerEntries)
                                   .thenApply(entries ->
                                       filterEntries(entries, entryKey, entry.getValue()));
-                      return selectors.isEmpty()
+                      return selectors.get().isEmpty()
                           ? peerQuery.get()
                           : repeatQueryUnlessEmpty(peerQuery);
                     })
@@ -265,7 +269,7 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
   }
 
   /** Records a client's listing, and returns the indexes of its partitions by their leader. */
-  private Map<Integer, List<Integer>> planListing(int clientHash) {
+  private Map<Integer, List<Integer>> planListing(int clientHash, int connectionId) {
     var ledIndexes = new BitSet();
     Map<Integer, List<Integer>> indexesByLeader = new TreeMap<>();
     Topic topic = broker.getImage().getTopic(coordinator.getTopicName());
@@ -287,7 +291,8 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
         indexesByLeader.computeIfAbsent(partition.leader(), _ -> new ArrayList<>()).add(index);
       }
     }
-    history.recordListing(clientHash, ledIndexes, partitionCount, scheduler.getNowMs());
+    history.recordListing(
+        clientHash, connectionId, ledIndexes, partitionCount, scheduler.getNowMs());
     return indexesByLeader;
   }
 
@@ -307,7 +312,8 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
     if (unfencingTimeMs > scheduler.getNowMs() - OVERLAP_MS) {
       selectors.add(RETURNED_SELECTOR);
     }
-    if (brokerListTimeMs > unfencingTimeMs) {
+    if (brokerListTimeMs > unfencingTimeMs
+        && !history.isClientIdShared(clientHash, scheduler.getNowMs())) {
       selectors.add(CURRENT_BROKERS_SELECTOR);
     }
     return selectors;

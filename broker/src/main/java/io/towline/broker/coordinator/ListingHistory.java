@@ -23,8 +23,10 @@ final class ListingHistory {
    * The latest listing with a client id.
    *
    * @param omissionTimesMs by partition index, also of earlier listings
+   * @param otherConnectionTimeMs the latest listing on another connection than {@code connectionId}
    */
-  private record Listing(long timeMs, long[] omissionTimesMs) {
+  private record Listing(
+      long timeMs, long[] omissionTimesMs, int connectionId, long otherConnectionTimeMs) {
     long getOmissionTimeMs(int index) {
       return index < omissionTimesMs.length ? omissionTimesMs[index] : timeMs;
     }
@@ -46,7 +48,8 @@ final class ListingHistory {
     return servingStartMs > nowMs - OVERLAP_MS;
   }
 
-  void recordListing(int clientHash, BitSet ledIndexes, int partitionCount, long nowMs) {
+  void recordListing(
+      int clientHash, int connectionId, BitSet ledIndexes, int partitionCount, long nowMs) {
     if (partitionCount == 0) {
       return;
     }
@@ -57,11 +60,26 @@ final class ListingHistory {
         .forEach(index ->
             omissionTimesMs[index] =
                 previous == null ? Long.MIN_VALUE : previous.getOmissionTimeMs(index));
-    listings.putLast(clientHash, new Listing(nowMs, omissionTimesMs));
+    long otherConnectionTimeMs = Long.MIN_VALUE;
+    if (previous != null) {
+      otherConnectionTimeMs =
+          previous.connectionId == connectionId ? previous.otherConnectionTimeMs : previous.timeMs;
+    }
+    listings.putLast(
+        clientHash, new Listing(nowMs, omissionTimesMs, connectionId, otherConnectionTimeMs));
     if (listings.size() > MAX_CLIENT_COUNT) {
       unknownUntilMs =
           Math.max(unknownUntilMs, requireNonNull(listings.pollFirstEntry()).getValue().timeMs);
     }
+  }
+
+  /**
+   * Returns whether several clients may be listing with the client id. A successor's recent listing
+   * then does not show that each of them knows that successor.
+   */
+  boolean isClientIdShared(int clientHash, long nowMs) {
+    Listing listing = listings.get(clientHash);
+    return listing != null && listing.otherConnectionTimeMs > nowMs - 2 * MAX_SKEW_MS;
   }
 
   /**

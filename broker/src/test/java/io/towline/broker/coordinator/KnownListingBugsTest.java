@@ -14,17 +14,32 @@ class KnownListingBugsTest {
 
   // journal/bug-T-22-inexact-listings.md
   @Test
-  void suppliesAnOmittedPartitionAfterAnotherClientWithTheSameIdHasListed() {
+  void suppliesAnOmittedPartitionIfAnotherClientWithTheSameIdHasAskedOnlyTheSuccessor() {
     history.recordServingStart(0);
     assertThat(mayBeOmitted(100_000)).isTrue();
     var ledIndexes = new BitSet();
     ledIndexes.set(0);
-    history.recordListing(CLIENT_HASH, ledIndexes, 1, 100_000);
+    history.recordListing(CLIENT_HASH, /* connectionId= */ 1, ledIndexes, 1, 100_000);
 
     boolean isSupplied = mayBeOmitted(101_500);
     assertThat(mayBeOmitted(100_000 + ListingHistory.MAX_SKEW_MS)).isTrue();
 
     assertThatThrownBy(() -> assertThat(isSupplied).isTrue()).isInstanceOf(AssertionError.class);
+  }
+
+  // journal/bug-T-22-inexact-listings.md
+  @Test
+  void suppliesNoDuplicateToAClientThatAsksTheReturnedBrokerItself() {
+    history.recordServingStart(0);
+    var ledIndexes = new BitSet();
+    ledIndexes.set(0);
+    history.recordListing(CLIENT_HASH, /* connectionId= */ 1, ledIndexes, 1, 100_000);
+
+    boolean isSupplied =
+        history.mayBeOmitted(
+            CLIENT_HASH, 0, /* hasReturned= */ true, /* hasCurrentBrokers= */ false, 100_001);
+
+    assertThatThrownBy(() -> assertThat(isSupplied).isFalse()).isInstanceOf(AssertionError.class);
   }
 
   /**

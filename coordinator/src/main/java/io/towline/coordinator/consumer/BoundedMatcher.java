@@ -36,6 +36,10 @@ public final class BoundedMatcher {
     pattern = RegexSubscriptions.compile(regex);
   }
 
+  int getProgramSize() {
+    return pattern.programSize();
+  }
+
   /** Throws INVALID_REGULAR_EXPRESSION once the matches so far have taken too long. */
   public boolean matches(String name) {
     long startNanos = cpuClockNanos.getAsLong();

@@ -113,7 +113,7 @@ public final class ConsumerHeartbeats {
             || request.memberEpoch() != member.assignment.getEpoch()
             || (request.rebalanceTimeoutMs() != -1 && owned != null);
     int intervalMs = group.context.getGroupConfig(group.groupId, "consumer.heartbeat.interval.ms");
-    if (group.isAssigning()) {
+    if (group.isAssigning() || group.regexes.isScanning(member.getRegex())) {
       intervalMs = Math.min(intervalMs, ASSIGNING_INTERVAL_MS);
     }
     return new ConsumerGroupHeartbeatResponse(

@@ -13,13 +13,14 @@ import io.towline.metadata.MetadataView;
 import io.towline.metadata.Topic;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.function.Predicate;
+import java.util.stream.StreamSupport;
+import org.jspecify.annotations.Nullable;
 
 /** The topics that each regular expression of one group matches. RE2 runs in linear time. */
 public final class RegexSubscriptions {
@@ -32,6 +33,9 @@ public final class RegexSubscriptions {
   private final ShardContext context;
   private final String groupId;
   private final Map<String, RegexValue> matches = new TreeMap<>();
+
+  /** By expression, until a heartbeat takes the result. */
+  private final Map<String, PatternScan> scans = new TreeMap<>();
 
   RegexSubscriptions(ShardContext context, String groupId) {
     this.context = context;
@@ -66,38 +70,41 @@ public final class RegexSubscriptions {
     return match == null ? List.of() : match.topics();
   }
 
-  /** Matches {@code regex} again if that is due, and returns whether its topics changed. */
+  /** Whether a later {@link #refresh} of {@code regex} will have a result. */
+  boolean isScanning(String regex) {
+    return scans.containsKey(regex);
+  }
+
+  /**
+   * Matches {@code regex} again if that is due, and returns whether its topics changed. A long
+   * match continues in the background, and takes effect at a later call.
+   */
   boolean refresh(String regex, Client client) {
     RegexValue previous = matches.get(regex);
-    MetadataView metadata = context.getMetadata();
     long nowMs = context.getWallClockMs();
-    TopicChanges changes = context.getTopicChanges();
-    if (regex.isEmpty()
-        || (previous != null
-            && (previous.version() >= changes.getRecordedOffset()
-                || Math.abs(nowMs - previous.timestamp()) < REFRESH_INTERVAL_MS))) {
+    PatternScan scan = scans.get(regex);
+    if (scan == null) {
+      if (regex.isEmpty()
+          || (previous != null
+              && (previous.version() >= context.getTopicChanges().getRecordedOffset()
+                  || Math.abs(nowMs - previous.timestamp()) < REFRESH_INTERVAL_MS))) {
+        return false;
+      }
+      scan = startScan(regex, previous, client);
+    }
+    if (scan.isRunning()) {
       return false;
     }
-    var matcher = new BoundedMatcher(regex);
-    Predicate<String> isMatch =
-        name -> matcher.matches(name) && client.mayDescribeTopic().test(name);
-    var names = new TreeSet<String>();
-    Optional<List<String>> createdNames =
-        previous == null ? Optional.empty() : changes.findCreatedNames(previous.version());
-    if (createdNames.isPresent()) {
-      names.addAll(getTopics(regex));
-      createdNames.get().stream().filter(isMatch).forEach(names::add);
-      names.removeIf(name -> metadata.getTopic(name) == null);
-    } else {
-      for (Topic topic : metadata.getTopics()) {
-        if (isMatch.test(topic.name())) {
-          names.add(topic.name());
-        }
-      }
-    }
-    List<String> topics = List.copyOf(names);
+    scans.remove(regex);
+    MetadataView metadata = context.getMetadata();
+    List<String> topics =
+        scan.getNames().stream()
+            .filter(name -> metadata.getTopic(name) != null)
+            .distinct()
+            .sorted()
+            .toList();
     context.getMemory().reserveGrowth(estimateBytes(topics) - estimateBytes(getTopics(regex)));
-    var match = new RegexValue(topics, changes.getRecordedOffset(), nowMs);
+    var match = new RegexValue(topics, scan.version, nowMs);
     matches.put(regex, match);
     boolean hasChanged = previous == null || !previous.topics().equals(topics);
     if (hasChanged) {
@@ -106,8 +113,37 @@ public final class RegexSubscriptions {
     return hasChanged;
   }
 
+  private PatternScan startScan(String regex, @Nullable RegexValue previous, Client client) {
+    TopicChanges changes = context.getTopicChanges();
+    Optional<List<String>> createdNames =
+        previous == null ? Optional.empty() : changes.findCreatedNames(previous.version());
+    var scan =
+        new PatternScan(
+            regex,
+            createdNames.isPresent() ? getTopics(regex) : List.of(),
+            createdNames.map(List::iterator).orElseGet(this::iterateTopicNames),
+            client.mayDescribeTopic(),
+            changes.getRecordedOffset());
+    if (scan.runStep()) {
+      context.getMemory().reserveGrowth(scan.estimateBytes());
+      scans.put(regex, scan);
+      context
+          .getBackgroundTasks()
+          .addTask(() ->
+              !context.getHost().isClosed() && scan.equals(scans.get(regex)) && scan.runStep());
+    }
+    return scan;
+  }
+
+  private Iterator<String> iterateTopicNames() {
+    return StreamSupport.stream(context.getMetadata().getTopics().spliterator(), false)
+        .map(Topic::name)
+        .iterator();
+  }
+
   /** Deletes the expressions that no member uses any more. */
   void retain(Set<String> usedRegexes) {
+    scans.keySet().retainAll(usedRegexes);
     for (String regex : List.copyOf(matches.keySet())) {
       if (!usedRegexes.contains(regex)) {
         matches.remove(regex);
@@ -117,7 +153,8 @@ public final class RegexSubscriptions {
   }
 
   long estimateBytes() {
-    return matches.values().stream().mapToLong(match -> estimateBytes(match.topics())).sum();
+    return matches.values().stream().mapToLong(match -> estimateBytes(match.topics())).sum()
+        + scans.values().stream().mapToLong(PatternScan::estimateBytes).sum();
   }
 
   private static long estimateBytes(List<String> topics) {
@@ -126,6 +163,7 @@ public final class RegexSubscriptions {
 
   /** Makes the next refresh match all topics, since the members' principals may have changed. */
   void invalidateMatches() {
+    scans.values().forEach(scan -> scan.version = -1);
     matches.replaceAll((_, match) -> new RegexValue(match.topics(), -1, match.timestamp()));
   }
 }

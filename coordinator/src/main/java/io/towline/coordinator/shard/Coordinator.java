@@ -68,6 +68,7 @@ public class Coordinator<S extends Shard> {
   private final CoordinatorEnvironment environment;
   private final Map<Integer, LedPartition> partitions = new TreeMap<>();
   private final StateMemory memory;
+  private final BackgroundTasks backgroundTasks;
 
   protected Coordinator(
       String topicName,
@@ -80,6 +81,7 @@ public class Coordinator<S extends Shard> {
     this.shardFactory = shardFactory;
     this.config = config;
     this.environment = environment;
+    backgroundTasks = new BackgroundTasks(environment);
     memory =
         new StateMemory(
             config,
@@ -345,6 +347,7 @@ public class Coordinator<S extends Shard> {
                 config,
                 environment,
                 memory,
+                backgroundTasks,
                 partition.log,
                 contents,
                 partition.order,

@@ -26,6 +26,7 @@ public final class ShardContext {
   private final EffectiveConfigs groupConfigs;
   private final CoordinatorEnvironment environment;
   private final StateMemory memory;
+  private final BackgroundTasks backgroundTasks;
   private final ShardHost host;
   private final Timers timers;
   private final TopicChanges topicChanges;
@@ -33,7 +34,12 @@ public final class ShardContext {
   private final IdentityHashMap<Setting<?>, Long> numbers = new IdentityHashMap<>();
 
   ShardContext(
-      Config config, CoordinatorEnvironment environment, StateMemory memory, ShardHost host) {
+      Config config,
+      CoordinatorEnvironment environment,
+      StateMemory memory,
+      BackgroundTasks backgroundTasks,
+      ShardHost host) {
+    this.backgroundTasks = backgroundTasks;
     this.host = host;
     this.memory = memory;
     this.config = config;
@@ -92,6 +98,10 @@ public final class ShardContext {
 
   public StateMemory getMemory() {
     return memory;
+  }
+
+  public BackgroundTasks getBackgroundTasks() {
+    return backgroundTasks;
   }
 
   public TopicChanges getTopicChanges() {

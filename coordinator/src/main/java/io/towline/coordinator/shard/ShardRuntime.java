@@ -86,6 +86,7 @@ final class ShardRuntime<S extends Shard> implements ShardHost {
       Config config,
       CoordinatorEnvironment environment,
       StateMemory memory,
+      BackgroundTasks backgroundTasks,
       CoordinatorLog log,
       CoordinatorLog.Contents contents,
       RequestOrder requestOrder,
@@ -97,7 +98,7 @@ final class ShardRuntime<S extends Shard> implements ShardHost {
     this.totalUncommittedBytes = totalUncommittedBytes;
     this.reloadHandler = reloadHandler;
     isReadOnly = !contents.isComplete();
-    context = new ShardContext(config, environment, memory, this);
+    context = new ShardContext(config, environment, memory, backgroundTasks, this);
     shard = shardFactory.apply(context, contents.records());
     armTimer();
   }

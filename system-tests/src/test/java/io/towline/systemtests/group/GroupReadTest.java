@@ -6,6 +6,7 @@ import io.towline.coordinator.GroupCoordinator;
 import io.towline.coordinator.transaction.TransactionCoordinator;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.client.MetadataRequestBuilder;
+import io.towline.protocol.message.common.ApiVersionsRequestBuilder;
 import io.towline.protocol.message.group.FindCoordinatorRequest;
 import io.towline.protocol.message.group.ListGroupsRequest;
 import io.towline.protocol.message.transaction.ListTransactionsRequestBuilder;
@@ -148,6 +149,16 @@ class GroupReadTest {
       listIdsOf(cluster, GroupCoordinator.TOPIC, 103);
 
       assertThat(listIdsOf(cluster, GroupCoordinator.TOPIC, 101, 102)).containsAll(ids);
+
+      // librdkafka opens new connections with an outdated broker list, and has a default client id.
+      var listedIds = new ArrayList<String>();
+      for (int brokerId : List.of(101, 102)) {
+        listIdsOf(cluster, GroupCoordinator.TOPIC, 103, brokerId);
+        cluster.waitUntil(
+            "a listing as librdkafka",
+            () -> addIdsAsLibrdkafka(cluster.getNode(brokerId), listedIds));
+      }
+      assertThat(listedIds).containsAll(ids);
     }
   }
 
@@ -252,6 +263,20 @@ class GroupReadTest {
       }
       var response = connection.send(new ListTransactionsRequestBuilder().build(), 0);
       response.transactionStates().forEach(state -> ids.add(state.transactionalId()));
+      return response.errorCode() == ErrorCode.NONE.code();
+    }
+  }
+
+  private static boolean addIdsAsLibrdkafka(Node broker, List<String> ids) throws IOException {
+    try (var connection = new WireConnection(broker)) {
+      connection.send(
+          new ApiVersionsRequestBuilder()
+              .setClientSoftwareName("librdkafka")
+              .setClientSoftwareVersion("2.14.0")
+              .build(),
+          3);
+      var response = connection.send(new ListGroupsRequest(List.of(), List.of()), 2);
+      response.groups().forEach(group -> ids.add(group.groupId()));
       return response.errorCode() == ErrorCode.NONE.code();
     }
   }
