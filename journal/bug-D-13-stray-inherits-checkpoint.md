@@ -14,4 +14,4 @@ compaction progress.
 
 **Cost:** A new file in strays.
 
-**Of the same kind:** A stray of an earlier release has no marker, and still inherits the start offset.
+**Of the same kind:** A stray of an earlier release had no marker. The first start adds one with start offset 0.

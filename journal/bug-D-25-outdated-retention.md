@@ -13,5 +13,5 @@ them.
 
 **Cost:** Retention pauses while a broker cannot reach the active controller, so disks fill during a long outage of the quorum.
 
-**Of the same kind:** A connected leader applies a change only once its metadata has it. An isolated replica still compacts under its last
-known settings.
+**Of the same kind:** A connected leader applies a change only once its metadata has it. An isolated replica compacted under its last
+known settings; a pass now needs the lease too (`RetentionTest.compactsNothingWithoutALease`), so compaction pauses while the quorum is down.

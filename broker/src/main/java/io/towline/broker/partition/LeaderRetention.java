@@ -9,7 +9,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Deletes expired records only on a confirmed leader with a lease. Followers adopt its start
  * offset. Any replica's start offset spreads once it leads, so one with outdated settings or a fast
- * clock must not raise its own.
+ * clock must not raise its own. Compaction needs the lease too, in either role.
  */
 public final class LeaderRetention {
   private static final Logger LOG = LoggerFactory.getLogger(LeaderRetention.class);
@@ -18,6 +18,7 @@ public final class LeaderRetention {
 
   /** Applies this rule to {@code log}, before it becomes a replica's log. */
   public static void attachLog(Replicas replicas, PartitionLog log) {
+    log.setPolicyCheck(() -> hasLease(replicas.getBroker()));
     log.setExpiryHandler((policy, startOffset) -> {
       PartitionReplica replica =
           replicas.find(new PartitionId(log.getTopicId(), log.getPartition()));

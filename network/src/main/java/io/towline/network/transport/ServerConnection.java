@@ -503,9 +503,11 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
     loops.recordRequest();
     boolean isClusterApi = ClusterRequests.isClusterApi(api.key());
     setClusterTraffic(isClusterApi && loops.isClusterTraffic());
+    // Sarama sends this version of Kafka 3.9 unasked, and by default ignores a failed commit.
+    boolean isLegacyCommit = api.key() == ApiKey.OFFSET_COMMIT && header.apiVersion() == 1;
     Q request =
         ReceivedRequest.readRequest(
-            api.requestCodec()::read,
+            isLegacyCommit ? api.requestCodec()::readForwarded : api.requestCodec()::read,
             header,
             reader,
             new CodecMeter(reservation, loops, CodecMeter.MAX_INLINE_REQUEST_BYTES));

@@ -13,6 +13,8 @@ import io.towline.protocol.message.client.DescribeClusterRequestBuilder;
 import io.towline.protocol.message.common.EnvelopeRequest;
 import io.towline.protocol.message.common.EnvelopeRequestBuilder;
 import io.towline.protocol.message.common.EnvelopeResponse;
+import io.towline.protocol.message.group.OffsetCommitRequest;
+import io.towline.protocol.message.group.OffsetCommitResponse;
 import io.towline.protocol.message.topic.CreateTopicsRequest;
 import io.towline.protocol.message.topic.CreateTopicsRequestBuilder;
 import io.towline.protocol.message.topic.CreateTopicsResponse;
@@ -23,6 +25,7 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -107,6 +110,42 @@ final class EnvelopeTest {
         direct.write(frame);
         assertThat(direct.isClosedByServer()).isTrue();
       }
+    }
+  }
+
+  /** Sarama sends this version without negotiation, and ignores the failure by default. */
+  @Test
+  void servesVersion1OfOffsetCommitWithoutAnEnvelope() throws Exception {
+    String group = "000167" + "00000005" + "00016d";
+    String partition = "00000002" + "0000000000000007" + "ffffffffffffffff" + "0000";
+    byte[] frame =
+        HexFormat.of()
+            .parseHex(
+                "00000035"
+                    + "00080001"
+                    + "0000002affff"
+                    + group
+                    + "00000001"
+                    + "000174"
+                    + "00000001"
+                    + partition);
+    var requests = new CompletableFuture<OffsetCommitRequest>();
+    try (var node = new TestNode(Map.of())) {
+      node.server.register(
+          OffsetCommitRequest.class,
+          exchange -> {
+            requests.complete(exchange.request());
+            exchange.sendResponse(new OffsetCommitResponse(0, List.of()));
+          });
+      node.start();
+
+      try (var direct = new RawClient(node.port)) {
+        direct.write(frame);
+        assertThat(direct.isClosedByServer()).isFalse();
+      }
+
+      assertThat(requests.join().topics().getFirst().partitions())
+          .containsExactly(new OffsetCommitRequest.Partition(2, 7, -1, ""));
     }
   }
 

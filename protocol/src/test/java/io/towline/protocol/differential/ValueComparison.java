@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.protocol.Records;
 import io.towline.protocol.Uuid;
+import io.towline.protocol.message.group.OffsetCommitRequest;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.RecordComponent;
@@ -76,6 +77,12 @@ final class ValueComparison {
         .forEach(component -> unmatchedFields.remove(normalizeName(component.getName())));
     for (RecordComponent component : components) {
       String fieldPath = path + "." + component.getName();
+      if (record instanceof OffsetCommitRequest.Partition partition
+          && component.getName().equals("commitTimestamp")) {
+        // Only version 1 has this field, and stock has removed both.
+        assertThat(partition.commitTimestamp()).as(fieldPath).isEqualTo(-1);
+        continue;
+      }
       Field field = stockFields.get(normalizeName(component.getName()));
       if (field == null) {
         assertThat(unmatchedFields).as("stock counterpart of " + fieldPath).isNotEmpty();

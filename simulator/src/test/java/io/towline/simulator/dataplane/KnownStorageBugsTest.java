@@ -1,11 +1,15 @@
 package io.towline.simulator.dataplane;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.metadata.ConfigResource;
 import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Records;
+import io.towline.protocol.message.fetch.FetchResponse;
+import io.towline.protocol.message.fetch.FetchResponseBuilder;
 import io.towline.protocol.metadata.ConfigRecord;
 import io.towline.protocol.metadata.RegisterBrokerRecordBuilder;
 import io.towline.protocol.record.RecordBatch;
@@ -102,6 +106,48 @@ class KnownStorageBugsTest {
 
     assertThatThrownBy(() -> assertThat(error).isNotEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER))
         .isInstanceOf(AssertionError.class);
+  }
+
+  // journal/bug-M-31-copy-lacks-epoch-start.md
+  @Test
+  void copyFromAStockLeaderDetectsADivergenceInsideAGap() throws IOException {
+    ScriptedBroker third = cluster.getBroker(3);
+    cluster.setTopicConfig("min.insync.replicas", "1");
+    third.isIsolated = true;
+    cluster.electLeader(1, 1, 2);
+    cluster.writeAndCommit("common");
+    first.isIsolated = true;
+    var _ = first.produce(-1, Batches.createBatch("uncommitted"));
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+    first.losePower();
+    cluster.electLeader(2, 2);
+    cluster.writeAndCommit("compacted");
+    cluster.writeAndCommit("latest");
+    // Stock's compaction removes the first batch of an epoch without a trace in its responses.
+    third.responseEditor = response -> removeBatch(response, 1);
+    third.isIsolated = false;
+    cluster.runFor(2 * ScriptedCluster.MAX_LAG_MS);
+    cluster.electLeader(3, 2, 3);
+    first.isIsolated = false;
+    cluster.start(1);
+    cluster.runFor(2 * ScriptedCluster.MAX_LAG_MS);
+    List<String> values = first.readLog();
+    assertThat(values).contains("latest");
+
+    assertThatThrownBy(() -> assertThat(values).doesNotContain("uncommitted"))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  private static FetchResponse.Partition removeBatch(
+      FetchResponse.Partition response, long offset) {
+    List<ByteBuffer> kept =
+        RecordBatch.split(requireNonNullElse(response.records(), Records.EMPTY).toBuffer()).stream()
+            .filter(batch -> batch.baseOffset() != offset)
+            .map(RecordBatch::toBuffer)
+            .toList();
+    return new FetchResponseBuilder.Partition(response)
+        .setRecords(Records.concatenate(kept))
+        .build();
   }
 
   // journal/bug-U-2-damaged-offset-in-gap.md

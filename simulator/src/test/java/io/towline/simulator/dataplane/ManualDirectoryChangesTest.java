@@ -433,10 +433,13 @@ class ManualDirectoryChangesTest {
     assertThat(readStrayValues()).containsExactly("a", "b", "c", "d");
   }
 
-  @Test
-  void takesNothingFromTheCheckpointForAStrayThatIsRenamedBack() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void takesNothingFromTheCheckpointForAStrayThatIsRenamedBack(boolean isFromEarlierRelease)
+      throws IOException {
     stopBroker(true);
-    copyDirectory(FIRST, SECOND);
+    copyDirectory(
+        FIRST, isFromEarlierRelease ? SECOND.resolveSibling("shipments-0.1-stray") : SECOND);
     startBroker();
     cluster.writeAndCommit("e");
     broker.getReplica(0).deleteRecords(2);

@@ -8,6 +8,7 @@ import io.towline.metadata.MetadataImage;
 import io.towline.node.follower.MetadataUpdate;
 import io.towline.protocol.metadata.RegisterBrokerRecordBuilder;
 import java.io.IOException;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class RetentionTest {
@@ -71,6 +72,23 @@ class RetentionTest {
     assertStartOffsets(0);
     applyRetention(1);
     assertStartOffsets(1);
+  }
+
+  @Test
+  void compactsNothingWithoutALease() throws IOException {
+    cluster.setTopicConfig("cleanup.policy", "compact");
+    for (int sequence = 0; sequence < 3; sequence++) {
+      cluster.writeAndCommit(Batches.createKeyedBatch("key", sequence, "v"));
+    }
+    cluster.runFor(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
+    ScriptedBroker follower = cluster.getBroker(2);
+    follower.isMetadataDelayed = true;
+    follower.getPlane().getReplicas().getBroker().getLease().invalidate();
+    cluster.setTopicConfig("cleanup.policy", "delete");
+
+    follower.compactLog(Duration.ofDays(2));
+
+    assertThat(follower.readLog()).containsExactly("a", "v", "v", "v");
   }
 
   @Test

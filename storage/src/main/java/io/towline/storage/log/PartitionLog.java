@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +49,7 @@ public final class PartitionLog extends Log {
   private volatile boolean isCreationDurable;
   private volatile boolean isDeleted;
   private volatile boolean isCompactionPaused;
+  private volatile BooleanSupplier policyCheck = () -> true;
   private volatile Runnable durabilityListener = () -> {};
   private volatile ObjLongConsumer<LogPolicy> expiryHandler = (_, offset) -> deletePrefix(offset);
   private volatile Supplier<Map<Long, SequenceRun>> sequenceRunSupplier = Map::of;
@@ -144,6 +146,15 @@ public final class PartitionLog extends Log {
 
   public boolean isCompactionPaused() {
     return isCompactionPaused;
+  }
+
+  /** Sets the test of whether the policy may still be current, without which no pass starts. */
+  public void setPolicyCheck(BooleanSupplier check) {
+    policyCheck = check;
+  }
+
+  public boolean hasCurrentPolicy() {
+    return policyCheck.getAsBoolean();
   }
 
   /** A pass that is running may still replace one run of segments. */

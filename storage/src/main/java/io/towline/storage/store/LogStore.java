@@ -19,6 +19,7 @@ import io.towline.storage.segment.CorruptLogException;
 import io.towline.storage.segment.DirectoryNames;
 import io.towline.storage.segment.IndexFile;
 import io.towline.storage.segment.Segment;
+import io.towline.storage.segment.StrayMarker;
 import io.towline.storage.wal.CommitWitness;
 import io.towline.storage.wal.WalPosition;
 import io.towline.storage.wal.WriteAheadLog;
@@ -105,12 +106,13 @@ public final class LogStore implements Closeable {
     remover = new FileRemover(files.getDisk());
     List<Path> paths = files.getDisk().list(directory);
     paths.stream().filter(DirectoryNames::isDeleted).forEach(remover::addPath);
-    long strayCount = paths.stream().filter(DirectoryNames::isStray).count();
-    if (strayCount > 0) {
+    List<Path> strays = paths.stream().filter(DirectoryNames::isStray).toList();
+    strays.forEach(stray -> new StrayMarker(files.getDisk(), stray).addIfAbsent());
+    if (!strays.isEmpty()) {
       LOG.warn(
           "{} has {} directories named *-stray, whose data is not served. Restore or remove them; see docs/storage.md",
           directory,
-          strayCount);
+          strays.size());
     }
     StoreRecovery recovery = recovered.recovery();
     directoryIds = recovery.getDirectoryIds();
@@ -351,7 +353,7 @@ public final class LogStore implements Closeable {
     double maxDirtyRatio = 0;
     int uncleanableCount = 0;
     for (PartitionLog log : registry.getLogs()) {
-      if (!log.getPolicy().compacts() || log.isCompactionPaused()) {
+      if (!log.getPolicy().compacts() || log.isCompactionPaused() || !log.hasCurrentPolicy()) {
         continue;
       }
       try {

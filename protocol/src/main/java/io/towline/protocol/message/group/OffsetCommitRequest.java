@@ -9,13 +9,18 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Saves a group's positions. */
-@Schema(api = ApiKey.OFFSET_COMMIT, minVersion = 2, maxVersion = 10, flexibleSince = 8)
+@Schema(
+    api = ApiKey.OFFSET_COMMIT,
+    minVersion = 2,
+    maxVersion = 10,
+    flexibleSince = 8,
+    hasRemovedVersions = true)
 public record OffsetCommitRequest(
     String groupId,
-    @Field(defaultValue = "-1") int generationIdOrMemberEpoch,
-    String memberId,
+    @Field(since = 1, defaultValue = "-1") int generationIdOrMemberEpoch,
+    @Field(since = 1) String memberId,
     @Field(since = 7, defaultValue = "null") @Nullable String groupInstanceId,
-    @Field(until = 4, defaultValue = "-1") long retentionTimeMs,
+    @Field(since = 2, until = 4, defaultValue = "-1") long retentionTimeMs,
     List<Topic> topics)
     implements Request<OffsetCommitResponse> {
   /** The positions in one topic. */
@@ -27,5 +32,14 @@ public record OffsetCommitRequest(
       int partitionIndex,
       long committedOffset,
       @Field(since = 6, defaultValue = "-1") int committedLeaderEpoch,
-      @Nullable String committedMetadata) {}
+      @Field(since = 1, until = 1, defaultValue = "-1") long commitTimestamp,
+      @Nullable String committedMetadata) {
+    public Partition(
+        int partitionIndex,
+        long committedOffset,
+        int committedLeaderEpoch,
+        @Nullable String committedMetadata) {
+      this(partitionIndex, committedOffset, committedLeaderEpoch, -1, committedMetadata);
+    }
+  }
 }

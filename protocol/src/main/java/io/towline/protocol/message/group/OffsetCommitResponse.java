@@ -8,7 +8,12 @@ import io.towline.protocol.Uuid;
 import java.util.List;
 
 /** The outcome for each committed position. */
-@Schema(api = ApiKey.OFFSET_COMMIT, minVersion = 2, maxVersion = 10, flexibleSince = 8)
+@Schema(
+    api = ApiKey.OFFSET_COMMIT,
+    minVersion = 2,
+    maxVersion = 10,
+    flexibleSince = 8,
+    hasRemovedVersions = true)
 public record OffsetCommitResponse(@Field(since = 3) int throttleTimeMs, List<Topic> topics)
     implements Response {
   /** The outcomes in one topic. */
