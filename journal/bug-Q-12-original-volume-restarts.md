@@ -9,7 +9,7 @@
   does, it recovers (`GenerationCheck`). A recovering voter learns the others' generations again from their answers.
 - **Test:** `OutdatedWitnessTest.supersededDirectoryDoesNotVoteWithItsWitness`.
 - **Cost:** One new file, which every voter writes at each recovery of any of them. One probe to each voter at a start. A restarted static
-  voter that can reach no majority does not vote.
+  voter that can reach no majority does not vote. A voter with a stalled disk does not answer a recovery.
 - **Same kind:** The former disk of a static voter that was replaced on another host; the same test covers it.
 - **Not covered:** Stock and 0.2.0 voters store no generation, and `quorum trust` on the copy skips the survey. An old dynamic log may have
   no running voter's address, and only a leader can replace it, so its check ends 4 s after the first request for a vote. A virtual machine

@@ -13,18 +13,23 @@ import io.towline.simulator.engine.SimulatedNetwork;
 import java.util.List;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A leader commits on an acknowledgement that a wiped voter forgot, during that voter's survey. */
 public class ForgottenAcknowledgementTest {
   /** Long enough for a follower to suspect the leader and send its log end in a pre-vote. */
   private static final int SUSPICION_MS = 1000;
 
-  /** Returns the safety violation of the first test, or an empty string, for a planted bug. */
+  /**
+   * Returns the safety violation of the history among five, or an empty string, for a planted bug.
+   * Among three, the leader syncs the record before it stores the wiped voter's generation.
+   */
   public static final class History implements Supplier<String> {
     @Override
     public String get() {
       try {
-        cutPowerOfLeaderBeforeItsSync();
+        loseDiskOfLeaderAmongFive(/* isHolderSilent= */ true);
         return "";
       } catch (SafetyViolation e) {
         return e.getMessage();
@@ -34,10 +39,6 @@ public class ForgottenAcknowledgementTest {
 
   @Test
   void recordSurvivesPowerLossOnLeaderThatHadNotSyncedIt() {
-    cutPowerOfLeaderBeforeItsSync();
-  }
-
-  private static void cutPowerOfLeaderBeforeItsSync() {
     var quorum = new ScriptedQuorum(ClusterSpec.create(3));
     quorum.runFor(SUSPICION_MS);
     QuorumNode leader = quorum.getLeader();
@@ -52,17 +53,34 @@ public class ForgottenAcknowledgementTest {
     LostDiskTest.assertNoElectionUntilRestart(quorum, holder);
   }
 
-  @Test
-  void recordSurvivesLossOfLeadersDiskAmongFive() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recordSurvivesLossOfLeadersDiskAmongFive(boolean isHolderSilent) {
+    loseDiskOfLeaderAmongFive(isHolderSilent);
+  }
+
+  /**
+   * If {@code isHolderSilent}, the wiped voter keeps the holder's log end from before the commit.
+   */
+  private static void loseDiskOfLeaderAmongFive(boolean isHolderSilent) {
     var quorum = new ScriptedQuorum(ClusterSpec.create(5));
     quorum.runFor(SUSPICION_MS);
     QuorumNode leader = quorum.getLeader();
+    int wipedId = quorum.getFollowers().getFirst().getId();
     QuorumNode holder = commitOnForgottenAcknowledgement(quorum);
 
+    quorum.network.block(message ->
+        isHolderSilent
+            && message.sourceId() == wipedId
+            && message.destinationId() == holder.getId());
     leader.reformat(true);
     // The Fetch requests whose responses are blocked must time out.
     quorum.runFor(3000);
     quorum.network.heal();
+    quorum.network.block(message ->
+        isHolderSilent
+            && message.sourceId() == holder.getId()
+            && message.destinationId() == wipedId);
     quorum.network.block(
         message -> message.body() instanceof VoteRequest && message.sourceId() == holder.getId());
     leader.start();
@@ -78,11 +96,6 @@ public class ForgottenAcknowledgementTest {
     QuorumNode wiped = quorum.getFollowers().getFirst();
     int epoch = quorum.getEpoch();
 
-    // An anonymous Fetch during the survey could otherwise copy the whole log.
-    quorum.network.block(message ->
-        message.sourceId() == wiped.getId()
-            && message.body() instanceof FetchRequest fetch
-            && fetch.maxWaitMs() > 0);
     wipeAndBlockAcknowledgements(quorum, wiped);
     quorum.runFor(20_000);
 
@@ -149,8 +162,11 @@ public class ForgottenAcknowledgementTest {
 
   private static void wipeAndBlockAcknowledgements(ScriptedQuorum quorum, QuorumNode voter) {
     voter.reformat(true);
+    // An anonymous Fetch during the survey could otherwise copy the whole log.
     quorum.network.block(message ->
-        message.body() instanceof FetchRequest fetch && fetch.getSenderId() == voter.getId());
+        message.sourceId() == voter.getId()
+            && message.body() instanceof FetchRequest fetch
+            && (fetch.maxWaitMs() > 0 || fetch.getSenderId() == voter.getId()));
     voter.start();
   }
 }
