@@ -12,6 +12,7 @@
 | A lowered cluster default acknowledges under an old ISR, also for commits and markers | History test | Fixed earlier | `ReplicaRoles.applyChanges` applies partitions before any policy, and all writes share those waiters |
 | A replaced process leads its successor's partitions | Replication test | Fixed earlier | `ElectableReplicaTest.replacedProcessClosesItsReplicasAndHalts` |
 | Reserved directory ids skip the guard of a removed directory | Replication test | Fixed earlier | The registration is then unclean, whatever the assignment: [D-1](bug-D-1-removed-log-directory.md) |
+| A re-created replica that restarts in the ELR before its directory is reported rejoins the ISR, but never becomes electable | Cluster simulation with a planted bug | Real; fixed | `RemovedDirectoryTest.bringsAnEligibleReplicaBackOnceItHasCopiedTheLog` |
 | A redirect loop with a cut link or a suspect | Replication test | Fixed earlier | The leader serves any consumer that returns: [R-20](bug-R-20-follower-redirect-loop.md) |
 | An exclusion proposes the unchanged ISR, and stays pending | Replication test | Fixed earlier | `proposeExclusion` always omits its member, and an answer without a change ends a proposal |
 | An inherited `lastKnownElr` names a former replica | Mixed test | Fixed earlier | `PartitionChange.getLastKnownElr` filters by both replica lists |

@@ -69,11 +69,14 @@ public final class DirectoryReports {
   /**
    * A replica that was re-created because its directory left {@code log.dirs} stays offline for as
    * long as the controller prefers it to another replica. A stock controller without the ELR does
-   * so even after an unclean registration.
+   * so even after an unclean registration. A follower in the ISR has copied the log since then.
    */
   private boolean mustStayOffline(Partition state) {
     Uuid assignedId = state.getDirectory(broker.getId());
-    return !assignedId.isReserved()
+    boolean hasCopiedLog =
+        state.hasLeader() && state.leader() != broker.getId() && state.isInIsr(broker.getId());
+    return !hasCopiedLog
+        && !assignedId.isReserved()
         && directories.getAll().stream().noneMatch(directory -> directory.id().equals(assignedId))
         && state.replicas().length > 1
         && (state.isInIsr(broker.getId()) || BrokerIds.contains(state.elr(), broker.getId()));

@@ -40,6 +40,23 @@ class RemovedDirectoryTest {
     assertAssignedDirectory(0);
   }
 
+  @Test
+  void bringsAnEligibleReplicaBackOnceItHasCopiedTheLog() throws IOException {
+    stopAndRemoveDirectory(1, 2, 3);
+    cluster.applyRecord(
+        cluster
+            .buildChange()
+            .setLeader(2)
+            .setIsr(new int[] {2})
+            .setEligibleLeaderReplicas(new int[] {1})
+            .build());
+    cluster.start(1);
+    cluster.runFor(ScriptedCluster.MAX_LAG_MS);
+
+    assertThat(cluster.getPartition().isr()).contains(1);
+    assertAssignedDirectory(0);
+  }
+
   private void stopAndRemoveDirectory(int... replicas) throws IOException {
     cluster.createTopic(1, replicas);
     broker.startMove(1);
