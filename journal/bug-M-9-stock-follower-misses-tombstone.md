@@ -2,7 +2,7 @@
 
 **Found by:** independent tests of leads and of mixed clusters. Stock alone does the same.
 
-**Symptom:** A stock broker that was down for longer than `delete.retention.ms` served a deleted key, also after its swap.
+**Symptom:** A stock broker that was down for longer than `delete.retention.ms` served a deleted key or an aborted record, also after its swap.
 
 **Cause:** A Towline follower copies its log again after a compacted gap. A stock follower appends across the gap.
 
@@ -11,7 +11,8 @@ it reports a divergence at offset 0, so the follower copies the log again, and t
 that the controller can elect is never restarted. Keeping tombstones for absent followers instead would not bound the log, and would miss a
 restored backup and a broker that returns as the other kind.
 
-**Test:** `StockFollowerTest.restartsAFollowerThatLacksCompactedRecords`. The original scripts pass with 4.4.0 and 3.9.1.
+**Test:** `StockFollowerTest.restartsAFollowerThatLacksCompactedRecords` and `restartsAFollowerThatHasAnAbortedRecordWithoutItsExpiredMarker`.
+The original scripts pass with 4.4.0 and 3.9.1.
 
 **Cost:** After an outage of over an hour, a stock follower copies its compacted partitions again, and a new leader epoch restarts that
 copy. Stock keeps no stray, and forgets the producers whose batches are gone.

@@ -22,6 +22,8 @@ Suspicions from the reports of independent tests and from a design review, which
 | Mixed brokers store retries twice | The manual's limits (W9), a fault run | Reproduced; open | [M-30](bug-M-30-new-copy-refuses-retry.md). Stock's own refusals are in [broker-swap.md](broker-swap.md#duplicates-in-mixed-clusters) |
 | An isolated replica compacts under outdated settings | D-25 | Reproduced and fixed | [D-25](bug-D-25-outdated-retention.md) |
 | A stray of an earlier release inherits the start offset | D-13 | Reproduced and fixed | [D-13](bug-D-13-stray-inherits-checkpoint.md) |
+| A sole replica starts empty if the target of an unreported move is offline | Tests of histories | Reproduced and fixed | [D-30](bug-D-30-unreported-move-offline-target.md) |
+| A stock follower misses an abort marker | Tests of histories | Fixed under a Towline leader | [M-9](bug-M-9-stock-follower-misses-tombstone.md) |
 | Older segments overflow stock's index at a rollback | D-24 | Open; not reproduced | Stock exits and nothing is lost. It needs a lowered `segment.index.bytes` or `index.interval.bytes`; raise them first |
 | Nothing tests that the earlier `towline-registration` is deleted | A review of the tests | Tested | `InterruptedRegistrationTest` |
 | No random seed has compaction or several directories | A review of the simulator (C-8) | Added | The `compaction` scenario finds D-7 when its fix is removed. It does not find R-11, and cannot stop a process within start-up, as D-4 needs |

@@ -1,5 +1,7 @@
 package io.towline.broker.directory;
 
+import java.util.HashSet;
+import io.towline.metadata.PartitionEntry;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
@@ -66,6 +68,9 @@ public final class LogDirectories {
 
   @GuardedBy("this")
   private final Map<Uuid, Integer> logCounts = new HashMap<>();
+
+  @GuardedBy("this")
+  private final Set<PartitionId> unavailableIds = new HashSet<>();
 
   /** Reads the producer state of the logs that {@code directories} have recovered. */
   public LogDirectories(
@@ -220,6 +225,36 @@ public final class LogDirectories {
   /** Removes the recovered logs that {@code image} does not let broker {@code brokerId} serve. */
   public synchronized void removeStrayLogs(MetadataImage image, int brokerId) {
     unclaimedLogs.values().removeIf(log -> removeIfStray(log, image, brokerId));
+  }
+
+  /**
+   * Notes the partitions that only broker {@code brokerId} can lead and whose logs may be in an
+   * offline directory, whatever {@code image} says: a move or a creation may not have been reported.
+   */
+  public synchronized void findUnavailableLogs(MetadataImage image, int brokerId) {
+    if (offlineIds.isEmpty()) {
+      return;
+    }
+    for (PartitionEntry entry : image.getPartitionsOfBroker(brokerId)) {
+      var id = new PartitionId(entry.topic().id(), entry.index());
+      Partition state = entry.partition();
+      if ((state.replicas().length == 1 || (state.isr().length == 1 && state.isInIsr(brokerId)))
+          && !unclaimedLogs.containsKey(new LogName(id, entry.topic().name()))) {
+        LOG.error(
+            "{}-{} stays offline: its log may be in an offline directory",
+            entry.topic().name(),
+            entry.index());
+        unavailableIds.add(id);
+      }
+    }
+  }
+
+  /** Returns whether an empty log of {@code id} would replace the partition's only complete one. */
+  public synchronized boolean isLogUnavailable(PartitionId id, Partition state, int brokerId) {
+    if (state.hasLeader() && state.leader() != brokerId) {
+      unavailableIds.remove(id);
+    }
+    return unavailableIds.contains(id);
   }
 
   private boolean removeIfStray(ReplicaLog replicaLog, MetadataImage image, int brokerId) {

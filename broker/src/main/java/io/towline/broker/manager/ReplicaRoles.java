@@ -112,6 +112,7 @@ final class ReplicaRoles {
     if (isFirst) {
       applyRates();
       directories.removeStrayLogs(next, broker.getId());
+      directories.findUnavailableLogs(next, broker.getId());
       next.getPartitionsOfBroker(broker.getId())
           .forEach(entry -> applyPartition(entry.topic(), entry.index(), null, entry.partition()));
     } else {
@@ -251,7 +252,9 @@ final class ReplicaRoles {
   }
 
   private @Nullable PartitionReplica openReplica(PartitionId id, String topic, Partition state) {
-
+    if (directories.isLogUnavailable(id, state, broker.getId())) {
+      return null;
+    }
     ReplicaLog log =
         directories.openLog(
             id, topic, state.getDirectory(broker.getId()), broker.getCordonedDirectoryIds());

@@ -1,5 +1,7 @@
 package io.towline.simulator.dataplane;
 
+import io.towline.simulator.disk.MemoryDisk;
+import io.towline.protocol.ErrorCode;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -86,6 +88,38 @@ class ReplicaMovesTest {
     cluster.applyRecord(new RemoveTopicRecord(cluster.getTopicId()));
     cluster.createTopic(1, 1);
     assertThat(cluster.writeAndCommit("later")).isZero();
+  }
+
+  @Test
+  void createsNoEmptyLogForASoleReplicaWhoseUnreportedTargetIsOffline() throws IOException {
+    cluster.applyRecord(
+        cluster
+            .buildChange()
+            .setReplicas(new int[] {1})
+            .setIsr(new int[] {1})
+            .setDirectories(List.of(broker.getDirectoryId(0)))
+            .build());
+    cluster.controller.isUnreachable = true;
+    broker.startMove(1);
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+    assertThat(broker.getReplica(0).getStore()).isEqualTo(getStore(1));
+    broker.shutDown();
+    MemoryDisk.Backup backup = broker.disk.createBackup(broker.paths.get(1));
+    broker.disk.erase(broker.paths.get(1));
+    broker.isMetadataDelayed = true;
+    cluster.start(1);
+    broker.getDirectories().markOffline(broker.getDirectories().getAll().get(1));
+    broker.isMetadataDelayed = false;
+    cluster.publishImage();
+    cluster.electLeader(1, 1);
+
+    assertThat(ErrorCode.forCode(cluster.fetchAsConsumer(1, 0).errorCode()))
+        .isIn(ErrorCode.KAFKA_STORAGE_ERROR, ErrorCode.NOT_LEADER_OR_FOLLOWER);
+
+    broker.losePower();
+    broker.disk.restore(backup);
+    cluster.start(1);
+    assertThat(broker.readLog()).containsExactly("a", "b");
   }
 
   private LogStore getStore(int directoryIndex) {

@@ -154,6 +154,26 @@ class StockFollowerTest {
   }
 
   @Test
+  void restartsAFollowerThatHasAnAbortedRecordWithoutItsExpiredMarker() throws IOException {
+    isFetcherBlocked = true;
+    cluster.setTopicConfig("cleanup.policy", "compact");
+    cluster.setTopicConfig("min.insync.replicas", "1");
+    cluster.electLeader(1, 1);
+    cluster.writeAndCommit(Batches.createKeyedBatch("first", 0, "value"));
+    var transactions = new ScriptedTransactions(cluster);
+    transactions.writeRecord(1, 0, 0, "aborted");
+    transactions.abortTransaction(1, 0);
+    transactions.writeRecord(1, 1, 0, "committed");
+    transactions.commitTransaction(1, 1);
+    cluster.electLeader(1, 1);
+    for (int pass = 1; pass <= 4; pass++) {
+      leader.compactLog(Duration.ofDays(2L * pass));
+    }
+
+    assertThat(fetchAsFollower(2).divergingEpoch().endOffset()).isZero();
+  }
+
+  @Test
   void neverRestartsAnElectableFollower() throws IOException {
     expireTombstoneWithoutFollower(/* sharesBatch= */ false);
     cluster.applyRecord(cluster.buildChange().setEligibleLeaderReplicas(new int[] {2}).build());

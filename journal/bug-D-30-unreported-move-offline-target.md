@@ -1,0 +1,17 @@
+# D-30: a sole replica started empty beside its offline directory
+
+**Found by:** an independent review of the storage code.
+
+**Symptom:** In the simulator, a broker moved a partition's only replica, stopped before the controller knew, and started with the target offline.
+It led with an empty log. The records would have become a stray at the directory's return.
+
+**Cause:** The metadata named an online directory, so the absent log was taken for a new one.
+
+**Fix:** A broker that starts with an offline directory creates no log for a partition that it lacks, if it is the only replica or ISR member. It
+does once another broker leads, or after a start without an offline directory.
+
+**Test:** `ReplicaMovesTest.createsNoEmptyLogForASoleReplicaWhoseUnreportedTargetIsOffline`.
+
+**Cost:** A partition that was created just before the broker stopped waits for that directory too.
+
+**Of the same kind:** A new replica whose directory was never reported. Other replicas are covered by the unclean registration.
