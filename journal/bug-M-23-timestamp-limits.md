@@ -19,3 +19,4 @@ The first start as Towline makes the same check, and exits before it converts an
 **Still open:** Without `log.message.timestamp.after.max.ms`, a record over an hour ahead gets INVALID_TIMESTAMP after the swap, as after stock's
 upgrade to 4.0. The first start logs that warning. Nothing is stored or acknowledged wrongly. A default by `metadata.version` would lift the limit
 of a 4.x broker whose cluster has an older level, and a refusal would stop every 3.9 broker with an unchanged file.
+`KnownStorageBugsTest.successorOfA39BrokerAcceptsATimestampTwoHoursAhead`.

@@ -1,7 +1,5 @@
 package io.towline.broker.directory;
 
-import java.util.HashSet;
-import io.towline.metadata.PartitionEntry;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
@@ -12,6 +10,7 @@ import io.towline.config.resource.MemoryPool;
 import io.towline.metadata.DirectoryIds;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Partition;
+import io.towline.metadata.PartitionEntry;
 import io.towline.metadata.Topic;
 import io.towline.protocol.Uuid;
 import io.towline.storage.EpochCache;
@@ -26,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -229,7 +229,8 @@ public final class LogDirectories {
 
   /**
    * Notes the partitions that only broker {@code brokerId} can lead and whose logs may be in an
-   * offline directory, whatever {@code image} says: a move or a creation may not have been reported.
+   * offline directory, whatever {@code image} says: a move or a creation may not have been
+   * reported.
    */
   public synchronized void findUnavailableLogs(MetadataImage image, int brokerId) {
     if (offlineIds.isEmpty()) {

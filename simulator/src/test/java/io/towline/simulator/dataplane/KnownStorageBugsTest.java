@@ -12,6 +12,7 @@ import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.message.fetch.FetchResponseBuilder;
 import io.towline.protocol.metadata.ConfigRecord;
 import io.towline.protocol.metadata.RegisterBrokerRecordBuilder;
+import io.towline.protocol.metadata.SupportedFeature;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordBatchBuilder;
 import io.towline.storage.log.PartitionLog;
@@ -148,6 +149,29 @@ class KnownStorageBugsTest {
     return new FetchResponseBuilder.Partition(response)
         .setRecords(Records.concatenate(kept))
         .build();
+  }
+
+  // journal/bug-M-23-timestamp-limits.md
+  @Test
+  void successorOfA39BrokerAcceptsATimestampTwoHoursAhead() throws IOException {
+    first.shutDown();
+    var release = new SupportedFeature("metadata.version", (short) 1, (short) 21);
+    cluster.applyRecord(
+        new RegisterBrokerRecordBuilder()
+            .setBrokerId(1)
+            .setBrokerEpoch(1)
+            .setFeatures(List.of(release))
+            .build());
+    cluster.electLeader(2, 2, 3);
+    cluster.start(1);
+    cluster.electLeaderOnceInSync(1);
+    long timestamp = first.getScheduler().getWallClockMs() + Duration.ofHours(2).toMillis();
+    ByteBuffer batch =
+        new RecordBatchBuilder().append(timestamp, null, UTF_8.encode("v")).build(0, -1);
+    ErrorCode error = cluster.awaitError(first.produce(-1, batch));
+
+    assertThatThrownBy(() -> assertThat(error).isNotEqualTo(ErrorCode.INVALID_TIMESTAMP))
+        .isInstanceOf(AssertionError.class);
   }
 
   // journal/bug-U-2-damaged-offset-in-gap.md

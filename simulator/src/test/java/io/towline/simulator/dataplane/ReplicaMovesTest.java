@@ -1,12 +1,12 @@
 package io.towline.simulator.dataplane;
 
-import io.towline.simulator.disk.MemoryDisk;
-import io.towline.protocol.ErrorCode;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.towline.protocol.ErrorCode;
 import io.towline.protocol.metadata.RemoveTopicRecord;
+import io.towline.simulator.disk.MemoryDisk;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.store.LogStore;
 import java.io.IOException;
