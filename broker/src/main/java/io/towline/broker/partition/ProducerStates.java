@@ -195,7 +195,20 @@ final class ProducerStates {
             || received.isControl()
             || entry.hasNewRecords(received)
         ? null
-        : entry.findDuplicate(received);
+        : findRetriedBatch(entry, received);
+  }
+
+  /**
+   * A producer retries no batch after the end of its transaction, but librdkafka can reuse its
+   * sequences for the next one.
+   */
+  private @Nullable AppendResult findRetriedBatch(ProducerEntry entry, RecordBatch batch) {
+    AppendResult stored = entry.findDuplicate(batch);
+    if (stored == null || stored.equals(AppendResult.FORGOTTEN) || !batch.isTransactional()) {
+      return stored;
+    }
+    PartitionTransactions.Open open = transactions.findOpen(batch.producerId());
+    return open != null && stored.baseOffset() >= open.firstOffset() ? stored : null;
   }
 
   /**
@@ -230,7 +243,7 @@ final class ProducerStates {
         return null;
       }
       expectedSequence = entry.getNextSequence();
-      AppendResult duplicate = entry.findDuplicate(batch);
+      AppendResult duplicate = findRetriedBatch(entry, batch);
       // kafkajs renews the timestamps of a retry, which changes its fingerprint.
       if (duplicate != null
           && (request.isKafkajs() || !entry.restartsSequences(batch, duplicate))) {

@@ -56,6 +56,19 @@ class TransactionalAppendTest {
     assertThat(listOffset(ListOffsetsRequest.LATEST, 1)).isEqualTo(8);
   }
 
+  /** librdkafka reuses the sequence of an unanswered batch that its abort has purged. */
+  @Test
+  void confirmsNoBatchAsARetryOfAnEndedTransaction() {
+    transactions.writeRecord(1, 0, 0, "first");
+    long offset = transactions.writeRecord(1, 0, 1, "purged");
+    assertThat(transactions.writeRecord(1, 0, 1, "purged")).isEqualTo(offset);
+    transactions.abortTransaction(1, 0);
+
+    var result = leader.produce(0, -1, createBatch(1, 0, 1, "next"), 7);
+
+    assertThat(cluster.awaitError(result)).isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
+  }
+
   @Test
   void repeatsTheVerificationForKafkajsWhileTheCoordinatorMoves() {
     leader.isClientKafkajs = true;

@@ -116,8 +116,8 @@ class PlantedTransactionBugTest {
                 "no transaction hangs|Aborted read:|Atomicity:",
                 new Mutation(
                     "io.towline.broker.produce.TransactionalAppends",
-                    "verificationError != ErrorCode.NONE",
-                    "false")));
+                    "if (verificationError != ErrorCode.NONE)",
+                    "if (false)")));
     PlantedBug.assertCaught(bugs, SeedSearch.class, directory);
   }
 }

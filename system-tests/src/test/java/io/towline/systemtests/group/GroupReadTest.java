@@ -153,7 +153,7 @@ class GroupReadTest {
       // librdkafka opens new connections with an outdated broker list, and has a default client id.
       var listedIds = new ArrayList<String>();
       for (int brokerId : List.of(101, 102)) {
-        listIdsOf(cluster, GroupCoordinator.TOPIC, 103, brokerId);
+        listIdsOf(cluster, GroupCoordinator.TOPIC, brokerId, 103);
         cluster.waitUntil(
             "a listing as librdkafka",
             () -> addIdsAsLibrdkafka(cluster.getNode(brokerId), listedIds));
