@@ -7,10 +7,14 @@
 - **Fix.** kafkajs gets no error: `ProduceForwarder` sends the refused batches to their leaders, in one hop and in the connection's order. A batch without
   a sequence that was already appended is acknowledged if the successor commits it, and forwarded only once it is truncated. After an outage of over 10 s nothing is
   forwarded, because the client may have retried elsewhere. A transactional batch also waits for its coordinator's move.
+- **An independent check broke the first version five times.** Forwarding one request at a time stopped a producer of 1,500 sends a second, so batches are pipelined once their leader
+  has accepted one, and a lasting backlog gets the refusal. One shared connection let a stalled topic delay all others. Idempotent Sarama, which moves only after an error, stayed on
+  the former leader; its header now tells it apart, and forwarding ends after 10 minutes. The leader skipped its ACLs for the forwarder's client id; it no longer does. A leader that a
+  reassignment had removed could not tell whether its last batches were stored; it now asks its successor.
 - **Rejected.** A checksum of each cached batch detects reused sequences, but not the records that are never sent again. After a non-retriable error,
   kafkajs keeps its metadata and reuses the sequences, so it stays stuck. Holding a request until the leadership returns does not help the clients
   that have learned the interim leader.
-- **Cost.** Until its metadata refresh (5 minutes), such a client's batches take a second hop, one request at a time. It leaves a cut-off leader after 10 s, not 3 s.
+- **Cost.** Until its metadata refresh (5 minutes), such a client's batches take a second hop, on a connection of its own. It leaves a cut-off leader after 10 s, not 3 s.
   At that refresh, a concurrent idempotent `send` can overtake a forwarded one and fail: 45 of 50,000 with a refresh every 3 s and six pauses, and none was lost.
   Behind a 0.2.0 leader that is deposed too, a batch without a sequence can be stored twice, as by the client's own retry.
 - **Open.** If a broker dies during a `send`, its records never reach a live broker, and the retry sends no request for those whose new leader has answered.

@@ -12,6 +12,11 @@ public interface Connection {
 
   boolean isOpen();
 
+  /** Whether other nodes of this node's role connect to the same listener. */
+  default boolean isOnPeerListener() {
+    return false;
+  }
+
   /** Returns when the connection was accepted, in milliseconds of {@link System#nanoTime}. */
   long getOpenTimeMs();
 

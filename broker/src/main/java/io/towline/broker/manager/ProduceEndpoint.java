@@ -1,22 +1,17 @@
 package io.towline.broker.manager;
 
-import io.netty.util.AttributeKey;
 import io.towline.broker.coordinator.RequestOrigins;
+import io.towline.broker.produce.ForwardingHooks;
 import io.towline.broker.produce.KafkajsRequest;
 import io.towline.broker.produce.ProduceForwarder;
 import io.towline.broker.produce.ProduceHandler;
 import io.towline.broker.produce.ProduceOrigin;
-import io.towline.network.Authorizer;
-import io.towline.network.Caller;
-import io.towline.network.Connection;
 import io.towline.network.Exchange;
-import io.towline.network.Futures;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.data.ProduceRequest;
 import io.towline.protocol.message.data.ProduceResponse;
-import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Connects Produce requests to their handler, with the flow control of their connections. */
 final class ProduceEndpoint {
@@ -27,10 +22,6 @@ final class ProduceEndpoint {
 
   /** A refusal would cost a Java client this much, as its default retry backoff. */
   private static final int MAX_ELECTION_WAIT_MS = 100;
-
-  /** Completes once the latest {@link KafkajsRequest} of a connection has its response. */
-  private static final AttributeKey<CompletableFuture<?>> LAST_RESPONSE =
-      AttributeKey.valueOf(ProduceEndpoint.class, "lastResponse");
 
   private final ProduceHandler handler;
   private final ProduceForwarder forwarder;
@@ -49,7 +40,9 @@ final class ProduceEndpoint {
     if (request == null) {
       handleOnceElected(exchange, 0);
     } else {
-      handleWithForwarding(exchange, request);
+      ProduceForwarder.Operation operation = forwarder.startOperation(exchange, request);
+      handler.handle(
+          exchange.request(), createOrigin(exchange, operation::forwardRefused, operation));
     }
   }
 
@@ -62,59 +55,20 @@ final class ProduceEndpoint {
       exchange.connection().throttle(PAUSE_MS);
       return;
     }
-    Caller caller = exchange.caller();
-    boolean isForwarded = ProduceForwarder.isForwarded(exchange);
     handler.handle(
         exchange.request(),
         createOrigin(
             exchange,
-            isForwarded
-                ? new Caller(caller.principal(), caller.address(), Authorizer.DISABLED)
-                : caller,
             response -> respond(exchange, response),
-            isForwarded,
-            () -> {}));
-  }
-
-  /**
-   * Keeps the order of the connection's batches: a refused one is forwarded once the earlier
-   * requests are answered, and from its refusal on, no later request is handled.
-   */
-  private void handleWithForwarding(
-      Exchange<ProduceRequest, ProduceResponse> exchange, KafkajsRequest request) {
-    Connection connection = exchange.connection();
-    var completion = new CompletableFuture<Boolean>();
-    CompletableFuture<?> predecessor =
-        Objects.requireNonNullElseGet(
-            connection.attributes().attr(LAST_RESPONSE).getAndSet(completion),
-            () -> CompletableFuture.completedFuture(null));
-    Consumer<ProduceResponse> responder =
-        response ->
-            Futures.handleResult(
-                forwarder.forwardRefused(
-                    request, response, predecessor, connection::isOpen, exchange.memory()),
-                (_, _) -> {
-                  exchange.sendResponse(response);
-                  completion.complete(true);
-                });
-    Runnable notLeaderListener =
-        () -> {
-          Runnable resumption = connection.suspendRequests();
-          Futures.handleResult(completion, (_, _) -> resumption.run());
-        };
-    handler.handle(
-        exchange.request(),
-        createOrigin(exchange, exchange.caller(), responder, true, notLeaderListener));
+            ProduceForwarder.isForwarded(exchange) ? forwarder.getLeaderHooks() : null));
   }
 
   private static ProduceOrigin createOrigin(
       Exchange<ProduceRequest, ProduceResponse> exchange,
-      Caller caller,
       Consumer<ProduceResponse> responder,
-      boolean isKafkajs,
-      Runnable notLeaderListener) {
+      @Nullable ForwardingHooks hooks) {
     return new ProduceOrigin(
-        caller,
+        exchange.caller(),
         exchange.version(),
         exchange.listenerName(),
         new EventLoopScheduler(exchange.eventLoop()),
@@ -124,8 +78,7 @@ final class ProduceEndpoint {
             exchange.continueOnBulkLoop(
                 () -> task.accept(new EventLoopScheduler(exchange.eventLoop()))),
         responder,
-        isKafkajs,
-        notLeaderListener);
+        hooks);
   }
 
   private static void respond(

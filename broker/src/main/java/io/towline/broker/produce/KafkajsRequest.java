@@ -70,7 +70,7 @@ public final class KafkajsRequest {
 
   /**
    * Java clients send the leader epoch -1. Other clients than kafkajs send the producer epoch -1
-   * unless they are idempotent.
+   * unless they are idempotent, and Sarama sends the maximum timestamp -1.
    */
   private static boolean hasKafkajsHeader(@Nullable Records records) {
     if (records == null || records.sizeBytes() < RecordBatch.HEADER_BYTES) {
@@ -78,7 +78,8 @@ public final class KafkajsRequest {
     }
     ByteBuffer bytes = records.toBuffer();
     return bytes.getInt(RecordBatch.LEADER_EPOCH_INDEX) == 0
-        && bytes.getShort(RecordBatch.PRODUCER_EPOCH_INDEX) >= 0;
+        && bytes.getShort(RecordBatch.PRODUCER_EPOCH_INDEX) >= 0
+        && bytes.getLong(RecordBatch.MAX_TIMESTAMP_INDEX) != -1;
   }
 
   private static ByteBuffer copyHeader(ProduceRequest.Partition partition) {

@@ -2,7 +2,10 @@ package io.towline.broker.produce;
 
 import static java.util.Objects.requireNonNull;
 
+import io.netty.util.AttributeKey;
+import io.towline.broker.partition.AppendOutcome;
 import io.towline.broker.partition.LocalBroker;
+import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.Scheduler;
 import io.towline.broker.replication.Peers;
 import io.towline.metadata.Broker;
@@ -12,19 +15,21 @@ import io.towline.metadata.Topic;
 import io.towline.network.Exchange;
 import io.towline.network.Futures;
 import io.towline.network.MemoryLimitException;
-import io.towline.network.RequestMemory;
 import io.towline.network.RequestSender;
 import io.towline.network.VersionRange;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.acl.AclOperation;
 import io.towline.protocol.message.data.ProduceRequest;
 import io.towline.protocol.message.data.ProduceResponse;
+import io.towline.protocol.record.RecordBatch;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,130 +49,237 @@ public final class ProduceForwarder {
   /** The heap of one {@link Forwarding} and its request. */
   private static final long FORWARDING_BYTES = 1_024;
 
-  private record Channel(long brokerEpoch, RequestSender sender) {}
+  private static final AttributeKey<ForwardingRoutes> ROUTES =
+      AttributeKey.valueOf(ProduceForwarder.class, "routes");
 
   private final LocalBroker broker;
   private final Scheduler scheduler;
-  private final Peers peers;
+  private final ForwardingChannels channels;
+  private final LeaderOutcomes outcomes;
   private final OutageMonitor outages;
-  private final Map<Integer, Channel> channels = new ConcurrentHashMap<>();
 
   /** The connections of {@code peers} must have {@link #CLIENT_ID}. */
   public ProduceForwarder(LocalBroker broker, Peers peers) {
     this.broker = broker;
-    this.peers = peers;
     scheduler = broker.getScheduler();
+    channels = new ForwardingChannels(peers, scheduler);
+    outcomes = new LeaderOutcomes(broker, channels);
     outages = new OutageMonitor(broker.getLease(), scheduler, TIMEOUT_MS);
   }
 
-  /**
-   * Whether another broker has authorized {@code exchange} and charged it to its client's quota.
-   */
+  /** Whether another broker has charged {@code exchange} to its client's quota. */
   public static boolean isForwarded(Exchange<?, ?> exchange) {
-    return exchange.request() instanceof ProduceRequest
-        && CLIENT_ID.equals(exchange.clientId())
+    return CLIENT_ID.equals(exchange.clientId())
+        && exchange.request() instanceof ProduceRequest
+        && exchange.connection().isOnPeerListener()
         && exchange.caller().isAllowedOnCluster(AclOperation.CLUSTER_ACTION);
   }
 
+  /** Returns the hooks for a request that another broker has forwarded. */
+  public ForwardingHooks getLeaderHooks() {
+    return outcomes;
+  }
+
+  /** Must be called by the handler of {@code exchange}, whose request is {@code request}. */
+  public Operation startOperation(
+      Exchange<ProduceRequest, ProduceResponse> exchange, KafkajsRequest request) {
+    return new Operation(exchange, request);
+  }
+
+  private static @Nullable Partition findPartition(MetadataImage image, ForwardingRoutes.Key key) {
+    Topic topic = image.getTopic(key.topic());
+    return topic == null || key.index() < 0 ? null : image.getPartition(topic.id(), key.index());
+  }
+
   /**
-   * Replaces each NOT_LEADER_OR_FOLLOWER in {@code response} with the leader's result, if that
-   * arrives in time. The future completes when that has ended, and not before {@code predecessor}.
-   *
-   * @param predecessor completes once the earlier requests of the connection are answered
-   * @param isClientConnected is false once the client may have retried elsewhere
+   * One request of a client. A refused batch is forwarded once the earlier requests are answered,
+   * and no later request is handled meanwhile. Once a leader has accepted one, the following
+   * batches for it are pipelined: if it refuses one of them, it refuses the later ones too.
    */
-  public CompletableFuture<?> forwardRefused(
-      KafkajsRequest request,
-      ProduceResponse response,
-      CompletableFuture<?> predecessor,
-      BooleanSupplier isClientConnected,
-      RequestMemory memory) {
-    long deadlineMs = scheduler.getNowMs() + Math.min(TIMEOUT_MS, request.getTimeoutMs());
-    var completions = new ArrayList<CompletableFuture<?>>(List.of(predecessor));
-    for (int topicSlot = 0; topicSlot < response.responses().size(); topicSlot++) {
-      List<ProduceResponse.Partition> results =
-          response.responses().get(topicSlot).partitionResponses();
-      for (int slot = 0; slot < results.size(); slot++) {
-        if (results.get(slot).errorCode() == ErrorCode.NOT_LEADER_OR_FOLLOWER.code()) {
+  public final class Operation implements ForwardingHooks {
+    private final Exchange<ProduceRequest, ProduceResponse> exchange;
+    private final KafkajsRequest request;
+    private final ForwardingRoutes routes;
+    private final ForwardingRoutes.Progress progress =
+        new ForwardingRoutes.Progress(new CompletableFuture<>(), new CompletableFuture<>());
+    private final ForwardingRoutes.Progress previous;
+
+    /** The routes at the request's arrival. */
+    private final Map<ForwardingRoutes.Key, ForwardingRoutes.Route> knownRoutes = new HashMap<>(0);
+
+    private final Set<ForwardingRoutes.Key> pipelinedKeys = new HashSet<>(0);
+
+    private Operation(Exchange<ProduceRequest, ProduceResponse> exchange, KafkajsRequest request) {
+      this.exchange = exchange;
+      this.request = request;
+      routes = exchange.connection().getOrCreateAttribute(ROUTES, ForwardingRoutes::new);
+      previous = routes.addRequest(progress, scheduler.getNowMs());
+      for (ProduceRequest.Topic topic : exchange.request().topicData()) {
+        topic
+            .partitionData()
+            .forEach(data -> readRoute(new ForwardingRoutes.Key(topic.name(), data.index())));
+      }
+    }
+
+    private void readRoute(ForwardingRoutes.Key key) {
+      ForwardingRoutes.Route route = routes.findRoute(key);
+      if (route == null) {
+        return;
+      }
+      knownRoutes.put(key, route);
+      Partition partition = findPartition(broker.getImage(), key);
+      if (partition != null
+          && partition.leaderEpoch() == route.leaderEpoch()
+          && partition.leader() != broker.getId()) {
+        pipelinedKeys.add(key);
+      } else {
+        routes.removeRoute(key);
+      }
+    }
+
+    @Override
+    public boolean mustForward(String topic, int index) {
+      return knownRoutes.containsKey(new ForwardingRoutes.Key(topic, index));
+    }
+
+    @Override
+    public void handleNotLeader(String topic, int index) {
+      if (!pipelinedKeys.contains(new ForwardingRoutes.Key(topic, index))) {
+        Runnable resumption = exchange.connection().suspendRequests();
+        Futures.handleResult(progress.response(), (_, _) -> resumption.run());
+      }
+    }
+
+    @Override
+    public CompletableFuture<AppendOutcome> fetchOutcome(PartitionId id, RecordBatch batch) {
+      return outcomes.fetchOutcome(id, batch);
+    }
+
+    /**
+     * Sends {@code response} with the leaders' results in place of NOT_LEADER_OR_FOLLOWER, as far
+     * as they arrive in time.
+     */
+    public void forwardRefused(ProduceResponse response) {
+      List<Forwarding> forwardings = listForwardings(response);
+      Futures.handleResult(
+          previous.dispatch(),
+          (_, _) -> {
+            if (!forwardings.isEmpty()) {
+              // One thread sends all batches, so they leave in the order of these calls.
+              scheduler.execute(() -> forwardings.forEach(Forwarding::start));
+            }
+            progress.dispatch().complete(true);
+          });
+      Futures.handleResult(
+          CompletableFuture.allOf(
+              Stream.concat(
+                      Stream.of(previous.response()),
+                      forwardings.stream().map(forwarding -> forwarding.completion))
+                  .toArray(CompletableFuture<?>[]::new)),
+          (_, _) -> {
+            routes.removeRequest();
+            exchange.sendResponse(response);
+            progress.response().complete(true);
+          });
+    }
+
+    private List<Forwarding> listForwardings(ProduceResponse response) {
+      var forwardings = new ArrayList<Forwarding>(0);
+      long nowMs = scheduler.getNowMs();
+      for (int topicSlot = 0; topicSlot < response.responses().size(); topicSlot++) {
+        ProduceResponse.Topic topic = response.responses().get(topicSlot);
+        List<ProduceResponse.Partition> results = topic.partitionResponses();
+        for (int slot = 0; slot < results.size(); slot++) {
+          if (results.get(slot).errorCode() != ErrorCode.NOT_LEADER_OR_FOLLOWER.code()) {
+            continue;
+          }
+          var key = new ForwardingRoutes.Key(topic.name(), results.get(slot).index());
+          ForwardingRoutes.Route route = knownRoutes.get(key);
+          if (route != null && (route.isExpired(nowMs) || routes.takeOverload(nowMs))) {
+            // The refusal makes the client refresh its metadata.
+            routes.removeRoute(key);
+            continue;
+          }
           KafkajsRequest.Batch batch = request.extractBatch(topicSlot, slot);
           try {
             // The sender encodes a copy of the batch.
-            memory.reserve(FORWARDING_BYTES + batch.sizeBytes());
+            exchange.memory().reserve(FORWARDING_BYTES + batch.sizeBytes());
           } catch (MemoryLimitException _) {
             continue;
           }
-          var forwarding =
-              new Forwarding(
-                  batch, request.getVersion(), results, slot, deadlineMs, isClientConnected);
-          completions.add(forwarding.completion);
-          Futures.handleResult(predecessor, (_, _) -> scheduler.execute(forwarding::sendBatch));
+          forwardings.add(new Forwarding(this, key, batch, results, slot));
         }
       }
+      return forwardings;
     }
-    return CompletableFuture.allOf(completions.toArray(CompletableFuture<?>[]::new));
-  }
-
-  private @Nullable RequestSender getSender(Broker leader) {
-    Channel channel =
-        channels.compute(
-            leader.id(),
-            (_, existing) -> {
-              if (existing != null && existing.brokerEpoch == leader.epoch()) {
-                return existing;
-              }
-              if (existing != null) {
-                existing.sender.close();
-              }
-              RequestSender sender = peers.connect(leader);
-              return sender == null ? null : new Channel(leader.epoch(), sender);
-            });
-    return channel == null ? null : channel.sender;
   }
 
   /** The attempts for one batch. Until one succeeds, {@code results} keeps the local refusal. */
   private final class Forwarding {
     private final CompletableFuture<@Nullable Void> completion = new CompletableFuture<>();
+    private final Operation operation;
+    private final ForwardingRoutes.Key key;
     private final KafkajsRequest.Batch batch;
-    private final VersionRange versions;
     private final List<ProduceResponse.Partition> results;
     private final int slot;
     private final long retryDeadlineMs;
-    private final BooleanSupplier isAwaited;
+    private int leaderEpoch = -1;
 
     Forwarding(
+        Operation operation,
+        ForwardingRoutes.Key key,
         KafkajsRequest.Batch batch,
-        short version,
         List<ProduceResponse.Partition> results,
-        int slot,
-        long retryDeadlineMs,
-        BooleanSupplier isAwaited) {
+        int slot) {
+      this.operation = operation;
+      this.key = key;
       this.batch = batch;
-      versions = new VersionRange(version, version);
       this.results = results;
       this.slot = slot;
-      this.retryDeadlineMs = retryDeadlineMs;
-      this.isAwaited = isAwaited;
+      retryDeadlineMs =
+          scheduler.getNowMs() + Math.min(TIMEOUT_MS, operation.request.getTimeoutMs());
     }
 
-    void sendBatch() {
+    void start() {
       MetadataImage image = broker.getImage();
-      Topic topic = image.getTopic(batch.request().topicData().getFirst().name());
-      Partition partition =
-          topic == null ? null : image.getPartition(topic.id(), results.get(slot).index());
-      if (partition == null || !isAwaited.getAsBoolean() || outages.hasRecentOutage()) {
+      Partition partition = findPartition(image, key);
+      if (partition != null
+          && operation.pipelinedKeys.contains(key)
+          && partition.leaderEpoch()
+              == requireNonNull(operation.knownRoutes.get(key)).leaderEpoch()) {
+        sendBatch(image);
+      } else {
+        sendAfterPredecessors(0);
+      }
+    }
+
+    private void sendAfterPredecessors(int delayMs) {
+      Futures.handleResult(
+          operation.previous.response(),
+          (_, _) -> scheduler.schedule(() -> sendBatch(broker.getImage()), delayMs));
+    }
+
+    private void sendBatch(MetadataImage image) {
+      Partition partition = findPartition(image, key);
+      // A client whose connection has closed may have retried elsewhere.
+      if (partition == null
+          || !operation.exchange.connection().isOpen()
+          || outages.hasRecentOutage()) {
         completion.complete(null);
         return;
       }
       // The leader can be this broker again, which then connects to itself.
       Broker leader = partition.hasLeader() ? image.getBroker(partition.leader()) : null;
-      RequestSender sender = leader == null ? null : getSender(leader);
+      RequestSender sender = leader == null ? null : channels.getSender(operation.routes, leader);
       if (sender == null) {
         finishAttempt(/* isRetriable= */ true);
         return;
       }
-      boolean isStockLeader = broker.isStockBroker(requireNonNull(leader).id());
+      leaderEpoch = partition.leader() == broker.getId() ? -1 : partition.leaderEpoch();
+      boolean isStockLeader = broker.isStockBroker(partition.leader());
+      short version = operation.request.getVersion();
       Futures.handleResult(
-          sender.send(batch.request(), versions, TIMEOUT_MS),
+          sender.send(batch.request(), new VersionRange(version, version), TIMEOUT_MS),
           (response, _) -> handleResult(findResult(response), isStockLeader));
     }
 
@@ -179,16 +291,20 @@ public final class ProduceForwarder {
         // A batch that may be stored is sent again only if its sequence prevents a duplicate.
         case NETWORK_EXCEPTION -> isRetried = batch.isIdempotent();
         case NOT_LEADER_OR_FOLLOWER -> isRetried = batch.isIdempotent() || !isStockLeader;
-        // A stock leader checks the ACLs of this broker's principal, not the client's.
+        // The leader checks the ACLs of this broker's principal, not the client's.
         case TOPIC_AUTHORIZATION_FAILED, TRANSACTIONAL_ID_AUTHORIZATION_FAILED -> {}
         default -> results.set(slot, requireNonNull(result));
+      }
+      if (error == ErrorCode.NONE && leaderEpoch >= 0 && !operation.pipelinedKeys.contains(key)) {
+        operation.routes.addRoute(
+            key, new ForwardingRoutes.Route(leaderEpoch, scheduler.getNowMs()));
       }
       finishAttempt(isRetried);
     }
 
     private void finishAttempt(boolean isRetriable) {
       if (isRetriable && scheduler.getNowMs() < retryDeadlineMs) {
-        scheduler.schedule(this::sendBatch, RETRY_BACKOFF_MS);
+        sendAfterPredecessors(RETRY_BACKOFF_MS);
       } else {
         completion.complete(null);
       }

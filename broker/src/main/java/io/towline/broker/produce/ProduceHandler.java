@@ -16,6 +16,7 @@ import io.towline.broker.partition.TrafficCounters;
 import io.towline.broker.partition.VerificationGuard;
 import io.towline.metadata.Topic;
 import io.towline.metadata.TopicNames;
+import io.towline.network.Futures;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Records;
@@ -236,6 +237,10 @@ public final class ProduceHandler {
           if (topicError != ErrorCode.NONE) {
             throw new ApiException(topicError);
           }
+          if (producer.hooks() != null
+              && producer.hooks().mustForward(requireNonNull(topic).name(), index)) {
+            throw new ApiException(ErrorCode.NOT_LEADER_OR_FOLLOWER);
+          }
           target = replicas.require(topic, index);
           targetEpoch = target.getLeaderEpoch();
           TopicPolicy policy = target.getPolicy();
@@ -403,7 +408,7 @@ public final class ProduceHandler {
         if (error == ErrorCode.NOT_LEADER_OR_FOLLOWER
             && producer.isKafkajs()
             && requireNonNull(received).producerId() < 0) {
-          producer.notLeaderListener().run();
+          reportNotLeader();
           awaitOutcome(
               clock.getNowMs() + Math.min(ProduceForwarder.TIMEOUT_MS, request.timeoutMs()));
           return;
@@ -421,7 +426,25 @@ public final class ProduceHandler {
         RecordBatch batch = requireNonNull(validBatch);
         AppendOutcome outcome =
             requireNonNull(target).getAppendOutcome(batch.baseOffset(), batch.leaderEpoch());
+        if (outcome == AppendOutcome.UNKNOWN) {
+          Futures.handleResult(
+              requireNonNull(producer.hooks()).fetchOutcome(requireNonNull(target).getId(), batch),
+              (fetched, _) ->
+                  executor.execute(() -> applyOutcome(requireNonNull(fetched), deadlineMs)));
+        } else {
+          applyOutcome(outcome, deadlineMs);
+        }
+      }
+
+      private void reportNotLeader() {
+        if (producer.hooks() != null) {
+          producer.hooks().handleNotLeader(requireNonNull(topic).name(), index);
+        }
+      }
+
+      private void applyOutcome(AppendOutcome outcome, long deadlineMs) {
         if (outcome == AppendOutcome.COMMITTED) {
+          RecordBatch batch = requireNonNull(validBatch);
           complete(ErrorCode.NONE, batch.recordCount(), batch.sizeBytes());
         } else if (outcome == AppendOutcome.TRUNCATED) {
           fail(new ApiException(ErrorCode.NOT_LEADER_OR_FOLLOWER));
@@ -434,7 +457,7 @@ public final class ProduceHandler {
 
       private void fail(ApiException refusal) {
         if (refusal.error() == ErrorCode.NOT_LEADER_OR_FOLLOWER) {
-          producer.notLeaderListener().run();
+          reportNotLeader();
         }
         ErrorCode error =
             refusal.error() == ErrorCode.KAFKA_STORAGE_ERROR

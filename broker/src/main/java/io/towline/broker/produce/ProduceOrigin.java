@@ -5,6 +5,7 @@ import io.towline.network.RequestMemory;
 import io.towline.protocol.message.data.ProduceResponse;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The origin of one Produce request.
@@ -14,10 +15,9 @@ import java.util.function.Consumer;
  * @param bulkExecutor runs a long task before any later request of the connection, and passes it
  *     the thread that replaces {@code executor}
  * @param responder called once
- * @param isKafkajs whether the batches may be from kafkajs, directly or through a {@link
+ * @param hooks null unless the batches may be from kafkajs, directly or through a {@link
  *     ProduceForwarder}. For a batch without a sequence, NOT_LEADER_OR_FOLLOWER then means that it
  *     is not stored
- * @param notLeaderListener runs as soon as a batch's partition turns out to have another leader
  */
 public record ProduceOrigin(
     Caller caller,
@@ -28,8 +28,7 @@ public record ProduceOrigin(
     RequestMemory memory,
     Consumer<Consumer<Executor>> bulkExecutor,
     Consumer<ProduceResponse> responder,
-    boolean isKafkajs,
-    Runnable notLeaderListener) {
+    @Nullable ForwardingHooks hooks) {
   /** Creates the origin of a request whose client handles its own retries. */
   public ProduceOrigin(
       Caller caller,
@@ -49,7 +48,10 @@ public record ProduceOrigin(
         memory,
         bulkExecutor,
         responder,
-        false,
-        () -> {});
+        null);
+  }
+
+  boolean isKafkajs() {
+    return hooks != null;
   }
 }

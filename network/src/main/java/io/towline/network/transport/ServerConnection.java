@@ -221,6 +221,11 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
   }
 
   @Override
+  public boolean isOnPeerListener() {
+    return listener.isForPeers();
+  }
+
+  @Override
   public long getOpenTimeMs() {
     return openTimeMs;
   }

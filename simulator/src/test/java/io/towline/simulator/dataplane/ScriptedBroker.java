@@ -12,6 +12,7 @@ import io.towline.broker.manager.DataPlane;
 import io.towline.broker.manager.Environment;
 import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.Scheduler;
+import io.towline.broker.produce.ForwardingHooks;
 import io.towline.broker.produce.ProduceOrigin;
 import io.towline.broker.replication.Peers;
 import io.towline.config.Config;
@@ -245,8 +246,7 @@ final class ScriptedBroker {
                 response ->
                     result.complete(
                         response.responses().getFirst().partitionResponses().getFirst()),
-                isClientKafkajs,
-                () -> {}));
+                isClientKafkajs ? new ForwardingHooks() {} : null));
     return result;
   }
 
