@@ -11,6 +11,7 @@
   has accepted one, and a lasting backlog gets the refusal. One shared connection let a stalled topic delay all others. Idempotent Sarama, which moves only after an error, stayed on
   the former leader; its header now tells it apart, and forwarding ends after 10 minutes. The leader skipped its ACLs for the forwarder's client id; it no longer does. A leader that a
   reassignment had removed could not tell whether its last batches were stored; it now asks its successor.
+  The same check showed committed transactions without some of their records: a refused AddPartitionsToTxn starts the same retry, so `AdditionForwarder` repeats it at the coordinator.
 - **Rejected.** A checksum of each cached batch detects reused sequences, but not the records that are never sent again. After a non-retriable error,
   kafkajs keeps its metadata and reuses the sequences, so it stays stuck. Holding a request until the leadership returns does not help the clients
   that have learned the interim leader.
@@ -19,5 +20,5 @@
   Behind a 0.2.0 leader that is deposed too, a batch without a sequence can be stored twice, as by the client's own retry.
 - **Open.** If a broker dies during a `send`, its records never reach a live broker, and the retry sends no request for those whose new leader has answered.
   No broker can detect that. With a killed and restarted broker, stock 4.4.0 lost 1 to 4 records in each of six modes (idempotent, `acks=all` and `acks=1`; keyed
-  or not), and Towline 1 to 5. Keyless transactional sends also lose records on both after CONCURRENT_TRANSACTIONS. With `acks=1`, a pause still lost up to 2 records, as it can for any client.
+  or not), and Towline 1 to 5. With `acks=1`, a pause still lost up to 2 records, as it can for any client.
 - **Tests.** `ProduceForwardingTest`, `DeposedAppendTest`, `OutageMonitorTest`, `TransactionalAppendTest`. The open part: `KnownBugsTest`, case `kafkajs-killed-broker`.

@@ -61,7 +61,7 @@ public final class ReplicaManager implements Closeable {
 
   private final LogDirectories directories;
   private final DataPlane plane;
-  private final Network network;
+  private final ProduceForwarder forwarder;
 
   private final ExecutorService diskExecutor = createDiskExecutor("disk-read-");
   private final ExecutorService clientDiskExecutor = createDiskExecutor("client-disk-read-");
@@ -69,7 +69,6 @@ public final class ReplicaManager implements Closeable {
   private ReplicaManager(
       Config config, LogDirectories directories, Network network, ControllerChannel controller) {
     this.directories = directories;
-    this.network = network;
     var environment =
         new Environment(
             new EventLoopScheduler(network.clusterEventLoops().next()),
@@ -82,6 +81,9 @@ public final class ReplicaManager implements Closeable {
             network.resources(),
             new ProcessorCounters(Path.of("/proc/stat"))::checkContention);
     plane = new DataPlane(config, directories, environment);
+    forwarder =
+        new ProduceForwarder(
+            plane.getReplicas().getBroker(), new NetworkPeers(network, ProduceForwarder.CLIENT_ID));
   }
 
   /**
@@ -106,6 +108,10 @@ public final class ReplicaManager implements Closeable {
           "None of the log directories %s can be opened".formatted(identities.keySet()));
     }
     return new ReplicaManager(config, directories, network, controller);
+  }
+
+  public ProduceForwarder getForwarder() {
+    return forwarder;
   }
 
   public DataPlane getDataPlane() {
@@ -141,9 +147,6 @@ public final class ReplicaManager implements Closeable {
     var lookups = new OffsetLookups(plane.getReplicas());
     var admin = new ReplicaAdmin(plane.getReplicas());
     LogDirsHandler logDirs = plane.createLogDirsHandler();
-    var forwarder =
-        new ProduceForwarder(
-            plane.getReplicas().getBroker(), new NetworkPeers(network, ProduceForwarder.CLIENT_ID));
     registry.register(
         ProduceRequest.class, new ProduceEndpoint(plane.getProduceHandler(), forwarder)::handle);
     registry.register(FetchRequest.class, this::handleFetch);

@@ -12,6 +12,7 @@ import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Partition;
 import io.towline.metadata.Topic;
+import io.towline.network.Connection;
 import io.towline.network.Exchange;
 import io.towline.network.Futures;
 import io.towline.network.MemoryLimitException;
@@ -42,9 +43,9 @@ public final class ProduceForwarder {
   public static final String CLIENT_ID = "towline-produce-forwarder";
 
   /** Covers the pauses for which stock moves no leader: broker.session.timeout.ms is 9 s. */
-  static final int TIMEOUT_MS = 10_000;
+  public static final int TIMEOUT_MS = 10_000;
 
-  static final int RETRY_BACKOFF_MS = 20;
+  public static final int RETRY_BACKOFF_MS = 20;
 
   /** The heap of one {@link Forwarding} and its request. */
   private static final long FORWARDING_BYTES = 1_024;
@@ -54,6 +55,7 @@ public final class ProduceForwarder {
 
   private final LocalBroker broker;
   private final Scheduler scheduler;
+  private final Peers peers;
   private final ForwardingChannels channels;
   private final LeaderOutcomes outcomes;
   private final OutageMonitor outages;
@@ -61,6 +63,7 @@ public final class ProduceForwarder {
   /** The connections of {@code peers} must have {@link #CLIENT_ID}. */
   public ProduceForwarder(LocalBroker broker, Peers peers) {
     this.broker = broker;
+    this.peers = peers;
     scheduler = broker.getScheduler();
     channels = new ForwardingChannels(peers, scheduler);
     outcomes = new LeaderOutcomes(broker, channels);
@@ -73,6 +76,15 @@ public final class ProduceForwarder {
         && exchange.request() instanceof ProduceRequest
         && exchange.connection().isOnPeerListener()
         && exchange.caller().isAllowedOnCluster(AclOperation.CLUSTER_ACTION);
+  }
+
+  public Peers getPeers() {
+    return peers;
+  }
+
+  /** Returns false if the client of {@code connection} may have given up and retried elsewhere. */
+  public boolean mayForward(Connection connection) {
+    return connection.isOpen() && !outages.hasRecentOutage();
   }
 
   /** Returns the hooks for a request that another broker has forwarded. */
@@ -195,7 +207,9 @@ public final class ProduceForwarder {
           }
           var key = new ForwardingRoutes.Key(topic.name(), results.get(slot).index());
           ForwardingRoutes.Route route = knownRoutes.get(key);
-          if (route != null && (route.isExpired(nowMs) || routes.takeOverload(nowMs))) {
+          if (route != null
+              && pipelinedKeys.contains(key)
+              && (route.isExpired(nowMs) || routes.takeOverload(nowMs))) {
             // The refusal makes the client refresh its metadata.
             routes.removeRoute(key);
             continue;
@@ -261,10 +275,7 @@ public final class ProduceForwarder {
 
     private void sendBatch(MetadataImage image) {
       Partition partition = findPartition(image, key);
-      // A client whose connection has closed may have retried elsewhere.
-      if (partition == null
-          || !operation.exchange.connection().isOpen()
-          || outages.hasRecentOutage()) {
+      if (partition == null || !mayForward(operation.exchange.connection())) {
         completion.complete(null);
         return;
       }

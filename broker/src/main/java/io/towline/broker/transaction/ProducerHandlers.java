@@ -50,7 +50,8 @@ record ProducerHandlers(
     TransactionCoordinator coordinator,
     PartitionAdditions additions,
     ProducerIdAllocator producerIds,
-    CoordinatorLookup lookup) {
+    CoordinatorLookup lookup,
+    @Nullable AdditionForwarder forwarder) {
   private static final int FENCED_ERROR_INIT_VERSION = 4;
   private static final int FENCED_ERROR_VERSION = 2;
   private static final int EPOCH_BUMP_END_VERSION = 5;
@@ -193,12 +194,7 @@ record ProducerHandlers(
             request.v3AndBelowTopics());
     CompletableFuture<Function<NamedPartition, ErrorCode>> result =
         mayWrite(exchange, transaction.transactionalId())
-            ? additions.serveRequest(
-                transaction,
-                findDeniedTopics(exchange.caller(), transaction),
-                RequestOrigins.createOrigin(
-                    exchange,
-                    new ProducerIdentity(transaction.producerId(), transaction.producerEpoch())))
+            ? addAuthorized(exchange, transaction)
             : completedFuture(_ -> ErrorCode.TRANSACTIONAL_ID_AUTHORIZATION_FAILED);
     return result.thenApply(errors ->
         new AddPartitionsToTxnResponseBuilder()
@@ -206,6 +202,19 @@ record ProducerHandlers(
                 PartitionAdditions.createResults(
                     transaction, errors.andThen(error -> convertError(exchange, error))))
             .build());
+  }
+
+  private CompletableFuture<Function<NamedPartition, ErrorCode>> addAuthorized(
+      Exchange<?, ?> exchange, Transaction transaction) {
+    RequestOrder.Origin origin =
+        RequestOrigins.createOrigin(
+            exchange, new ProducerIdentity(transaction.producerId(), transaction.producerEpoch()));
+    return additions
+        .serveRequest(transaction, findDeniedTopics(exchange.caller(), transaction), origin)
+        .thenCompose(errors ->
+            forwarder == null || origin.connection().hasRefused(exchange.api())
+                ? completedFuture(errors)
+                : forwarder.forwardIfRefused(exchange, transaction, errors));
   }
 
   /** Only AddOffsetsToTxn adds a partition of an internal topic. */

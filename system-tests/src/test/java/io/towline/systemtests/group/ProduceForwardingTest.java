@@ -11,6 +11,10 @@ import io.towline.protocol.WireReader;
 import io.towline.protocol.WireWriter;
 import io.towline.protocol.message.data.ProduceRequest;
 import io.towline.protocol.message.data.ProduceResponse;
+import io.towline.protocol.message.data.ProduceResponseCodec;
+import io.towline.protocol.message.transaction.AddPartitionsToTxnRequest;
+import io.towline.protocol.message.transaction.AddPartitionsToTxnRequestBuilder;
+import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordBatchBuilder;
 import io.towline.testkit.AdminOperations;
 import io.towline.testkit.Cluster;
@@ -25,6 +29,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.TransactionDescription;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.TopicPartition;
@@ -70,6 +75,14 @@ class ProduceForwardingTest {
         moveLeader(topic, 0);
         moveLeader(topic, 1);
       }
+      // The removed leader can no longer see whether its last batches are committed.
+      for (int index = 0; index < GroupFixture.PARTITION_COUNT; index++) {
+        List<Integer> replicaIds =
+            topic.describePartitions(topic.name()).get(index).replicas().stream()
+                .map(replica -> replica.id())
+                .toList();
+        setReplicas(topic, index, replicaIds.subList(1, 3));
+      }
       waitForAcknowledgements(outputFile);
       client.getOutputStream().close();
       cluster.waitUntil("the client's exit", () -> !client.isAlive());
@@ -94,24 +107,131 @@ class ProduceForwardingTest {
           () ->
               getError(connection.send(ofJavaClient, VERSION)) == ErrorCode.NOT_LEADER_OR_FOLLOWER);
 
-      var api = Api.forRequest(ofJavaClient);
+      ProduceRequest ofSarama = createRequest(topic.name(), KAFKAJS_LEADER_EPOCH, "refused");
+      RecordBatch.wrap(
+              ofSarama.topicData().getFirst().partitionData().getFirst().records().toBuffer())
+          .setMaxTimestamp(-1, false);
+      assertThat(getError(connection.send(ofSarama, VERSION)))
+          .isEqualTo(ErrorCode.NOT_LEADER_OR_FOLLOWER);
+
       for (String value : values) {
-        var writer = new WireWriter();
-        api.writeRequest(
-            writer, VERSION, 0, "test", createRequest(topic.name(), KAFKAJS_LEADER_EPOCH, value));
-        connection.writeFrame(writer.toBuffer());
+        writeRequest(connection, createRequest(topic.name(), KAFKAJS_LEADER_EPOCH, value));
       }
       for (int index = 0; index < values.size(); index++) {
         if (index == 10) {
           moveLeader(topic, 0);
         }
-        ByteBuffer frame = connection.readFrame();
-        var reader = new WireReader(frame);
-        api.readResponseHeader(reader, VERSION);
-        assertThat(getError(api.responseCodec().read(reader, VERSION))).isEqualTo(ErrorCode.NONE);
+        assertThat(readError(connection)).isEqualTo(ErrorCode.NONE);
       }
     }
     assertThat(topic.readCommittedRecords()).map(ConsumerRecord::value).isEqualTo(values);
+  }
+
+  @Test
+  void letsABatchThatWaitsDelayNeitherTheNextOneNorOtherClients() throws Exception {
+    List<Integer> ids = cluster.getBrokers().stream().map(Node::getId).toList();
+    var waiting = GroupFixture.create(cluster, "waiting");
+    var healthy = GroupFixture.create(cluster, "healthy");
+    setReplicas(waiting, 0, List.of(ids.get(0), ids.get(2)));
+    setReplicas(healthy, 0, List.of(ids.get(0), ids.get(1)));
+    ProduceRequest toWaiting = createRequest(waiting.name(), KAFKAJS_LEADER_EPOCH, "value");
+    ProduceRequest toHealthy = createRequest(healthy.name(), KAFKAJS_LEADER_EPOCH, "value");
+    try (var connection = new WireConnection(cluster.getNode(ids.get(1)));
+        var other = new WireConnection(cluster.getNode(ids.get(1)))) {
+      cluster.waitUntil(
+          "a forwarded batch",
+          () -> getError(connection.send(toWaiting, VERSION)) == ErrorCode.NONE);
+      long offset = getResult(connection.send(toHealthy, VERSION)).baseOffset();
+      cluster.getNode(ids.get(2)).pause();
+      try {
+        writeRequest(connection, toWaiting);
+        writeRequest(connection, toHealthy);
+        // A gap in the other client's offsets is the second batch.
+        while (getResult(other.send(toHealthy, VERSION)).baseOffset() == offset + 1) {
+          offset++;
+        }
+      } finally {
+        cluster.getNode(ids.get(2)).resume();
+      }
+      assertThat(readError(connection)).isEqualTo(ErrorCode.NONE);
+      assertThat(readError(connection)).isEqualTo(ErrorCode.NONE);
+    }
+  }
+
+  @Test
+  void addsThePartitionsOfKafkajsThroughEveryBroker() throws Exception {
+    var topic = GroupFixture.create(cluster, "billing");
+    topic.createTransactionalProducer().close();
+    TransactionDescription state =
+        cluster
+            .getAdmin()
+            .describeTransactions(List.of(topic.name()))
+            .description(topic.name())
+            .get();
+    for (int index = 0; index < cluster.getBrokers().size(); index++) {
+      var request =
+          new AddPartitionsToTxnRequestBuilder()
+              .setV3AndBelowTransactionalId(topic.name())
+              .setV3AndBelowProducerId(state.producerId())
+              .setV3AndBelowProducerEpoch((short) state.producerEpoch())
+              .setV3AndBelowTopics(
+                  List.of(new AddPartitionsToTxnRequest.Topic(topic.name(), new int[] {index})))
+              .build();
+      try (var connection = new WireConnection(cluster.getBrokers().get(index))) {
+        assertThat(
+                connection
+                    .send(request, 1)
+                    .resultsByTopicV3AndBelow()
+                    .getFirst()
+                    .resultsByPartition()
+                    .getFirst()
+                    .partitionErrorCode())
+            .isZero();
+      }
+    }
+    assertThat(
+            cluster
+                .getAdmin()
+                .describeTransactions(List.of(topic.name()))
+                .description(topic.name())
+                .get()
+                .topicPartitions())
+        .hasSize(3);
+  }
+
+  private static void setReplicas(GroupFixture topic, int index, List<Integer> replicaIds)
+      throws Exception {
+    AdminOperations.reassignPartition(cluster.getAdmin(), topic.name(), index, replicaIds);
+    cluster.waitUntil(
+        "the replicas " + replicaIds,
+        () -> {
+          cluster
+              .getAdmin()
+              .electLeaders(ElectionType.PREFERRED, Set.of(new TopicPartition(topic.name(), index)))
+              .partitions()
+              .get();
+          TopicPartitionInfo partition = topic.describePartitions(topic.name()).get(index);
+          return partition.replicas().size() == replicaIds.size()
+              && partition.leader().id() == replicaIds.getFirst();
+        });
+  }
+
+  private static void writeRequest(WireConnection connection, ProduceRequest request)
+      throws IOException {
+    var writer = new WireWriter();
+    Api.forRequest(request).writeRequest(writer, VERSION, 0, "test", request);
+    connection.writeFrame(writer.toBuffer());
+  }
+
+  private static ErrorCode readError(WireConnection connection) throws IOException {
+    var reader = new WireReader(connection.readFrame());
+    // The response header is only the correlation id.
+    reader.skipBytes(Integer.BYTES);
+    return getError(ProduceResponseCodec.INSTANCE.read(reader, VERSION));
+  }
+
+  private static ProduceResponse.Partition getResult(ProduceResponse response) {
+    return response.responses().getFirst().partitionResponses().getFirst();
   }
 
   /** Elects the partition's second replica, and makes its first replica the last. */
@@ -120,18 +240,7 @@ class ProduceForwardingTest {
     var replicaIds = new ArrayList<Integer>();
     partition.replicas().forEach(replica -> replicaIds.add(replica.id()));
     Collections.rotate(replicaIds, -1);
-    AdminOperations.reassignPartition(cluster.getAdmin(), topic.name(), index, replicaIds);
-    cluster.waitUntil(
-        "the election of broker " + replicaIds.getFirst(),
-        () -> {
-          cluster
-              .getAdmin()
-              .electLeaders(ElectionType.PREFERRED, Set.of(new TopicPartition(topic.name(), index)))
-              .partitions()
-              .get();
-          return topic.describePartitions(topic.name()).get(index).leader().id()
-              == replicaIds.getFirst();
-        });
+    setReplicas(topic, index, replicaIds);
   }
 
   private static void waitForAcknowledgements(Path outputFile) throws IOException {
@@ -158,7 +267,6 @@ class ProduceForwardingTest {
   }
 
   private static ErrorCode getError(ProduceResponse response) {
-    return ErrorCode.forCode(
-        response.responses().getFirst().partitionResponses().getFirst().errorCode());
+    return ErrorCode.forCode(getResult(response).errorCode());
   }
 }
