@@ -74,7 +74,10 @@ final class ForwardingRoutes {
   }
 
   synchronized void addRoute(Key key, Route route) {
-    routes.putIfAbsent(key, route);
+    if (routes.putIfAbsent(key, route) == null) {
+      // An earlier backlog, such as that of a pause, is not the forwarding's.
+      backlogStartMs = route.startTimeMs();
+    }
     if (routes.size() > MAX_ROUTE_COUNT) {
       routes.pollFirstEntry();
     }

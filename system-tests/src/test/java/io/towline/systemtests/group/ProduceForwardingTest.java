@@ -97,6 +97,7 @@ class ProduceForwardingTest {
   @Test
   void keepsTheOrderOfPipelinedRequestsAndRefusesOtherClients() throws Exception {
     var topic = GroupFixture.create(cluster, "orders");
+    setReplicas(topic, 0, cluster.getBrokers().stream().map(Node::getId).toList());
     List<String> values = IntStream.range(0, 200).mapToObj(Integer::toString).toList();
     Node follower =
         cluster.getNode(topic.describePartitions(topic.name()).getFirst().replicas().get(1).id());
