@@ -6,6 +6,7 @@ import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.produce.ProduceHandler;
 import io.towline.controller.cluster.BrokerRegistrationHandler;
 import io.towline.controller.engine.ControllerEngine;
+import io.towline.simulator.Scenario;
 import io.towline.simulator.cluster.ClusterScenario;
 import io.towline.storage.recovery.StoreRecovery;
 import io.towline.testkit.Mutation;
@@ -21,11 +22,22 @@ import org.junit.jupiter.api.io.TempDir;
 class PlantedClusterBugTest {
   private static final int MAX_SEED_COUNT = 5_000;
 
-  /** Returns the first failure among the seeds, or an empty string. */
+  /** Returns the first failure other than a stall among the seeds, or an empty string. */
   public static final class SeedSearch implements Supplier<String> {
     @Override
     public String get() {
-      return PlantedBug.findFailure("cluster", new ClusterScenario(), MAX_SEED_COUNT);
+      Scenario scenario =
+          (scheduler, isTracing) -> {
+            try {
+              new ClusterScenario().run(scheduler, isTracing);
+            } catch (IllegalStateException e) {
+              // A bug may first stall a partition, which does not show that its check can fail.
+              if (!String.valueOf(e.getMessage()).startsWith("Progress:")) {
+                throw e;
+              }
+            }
+          };
+      return PlantedBug.findFailure("cluster", scenario, MAX_SEED_COUNT);
     }
   }
 
@@ -96,7 +108,7 @@ class PlantedClusterBugTest {
                 new Mutation(partitionChange, "election == Election.UNCLEAN", "true")),
             new PlantedBug(
                 "complete a reassignment at once",
-                "Records:|inconsistent|Progress",
+                "Records:|inconsistent",
                 new Mutation(partitionChange, "if (isComplete && !awaitsLeader) {", "if (true) {")),
             new PlantedBug(
                 "commit below the minimum ISR",
