@@ -1,6 +1,7 @@
 package io.towline.server.inspect;
 
 import io.towline.config.ConfigException;
+import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataImage;
 import io.towline.protocol.message.quorum.DescribeQuorumResponse.ReplicaState;
 import io.towline.server.cli.Main;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
@@ -70,12 +72,7 @@ public final class SafeToStopCommand implements Callable<Integer> {
           Retry.runUntilSuccess(
               FETCH_TIMEOUT, () -> requireMajority(start, quorum.describeQuorum()));
         }
-        dependentPartitions =
-            Retry.runUntilSuccess(
-                FETCH_TIMEOUT,
-                () ->
-                    listDependentPartitions(
-                        image, listFetchingIds(start, quorum.describeQuorum())));
+        dependentPartitions = checkPartitions(quorum, start, image);
       } catch (RequestException e) {
         System.out.printf("Not safe to stop node %d. %s%n", nodeId, e.getMessage());
         return Main.EXIT_FAILURE;
@@ -117,6 +114,33 @@ public final class SafeToStopCommand implements Callable<Integer> {
     return caughtUpIds;
   }
 
+  /** Counts as replicas only the brokers that listen, and that fetch metadata after {@code start}. */
+  private List<String> checkPartitions(QuorumClient quorum, Description start, MetadataImage image) throws IOException {
+    List<Broker> peers =
+        image.getPartitionsOfBroker(nodeId).stream()
+            .flatMapToInt(entry -> IntStream.of(entry.partition().isr()))
+            .filter(id -> id != nodeId)
+            .distinct()
+            .sorted()
+            .mapToObj(image::getBroker)
+            .filter(Objects::nonNull)
+            .toList();
+    Set<Integer> listeningIds = ListenerProbe.listListeningIds(peers);
+    // A broker that has restarted and opened its listeners meanwhile has left its ISRs.
+    MetadataImage laterImage = peers.isEmpty() ? image : ImageReader.readRemote(quorum);
+    try {
+      return Retry.runUntilSuccess(
+          FETCH_TIMEOUT,
+          () -> listDependentPartitions(
+              laterImage,
+              listFetchingIds(start, quorum.describeQuorum()).stream().filter(listeningIds::contains).collect(Collectors.toSet())));
+    } catch (RequestException e) {
+      List<Integer> unreachableIds = peers.stream().map(Broker::id).filter(id -> !listeningIds.contains(id)).toList();
+      throw unreachableIds.isEmpty() ? e : new RequestException(
+          "%s No advertised listener of brokers %s accepts a connection from this host.".formatted(e.getMessage(), unreachableIds));
+    }
+  }
+
   /**
    * Returns the nodes that have fetched since {@code start}. A hung broker stays in its ISRs for a
    * while.
@@ -135,7 +159,7 @@ public final class SafeToStopCommand implements Callable<Integer> {
    *
    * @throws RequestException if a partition needs it while another replica is not in sync
    */
-  private List<String> listDependentPartitions(MetadataImage image, Set<Integer> fetchingIds)
+  private List<String> listDependentPartitions(MetadataImage image, Set<Integer> servingIds)
       throws RequestException {
     var minimumIsr = new MinimumIsr(image, quorumOptions.findNodeConfig());
     var dependentNames = new ArrayList<String>();
@@ -144,7 +168,7 @@ public final class SafeToStopCommand implements Callable<Integer> {
       if (entry.partition().isInIsr(nodeId)) {
         int[] remainingIds =
             IntStream.of(entry.partition().isr())
-                .filter(id -> id != nodeId && fetchingIds.contains(id))
+                .filter(id -> id != nodeId && servingIds.contains(id))
                 .toArray();
         if (!minimumIsr.isReachedBy(entry.topic().name(), remainingIds)) {
           boolean isFullyReplicated =

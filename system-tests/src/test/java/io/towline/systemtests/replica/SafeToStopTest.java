@@ -1,0 +1,60 @@
+package io.towline.systemtests.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.testkit.ChildProcess;
+import io.towline.testkit.Cluster;
+import io.towline.testkit.ClusterBuilder;
+import io.towline.testkit.Distribution;
+import io.towline.testkit.Node;
+import java.nio.file.Path;
+import java.util.Map;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SafeToStopTest {
+  @TempDir Path directory;
+
+  @Test
+  void restartedBrokerDoesNotCountWhileItsPredecessorIsInTheIsr() throws Exception {
+    try (Cluster cluster =
+        new ClusterBuilder(directory)
+            .addControllers(1, Distribution.TOWLINE)
+            .addBrokers(2, Distribution.TOWLINE)
+            .setProperty("towline.controller.fast.fencing.enable", "false")
+            .setProperty("towline.controller.suspicion.timeout.ms", "0")
+            .setProperty("broker.session.timeout.ms", "600000")
+            .start()) {
+      var topic =
+          new TopicFixture(
+              cluster,
+              new NewTopic("orders", 1, (short) 2).configs(Map.of("min.insync.replicas", "1")));
+      topic.waitForIsrSize(2);
+      Node restarted = cluster.getNode(102);
+      restarted.kill();
+      restarted.start();
+      cluster.waitUntil(
+          "the refused registration",
+          () ->
+              cluster
+                  .getControllers()
+                  .getFirst()
+                  .readLog()
+                  .contains("Refusing the registration of broker 102"));
+
+      ChildProcess.Result result =
+          ChildProcess.run(
+              Distribution.TOWLINE.createCommand(
+                  "quorum",
+                  "safe-to-stop",
+                  "101",
+                  "--config",
+                  cluster.getNode(101).getConfigFile().toString()),
+              directory);
+
+      assertThat(result.exitStatus()).isEqualTo(1);
+      assertThat(result.output()).contains("[orders-0]", "brokers [102]");
+    }
+  }
+}
