@@ -4,7 +4,6 @@
 - **Symptom:** Both eligible replicas returned, and the partition waited for the third.
 - **Cause:** Every ConfigRecord of the key cleared the ELR.
 - **Fix:** Only a change of a topic's effective value does, unless a new default affects the ELRs of over 1,000 topics.
-  The former members of a leaderless partition then still count as complete in a
-  comparison.
+  A leaderless partition keeps its members in any case ([R-38](bug-R-38-minimum-change-during-outage.md)).
 - **Test:** `MinIsrChangeTest.unchangedMinimumKeepsTheElr`, `.formerElrOfALeaderlessPartitionSufficesForAComparison`
 - **Cost:** None.

@@ -10,6 +10,5 @@
   also does for an unchanged ISR from a Towline leader.
 - **Test:** `ElectableReplicaTest.unansweredExpansionCountsUntilThePartitionEpochRises`
 - **Cost:** One metadata record after such a refusal. An ISR of one cannot be reordered; see [R-30](bug-R-30-unanswered-expansion.md).
-- **Same kind:** A stock leader still reverts its proposal, as under a stock controller. Raising the epoch at every refusal would guard it,
-  but would write a record for each retry of each partition. A proposal that the controller accepted without a change stayed pending for
-  ever; it now ends.
+- **Same kind:** [R-37](bug-R-37-delayed-expansion-of-stock-leader.md) covers stock leaders. A proposal that the controller accepted without
+  a change stayed pending for ever; it now ends.

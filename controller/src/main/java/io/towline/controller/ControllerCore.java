@@ -78,7 +78,13 @@ public final class ControllerCore {
     sessions = new BrokerSessions(config);
     electionRules = new ElectionRules(config, configs);
     elections = new LeaderElections(electionRules);
-    minIsrChanges = new MinIsrChanges(electionRules, configs, sessions::getAppliedOffset);
+    minIsrChanges =
+        new MinIsrChanges(
+            electionRules,
+            configs,
+            sessions::getAppliedOffset,
+            () -> engine.submit(elections.createMissingLeaderTask()));
+    electionRules.setMinIsrCheck(minIsrChanges::isAppliedBy);
     automaticMinIsr = new AutomaticMinIsr(minIsrChanges);
     comparisons = new LogComparisons(engine, elections, brokerChannel);
     electionRules.setLatestLogFinder(comparisons::findLatestLog);

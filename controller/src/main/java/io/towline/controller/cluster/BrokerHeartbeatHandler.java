@@ -83,6 +83,7 @@ public final class BrokerHeartbeatHandler
     BrokerSession session = sessions.getSession(broker);
     session.renewLease(changes.getMonotonicMs());
     session.appliedOffset = request.currentMetadataOffset();
+    session.highestAppliedOffset = Math.max(session.highestAppliedOffset, session.appliedOffset);
     session.hasExited = false;
     elections.recordHeartbeat(changes, broker.id());
     if (!broker.isFenced()) {

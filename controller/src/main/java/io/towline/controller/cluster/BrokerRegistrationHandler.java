@@ -141,9 +141,10 @@ public final class BrokerRegistrationHandler
       throw new ApiException(
           ErrorCode.INCONSISTENT_CLUSTER_ID, "its cluster id is not " + clusterId);
     }
+    // BrokerFencing goes first, because it keeps the members of an ISR that fail together complete.
     if (previous != null
         && !previous.incarnationId().equals(request.incarnationId())
-        && sessions.hasLease(previous, nowMs)) {
+        && (sessions.hasLease(previous, nowMs) || !previous.isFenced())) {
       throw new ApiException(
           ErrorCode.DUPLICATE_BROKER_REGISTRATION, "another process holds the lease of this id");
     }

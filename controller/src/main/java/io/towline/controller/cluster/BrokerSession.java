@@ -14,6 +14,9 @@ final class BrokerSession {
   /** The last offset that the broker has reported as applied. */
   long appliedOffset = -1;
 
+  /** Unlike {@link #appliedOffset}, a delayed heartbeat does not lower it. */
+  long highestAppliedOffset = -1;
+
   /** The offset that the other brokers must have applied before this one may shut down. */
   long shutdownOffset = -1;
 

@@ -52,9 +52,9 @@ public final class BrokerSessions {
     return agesMs;
   }
 
-  /** Returns the last offset that a registered broker has reported as applied, or -1. */
+  /** Returns the highest offset that a registered broker has reported as applied, or -1. */
   public long getAppliedOffset(int brokerId) {
-    return requireNonNull(sessions.get(brokerId)).appliedOffset;
+    return requireNonNull(sessions.get(brokerId)).highestAppliedOffset;
   }
 
   public void recordExit(int brokerId, long brokerEpoch) {

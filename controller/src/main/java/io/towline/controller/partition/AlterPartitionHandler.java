@@ -12,6 +12,7 @@ import io.towline.metadata.MetadataView;
 import io.towline.metadata.Partition;
 import io.towline.metadata.Topic;
 import io.towline.node.IncarnationIds;
+import io.towline.node.LeaderHandover;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.acl.AclOperation;
@@ -121,20 +122,21 @@ public final class AlterPartitionHandler
     }
     int[] isr = getProposedIsr(proposal);
     ErrorCode error = validateProposal(image, senderId, partition, proposal, isr);
+    if (error == ErrorCode.NONE) {
+      error = reviewProposal(changes, topic, partition, isr);
+    }
+    Broker sender = requireNonNull(image.getBroker(senderId));
     if (error != ErrorCode.NONE) {
+      if (leavesDelayedExpansionValid(sender, partition, isr, error)) {
+        new PartitionChange(rules, changes, topic, index, partition)
+            .setBumpsPartitionEpoch(true)
+            .append(Election.CLEAN);
+      }
       return createError(index, error);
-    }
-    if (extendsElr(image, topic, partition, isr) && !minIsrChanges.isAppliedBy(senderId)) {
-      // Under an earlier minimum, a stock leader would commit without the new members of the ELR.
-      return createError(index, ErrorCode.OPERATION_NOT_ATTEMPTED);
-    }
-    if (!suspectPartitions.reviewProposal(changes, topic, partition, isr)) {
-      return createError(index, ErrorCode.INELIGIBLE_REPLICA);
     }
     // A Towline leader proposes an unchanged ISR to invalidate its unanswered proposals.
     new PartitionChange(rules, changes, topic, index, partition)
-        .setBumpsPartitionEpoch(
-            IncarnationIds.isFromTowline(requireNonNull(image.getBroker(senderId)).incarnationId()))
+        .setBumpsPartitionEpoch(IncarnationIds.isFromTowline(sender.incarnationId()))
         .setApprovedByLeader(BrokerIds.containsAll(isr, partition.isr()))
         .setIsr(isr)
         .setRecoveryState(proposal.leaderRecoveryState())
@@ -152,6 +154,31 @@ public final class AlterPartitionHandler
         result.isr(),
         result.leaderRecoveryState(),
         result.partitionEpoch());
+  }
+
+  /** Returns the reason to refuse a valid proposal of {@code isr} for now, or NONE. */
+  private ErrorCode reviewProposal(ChangeSet changes, Topic topic, Partition partition, int[] isr) {
+    if (extendsElr(changes.getImage(), topic, partition, isr)
+        && !minIsrChanges.isAppliedBy(partition.leader())) {
+      // A stock or 0.2.0 leader adopts the ISR of the response, and would commit under an earlier
+      // minimum.
+      return ErrorCode.OPERATION_NOT_ATTEMPTED;
+    }
+    return suspectPartitions.reviewProposal(changes, topic, partition, isr)
+        ? ErrorCode.NONE
+        : ErrorCode.INELIGIBLE_REPLICA;
+  }
+
+  /**
+   * Returns whether {@code error} makes {@code sender} commit without a replica that an earlier
+   * copy of its request can still add. Stock and 0.2.0, which lack {@link LeaderHandover}, take
+   * these errors as final.
+   */
+  private static boolean leavesDelayedExpansionValid(
+      Broker sender, Partition partition, int[] isr, ErrorCode error) {
+    return (error == ErrorCode.INELIGIBLE_REPLICA || error == ErrorCode.OPERATION_NOT_ATTEMPTED)
+        && !BrokerIds.containsAll(partition.isr(), isr)
+        && !LeaderHandover.isSupportedBy(sender);
   }
 
   private boolean extendsElr(MetadataView image, Topic topic, Partition partition, int[] isr) {

@@ -1,17 +1,20 @@
 package io.towline.controller.partition;
 
 import io.towline.config.Config;
+import io.towline.metadata.Broker;
 import io.towline.metadata.Configs;
 import io.towline.metadata.MetadataView;
 import io.towline.metadata.Partition;
 import io.towline.metadata.Topic;
 import io.towline.metadata.config.EffectiveConfigs;
 import io.towline.metadata.config.TopicConfigs;
+import io.towline.node.IncarnationIds;
 import io.towline.node.Responsiveness;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.ToIntBiFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +30,7 @@ public final class ElectionRules {
   private ToIntBiFunction<PartitionKey, MetadataView> latestLogFinder =
       (_, _) -> Partition.NO_LEADER;
   private IntFunction<Responsiveness> responsiveness = _ -> Responsiveness.NORMAL;
+  private IntPredicate hasAppliedMinIsr = _ -> true;
   private @Nullable Configs cachedConfigs;
   private String cachedTopicName = "";
   private int cachedMinIsr;
@@ -53,6 +57,22 @@ public final class ElectionRules {
   /** Sets the source of each broker's responsiveness, by broker id. */
   public void setResponsiveness(IntFunction<Responsiveness> source) {
     responsiveness = source;
+  }
+
+  /** Sets the test of whether a broker has reported that it applies the current minimum ISRs. */
+  public void setMinIsrCheck(IntPredicate check) {
+    hasAppliedMinIsr = check;
+  }
+
+  /**
+   * Returns whether {@code brokerId} may apply a partition's next state under an earlier minimum
+   * ISR. Of the records that it fetches together, a stock broker applies the configs last.
+   */
+  boolean mayUseEarlierMinIsr(MetadataView image, int brokerId) {
+    Broker broker = image.getBroker(brokerId);
+    return broker != null
+        && !IncarnationIds.isFromTowline(broker.incarnationId())
+        && !hasAppliedMinIsr.test(brokerId);
   }
 
   /**

@@ -91,6 +91,10 @@ public final class LeaderElections {
         continue;
       }
       if (image.features().isElrEnabled() && rules.getMinIsr(image, entry.topic()) > 1) {
+        // Electing one of these would cost the others their eligibility.
+        Arrays.stream(ReplicaLists.remove(isr, brokerId))
+            .filter(id -> rules.mayUseEarlierMinIsr(image, id))
+            .forEach(rules.getSilentBrokerIds()::add);
         new PartitionChange(rules, changes, entry)
             .setIsr(BrokerIds.NONE)
             .setDepartingBrokers(departingIds)
@@ -108,8 +112,11 @@ public final class LeaderElections {
    */
   public void removeFromIsrsAndElrs(ChangeSet changes, int brokerId, Predicate<Uuid> isLost) {
     for (PartitionEntry entry : changes.getImage().getPartitionsOfBroker(brokerId)) {
+      var key = new PartitionKey(entry.topic().id(), entry.index());
       if (entry.partition().isInIsr(brokerId)
-          || BrokerIds.contains(entry.partition().elr(), brokerId)) {
+          || BrokerIds.contains(
+              rules.getUnverifiedReplicas().getEligibleReplicas(key, entry.partition()),
+              brokerId)) {
         new PartitionChange(rules, changes, entry)
             .removeBroker(brokerId)
             .setUntrustedBroker(brokerId, isLost.test(entry.partition().getDirectory(brokerId)))

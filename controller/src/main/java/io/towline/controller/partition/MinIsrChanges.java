@@ -3,8 +3,10 @@ package io.towline.controller.partition;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.controller.operation.ChangeSet;
+import io.towline.metadata.BrokerIds;
 import io.towline.metadata.ConfigResource;
 import io.towline.metadata.MetadataView;
+import io.towline.metadata.Partition;
 import io.towline.metadata.PartitionCondition;
 import io.towline.metadata.PartitionEntry;
 import io.towline.metadata.Topic;
@@ -15,7 +17,6 @@ import io.towline.protocol.Uuid;
 import io.towline.protocol.metadata.ClearElrRecord;
 import io.towline.protocol.metadata.ConfigRecord;
 import io.towline.protocol.metadata.FeatureLevelRecord;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.TreeSet;
@@ -35,13 +36,22 @@ public final class MinIsrChanges {
   private final ElectionRules rules;
   private final EffectiveConfigs configs;
   private final IntToLongFunction appliedOffsets;
+  private final Runnable elrRestorer;
 
   /** No change has a higher offset. */
   private long lastChangeOffset;
 
-  /** Takes the source of the last metadata offset that each broker has applied, by broker id. */
+  /**
+   * Takes the source of the last metadata offset that each broker has applied, by broker id.
+   *
+   * @param elrRestorer queues a pass over the leaderless partitions, which writes their ELRs again
+   */
   public MinIsrChanges(
-      ElectionRules rules, EffectiveConfigs configs, IntToLongFunction appliedOffsets) {
+      ElectionRules rules,
+      EffectiveConfigs configs,
+      IntToLongFunction appliedOffsets,
+      Runnable elrRestorer) {
+    this.elrRestorer = elrRestorer;
     this.rules = rules;
     this.configs = configs;
     this.appliedOffsets = appliedOffsets;
@@ -52,9 +62,9 @@ public final class MinIsrChanges {
     lastChangeOffset = image.endOffset() - 1;
   }
 
-  /** Appends {@code records}, and then handles those that have changed a minimum. */
+  /** Appends {@code records}. Each is handled before the next, which may hide its effect. */
   public void appendConfigRecords(ChangeSet changes, List<ConfigRecord> records) {
-    var topicNames = new ArrayList<String>();
+    boolean hasClearedElr = false;
     for (ConfigRecord record : records) {
       if (!record.name().equals(TopicConfigs.MIN_INSYNC_REPLICAS.name())
           || !changes.getImage().features().isElrEnabled()) {
@@ -66,10 +76,13 @@ public final class MinIsrChanges {
       int previousValue = getMinIsr(changes.getImage(), topicName);
       changes.append(record);
       if (getMinIsr(changes.getImage(), topicName) != previousValue) {
-        topicNames.add(topicName);
+        handleChange(changes, topicName);
+        hasClearedElr = true;
       }
     }
-    topicNames.forEach(topicName -> handleChange(changes, topicName));
+    if (hasClearedElr && changes.getImage().countPartitions(PartitionCondition.LEADERLESS) > 0) {
+      elrRestorer.run();
+    }
   }
 
   /**
@@ -92,7 +105,7 @@ public final class MinIsrChanges {
   }
 
   /** Returns whether broker {@code brokerId} has reported that it applies the current minimums. */
-  boolean isAppliedBy(int brokerId) {
+  public boolean isAppliedBy(int brokerId) {
     return appliedOffsets.applyAsLong(brokerId) >= lastChangeOffset;
   }
 
@@ -134,19 +147,40 @@ public final class MinIsrChanges {
       ChangeSet changes, List<String> topicNames, Predicate<Uuid> isAffected, boolean isElrValid) {
     MetadataView image = changes.getImage();
     UnverifiedReplicas unverified = rules.getUnverifiedReplicas();
-    // A leaderless partition commits nothing under any minimum, so its replicas stay complete.
-    var completeIds = new HashMap<PartitionKey, int[]>();
+    // A leaderless partition commits nothing under any minimum, so its replicas keep their status.
+    record Members(int[] completeIds, int[] eligibleIds) {}
+    var members = new HashMap<PartitionKey, Members>();
     for (PartitionEntry entry : image.getPartitions(PartitionCondition.LEADERLESS)) {
       if (isAffected.test(entry.topic().id())) {
         var key = new PartitionKey(entry.topic().id(), entry.index());
-        completeIds.put(key, unverified.getCompleteReplicas(key, entry.partition(), isElrValid));
+        members.put(
+            key,
+            new Members(
+                unverified.getCompleteReplicas(key, entry.partition(), isElrValid),
+                isElrValid ? listEligibleReplicas(key, entry.partition()) : BrokerIds.NONE));
       }
     }
     unverified.removeTopics(isAffected);
     topicNames.forEach(topicName -> changes.append(new ClearElrRecord(topicName)));
-    completeIds.forEach((key, brokerIds) ->
+    members.forEach((key, kept) ->
         unverified.setBrokerIds(
-            key, requireNonNull(image.getPartition(key.topicId(), key.index())), brokerIds));
+            key,
+            requireNonNull(image.getPartition(key.topicId(), key.index())),
+            kept.completeIds(),
+            kept.eligibleIds()));
     lastChangeOffset = image.endOffset() - 1;
+  }
+
+  /**
+   * Returns the eligible replicas of a leaderless partition without an ISR, its last leader first.
+   */
+  private int[] listEligibleReplicas(PartitionKey key, Partition partition) {
+    if (partition.isr().length > 0) {
+      return BrokerIds.NONE;
+    }
+    int[] eligibleIds = rules.getUnverifiedReplicas().getEligibleReplicas(key, partition);
+    return ReplicaLists.filter(
+        ReplicaLists.union(partition.lastKnownElr(), eligibleIds),
+        brokerId -> BrokerIds.contains(eligibleIds, brokerId));
   }
 }

@@ -36,6 +36,7 @@ final class PartitionChange {
   private final MetadataView image;
   private final Topic topic;
   private final int index;
+  private final PartitionKey key;
   private final Partition current;
   private final boolean isElrEnabled;
   private int[] replicas;
@@ -63,6 +64,7 @@ final class PartitionChange {
     this.topic = topic;
     this.index = index;
     this.current = current;
+    key = new PartitionKey(topic.id(), index);
     image = changes.getImage();
     isElrEnabled = image.features().isElrEnabled();
     replicas = current.replicas();
@@ -172,10 +174,13 @@ final class PartitionChange {
     }
     updateElr();
     int leader = electLeader(awaitsLeader ? Election.CLEAN : election);
-    if (!isBelowMinIsr()) {
-      // With a minimum of 1, a leader from the ELR commits without the other members.
-      elr = BrokerIds.NONE;
-    }
+    boolean isCommitBlocked = isCommitBlocked(leader);
+    int[] eligibleIds = isCommitBlocked ? elr : BrokerIds.NONE;
+    // With a minimum of 1, a stock controller keeps the other members after it has elected one.
+    elr =
+        eligibleIds.length > 1 && rules.getMinIsr(image, topic) == 1
+            ? new int[] {eligibleIds[0]}
+            : eligibleIds;
     if (isr.length == 0 && !isElrEnabled && !isLogLost) {
       // Without an ELR, only the last ISR remembers who has every acknowledged record.
       isr = current.isr();
@@ -189,7 +194,7 @@ final class PartitionChange {
             || !BrokerIds.containsAll(replicas, current.replicas())
             || (image.metadataVersion().bumpsLeaderEpochOnIsrShrink()
                 && !BrokerIds.containsAll(isr, current.isr()));
-    int[] unverifiedIds = listUnverifiedReplicas(leader);
+    int[] unverifiedIds = isCommitBlocked ? listUnverifiedReplicas() : BrokerIds.NONE;
     var record =
         new PartitionChangeRecord(
             index,
@@ -207,18 +212,36 @@ final class PartitionChange {
             getChangedDirectories());
     if (!isEmpty(record)) {
       changes.append(record);
-      rules
-          .getDepartures()
-          .recordChange(new PartitionKey(topic.id(), index), current, replicas, isr);
-      if (unverifiedIds.length > 0 || !rules.getUnverifiedReplicas().isEmpty()) {
-        rules
-            .getUnverifiedReplicas()
-            .setBrokerIds(
-                new PartitionKey(topic.id(), index),
-                requireNonNull(image.getPartition(topic.id(), index)),
-                unverifiedIds);
-      }
+      rules.getDepartures().recordChange(key, current, replicas, isr);
     }
+    if (unverifiedIds.length > 0 || !rules.getUnverifiedReplicas().isEmpty()) {
+      rules
+          .getUnverifiedReplicas()
+          .setBrokerIds(
+              key,
+              requireNonNull(image.getPartition(topic.id(), index)),
+              unverifiedIds,
+              ReplicaLists.subtract(eligibleIds, elr));
+    }
+  }
+
+  /**
+   * Returns whether {@code leader} cannot commit after this change. Only then may a replica outside
+   * the ISR stay electable, through the ELR or a log comparison.
+   */
+  private boolean isCommitBlocked(int leader) {
+    if (leader == Partition.NO_LEADER) {
+      return true;
+    }
+    // Without the ELR feature, the brokers' files may have a lower minimum ISR than this node's.
+    if (!isElrEnabled || !isBelowMinIsr()) {
+      return false;
+    }
+    // A change of the minimum clears both lists, so a member shows that its leader is blocked.
+    return !rules.mayUseEarlierMinIsr(image, leader)
+        || (leader == current.leader()
+            && (getPreviousMembers().length > current.isr().length
+                || rules.getUnverifiedReplicas().getBrokerIds(key, current).length > 0));
   }
 
   /**
@@ -232,17 +255,14 @@ final class PartitionChange {
         && partition.leaderRecoveryState() == Partition.RECOVERING;
   }
 
-  private int[] listUnverifiedReplicas(int leader) {
-    // Without the ELR feature, the brokers' files may have a lower minimum ISR than this node's.
-    boolean isCommitBlocked = leader == Partition.NO_LEADER || (isElrEnabled && isBelowMinIsr());
-    if (!isCommitBlocked || isUncleanElection || hasBacklog) {
+  private int[] listUnverifiedReplicas() {
+    if (isUncleanElection || hasBacklog) {
       return BrokerIds.NONE;
     }
     int[] completeIds =
         rules
             .getUnverifiedReplicas()
-            .getCompleteReplicas(
-                new PartitionKey(topic.id(), index), current, isElrEnabled && !current.hasLeader());
+            .getCompleteReplicas(key, current, isElrEnabled && !current.hasLeader());
     return ReplicaLists.filter(
         ReplicaLists.union(completeIds, getPreviousMembers()),
         brokerId ->
@@ -256,10 +276,11 @@ final class PartitionChange {
    * ELR that is no longer a replica, or without which the leader commits.
    */
   private int[] getPreviousMembers() {
-    return current.elr().length > 0
+    int[] eligibleIds = rules.getUnverifiedReplicas().getEligibleReplicas(key, current);
+    return eligibleIds.length > 0
             && !hasBacklog
             && current.isr().length < getMinIsr(current.replicas(), current.addingReplicas())
-        ? ReplicaLists.union(ReplicaLists.filter(current.elr(), current::hasReplica), current.isr())
+        ? ReplicaLists.union(ReplicaLists.filter(eligibleIds, current::hasReplica), current.isr())
         : current.isr();
   }
 
@@ -377,8 +398,7 @@ final class PartitionChange {
 
     int leader =
         allowsAnyReplica
-            ? findElectable(
-                new int[] {rules.findLatestLog(new PartitionKey(topic.id(), index), image)})
+            ? findElectable(new int[] {rules.findLatestLog(key, image)})
             : Partition.NO_LEADER;
     if (leader == Partition.NO_LEADER
         && (allowsAnyReplica || allowsLastLeader())

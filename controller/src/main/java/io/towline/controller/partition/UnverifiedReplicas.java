@@ -6,6 +6,7 @@ import io.towline.protocol.Uuid;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The replicas that left the ISR and the ELR while the partition could not commit, usually because
@@ -14,10 +15,13 @@ import java.util.function.Predicate;
  *
  * <p>The metadata holds them only in the {@code lastKnownElr} of a leaderless partition, while
  * every controller is Towline. Otherwise a comparison needs more replicas after a failover.
+ *
+ * <p>A leaderless partition's entry also has the eligible replicas that its ELR does not list. A
+ * ClearElrRecord removes them, and a minimum ISR of 1 leaves room for only one.
  */
 final class UnverifiedReplicas {
   /** Valid while the partition equals {@code state}. */
-  private record Entry(Partition state, int[] brokerIds) {}
+  private record Entry(Partition state, int[] brokerIds, int[] eligibleIds) {}
 
   private final Map<PartitionKey, Entry> entries = new HashMap<>();
 
@@ -26,8 +30,14 @@ final class UnverifiedReplicas {
   }
 
   int[] getBrokerIds(PartitionKey key, Partition state) {
-    Entry entry = entries.get(key);
-    return entry != null && entry.state.equals(state) ? entry.brokerIds : BrokerIds.NONE;
+    Entry entry = findEntry(key, state);
+    return entry == null ? BrokerIds.NONE : entry.brokerIds;
+  }
+
+  /** Returns the ELR, followed by the eligible replicas that it does not list. */
+  int[] getEligibleReplicas(PartitionKey key, Partition state) {
+    Entry entry = state.hasLeader() ? null : findEntry(key, state);
+    return entry == null ? state.elr() : ReplicaLists.union(state.elr(), entry.eligibleIds);
   }
 
   /** Returns the replicas that have every committed record, unless their disk lost some. */
@@ -38,11 +48,12 @@ final class UnverifiedReplicas {
         : brokerIds;
   }
 
-  void setBrokerIds(PartitionKey key, Partition state, int[] brokerIds) {
+  /** Takes as {@code eligibleIds} those of {@code brokerIds} that need no log comparison. */
+  void setBrokerIds(PartitionKey key, Partition state, int[] brokerIds, int[] eligibleIds) {
     if (brokerIds.length == 0) {
       entries.remove(key);
     } else {
-      entries.put(key, new Entry(state, brokerIds));
+      entries.put(key, new Entry(state, brokerIds, eligibleIds));
     }
   }
 
@@ -52,5 +63,10 @@ final class UnverifiedReplicas {
 
   void clear() {
     entries.clear();
+  }
+
+  private @Nullable Entry findEntry(PartitionKey key, Partition state) {
+    Entry entry = entries.get(key);
+    return entry != null && entry.state.equals(state) ? entry : null;
   }
 }

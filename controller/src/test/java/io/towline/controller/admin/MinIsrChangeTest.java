@@ -18,6 +18,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class MinIsrChangeTest {
@@ -51,12 +52,99 @@ class MinIsrChangeTest {
 
   @Test
   void unverifiedReplicasStopCountingUnderALoweredMinimum() {
-    setMinIsr(TOPIC, 3);
+    setAppliedMinIsr(TOPIC, 3);
     controller.killBrokers(2, 3);
     startUnverified(2, 3);
     setMinIsr(TOPIC, 1);
     controller.killBrokers(1);
 
+    assertThat(controller.compareLogs("a")).isEqualTo(-1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2,false", "2,true", "1,false", "1,true"})
+  void stockLeaderWithAnEarlierMinimumLeavesNoOtherReplicaElectable(
+      int fencedId, boolean hasFailover) {
+    int leaderId = 3 - fencedId;
+    setMinIsr(TOPIC, 1);
+    controller.killBrokers(3);
+    var outdatedHeartbeat = controller.beginHeartbeat(leaderId).build();
+    setMinIsr(TOPIC, 2);
+    if (hasFailover) {
+      controller.startNewEpoch();
+    }
+    controller.call(outdatedHeartbeat);
+    controller.killBrokers(fencedId);
+    assertThat(controller.getPartition("a").leader()).isEqualTo(leaderId);
+
+    controller.killBrokers(leaderId);
+    controller.restartBrokerCleanly(fencedId);
+    assertThat(controller.getPartition("a").hasLeader()).isFalse();
+    assertThat(controller.getPartition("a").elr()).containsExactly(leaderId);
+  }
+
+  @Test
+  void stockLeaderWithAnEarlierMinimumLeavesNoOtherReplicaComplete() {
+    setMinIsr(TOPIC, 3);
+    controller.killBrokers(2, 3);
+    startUnverified(2, 3);
+    controller.killBrokers(1);
+
+    assertThat(controller.compareLogs("a")).isEqualTo(-1);
+  }
+
+  @Test
+  void failoverKeepsTheElrOfAStockLeader() {
+    setAppliedMinIsr(TOPIC, 3);
+    controller.killBrokers(3);
+    var outdatedHeartbeat = controller.beginHeartbeat(1).build();
+    controller.startNewEpoch();
+    controller.call(outdatedHeartbeat);
+    controller.killBrokers(2);
+
+    assertThat(controller.getPartition("a").elr()).containsExactly(3, 2);
+  }
+
+  @Test
+  void silentStockBrokersAllStayEligibleAfterAFailover() {
+    controller.startNewEpoch();
+    controller.killBrokers(1, 2, 3);
+
+    assertThat(controller.getPartition("a").elr()).containsExactly(1, 2, 3);
+  }
+
+  @Test
+  void overrideInTheSameRequestDoesNotHideALoweredDefault() {
+    setAppliedMinIsr(ConfigResource.CLUSTER_DEFAULT, 3);
+    controller.killBrokers(3);
+    assertThat(controller.getPartition("a").elr()).containsExactly(3);
+
+    setMinIsr(List.of(ConfigResource.CLUSTER_DEFAULT, TOPIC), 1);
+    assertThat(controller.getPartition("a").elr()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,1,true", "1,2,false", "3,1,true", "3,2,true"})
+  void leaderlessPartitionKeepsItsEligibleReplicas(
+      int minIsr, int returningId, boolean hasFailover) {
+    controller.killBrokers(3, 2, 1);
+    setMinIsr(TOPIC, minIsr);
+    if (hasFailover) {
+      controller.startNewEpoch();
+    }
+    controller.restartBrokerCleanly(returningId);
+
+    assertThat(controller.getPartition("a").leader()).isEqualTo(returningId);
+    assertThat(controller.getPartition("a").elr()).hasSize(minIsr == 1 ? 0 : 1);
+  }
+
+  @Test
+  void minimumOfOneListsOnlyTheLastLeaderAndAnUncleanRestartEndsTheOthersEligibility() {
+    controller.killBrokers(3, 2, 1);
+    setMinIsr(TOPIC, 1);
+    assertThat(controller.getPartition("a").elr()).containsExactly(1);
+
+    startUnverified(2);
     assertThat(controller.compareLogs("a")).isEqualTo(-1);
   }
 
@@ -117,26 +205,32 @@ class MinIsrChangeTest {
     }
   }
 
+  private void setAppliedMinIsr(ConfigResource resource, int value) {
+    setMinIsr(resource, value);
+    controller.runFor(100, 1, 2, 3);
+  }
+
   private void setMinIsr(ConfigResource resource, int value) {
+    setMinIsr(List.of(resource), value);
+  }
+
+  private void setMinIsr(List<ConfigResource> resources, int value) {
     var operation =
         new IncrementalAlterConfigsRequest.Operation(
             "min.insync.replicas", IncrementalAlterConfigsRequest.SET, Integer.toString(value));
     var request =
         new IncrementalAlterConfigsRequest(
-            List.of(
-                new IncrementalAlterConfigsRequest.Resource(
-                    resource.type(), resource.name(), List.of(operation))),
+            resources.stream()
+                .map(resource ->
+                    new IncrementalAlterConfigsRequest.Resource(
+                        resource.type(), resource.name(), List.of(operation)))
+                .toList(),
             false);
     var handler =
         new IncrementalAlterConfigsHandler(
             new ConfigEditor(CONFIG, controller.core.getMinIsrChanges()), null);
-    assertThat(
-            controller
-                .awaitResponse(controller.submit(handler, request, 1))
-                .responses()
-                .getFirst()
-                .errorCode())
-        .isZero();
+    assertThat(controller.awaitResponse(controller.submit(handler, request, 1)).responses())
+        .allMatch(response -> response.errorCode() == 0);
   }
 
   private void setElrLevel(int level, byte upgradeType) {

@@ -27,6 +27,7 @@ import io.towline.protocol.metadata.SupportedFeature;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -105,6 +106,26 @@ class BrokerLifecycleTest {
         .isEqualTo(ErrorCode.NONE);
   }
 
+  @Test
+  void registrationBetweenTheEndOfALeaseAndItsFencingKeepsTheIsrComplete() {
+    controller.createTopic("a", 1, 2, 3);
+    controller.startNewEpoch();
+    // The leases end between two checks.
+    controller.pause(50);
+    IntStream.of(1, 2, 3).forEach(id -> controller.call(controller.beginHeartbeat(id).build()));
+    controller.pause(50);
+    controller.runUntilIdle();
+    while (register(controller.beginRegistration(3)) != ErrorCode.NONE) {
+      controller.pause(10);
+    }
+    controller.runFor(1_000);
+    controller.startBrokers(2);
+    controller.call(controller.beginHeartbeat(3).build());
+    IntStream.of(2, 3).forEach(id -> controller.brokerLogs.setLog(id, 0, 1, 0));
+
+    assertThat(controller.compareLogs("a")).isEqualTo(2);
+  }
+
   // KAFKA-16757
   @Test
   void repeatedRegistrationKeepsItsEpochAndStaysUnfenced() {
@@ -125,8 +146,8 @@ class BrokerLifecycleTest {
   void newIncarnationIsRegisteredAfterItsCleanupAndStalesTheOldEpoch() {
     controller.createTopic("a", 1, 2, 3);
     BrokerHeartbeatRequest oldHeartbeat = controller.beginHeartbeat(1).build();
+    controller.killBrokers(2, 1);
     controller.takeRecords();
-    controller.pause(9_001);
     BrokerRegistrationRequest registration = controller.beginRegistration(1).build();
     assertThat(controller.call(registration).brokerEpoch())
         .isGreaterThan(oldHeartbeat.brokerEpoch());

@@ -93,6 +93,20 @@ class AlterPartitionTest {
   }
 
   @Test
+  void refusedExpansionOfAStockLeaderInvalidatesItsDelayedCopy() {
+    controller.alterIsr(controller.buildIsrChange("a", 1, 2));
+    AlterPartitionRequest expansion = controller.buildIsrChange("a", 1, 2, 3);
+    controller.call(controller.beginHeartbeat(3).setWantFence(true).build());
+    assertThat(controller.alterIsr(expansion)).isEqualTo(ErrorCode.INELIGIBLE_REPLICA);
+
+    controller.startNewEpoch();
+    controller.call(controller.beginHeartbeat(3).build());
+    assertThat(controller.alterIsr(expansion)).isEqualTo(ErrorCode.INVALID_UPDATE_VERSION);
+    assertThat(controller.alterIsr(controller.buildIsrChange("a", 1, 2, 3)))
+        .isEqualTo(ErrorCode.NONE);
+  }
+
+  @Test
   void refusesMalformedProposals() {
     AlterPartitionRequest valid = controller.buildIsrChange("a", 1);
     for (AlterPartitionRequest request :

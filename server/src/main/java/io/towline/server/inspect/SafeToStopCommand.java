@@ -114,8 +114,11 @@ public final class SafeToStopCommand implements Callable<Integer> {
     return caughtUpIds;
   }
 
-  /** Counts as replicas only the brokers that listen, and that fetch metadata after {@code start}. */
-  private List<String> checkPartitions(QuorumClient quorum, Description start, MetadataImage image) throws IOException {
+  /**
+   * Counts as replicas only the brokers that listen, and that fetch metadata after {@code start}.
+   */
+  private List<String> checkPartitions(QuorumClient quorum, Description start, MetadataImage image)
+      throws IOException {
     List<Broker> peers =
         image.getPartitionsOfBroker(nodeId).stream()
             .flatMapToInt(entry -> IntStream.of(entry.partition().isr()))
@@ -131,13 +134,20 @@ public final class SafeToStopCommand implements Callable<Integer> {
     try {
       return Retry.runUntilSuccess(
           FETCH_TIMEOUT,
-          () -> listDependentPartitions(
-              laterImage,
-              listFetchingIds(start, quorum.describeQuorum()).stream().filter(listeningIds::contains).collect(Collectors.toSet())));
+          () ->
+              listDependentPartitions(
+                  laterImage,
+                  listFetchingIds(start, quorum.describeQuorum()).stream()
+                      .filter(listeningIds::contains)
+                      .collect(Collectors.toSet())));
     } catch (RequestException e) {
-      List<Integer> unreachableIds = peers.stream().map(Broker::id).filter(id -> !listeningIds.contains(id)).toList();
-      throw unreachableIds.isEmpty() ? e : new RequestException(
-          "%s No advertised listener of brokers %s accepts a connection from this host.".formatted(e.getMessage(), unreachableIds));
+      List<Integer> unreachableIds =
+          peers.stream().map(Broker::id).filter(id -> !listeningIds.contains(id)).toList();
+      throw unreachableIds.isEmpty()
+          ? e
+          : new RequestException(
+              "%s No advertised listener of brokers %s accepts a connection from this host."
+                  .formatted(e.getMessage(), unreachableIds));
     }
   }
 

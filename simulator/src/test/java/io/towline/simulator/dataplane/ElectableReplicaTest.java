@@ -205,11 +205,15 @@ class ElectableReplicaTest {
     assertThat(cluster.awaitError(write)).isEqualTo(ErrorCode.NONE);
   }
 
-  @Test
-  void leaderApprovesItsRemovalOnceItsIsrHasItsBacklog() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void leaderApprovesItsRemovalOnceItsIsrHasItsBacklog(boolean raisesLeaderEpoch) {
     cluster.getBroker(2).isDiskStalled = true;
     assertThat(cluster.awaitError(leader.produce(1, Batches.createBatch("a"))))
         .isEqualTo(ErrorCode.NONE);
+    if (raisesLeaderEpoch) {
+      cluster.electLeader(1, 1, 2, 3);
+    }
     cluster.applyRecord(cluster.buildChange().setRemovingReplicas(new int[] {1}).build());
     int partitionEpoch = cluster.getPartition().partitionEpoch();
     cluster.runFor(ScriptedCluster.EXCHANGE_MS);

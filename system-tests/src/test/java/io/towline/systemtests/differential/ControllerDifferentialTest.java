@@ -153,6 +153,11 @@ class ControllerDifferentialTest {
       for (Call clearing : MinIsrDifferences.listElrClearingCalls(before, stock.getImage())) {
         assertThat(towline.execute(clearing)).isEqualTo(stock.execute(clearing));
       }
+      deleteTopics(MinIsrDifferences.listRestoredTopics(before, stock.getImage()), stock, towline);
+    }
+    if (call.request() instanceof AlterPartitionRequest request
+        && expected.contains("errorCode=" + ErrorCode.INELIGIBLE_REPLICA.code())) {
+      checkRefusedProposal(request.topics().getFirst(), stock, towline);
     }
     assertThat(towline.printState())
         .withFailMessage(() ->
@@ -174,10 +179,59 @@ class ControllerDifferentialTest {
             towline);
       }
     }
+    if (!before.configs().equals(stock.getImage().configs())
+        || !before.features().equals(stock.getImage().features())) {
+      reportAllProgress(step, stock, towline);
+    }
     if (!before.acls().equals(stock.getImage().acls())
         || !before.credentials().equals(stock.getImage().credentials())) {
       stock.waitUntilPublished();
       towline.waitUntilPublished();
+    }
+  }
+
+  /** Only Towline raises the partition epoch when it refuses an expansion. */
+  private static void checkRefusedProposal(
+      AlterPartitionRequest.Topic proposals, ControllerUnderTest stock, ControllerUnderTest towline)
+      throws IOException {
+    AlterPartitionRequest.Partition proposal = proposals.partitions().getFirst();
+    Topic topic = stock.getImage().getTopic(proposals.topicId());
+    Partition expected = topic.requirePartition(proposal.partitionIndex());
+    if (!BrokerIds.containsAll(expected.isr(), proposal.newIsr())) {
+      Partition actual =
+          towline.getImage().getTopic(topic.name()).requirePartition(proposal.partitionIndex());
+      assertThat(actual.partitionEpoch()).isEqualTo(expected.partitionEpoch() + 1);
+      assertThat(actual.leaderEpoch()).isEqualTo(expected.leaderEpoch());
+      assertThat(actual.isr()).isEqualTo(expected.isr());
+      deleteTopics(List.of(topic.name()), stock, towline);
+    }
+  }
+
+  private static void deleteTopics(
+      List<String> names, ControllerUnderTest stock, ControllerUnderTest towline)
+      throws IOException {
+    for (String name : names) {
+      Call deletion = createDeletion(name);
+      assertThat(towline.execute(deletion)).isEqualTo(stock.execute(deletion));
+    }
+  }
+
+  private static Call createDeletion(String topicName) {
+    return new Call(new DeleteTopicsRequest(List.of(), List.of(topicName), 60_000), 5, null);
+  }
+
+  /** Towline adds to the ELR only under a leader that has applied the current minimum ISRs. */
+  private void reportAllProgress(int step, ControllerUnderTest stock, ControllerUnderTest towline)
+      throws IOException {
+    for (Broker broker : stock.getImage().getBrokers()) {
+      if (broker.isActive() && stock.getImage().features().isElrEnabled()) {
+        compareStep(
+            step,
+            choices -> BrokerRequests.reportProgress(choices, broker.id()),
+            0,
+            stock,
+            towline);
+      }
     }
   }
 
@@ -196,9 +250,7 @@ class ControllerDifferentialTest {
               leadsToDocumentedDifference(partition)
                   || MinIsrDifferences.hasDifferentCap(
                       stock.getImage(), topic.name(), partition))) {
-        var deletion =
-            new Call(new DeleteTopicsRequest(List.of(), List.of(topic.name()), 60_000), 5, null);
-        compareStep(step, _ -> deletion, 0, stock, towline);
+        compareStep(step, _ -> createDeletion(topic.name()), 0, stock, towline);
       }
     }
     var changes = new MetadataChanges(before, stock.getImage());
@@ -237,6 +289,7 @@ class ControllerDifferentialTest {
     }
     stock.restart(Distribution.STOCK_4_4);
     towline.restart(Distribution.TOWLINE);
+    reportAllProgress(step, stock, towline);
     for (int count = 0; count < 2 * RequestChoices.BROKER_COUNT; count++) {
       compareStep(step, BrokerRequests::register, random.nextLong(), stock, towline);
     }

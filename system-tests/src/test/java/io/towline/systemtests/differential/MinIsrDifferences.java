@@ -5,6 +5,7 @@ import io.towline.metadata.BrokerIds;
 import io.towline.metadata.ConfigResource;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Partition;
+import io.towline.metadata.PartitionCondition;
 import io.towline.metadata.config.EffectiveConfigs;
 import io.towline.metadata.config.TopicConfigs;
 import io.towline.protocol.message.admin.IncrementalAlterConfigsRequest;
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.StreamSupport;
 
 /** The requests that Towline handles differently from stock, to keep the minimum ISR's copies. */
 final class MinIsrDifferences {
@@ -47,6 +49,24 @@ final class MinIsrDifferences {
       }
     }
     return calls;
+  }
+
+  /**
+   * Returns the topics with a leaderless partition if a minimum has changed or stock has cleared an
+   * ELR. Towline then restores the ELRs of such partitions, and retries their elections.
+   */
+  static List<String> listRestoredTopics(MetadataImage before, MetadataImage after) {
+    boolean hasChange =
+        getMinIsr(before, "") != getMinIsr(after, "")
+            || StreamSupport.stream(after.getTopics().spliterator(), false)
+                .anyMatch(topic ->
+                    !topic.equals(before.getTopic(topic.name()))
+                        || getMinIsr(before, topic.name()) != getMinIsr(after, topic.name()));
+    return after.getPartitions(PartitionCondition.LEADERLESS).stream()
+        .filter(_ -> hasChange && after.features().isElrEnabled())
+        .map(entry -> entry.topic().name())
+        .distinct()
+        .toList();
   }
 
   /** Whether adding replicas, which only stock counts in its cap, can lead to different ELRs. */
