@@ -6,9 +6,13 @@
 - **Fix:** `MetadataLag` compares the image with the quorum before every such fetch and commit. It waits 1 s for the image, and then refuses
   retriably. If no controller answers within 250 ms, `RelayedOffsetQuery` also asks through up to three other brokers.
 - **Test:** `MetadataLagTest`; `LaggingCoordinatorTest`, in which the coordinator reaches no controller.
-- **Cost:** a round trip to the controller before each such request. A broker has one query in flight, which its requests share, and only
-  the leaders of the offsets topic get commits. At the start of a quorum outage, they wait for 1 s once. A coordinator that is cut off from
-  the controllers alone refuses them until it is fenced.
+- **Cost:** a round trip to the controller before each such request. Requests share a broker's queries, and all coordinators together send at
+  most 1,000 a second: with 50 coordinators, a busy one's commits wait up to 50 ms. At the start of a quorum outage, they wait for 1 s once.
+  A coordinator that is cut off from the controllers alone refuses them until it is fenced.
+- **Regression:** a test of clients found that, under stock 3.9 or 4.0 controllers, commits took 500 ms and an outage refused all of them.
+  There an observer learns the high watermark only from its next Fetch response, so its image lacks the last NoOpRecord. A commit now accepts
+  a lag of two records, since a re-creation takes three; so does a fetch during an outage. Under those controllers, a fetch still waits up
+  to 500 ms, as does a commit after a larger batch. If the quorum fails within that time after such a batch, both are refused until it returns.
 - **Of the same kind:** the first fix asked for a commit only after 1 s without metadata, and took an unreachable quorum for an absent one.
   One case remains: neither a controller nor a relaying broker answers within 1 s, while the offsets partition can still commit and the
   quorum re-creates the topic. The coordinator then has the same inputs as in a quorum outage, during which commits must work.

@@ -2,11 +2,15 @@ package io.towline.broker.coordinator;
 
 import static java.util.Objects.requireNonNull;
 
+import io.towline.coordinator.GroupCoordinator;
 import io.towline.coordinator.shard.CoordinatorEnvironment;
 import io.towline.coordinator.shard.MetadataCatchUp;
+import io.towline.metadata.MetadataView;
+import io.towline.metadata.Topic;
 import io.towline.network.Futures;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a request that names topics from running on an outdated image, in which the name can belong
@@ -17,8 +21,25 @@ public final class MetadataLag {
   private static final long RETRY_DELAY_MS = 100;
   private static final long POLL_INTERVAL_MS = 5;
 
+  /**
+   * Re-creating a topic takes three records: RemoveTopic, Topic and Partition. Under a stock leader
+   * below 4.1, the image of an idle cluster nearly always lacks one NoOpRecord, because an observer
+   * learns the high watermark only from its next Fetch response.
+   */
+  private static final int SAFE_LAG_RECORD_COUNT = 2;
+
+  private record Caller(int maxLagRecordCount, CompletableFuture<Boolean> result) {}
+
+  private record ImageWait(long endOffset, long deadlineMs, CompletableFuture<Boolean> result) {}
+
   private final CoordinatorEnvironment environment;
   private final MetadataCatchUp.OffsetQuery query;
+
+  /** Callers that arrive during a query or the interval after it share the next one. */
+  private List<Caller> nextRound = new ArrayList<>();
+
+  /** In order of arrival, so that no commit overtakes another. */
+  private List<ImageWait> imageWaits = new ArrayList<>();
 
   /** The highest offset that the quorum has reported. */
   private long committedOffset = -1;
@@ -29,10 +50,8 @@ public final class MetadataLag {
    */
   private long unansweredOffset = -1;
 
-  /** Callers that arrive during a query share the next one. */
-  private @Nullable CompletableFuture<Boolean> nextRound;
-
-  private boolean isQuerying;
+  private boolean isRoundActive;
+  private boolean isPollScheduled;
 
   public MetadataLag(CoordinatorEnvironment environment, MetadataCatchUp.OffsetQuery query) {
     this.environment = environment;
@@ -40,20 +59,26 @@ public final class MetadataLag {
   }
 
   /**
-   * Waits for all that the quorum reports as committed. The result is false if the image still lags
-   * after a timeout. The future never fails.
+   * Waits for all that the quorum reports as committed; while it is silent, this equals {@link
+   * #waitUntilNoTopicIsReplaced}. The result is false if the image still lags after a timeout. The
+   * future never fails.
    */
   public CompletableFuture<Boolean> waitUntilCurrent() {
+    return waitForLag(0);
+  }
+
+  /** Like {@link #waitUntilCurrent}, but accepts a lag that cannot hold a topic's re-creation. */
+  public CompletableFuture<Boolean> waitUntilNoTopicIsReplaced() {
+    return waitForLag(SAFE_LAG_RECORD_COUNT);
+  }
+
+  private CompletableFuture<Boolean> waitForLag(int maxLagRecordCount) {
     var result = new CompletableFuture<Boolean>();
     environment.execute(() -> {
+      nextRound.add(new Caller(maxLagRecordCount, result));
       if (isQuorumSilent()) {
-        result.complete(unansweredOffset >= committedOffset);
-        return;
-      }
-      CompletableFuture<Boolean> round = nextRound == null ? new CompletableFuture<>() : nextRound;
-      nextRound = round;
-      Futures.handleResult(round, (isCurrent, _) -> result.complete(requireNonNull(isCurrent)));
-      if (!isQuerying) {
+        waitForImage(takeNextRound(), environment.getNowMs());
+      } else if (!isRoundActive) {
         startRound();
       }
     });
@@ -64,49 +89,80 @@ public final class MetadataLag {
     return environment.getMetadata().endOffset() == unansweredOffset;
   }
 
-  private CompletableFuture<Boolean> takeNextRound() {
-    CompletableFuture<Boolean> round = nextRound == null ? new CompletableFuture<>() : nextRound;
-    nextRound = null;
+  private List<Caller> takeNextRound() {
+    List<Caller> round = nextRound;
+    nextRound = new ArrayList<>();
     return round;
   }
 
   private void startRound() {
-    CompletableFuture<Boolean> round = takeNextRound();
-    isQuerying = true;
+    List<Caller> round = takeNextRound();
+    isRoundActive = true;
+    long nextQueryMs = environment.getNowMs() + getQueryIntervalMs();
     var answer = new CompletableFuture<Long>();
     environment.schedule(TIMEOUT_MS, () -> answer.complete(-1L));
     query.queryMetadataOffset(offset -> environment.execute(() -> answer.complete(offset)));
-    Futures.handleResult(answer, (offset, _) -> completeRound(round, requireNonNull(offset)));
+    Futures.handleResult(
+        answer, (offset, _) -> handleAnswer(round, requireNonNull(offset), nextQueryMs));
   }
 
-  private void completeRound(CompletableFuture<Boolean> round, long offset) {
-    isQuerying = false;
+  /** 1 ms for each group coordinator, so that together they send at most 1,000 queries a second. */
+  private int getQueryIntervalMs() {
+    MetadataView metadata = environment.getMetadata();
+    Topic topic = metadata.getTopic(GroupCoordinator.TOPIC);
+    return topic == null ? 0 : Math.min(topic.partitionCount(), metadata.getBrokers().size());
+  }
+
+  private void handleAnswer(List<Caller> round, long offset, long nextQueryMs) {
+    long nowMs = environment.getNowMs();
     unansweredOffset = offset < 0 ? environment.getMetadata().endOffset() : -1;
     committedOffset = Math.max(committedOffset, offset);
-    long deadlineMs = environment.getNowMs() + TIMEOUT_MS;
-    pollImage(committedOffset, deadlineMs, round);
     if (offset < 0) {
-      pollImage(committedOffset, deadlineMs, takeNextRound());
-      // The quorum may return without sending metadata to this broker.
-      environment.schedule(
-          RETRY_DELAY_MS,
-          () -> {
-            if (!isQuerying && isQuorumSilent()) {
-              startRound();
-            }
-          });
-    } else if (nextRound != null) {
+      round.addAll(takeNextRound());
+    }
+    waitForImage(round, nowMs + TIMEOUT_MS);
+    environment.schedule(
+        offset < 0 ? RETRY_DELAY_MS : Math.max(0, nextQueryMs - nowMs), this::endRound);
+  }
+
+  private void endRound() {
+    isRoundActive = false;
+    // The quorum may return without sending metadata to this broker.
+    if (!nextRound.isEmpty() || isQuorumSilent()) {
       startRound();
     }
   }
 
-  private void pollImage(long endOffset, long deadlineMs, CompletableFuture<Boolean> round) {
-    if (environment.getMetadata().endOffset() >= endOffset) {
-      round.complete(true);
-    } else if (environment.getNowMs() >= deadlineMs) {
-      round.complete(false);
-    } else {
-      environment.schedule(POLL_INTERVAL_MS, () -> pollImage(endOffset, deadlineMs, round));
+  private void waitForImage(List<Caller> round, long deadlineMs) {
+    for (Caller caller : round) {
+      int maxLagRecordCount =
+          unansweredOffset < 0 ? caller.maxLagRecordCount() : SAFE_LAG_RECORD_COUNT;
+      imageWaits.add(
+          new ImageWait(committedOffset - maxLagRecordCount, deadlineMs, caller.result()));
+    }
+    pollImage();
+  }
+
+  private void pollImage() {
+    long endOffset = environment.getMetadata().endOffset();
+    long nowMs = environment.getNowMs();
+    List<ImageWait> polledWaits = imageWaits;
+    imageWaits = new ArrayList<>();
+    for (ImageWait wait : polledWaits) {
+      if (endOffset >= wait.endOffset() || nowMs >= wait.deadlineMs()) {
+        wait.result().complete(endOffset >= wait.endOffset());
+      } else {
+        imageWaits.add(wait);
+      }
+    }
+    if (!imageWaits.isEmpty() && !isPollScheduled) {
+      isPollScheduled = true;
+      environment.schedule(
+          POLL_INTERVAL_MS,
+          () -> {
+            isPollScheduled = false;
+            pollImage();
+          });
     }
   }
 }

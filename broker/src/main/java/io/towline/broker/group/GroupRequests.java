@@ -78,17 +78,21 @@ record GroupRequests(GroupCoordinator coordinator, MetadataLag lag) {
     if (ResolvedTopic.usesIds(exchange)) {
       return operation.get();
     }
+    // A fetch must not return a deleted topic's offset, whereas the deletion may follow a commit.
+    CompletableFuture<Boolean> admission =
+        exchange.api() == ApiKey.OFFSET_FETCH
+            ? lag.waitUntilCurrent()
+            : lag.waitUntilNoTopicIsReplaced();
     // The shard refuses with NOT_COORDINATOR instead if this broker has been deposed.
-    return lag.waitUntilCurrent()
-        .thenCompose(isCurrent ->
-            isCurrent
-                ? operation.get()
-                : coordinator.runDeferred(
-                    groupId,
-                    Coordinator.Access.READ,
-                    _ ->
-                        CompletableFuture.failedFuture(
-                            new ApiException(ErrorCode.COORDINATOR_LOAD_IN_PROGRESS))));
+    return admission.thenCompose(isCurrent ->
+        isCurrent
+            ? operation.get()
+            : coordinator.runDeferred(
+                groupId,
+                Coordinator.Access.READ,
+                _ ->
+                    CompletableFuture.failedFuture(
+                        new ApiException(ErrorCode.COORDINATOR_LOAD_IN_PROGRESS))));
   }
 
   private static Coordinator.Access getAccess(ApiKey api) {

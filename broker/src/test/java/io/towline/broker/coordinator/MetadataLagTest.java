@@ -4,7 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.broker.ScriptedEnvironment;
 import io.towline.broker.ScriptedLink;
+import io.towline.coordinator.GroupCoordinator;
 import io.towline.metadata.MetadataImage;
+import io.towline.metadata.MetadataImageBuilder;
+import io.towline.network.Futures;
+import io.towline.protocol.Uuid;
+import io.towline.protocol.metadata.PartitionRecordBuilder;
+import io.towline.protocol.metadata.RegisterBrokerRecordBuilder;
+import io.towline.protocol.metadata.TopicRecord;
+import java.util.ArrayList;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -15,10 +23,12 @@ class MetadataLagTest {
   private final ScriptedEnvironment environment =
       new ScriptedEnvironment(link, MetadataImage.EMPTY.withEndOffset(5));
   private long quorumOffset = 8;
+  private int queryCount;
   private final MetadataLag lag =
       new MetadataLag(
           environment,
           callback -> {
+            queryCount++;
             if (quorumOffset != NO_ANSWER) {
               callback.accept(quorumOffset);
             }
@@ -69,6 +79,62 @@ class MetadataLagTest {
     link.advanceTime(5_000);
 
     assertThat(checkImage(5_000)).isCompletedWithValue(false);
+  }
+
+  @Test
+  void admitsACommitAtOnceOnlyIfTheLagIsShorterThanARecreation() {
+    quorumOffset = 7;
+    var admission = lag.waitUntilNoTopicIsReplaced();
+    link.advanceTime(0);
+    assertThat(admission).isCompletedWithValue(true);
+
+    quorumOffset = 8;
+    admission = lag.waitUntilNoTopicIsReplaced();
+    link.advanceTime(5_000);
+    assertThat(admission).isCompletedWithValue(false);
+  }
+
+  @Test
+  void servesDuringAnOutageThatBeganWithALagOfOneRecord() {
+    quorumOffset = 6;
+    assertThat(checkImage(5_000)).isCompletedWithValue(false);
+    quorumOffset = NO_ANSWER;
+
+    assertThat(checkImage(5_000)).isCompletedWithValue(true);
+    assertThat(checkImage(0)).isCompletedWithValue(true);
+  }
+
+  @Test
+  void limitsTheQueryRateOfALargeClusterAndAdmitsInOrder() {
+    MetadataImageBuilder builder = MetadataImage.EMPTY.toBuilder();
+    var topicId = new Uuid(1, 1);
+    builder.replay(new TopicRecord(GroupCoordinator.TOPIC, topicId));
+    for (int id = 0; id < 300; id++) {
+      builder.replay(new RegisterBrokerRecordBuilder().setBrokerId(id).build());
+    }
+    for (int index = 0; index < 50; index++) {
+      int[] replicas = {index};
+      builder.replay(
+          new PartitionRecordBuilder()
+              .setTopicId(topicId)
+              .setPartitionId(index)
+              .setReplicas(replicas)
+              .setIsr(replicas)
+              .setLeader(index)
+              .build());
+    }
+    environment.setImage(builder.build().withEndOffset(quorumOffset));
+    var admittedIndexes = new ArrayList<Integer>();
+
+    for (int index = 0; index < 1_000; index++) {
+      int commitIndex = index;
+      Futures.handleResult(
+          lag.waitUntilNoTopicIsReplaced(), (_, _) -> admittedIndexes.add(commitIndex));
+      link.advanceTime(1);
+    }
+
+    assertThat(admittedIndexes).hasSize(1_000).isSorted();
+    assertThat(queryCount).isEqualTo(21);
   }
 
   private CompletableFuture<Boolean> checkImage(long durationMs) {
