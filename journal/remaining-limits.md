@@ -19,12 +19,8 @@ limit of docs/guarantees.md, the warnings and safety options of the other pages 
 | Without ELR, a stock last in-sync replica leads from a backup of a stopped broker | `LogComparisonTest` | Its shutdown epoch shows the rollback. A crash between its registration and the loading of its logs looks the same, and costs a comparison |
 | Two restored voters of five lose a commit beside two that never rebooted | `RebootTest` | [witness-location.md](witness-location.md) |
 
-## Closest to the rule
-
-| Limit | Why it remains |
-|---|---|
-| A listing that spans a move shows an entry twice, as does a later one with its client id | One fault suffices, but every entry is current and none is missing. No field ties a request to its listing, so brokers infer that from the client id and the time |
-| A delayed commit raises an offset that its client has since lowered | Needs a delay, a deliberate rewind and a coordinator's move within it, and a FIN that is over 1 s later |
+The limits that are a loss or a wrong answer are bugs, with a `bug-*.md` file each. The README's [known issues](../README.md#known-issues) list the
+open ones. The tables below have the others.
 
 ## Limits of guarantees.md
 
@@ -37,7 +33,7 @@ limit of docs/guarantees.md, the warnings and safety options of the other pages 
 | `acks=1` loses records in an election | The client's choice. kafka-python 2.3.0 has it by default |
 | Duplicates without idempotence | The client sends no sequence |
 | Duplicates after `delivery.timeout.ms` | An outage of 2 minutes, after which the client changes the batch's epoch and sequence |
-| A late retry without an offset; an evicted producer | No wrong answer: a success, or an error that says the outcome is unknown |
+| A late retry without an offset; an evicted producer | A success, or an error that says the outcome is unknown. Renewed timestamps are T-21 |
 | Tombstones expire | A consumer that lags by a day, which the topic's setting allows |
 | Strays take space | No loss |
 | A listing of over 60 s | A raised client timeout, or a client that retries one broker for that long |
@@ -48,16 +44,12 @@ limit of docs/guarantees.md, the warnings and safety options of the other pages 
 
 | Warning or option | Needs |
 |---|---|
-| quorum.md, Limits: a rolled-back witness, half of the voters, a 3.9 candidate, a LeaderChange's epoch | That fault, a lagging voter and absent holders |
+| quorum.md, Limits: a rolled-back witness, half of the voters | That fault, a lagging voter and absent holders |
 | quorum.md: a quorum of one or two | That size, and a restored or damaged disk |
 | controller.md: a delayed registration | A stock node. It costs a restart |
-| replication.md: an automatically created topic keeps too few replicas | Creation before three brokers exist, over 1,400 such topics or a stock controller, and then a lost disk |
 | replication.md: unread records are not checked | Damage on every replica |
-| storage.md: a transaction whose marker was in a deleted segment | One replica, and a deletion by hand |
 | slow-brokers.md: leases of a deposed controller | `acks=1` |
-| consumer-groups.md: a commit for a re-created topic is deleted | A coordinator whose metadata lags without a sign ([bug-T-16-lagging-coordinator.md](bug-T-16-lagging-coordinator.md)) |
-| transactions.md: PRODUCER_FENCED after a lost InitProducerId response | An earlier error, a lost response and a failover, at the last of 32,767 epochs. Nothing commits |
-| swap.md: deleting the guard directory. recovery.md: `--standalone`, `trust`, `--accept-loss`, `--keep-leaders` | An operator acts against the instruction |
+| swap.md: deleting the guard directory. recovery.md: `--standalone`, `trust`, `--accept-loss` | An operator acts against the instruction |
 | `towline.controller.elect.last.known.leader`, `unclean.leader.election.enable` | Off by default |
 | `towline.witness.dir`, `towline.quorum.witness.sync.always`, fast fencing, suspicion and stall timeouts | Each value is safe for `acks=all` and one fault; they trade time |
 | `preflight`: replicas, minimum ISR, unclean elections, no ELR | The rows above |
