@@ -12,3 +12,6 @@
 - **Of the same kind:** the first fix checked only the ISR, and only for Towline leaders. That also missed an old leader whose ISR had shrunk
   beyond its image. A stock coordinator makes no such check, and a stock leader with `transaction.partition.verification.enable=false` asks
   nobody below `transaction.version` 2.
+- **Open:** those two cases, expected to fail in `KnownMarkerBugsTest`. A stock coordinator sends the new topic's leader nothing, and its
+  verification response does not show its lag. For the second, Towline's coordinator could ask the quorum before every marker while a stock
+  broker is registered; that was not tried.

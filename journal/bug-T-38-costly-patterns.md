@@ -8,4 +8,5 @@
   whole coordinator. A later heartbeat takes the result.
 - **Test:** `PatternRefreshTest.matchesACostlyPatternInTheBackground`.
 - **Cost:** with more than one step, a member gets the partitions of a new pattern at least 1 s later, and has none meanwhile, as on stock.
-- **Of the same kind:** ListTransactions still matches in one piece, on the transaction coordinator's thread, the ids that its caller may see.
+- **Of the same kind:** ListTransactions matched in one piece on the transaction coordinator's thread. It now uses the same steps
+  (`TransactionCoordinatorTest.servesATransactionWhileItMatchesACostlyListingPattern`), and gets a successor's ids without the pattern.

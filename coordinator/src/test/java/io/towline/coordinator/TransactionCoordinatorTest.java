@@ -11,9 +11,12 @@ import io.towline.coordinator.transaction.ClusterAccess;
 import io.towline.coordinator.transaction.NamedPartition;
 import io.towline.coordinator.transaction.ProducerIdentity;
 import io.towline.coordinator.transaction.TransactionCoordinator;
+import io.towline.coordinator.transaction.TransactionFilter;
 import io.towline.coordinator.transaction.TransactionShard;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
+import io.towline.protocol.message.transaction.ListTransactionsRequest;
+import io.towline.protocol.message.transaction.ListTransactionsResponse;
 import io.towline.protocol.message.transaction.WriteTxnMarkersRequest;
 import io.towline.protocol.message.transaction.WriteTxnMarkersResponse;
 import io.towline.protocol.metadata.FeatureLevelRecord;
@@ -30,6 +33,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -75,6 +80,31 @@ class TransactionCoordinatorTest implements ClusterAccess {
     failOver();
     assertThat(endTransaction(producer, false)).isCompletedWithValue(createIdentity(100, 1));
     assertThat(markers.getFirst().marker.transactionResult()).isFalse();
+  }
+
+  @Test
+  void servesATransactionWhileItMatchesACostlyListingPattern() {
+    String regex =
+        IntStream.range(0, 100)
+            .mapToObj(index -> ".*tenant" + index + "-.*")
+            .collect(Collectors.joining("|"));
+    var filter =
+        new TransactionFilter(new ListTransactionsRequest(List.of(), new long[0], -1, regex));
+    List<ListTransactionsResponse.Transaction> candidates =
+        IntStream.range(0, 200)
+            .mapToObj(index ->
+                new ListTransactionsResponse.Transaction(
+                    "x".repeat(50) + "tenant" + index + "-writer", index, "Empty"))
+            .toList();
+
+    var listing = filter.applyPattern(candidates, coordinator, () -> false);
+    harness.advance(1);
+    beginTransaction();
+    assertThat(describeState()).isEqualTo("Ongoing");
+    assertThat(listing).isNotDone();
+
+    harness.advance(1_000);
+    assertThat(listing).isCompletedWithValue(candidates.subList(0, 100));
   }
 
   @Test

@@ -32,8 +32,11 @@ import java.util.function.Supplier;
 final class OffsetTransactions {
   private static final long RETRY_DELAY_MS = 50;
 
-  /** Below kafka-python's default {@code request_timeout_ms} of 30 s. */
-  private static final long RETURN_TIMEOUT_MS = 25_000;
+  /**
+   * Above the longest readmission delay of a suspect, 64 s. kafka-python reports its own request
+   * timeout to the application, but hangs if a broker that disconnected it becomes its coordinator.
+   */
+  private static final long RETURN_TIMEOUT_MS = 120_000;
 
   private final GroupCoordinator coordinator;
   private final Replicas replicas;

@@ -2,6 +2,7 @@ package io.towline.broker.transaction;
 
 import io.towline.broker.coordinator.CoordinatorListings;
 import io.towline.broker.coordinator.Responses;
+import io.towline.coordinator.transaction.TransactionCoordinator;
 import io.towline.coordinator.transaction.TransactionFilter;
 import io.towline.coordinator.transaction.TransactionShard;
 import io.towline.network.Caller;
@@ -20,7 +21,8 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Serves ListTransactions to clients and to former coordinators. */
-record ListTransactionsHandler(CoordinatorListings<TransactionShard> listings) {
+record ListTransactionsHandler(
+    TransactionCoordinator coordinator, CoordinatorListings<TransactionShard> listings) {
   void handle(Exchange<ListTransactionsRequest, ListTransactionsResponse> exchange) {
     Responses.respond(
         exchange,
@@ -38,39 +40,52 @@ record ListTransactionsHandler(CoordinatorListings<TransactionShard> listings) {
     ListTransactionsRequest request = exchange.request();
     List<String> states = request.stateFilters();
     List<Integer> indexes = CoordinatorListings.parseSelectors(caller, states);
-    Predicate<String> isVisible =
-        name -> caller.isAllowed(AclOperation.DESCRIBE, ResourceType.TRANSACTIONAL_ID, name);
     TransactionFilter filter;
     try {
       filter =
           new TransactionFilter(
               indexes.isEmpty()
                   ? request
-                  : replaceStates(request, CoordinatorListings.removeSelectors(states)),
-              name -> !indexes.isEmpty() || isVisible.test(name));
+                  : replaceStates(request, CoordinatorListings.removeSelectors(states)));
     } catch (ApiException e) {
       return CompletableFuture.failedFuture(e);
     }
-    if (!indexes.isEmpty()) {
-      return listings
-          .listOmitted(indexes, states, shard -> shard.listTransactions(filter))
-          .thenApply(transactions -> createResponse(filter, transactions));
-    }
+    CompletableFuture<List<ListTransactionsResponse.Transaction>> candidates =
+        indexes.isEmpty()
+            ? listVisibleShare(exchange, filter)
+            : listings.listOmitted(indexes, states, shard -> shard.listTransactions(filter));
+    return candidates
+        .thenCompose(transactions ->
+            filter.applyPattern(transactions, coordinator, () -> !exchange.connection().isOpen()))
+        .thenApply(transactions -> createResponse(filter, transactions));
+  }
+
+  /** A successor gets no pattern, because matching it can exceed the request's timeout. */
+  private CompletableFuture<List<ListTransactionsResponse.Transaction>> listVisibleShare(
+      Exchange<ListTransactionsRequest, ListTransactionsResponse> exchange,
+      TransactionFilter filter) {
+    ListTransactionsRequest request =
+        new ListTransactionsRequestBuilder(exchange.request())
+            .setTransactionalIdPattern(null)
+            .build();
+    Predicate<String> isVisible =
+        name ->
+            exchange.caller().isAllowed(AclOperation.DESCRIBE, ResourceType.TRANSACTIONAL_ID, name);
     return listings
         .listShare(
             exchange,
             shard -> shard.listTransactions(filter),
             selectors ->
-                replaceStates(request, Stream.concat(states.stream(), selectors.stream()).toList()),
+                replaceStates(
+                    request,
+                    Stream.concat(request.stateFilters().stream(), selectors.stream()).toList()),
             ListTransactionsResponse::errorCode,
             ListTransactionsResponse::transactionStates,
             ListTransactionsResponse.Transaction::transactionalId)
         .thenApply(transactions ->
-            createResponse(
-                filter,
-                transactions.stream()
-                    .filter(transaction -> isVisible.test(transaction.transactionalId()))
-                    .toList()));
+            transactions.stream()
+                .filter(transaction -> isVisible.test(transaction.transactionalId()))
+                .toList());
   }
 
   private static ListTransactionsRequest replaceStates(

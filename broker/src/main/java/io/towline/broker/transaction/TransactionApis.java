@@ -80,7 +80,9 @@ public final class TransactionApis {
     var listings =
         new CoordinatorListings<>(
             additions.coordinator(), plane, thread.scheduler(), metadataBarrier);
-    registry.register(ListTransactionsRequest.class, new ListTransactionsHandler(listings)::handle);
+    registry.register(
+        ListTransactionsRequest.class,
+        new ListTransactionsHandler(additions.coordinator(), listings)::handle);
     return listings;
   }
 }

@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Matches one pattern against topic names, in steps of bounded cost. */
-final class PatternScan {
+/** Matches one pattern against names, in steps of bounded cost. */
+public final class PatternScan {
   /** In instructions times characters, each of which takes up to about 5 ns. */
   private static final long STEP_COST = 2_000_000;
 
@@ -24,14 +24,18 @@ final class PatternScan {
   /** The metadata offset up to which the result is complete, or -1 if it must be repeated. */
   long version;
 
+  public PatternScan(BoundedMatcher matcher, Iterator<String> candidates) {
+    this(matcher, List.of(), candidates, _ -> true, -1);
+  }
+
   /** The result also has {@code knownNames}. */
   PatternScan(
-      String regex,
+      BoundedMatcher matcher,
       List<String> knownNames,
       Iterator<String> candidates,
       Predicate<String> isVisible,
       long version) {
-    matcher = new BoundedMatcher(regex);
+    this.matcher = matcher;
     names = new ArrayList<>(knownNames);
     this.candidates = candidates;
     this.isVisible = isVisible;
@@ -48,7 +52,7 @@ final class PatternScan {
   }
 
   /** Matches the next names, and returns whether any remain. */
-  boolean runStep() {
+  public boolean runStep() {
     try {
       for (long cost = 0; cost < STEP_COST && isRunning(); ) {
         String name = candidates.next();
@@ -64,7 +68,7 @@ final class PatternScan {
   }
 
   /** Returns the result of an ended scan, or throws INVALID_REGULAR_EXPRESSION. */
-  List<String> getNames() {
+  public List<String> getNames() {
     if (failure != null) {
       throw failure;
     }

@@ -119,7 +119,7 @@ public final class RegexSubscriptions {
         previous == null ? Optional.empty() : changes.findCreatedNames(previous.version());
     var scan =
         new PatternScan(
-            regex,
+            new BoundedMatcher(regex),
             createdNames.isPresent() ? getTopics(regex) : List.of(),
             createdNames.map(List::iterator).orElseGet(this::iterateTopicNames),
             client.mayDescribeTopic(),

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
@@ -95,6 +96,20 @@ public class Coordinator<S extends Shard> {
   public static int getPartitionIndex(String key, int partitionCount) {
     int hash = key.hashCode();
     return (hash == Integer.MIN_VALUE ? 0 : Math.abs(hash)) % partitionCount;
+  }
+
+  /** Repeats {@code step} among the {@link BackgroundTasks} until it returns false. */
+  public CompletableFuture<Boolean> runInBackground(BooleanSupplier step) {
+    var completion = new CompletableFuture<Boolean>();
+    environment.execute(() ->
+        backgroundTasks.addTask(() -> {
+          boolean isRunning = step.getAsBoolean();
+          if (!isRunning) {
+            completion.complete(true);
+          }
+          return isRunning;
+        }));
+    return completion;
   }
 
   public String getTopicName() {

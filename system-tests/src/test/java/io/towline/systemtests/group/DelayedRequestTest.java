@@ -241,7 +241,8 @@ class DelayedRequestTest {
         ExecutorService executor = Executors.newSingleThreadExecutor()) {
       var response =
           executor.submit(() -> connection.send(createOffsetCommit(2), KAFKA_PYTHON_VERSION));
-      Thread.sleep(500);
+      // Close to kafka-python's default request_timeout_ms.
+      Thread.sleep(26_000);
       movePartition(GroupCoordinator.TOPIC, BROKER_ID);
 
       assertThat(response.get().topics().getFirst().partitions().getFirst().errorCode()).isZero();

@@ -158,6 +158,20 @@ class TransactionTest {
 
   private static List<String> listOngoingIds(Admin lister) throws Exception {
     var options = new ListTransactionsOptions().filterStates(List.of(TransactionState.ONGOING));
+    return listIds(lister, options);
+  }
+
+  @Test
+  void listsTheIdsThatMatchAPattern() throws Exception {
+    cluster.getAdmin().fenceProducers(List.of("pattern-1", "pattern-x")).all().get();
+
+    var options = new ListTransactionsOptions().filterOnTransactionalIdPattern("pattern-[0-9]");
+
+    assertThat(listIds(cluster.getAdmin(), options)).containsOnly("pattern-1");
+  }
+
+  private static List<String> listIds(Admin lister, ListTransactionsOptions options)
+      throws Exception {
     return lister.listTransactions(options).all().get().stream()
         .map(TransactionListing::transactionalId)
         .toList();

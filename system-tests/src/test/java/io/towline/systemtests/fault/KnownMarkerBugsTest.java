@@ -1,0 +1,41 @@
+package io.towline.systemtests.fault;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.towline.protocol.ErrorCode;
+import io.towline.testkit.Distribution;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Open bugs. The final assertion of each test is the correct behavior, and is expected to fail. */
+@NeedsCompiler
+class KnownMarkerBugsTest {
+  @TempDir Path directory;
+
+  // journal/bug-T-15-marker-to-deleted-topic.md
+  @Test
+  void commitsInTheRecreatedTopicUnderALaggingStockCoordinator() throws Exception {
+    checkCommit(Distribution.STOCK_4_4, Distribution.TOWLINE, /* isVerifying= */ true);
+  }
+
+  // journal/bug-T-15-marker-to-deleted-topic.md
+  @Test
+  void commitsInTheRecreatedTopicOfAStockLeaderWithoutVerification() throws Exception {
+    checkCommit(Distribution.TOWLINE, Distribution.STOCK_4_4, /* isVerifying= */ false);
+  }
+
+  private void checkCommit(Distribution coordinator, Distribution leader, boolean isVerifying)
+      throws Exception {
+    try (var topic = new RecreatedTopicFixture(directory, coordinator, leader, isVerifying)) {
+      topic.recreateOnOtherBroker();
+      topic.cluster.waitUntil("the record", () -> topic.writeRecord() == ErrorCode.NONE);
+      topic.commitTransaction();
+
+      boolean isOpen = topic.hasOpenTransaction();
+
+      assertThatThrownBy(() -> assertThat(isOpen).isFalse()).isInstanceOf(AssertionError.class);
+    }
+  }
+}
