@@ -5,3 +5,4 @@
 - **Fix.** It removes the bootstrap records if any of their feature levels is above the cluster's.
 - **Test.** `BootstrapCleanerTest`.
 - **Cost.** None.
+- **Same kind.** A SCRAM user that only the bootstrap records had survived the rollback too, and now causes their removal.

@@ -16,3 +16,14 @@
   that is restored with its memory does not start again, and has the same generation.
   Beside a stock voter no fix is possible: it and the original have the disks and messages of a plain restart of both, after which they must elect.
 - **Expected to fail:** `KnownQuorumBugsTest.supersededDirectoryElectsNoLaggingStockVoter`.
+
+An independent check of the fix found four gaps. `OutdatedWitnessTest` has a test for each.
+
+| Gap | Fix |
+|---|---|
+| A reformatted voter confirmed the superseded directory | A recovering voter's answer counts only once every voter has answered |
+| `quorum trust` accepted that directory | It is marked as incomplete |
+| A removed directory with a dynamic voter's id superseded that voter | Only a directory in the voter set has a generation |
+| A voter that was upgraded from 0.2.0 knew no generation | It stores those in the answers to its own check |
+
+A voter that recovers from a lost disk while the copy is down does not learn the copy's generation. That needs five voters and was not fixed.

@@ -6,3 +6,6 @@
 - **Fix:** After a write of its vote that took over 250 ms, a node starts a new timeout, extended by that write's duration.
 - **Test:** `ElectionTest.electsAlthoughEveryDiskIsSlow`.
 - **Cost:** Such a node repeats a failed election later. A write that takes longer than `controller.quorum.request.timeout.ms` still needs a higher value.
+- **Same kind:** An independent check found that with more than a bare majority, rivals deposed each new leader, because a voter deferred
+  for only 250 ms. After a write of over 100 ms it now defers for six times that, at most 4 s
+  (`ElectionTest.fiveVotersWithSlowDisksNeedFewElections`). A failover right after a slow write can start that much later.

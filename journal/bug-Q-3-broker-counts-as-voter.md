@@ -22,3 +22,7 @@ answer is not INVALID_VOTER_KEY (`VoterKeyCheck`). The result lasts for the proc
   Verifying each connection would cover that, and was not built: a voter that restarts at a new address would be ready but not count
   until the leader resolves its name again, so a rolling restart could lose the majority.
 - **Expected to fail:** `KnownQuorumBugsTest.stockBrokerOnTheDirectoryOfAVerifiedVoterCompletesNoMajority`.
+
+An independent check found that a voter at a new address then never counted, so a rolling change of addresses stopped the quorum. Its
+UpdateRaftVoter, which no broker sends, now verifies it too (`VoterAddressTest.staticVoterCountsAlthoughItsLeaderCannotConnectToIt`).
+Stock 3.9 and 4.0 send none in a static quorum.

@@ -1,5 +1,8 @@
 package io.towline.controller;
 
+import io.towline.protocol.metadata.UserScramCredentialRecord;
+import io.towline.protocol.metadata.MetadataRecord;
+import io.towline.metadata.MetadataImage;
 import io.towline.metadata.feature.Feature;
 import io.towline.metadata.log.RecordFraming;
 import io.towline.node.follower.MetadataListener;
@@ -10,8 +13,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 
 /**
- * Removes the unused bootstrap records of a controller that was formatted with a higher level of a
- * feature than its cluster has. Stock 3.9 and 4.0 would replay them as state.
+ * Removes the unused bootstrap records of a controller that was formatted with a higher feature level
+ * than its cluster has, or with another user. Stock 3.9 and 4.0 would replay them as state.
  */
 public final class BootstrapCleaner implements MetadataListener {
   private final RaftNode raft;
@@ -27,18 +30,25 @@ public final class BootstrapCleaner implements MetadataListener {
       return;
     }
     isChecked = true;
-    boolean hasHigherLevel =
-        RecordFraming.readBatches(raft.getBootstrapBatches()).stream()
-            .anyMatch(record ->
-                record instanceof FeatureLevelRecord feature
-                    && !feature.name().equals(Feature.KRAFT.featureName())
-                    && feature.featureLevel() > update.image().features().getLevel(feature.name()));
-    if (hasHigherLevel) {
+    if (RecordFraming.readBatches(raft.getBootstrapBatches()).stream()
+        .anyMatch(record -> addsState(record, update.image()))) {
       try {
         raft.removeBootstrapBatches();
       } catch (IOException e) {
         throw new UncheckedIOException("Cannot rewrite the bootstrap snapshot", e);
       }
     }
+  }
+
+  /** Returns whether {@code image} may lack a later record that replaces {@code record}. */
+  private static boolean addsState(MetadataRecord record, MetadataImage image) {
+    return switch (record) {
+      case FeatureLevelRecord feature ->
+          !feature.name().equals(Feature.KRAFT.featureName())
+              && feature.featureLevel() > image.features().getLevel(feature.name());
+      case UserScramCredentialRecord user ->
+          image.credentials().getScramCredential(user.name(), user.mechanism()) == null;
+      default -> false;
+    };
   }
 }

@@ -1,5 +1,7 @@
 package io.towline.controller;
 
+import io.towline.protocol.metadata.UserScramCredentialRecord;
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.metadata.MetadataImage;
@@ -22,8 +24,19 @@ class BootstrapCleanerTest {
   @CsvSource({"2, 0, true", "2, 2, false", "1, 2, false"})
   void removesRecordsWithAHigherLevelThanTheCluster(
       short formattedLevel, short clusterLevel, boolean isRemoved) {
-    ByteBuffer batch =
-        MetadataBatchBuilder.encode(listFeatures(formattedLevel), MetadataVersion.LATEST, 0);
+    assertThat(removesRecords(listFeatures(formattedLevel), clusterLevel)).isEqualTo(isRemoved);
+  }
+
+  @Test
+  void removesRecordsWithAUserThatTheClusterLacks() {
+    byte[] key = {1};
+    var user = new UserScramCredentialRecord("formatted", (byte) 1, key, key, key, 4096);
+
+    assertThat(removesRecords(List.of(user), (short) 0)).isTrue();
+  }
+
+  private static boolean removesRecords(List<MetadataRecord> formatted, short clusterLevel) {
+    ByteBuffer batch = MetadataBatchBuilder.encode(formatted, MetadataVersion.LATEST, 0);
     var methodNames = new ArrayList<String>();
     var raft =
         (RaftNode)
@@ -39,7 +52,7 @@ class BootstrapCleanerTest {
 
     new BootstrapCleaner(raft).handleUpdate(new MetadataUpdate(builder.build(), 0, true));
 
-    assertThat(methodNames.contains("removeBootstrapBatches")).isEqualTo(isRemoved);
+    return methodNames.contains("removeBootstrapBatches");
   }
 
   private static List<MetadataRecord> listFeatures(short transactionVersion) {

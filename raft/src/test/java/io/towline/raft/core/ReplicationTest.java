@@ -279,10 +279,10 @@ class ReplicationTest {
   @CsvSource({
     "40000000, 100, -1, INVALID_REQUEST",
     "40000000, 100, 5, NONE",
-    "40000000, 2, -1, NONE",
+    "40000000, 2, -1, INVALID_REQUEST",
     "2000, 100, -1, NONE"
   })
-  void haltsAStartingStockObserverWithRecordsThatAForcedRecoveryDiscarded(
+  void haltsAStartingStockNodeWithRecordsThatAForcedRecoveryDiscarded(
       int epoch, int senderId, long highWatermark, ErrorCode expectedError) {
     ScriptedReplica leader = start(new ElectionState(epoch - 1, -1, null), false);
     leader.grantVotes(_ -> true);

@@ -395,6 +395,21 @@ class ElectionTest {
     quorum.commitRecord();
   }
 
+  @Test
+  void fiveVotersWithSlowDisksNeedFewElections() {
+    for (int seed = 0; seed < 10; seed++) {
+      var quorum = new ScriptedQuorum(ClusterSpec.create(5), seed);
+      quorum.cluster.getNodes().forEach(node -> node.getMachine().setDiskLatencyUs(600_000));
+      quorum.waitForConvergence();
+      int epoch = quorum.getEpoch();
+
+      quorum.getLeader().kill();
+      quorum.commitRecord();
+
+      assertThat(quorum.getEpoch()).as("seed %d", seed).isLessThanOrEqualTo(epoch + 2);
+    }
+  }
+
   private static ErrorCode transfer(ScriptedQuorum quorum, int successorId) {
     QuorumNode leader = quorum.getLeader();
     EndQuorumEpochResponse response =

@@ -1,5 +1,12 @@
 package io.towline.simulator.quorum;
 
+import io.towline.protocol.Uuid;
+import io.towline.protocol.message.fetch.FetchResponse;
+import io.towline.protocol.message.fetch.FetchRequestBuilder;
+import io.towline.protocol.message.fetch.FetchRequest;
+import io.towline.raft.core.wire.QuorumRequests;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.protocol.record.RecordBatch;
@@ -164,9 +171,97 @@ class OutdatedWitnessTest {
 
     assertThat(quorum.cluster.findLeader()).isNull();
     assertThat(moved.getView().recoveryPhase()).isEqualTo(RecoveryPhase.SURVEYING);
+    moved.kill();
+    assertThatThrownBy(moved::trustDirectory).hasMessageContaining("cannot be trusted");
     leader.start();
     quorum.cluster.startAll();
     quorum.waitForConvergence();
+  }
+
+  @Test
+  void reformattedVoterDoesNotConfirmASupersededDirectory() {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(5));
+    quorum.waitForConvergence();
+    List<QuorumNode> followers = quorum.getFollowers();
+    QuorumNode moved = followers.get(0);
+    QuorumNode reformatted = followers.get(1);
+    QuorumNode lagging = followers.get(2);
+    QuorumNode absent = followers.get(3);
+    absent.kill();
+    List<MemoryDisk.Backup> original = startOnCopy(quorum, moved);
+    lagging.kill();
+    quorum.commitRecord();
+    quorum.cluster.getNodes().forEach(QuorumNode::kill);
+    original.forEach(moved::restore);
+    reformatted.reformat(true);
+
+    List.of(reformatted, absent, moved).forEach(QuorumNode::start);
+    quorum.runFor(6000);
+    lagging.start();
+    quorum.runFor(20_000);
+
+    assertThat(moved.getView().recoveryPhase().isRecovering()).isTrue();
+  }
+
+  @Test
+  void voterWithoutStoredGenerationsLearnsThemAtItsStart() {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(3));
+    quorum.waitForConvergence();
+    QuorumNode moved = quorum.getFollowers().getFirst();
+    QuorumNode upgraded = quorum.getFollowers().getLast();
+    List<MemoryDisk.Backup> original = startOnCopy(quorum, moved);
+    Path path =
+        MetadataPaths.getPartitionDirectory(QuorumNode.METADATA_DIRECTORY)
+            .resolve("towline-generations");
+    // Only the line of the upgraded voter remains, since no peer may know a later one.
+    upgraded.changeDisk(
+        "remove the generations",
+        disk -> disk.replace(path, (upgraded.getId() + " 9000000000000\n").getBytes(US_ASCII)));
+    upgraded.start();
+    quorum.runFor(1000);
+    quorum.cluster.getNodes().forEach(QuorumNode::kill);
+
+    original.forEach(moved::restore);
+    List.of(moved, upgraded).forEach(QuorumNode::start);
+    quorum.runFor(5000);
+
+    assertThat(moved.getView().recoveryPhase().isRecovering()).isTrue();
+  }
+
+  @Test
+  void directoryThatIsNoVoterSupersedesNoVoter() {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(3).withDynamicVoters(0, false));
+    quorum.waitForConvergence();
+    QuorumNode leader = quorum.getLeader();
+    QuorumNode voter = quorum.getFollowers().getFirst();
+    quorum.getFollowers().getLast().kill();
+    FetchRequest probe =
+        new QuorumRequests(quorum.cluster.createRaftConfig(voter)).buildRecoveryProbe(1L << 50, false);
+    FetchRequest.Topic topic = probe.topics().getFirst();
+    FetchRequest.Partition partition =
+        new FetchRequestBuilder.Partition(topic.partitions().getFirst())
+            .setReplicaDirectoryId(new Uuid(7, 7))
+            .build();
+    var topics = List.of(new FetchRequest.Topic("", topic.topicId(), List.of(partition)));
+    quorum.call(leader, new FetchRequestBuilder(probe).setTopics(topics).build(), FetchResponse.class);
+
+    voter.kill();
+    voter.start();
+
+    quorum.commitRecord();
+  }
+
+  /** Lets {@code node} recover without its witness, and returns its former directory and witness. */
+  private static List<MemoryDisk.Backup> startOnCopy(ScriptedQuorum quorum, QuorumNode node) {
+    node.kill();
+    List<MemoryDisk.Backup> original =
+        List.of(
+            node.createBackup(QuorumNode.METADATA_DIRECTORY),
+            node.createBackup(QuorumNode.WITNESS_DIRECTORY));
+    node.deleteWitness();
+    node.start();
+    quorum.waitUntil(() -> node.getView().recoveryStatus() == null);
+    return original;
   }
 
   private static void commitAndLoseRecord(ScriptedQuorum quorum, QuorumNode node, Loss loss) {

@@ -1,5 +1,6 @@
 package io.towline.simulator.quorum;
 
+import io.towline.protocol.message.quorum.BeginQuorumEpochRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.protocol.ErrorCode;
@@ -143,6 +144,25 @@ class VoterAddressTest {
     quorum.cluster.startAll();
 
     quorum.waitForConvergence();
+  }
+
+  @Test
+  void staticVoterCountsAlthoughItsLeaderCannotConnectToIt() {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(3));
+    quorum.waitForConvergence();
+    QuorumNode moved = quorum.getFollowers().getFirst();
+    QuorumNode other = quorum.getFollowers().getLast();
+    int epoch = quorum.getEpoch();
+    moved.reformat(true);
+    quorum.network.block(message ->
+        message.destinationId() == moved.getId() && message.body() instanceof BeginQuorumEpochRequest);
+    moved.start();
+    quorum.waitForConvergence();
+
+    other.kill();
+
+    quorum.commitRecord();
+    assertThat(quorum.getEpoch()).isEqualTo(epoch);
   }
 
   @Test

@@ -197,14 +197,13 @@ public final class FetchPolicy {
   }
 
   /**
-   * Returns whether a starting observer holds records that a forced recovery has discarded. Stock
+   * Returns whether a starting node holds records that a forced recovery has discarded. Stock
    * would truncate them, but load its snapshot of them and skip the new records at those offsets.
    * INVALID_REQUEST halts it instead, whereas Towline acts on the divergence in that response.
    */
   private static boolean mayLoadDiscardedSnapshot(
       QuorumView view, FetchCall call, LogPosition divergence) {
-    return !isVoter(view, call.replicaKey())
-        && (call.version() < FetchCall.HIGH_WATERMARK_VERSION || call.reportsNoHighWatermark())
+    return (call.version() < FetchCall.HIGH_WATERMARK_VERSION || call.reportsNoHighWatermark())
         && divergence.endOffset() < Math.min(call.fetchOffset(), view.log().endOffset())
         && ForcedRecord.isForcedEpoch(
             view.log().epochs().getEpochAt(divergence.endOffset()), divergence.epoch());

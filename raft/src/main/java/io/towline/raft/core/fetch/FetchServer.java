@@ -74,11 +74,11 @@ public final class FetchServer {
     FetchCall call = FetchCall.parse(request, inbound.version(), inbound.listenerName());
     GenerationReport report =
         call.isProbe() && fetchPolicy.isAddressed(call) ? GenerationReport.read(request) : null;
-    if (report != null) {
+    if (report != null && context.tracksGeneration(report.sender())) {
       context
           .generations()
           .recordGeneration(
-              report.nodeId(), report.generation(), () -> answerReport(inbound, call, report));
+              report.sender().nodeId(), report.generation(), () -> answerReport(inbound, call, report));
       return;
     }
     QuorumView view = replica.getView();
@@ -151,7 +151,7 @@ public final class FetchServer {
             ProbeAnswer.addGenerations(
                 reply.response(),
                 generations.getLocalGeneration(),
-                generations.getGeneration(report.nodeId())));
+                generations.getGeneration(report.sender().nodeId())));
   }
 
   private void recordSender(QuorumView view, FetchCall call, FetchRequest request) {

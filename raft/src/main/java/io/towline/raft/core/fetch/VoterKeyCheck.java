@@ -1,5 +1,7 @@
 package io.towline.raft.core.fetch;
 
+import io.towline.raft.core.state.Leader;
+import io.towline.raft.core.model.Voter;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.quorum.BeginQuorumEpochResponse;
@@ -48,6 +50,12 @@ final class VoterKeyCheck {
    * Otherwise asks the voter's address, if a request is due. Only the leader may call it.
    */
   boolean verifySender(ReplicaKey voterKey, ReplicaKey sender) {
+    // Only a controller sends UpdateRaftVoter, and it may have moved to an unknown address.
+    Voter reported =
+        replica.getRole() instanceof Leader leader ? leader.getReportedVoters().get(sender.nodeId()) : null;
+    if (reported != null && reported.key().equals(sender)) {
+      verifiedDirectoryIds.put(sender.nodeId(), sender.directoryId());
+    }
     if (voterKey.equals(sender)
         || sender.directoryId().equals(verifiedDirectoryIds.get(sender.nodeId()))) {
       return true;
@@ -94,7 +102,7 @@ final class VoterKeyCheck {
   private void warnUnverified(ReplicaKey sender, Endpoint endpoint, String result) {
     if (warningTimer.tryAcquire(context.clock())) {
       LOG.warn(
-          "A node with node.id={} and directory.id={} does not count toward the quorum: that voter's address {}:{} has not confirmed the directory id ({}). If it is a broker, change its node.id.",
+          "A node with node.id={} and directory.id={} does not count toward the quorum: that voter's address {}:{} has not confirmed the directory id ({}). If it is a broker, change its node.id. If it is that voter, correct controller.quorum.voters.",
           sender.nodeId(),
           sender.directoryId(),
           endpoint.host(),

@@ -24,6 +24,9 @@ final class GenerationCheck {
   private final Replica replica;
   private final Set<Integer> confirmingIds = new HashSet<>();
 
+  /** Also has the recovering voters, which may have lost a generation that they had stored. */
+  private final Set<Integer> answeredIds = new HashSet<>();
+
   /** On the lane of {@link StartupCheck}, so that each voter answers this check first. */
   private final RequestTracker requests;
 
@@ -34,6 +37,7 @@ final class GenerationCheck {
     this.replica = replica;
     requests = context.createTracker(OutboundRequest.Lane.FETCH);
     confirmingIds.add(context.config().localId());
+    answeredIds.add(context.config().localId());
     replica.setGenerationConfirmed(false);
   }
 
@@ -42,6 +46,7 @@ final class GenerationCheck {
     VoterSet voterSet = context.getVoterSet();
     if (replica.getRecoveryPhase().isRecovering()
         || context.clock().hasExpired(deadlineMs)
+        || (voterSet.size() > 0 && answeredIds.containsAll(voterSet.listIds()))
         || voterSet.listIds().stream().filter(confirmingIds::contains).count()
             >= voterSet.getMajoritySize()) {
       replica.setGenerationConfirmed(true);
@@ -82,15 +87,19 @@ final class GenerationCheck {
       return;
     }
     requests.delayNextRequest(targetId, Prober.RETRY_INTERVAL_MS);
+    context.recordSenderGeneration(answer);
     int senderId = answer.senderId() < 0 ? targetId : answer.senderId();
     long localGeneration = context.generations().getLocalGeneration();
     if (answer.receiverGeneration() <= localGeneration) {
-      confirmingIds.add(senderId);
+      answeredIds.add(senderId);
+      if (!answer.isRecovering()) {
+        confirmingIds.add(senderId);
+      }
     } else if (!replica.getRecoveryPhase().isRecovering()) {
       replica.beginRecovery(
           "node %d knows generation %d of this node, which has run on another directory since this one's generation %d"
               .formatted(senderId, answer.receiverGeneration(), localGeneration),
-          Witness.Status.UNVERIFIED);
+          Witness.Status.INCOMPLETE);
     }
   }
 }

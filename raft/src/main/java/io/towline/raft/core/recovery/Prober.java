@@ -169,8 +169,7 @@ final class Prober {
       return;
     }
     requests.delayNextRequest(nodeId, RETRY_INTERVAL_MS);
-    // This node may have lost the generations that it had stored.
-    context.generations().recordGeneration(answer.senderId(), answer.senderGeneration(), () -> {});
+    context.recordSenderGeneration(answer);
     scope.recordAnswer(answer);
     onAnswer.accept(answer);
     replica.observeLeader(answer.hint());

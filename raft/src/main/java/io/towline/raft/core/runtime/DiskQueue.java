@@ -18,6 +18,8 @@ public final class DiskQueue {
   private final ReplicaClock clock;
   private final Deque<Pending> pending = new ArrayDeque<>();
 
+  private long lastWriteMs;
+
   public DiskQueue(RaftEffects effects, ReplicaClock clock) {
     this.effects = effects;
     this.clock = clock;
@@ -44,8 +46,16 @@ public final class DiskQueue {
       boolean isRead =
           completed.task instanceof DiskTask.ReadLog
               || completed.task instanceof DiskTask.ReadSnapshot;
+      if (completed.task instanceof DiskTask.Append || completed.task instanceof DiskTask.WriteElection) {
+        lastWriteMs = clock.getNowMs() - completed.submitTimeMs;
+      }
       completed.continuation.accept(isRead ? result.reads().get(readIndex++) : NO_BYTES);
     }
+  }
+
+  /** Returns how long the last append or write of the election state took. */
+  public long getLastWriteMs() {
+    return lastWriteMs;
   }
 
   /** Returns for how long the oldest task has been pending, or 0. */

@@ -1,5 +1,6 @@
 package io.towline.raft.core.state;
 
+import io.towline.raft.core.runtime.DiskQueue;
 import io.towline.raft.core.model.RaftConfig;
 import io.towline.raft.core.runtime.ReplicaClock;
 import java.util.random.RandomGenerator;
@@ -18,7 +19,14 @@ public final class ElectionTimer {
   private static final int BACKOFF_BASE_MS = 50;
   private static final int MAX_BACKOFF_SHIFT = 10;
 
+  /** A faster write leaves another voter enough of {@link #DEFERRAL_MS}. */
+  private static final int SLOW_WRITE_MS = 100;
+
+  /** The candidate and its voters write a vote and then a leader, and each write has two syncs. */
+  private static final int WRITES_PER_ELECTION = 6;
+
   private final ReplicaClock clock;
+  private final DiskQueue disk;
   private final RandomGenerator random;
   private final RaftConfig.Timeouts timeouts;
   private long deadlineMs;
@@ -26,8 +34,9 @@ public final class ElectionTimer {
   private int lostRoundCount;
   private boolean hasDeferred;
 
-  ElectionTimer(ReplicaClock clock, RandomGenerator random, RaftConfig.Timeouts timeouts) {
+  ElectionTimer(ReplicaClock clock, DiskQueue disk, RandomGenerator random, RaftConfig.Timeouts timeouts) {
     this.clock = clock;
+    this.disk = disk;
     this.random = random;
     this.timeouts = timeouts;
   }
@@ -59,7 +68,7 @@ public final class ElectionTimer {
 
   /** Waits for the election of a preferred voter, and then in proportion to {@code rank}. */
   public void startDeferred(int rank) {
-    earliestStartMs = clock.getNowMs() + DEFERRAL_MS;
+    earliestStartMs = clock.getNowMs() + getDeferralMs();
     deadlineMs = earliestStartMs + (long) rank * STAGGER_MS;
   }
 
@@ -75,7 +84,7 @@ public final class ElectionTimer {
    * Ends the current round soon: a denial suggests that silent voters will not complete a majority.
    */
   public void shortenRound() {
-    deadlineMs = Math.min(deadlineMs, clock.getNowMs() + DEFERRAL_MS);
+    deadlineMs = Math.min(deadlineMs, clock.getNowMs() + getDeferralMs());
   }
 
   /** Starts as soon as allowed, because this node's log is ahead of a campaigning voter's. */
@@ -106,6 +115,14 @@ public final class ElectionTimer {
     earliestStartMs = 0;
     lostRoundCount = 0;
     hasDeferred = false;
+  }
+
+  /** The other voters' disks may be as slow as this one. */
+  private long getDeferralMs() {
+    long writeMs = disk.getLastWriteMs();
+    return writeMs < SLOW_WRITE_MS
+        ? DEFERRAL_MS
+        : Math.max(DEFERRAL_MS, Math.min(WRITES_PER_ELECTION * writeMs, 2L * timeouts.requestMs()));
   }
 
   void clearDeadline() {

@@ -52,7 +52,7 @@ public final class Replica {
     this.context = context;
     config = context.config();
     log = context.log();
-    timer = new ElectionTimer(context.clock(), context.random(), config.timeouts());
+    timer = new ElectionTimer(context.clock(), context.disk(), context.random(), config.timeouts());
     roleRequests = context.createTracker(OutboundRequest.Lane.CONTROL);
     electionWriter = new ElectionWriter(context, stored);
     if (stored.epoch() < log.getEnd().epoch()) {

@@ -1,5 +1,7 @@
 package io.towline.raft.core.state;
 
+import io.towline.raft.core.wire.ProbeAnswer;
+import io.towline.raft.core.model.ReplicaKey;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.raft.core.io.OutboundRequest;
@@ -55,6 +57,21 @@ public record ReplicaContext(
 
   public boolean isVoter() {
     return config.canVote() && getVoterSet().contains(config.localKey());
+  }
+
+  /**
+   * Returns whether a recovery of {@code key} supersedes the voter with its node id. In a dynamic
+   * quorum, another directory with that id is only an observer.
+   */
+  public boolean tracksGeneration(ReplicaKey key) {
+    return log.getVoterHistory().kraftVersion() == 0 || getVoterSet().contains(key);
+  }
+
+  /** Stores the generation of the sender of {@code answer}, which this node may have lost. */
+  public void recordSenderGeneration(ProbeAnswer answer) {
+    if (tracksGeneration(answer.getSenderKey())) {
+      generations.recordGeneration(answer.senderId(), answer.senderGeneration(), () -> {});
+    }
   }
 
   /** Returns the address on which this node reaches {@code voter}; null for itself or if none. */

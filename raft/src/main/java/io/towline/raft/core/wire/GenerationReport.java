@@ -1,5 +1,6 @@
 package io.towline.raft.core.wire;
 
+import io.towline.raft.core.model.ReplicaKey;
 import io.towline.protocol.message.fetch.FetchRequest;
 import org.jspecify.annotations.Nullable;
 
@@ -7,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * The sender of a {@link QuorumRequests#buildRecoveryProbe} and its generation. They travel in the
  * fields that a health probe uses for its {@link HealthReport}.
  */
-public record GenerationReport(int nodeId, long generation) {
+public record GenerationReport(ReplicaKey sender, long generation) {
   /** Far above any time in milliseconds, and low enough that no increment overflows. */
   private static final long MAX_GENERATION = 1L << 56;
 
@@ -20,6 +21,6 @@ public record GenerationReport(int nodeId, long generation) {
             || partition.logStartOffset() < 0
             || partition.logStartOffset() > MAX_GENERATION
         ? null
-        : new GenerationReport(partition.partitionMaxBytes(), partition.logStartOffset());
+        : new GenerationReport(new ReplicaKey(partition.partitionMaxBytes(), partition.replicaDirectoryId()), partition.logStartOffset());
   }
 }

@@ -138,8 +138,8 @@ public final class QuorumRequests {
   public FetchRequest buildRecoveryProbe(long generation, boolean hasAddress) {
     Endpoint local = Endpoint.find(config.localEndpoints(), config.listenerName());
     String address = local == null || !hasAddress ? "" : local.host() + ":" + local.port();
-    return buildFetch(
-        ANONYMOUS, 0, LogPosition.ORIGIN, -1, 0, generation, config.localId(), address);
+    var sender = new ReplicaKey(ANONYMOUS.nodeId(), config.localKey().directoryId());
+    return buildFetch(sender, 0, LogPosition.ORIGIN, -1, 0, generation, config.localId(), address);
   }
 
   /** Returns the address in a request from {@link #buildRecoveryProbe} of this cluster, or null. */
