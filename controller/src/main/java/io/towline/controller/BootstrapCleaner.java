@@ -1,20 +1,20 @@
 package io.towline.controller;
 
-import io.towline.protocol.metadata.UserScramCredentialRecord;
-import io.towline.protocol.metadata.MetadataRecord;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.feature.Feature;
 import io.towline.metadata.log.RecordFraming;
 import io.towline.node.follower.MetadataListener;
 import io.towline.node.follower.MetadataUpdate;
 import io.towline.protocol.metadata.FeatureLevelRecord;
+import io.towline.protocol.metadata.MetadataRecord;
+import io.towline.protocol.metadata.UserScramCredentialRecord;
 import io.towline.raft.RaftNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 
 /**
- * Removes the unused bootstrap records of a controller that was formatted with a higher feature level
- * than its cluster has, or with another user. Stock 3.9 and 4.0 would replay them as state.
+ * Removes the unused bootstrap records of a controller that was formatted with a higher feature
+ * level than its cluster has, or with another user. Stock 3.9 and 4.0 would replay them as state.
  */
 public final class BootstrapCleaner implements MetadataListener {
   private final RaftNode raft;

@@ -1,7 +1,5 @@
 package io.towline.controller;
 
-import io.towline.protocol.metadata.UserScramCredentialRecord;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.metadata.MetadataImage;
@@ -11,11 +9,13 @@ import io.towline.metadata.log.MetadataBatchBuilder;
 import io.towline.node.follower.MetadataUpdate;
 import io.towline.protocol.metadata.FeatureLevelRecord;
 import io.towline.protocol.metadata.MetadataRecord;
+import io.towline.protocol.metadata.UserScramCredentialRecord;
 import io.towline.raft.RaftNode;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 

@@ -1,17 +1,17 @@
 package io.towline.simulator.quorum;
 
-import io.towline.protocol.Uuid;
-import io.towline.protocol.message.fetch.FetchResponse;
-import io.towline.protocol.message.fetch.FetchRequestBuilder;
-import io.towline.protocol.message.fetch.FetchRequest;
-import io.towline.raft.core.wire.QuorumRequests;
 import static java.nio.charset.StandardCharsets.US_ASCII;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.towline.protocol.Uuid;
+import io.towline.protocol.message.fetch.FetchRequest;
+import io.towline.protocol.message.fetch.FetchRequestBuilder;
+import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.raft.LogPosition;
 import io.towline.raft.core.model.RecoveryPhase;
+import io.towline.raft.core.wire.QuorumRequests;
 import io.towline.raft.disk.MetadataPaths;
 import io.towline.simulator.disk.MemoryDisk;
 import io.towline.storage.disk.DiskFile;
@@ -236,14 +236,16 @@ class OutdatedWitnessTest {
     QuorumNode voter = quorum.getFollowers().getFirst();
     quorum.getFollowers().getLast().kill();
     FetchRequest probe =
-        new QuorumRequests(quorum.cluster.createRaftConfig(voter)).buildRecoveryProbe(1L << 50, false);
+        new QuorumRequests(quorum.cluster.createRaftConfig(voter))
+            .buildRecoveryProbe(1L << 50, false);
     FetchRequest.Topic topic = probe.topics().getFirst();
     FetchRequest.Partition partition =
         new FetchRequestBuilder.Partition(topic.partitions().getFirst())
             .setReplicaDirectoryId(new Uuid(7, 7))
             .build();
     var topics = List.of(new FetchRequest.Topic("", topic.topicId(), List.of(partition)));
-    quorum.call(leader, new FetchRequestBuilder(probe).setTopics(topics).build(), FetchResponse.class);
+    quorum.call(
+        leader, new FetchRequestBuilder(probe).setTopics(topics).build(), FetchResponse.class);
 
     voter.kill();
     voter.start();
@@ -251,7 +253,9 @@ class OutdatedWitnessTest {
     quorum.commitRecord();
   }
 
-  /** Lets {@code node} recover without its witness, and returns its former directory and witness. */
+  /**
+   * Lets {@code node} recover without its witness, and returns its former directory and witness.
+   */
   private static List<MemoryDisk.Backup> startOnCopy(ScriptedQuorum quorum, QuorumNode node) {
     node.kill();
     List<MemoryDisk.Backup> original =

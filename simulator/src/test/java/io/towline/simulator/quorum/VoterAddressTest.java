@@ -1,12 +1,12 @@
 package io.towline.simulator.quorum;
 
-import io.towline.protocol.message.quorum.BeginQuorumEpochRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchResponse;
+import io.towline.protocol.message.quorum.BeginQuorumEpochRequest;
 import io.towline.protocol.message.quorum.DescribeQuorumRequest;
 import io.towline.protocol.message.quorum.DescribeQuorumResponse;
 import io.towline.protocol.message.quorum.EndQuorumEpochResponse;
@@ -155,7 +155,8 @@ class VoterAddressTest {
     int epoch = quorum.getEpoch();
     moved.reformat(true);
     quorum.network.block(message ->
-        message.destinationId() == moved.getId() && message.body() instanceof BeginQuorumEpochRequest);
+        message.destinationId() == moved.getId()
+            && message.body() instanceof BeginQuorumEpochRequest);
     moved.start();
     quorum.waitForConvergence();
 

@@ -147,12 +147,22 @@ public final class VoteHandler {
         switch (replica.getRole()) {
           case Leader _ -> true;
           case Follower follower -> follower.hasLeaderContact();
-          case Role.Unattached _, Role.Prospective _, Role.Candidate _, Role.Resigned _ -> false;
+          case Role.Unattached _, Role.Candidate _ -> isElectionSlow();
+          case Role.Prospective _, Role.Resigned _ -> false;
         };
     if (!hasLeader) {
       coordinateRounds(candidateId, logComparison);
     }
     return !hasLeader && logComparison >= 0;
+  }
+
+  /** Returns whether this node has voted in an election that slow writes may still complete. */
+  private boolean isElectionSlow() {
+    return replica.getElection().votedKey() != null
+        && replica.getElection().leaderId() < 0
+        && (context.outbox().isWithholding() || !replica.getTimer().hasExpired())
+        && Math.max(context.disk().getLastWriteMs(), context.disk().getStallMs())
+            >= ElectionTimer.SLOW_WRITE_MS;
   }
 
   /**

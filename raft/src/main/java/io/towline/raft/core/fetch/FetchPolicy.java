@@ -197,8 +197,8 @@ public final class FetchPolicy {
   }
 
   /**
-   * Returns whether a starting node holds records that a forced recovery has discarded. Stock
-   * would truncate them, but load its snapshot of them and skip the new records at those offsets.
+   * Returns whether a starting node holds records that a forced recovery has discarded. Stock would
+   * truncate them, but load its snapshot of them and skip the new records at those offsets.
    * INVALID_REQUEST halts it instead, whereas Towline acts on the divergence in that response.
    */
   private static boolean mayLoadDiscardedSnapshot(

@@ -78,7 +78,9 @@ public final class FetchServer {
       context
           .generations()
           .recordGeneration(
-              report.sender().nodeId(), report.generation(), () -> answerReport(inbound, call, report));
+              report.sender().nodeId(),
+              report.generation(),
+              () -> answerReport(inbound, call, report));
       return;
     }
     QuorumView view = replica.getView();

@@ -1,15 +1,15 @@
 package io.towline.raft.core.fetch;
 
-import io.towline.raft.core.state.Leader;
-import io.towline.raft.core.model.Voter;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.quorum.BeginQuorumEpochResponse;
 import io.towline.raft.core.io.OutboundRequest;
 import io.towline.raft.core.model.Endpoint;
 import io.towline.raft.core.model.ReplicaKey;
+import io.towline.raft.core.model.Voter;
 import io.towline.raft.core.runtime.RequestTracker;
 import io.towline.raft.core.runtime.WarningTimer;
+import io.towline.raft.core.state.Leader;
 import io.towline.raft.core.state.Replica;
 import io.towline.raft.core.state.ReplicaContext;
 import io.towline.raft.core.wire.LeaderHint;
@@ -52,7 +52,9 @@ final class VoterKeyCheck {
   boolean verifySender(ReplicaKey voterKey, ReplicaKey sender) {
     // Only a controller sends UpdateRaftVoter, and it may have moved to an unknown address.
     Voter reported =
-        replica.getRole() instanceof Leader leader ? leader.getReportedVoters().get(sender.nodeId()) : null;
+        replica.getRole() instanceof Leader leader
+            ? leader.getReportedVoters().get(sender.nodeId())
+            : null;
     if (reported != null && reported.key().equals(sender)) {
       verifiedDirectoryIds.put(sender.nodeId(), sender.directoryId());
     }

@@ -46,7 +46,8 @@ public final class DiskQueue {
       boolean isRead =
           completed.task instanceof DiskTask.ReadLog
               || completed.task instanceof DiskTask.ReadSnapshot;
-      if (completed.task instanceof DiskTask.Append || completed.task instanceof DiskTask.WriteElection) {
+      if (completed.task instanceof DiskTask.Append
+          || completed.task instanceof DiskTask.WriteElection) {
         lastWriteMs = clock.getNowMs() - completed.submitTimeMs;
       }
       completed.continuation.accept(isRead ? result.reads().get(readIndex++) : NO_BYTES);

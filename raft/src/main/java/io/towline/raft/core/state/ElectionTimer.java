@@ -1,7 +1,7 @@
 package io.towline.raft.core.state;
 
-import io.towline.raft.core.runtime.DiskQueue;
 import io.towline.raft.core.model.RaftConfig;
+import io.towline.raft.core.runtime.DiskQueue;
 import io.towline.raft.core.runtime.ReplicaClock;
 import java.util.random.RandomGenerator;
 
@@ -20,7 +20,7 @@ public final class ElectionTimer {
   private static final int MAX_BACKOFF_SHIFT = 10;
 
   /** A faster write leaves another voter enough of {@link #DEFERRAL_MS}. */
-  private static final int SLOW_WRITE_MS = 100;
+  public static final int SLOW_WRITE_MS = 100;
 
   /** The candidate and its voters write a vote and then a leader, and each write has two syncs. */
   private static final int WRITES_PER_ELECTION = 6;
@@ -34,7 +34,8 @@ public final class ElectionTimer {
   private int lostRoundCount;
   private boolean hasDeferred;
 
-  ElectionTimer(ReplicaClock clock, DiskQueue disk, RandomGenerator random, RaftConfig.Timeouts timeouts) {
+  ElectionTimer(
+      ReplicaClock clock, DiskQueue disk, RandomGenerator random, RaftConfig.Timeouts timeouts) {
     this.clock = clock;
     this.disk = disk;
     this.random = random;

@@ -1,7 +1,5 @@
 package io.towline.raft.core.state;
 
-import io.towline.raft.core.wire.ProbeAnswer;
-import io.towline.raft.core.model.ReplicaKey;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.raft.core.io.OutboundRequest;
@@ -10,12 +8,14 @@ import io.towline.raft.core.io.StoredState;
 import io.towline.raft.core.log.ReplicaLog;
 import io.towline.raft.core.model.Endpoint;
 import io.towline.raft.core.model.RaftConfig;
+import io.towline.raft.core.model.ReplicaKey;
 import io.towline.raft.core.model.Voter;
 import io.towline.raft.core.model.VoterSet;
 import io.towline.raft.core.runtime.DiskQueue;
 import io.towline.raft.core.runtime.Outbox;
 import io.towline.raft.core.runtime.ReplicaClock;
 import io.towline.raft.core.runtime.RequestTracker;
+import io.towline.raft.core.wire.ProbeAnswer;
 import io.towline.raft.core.wire.QuorumRequests;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;

@@ -1,7 +1,7 @@
 package io.towline.raft.core.wire;
 
-import io.towline.raft.core.model.ReplicaKey;
 import io.towline.protocol.message.fetch.FetchRequest;
+import io.towline.raft.core.model.ReplicaKey;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +21,8 @@ public record GenerationReport(ReplicaKey sender, long generation) {
             || partition.logStartOffset() < 0
             || partition.logStartOffset() > MAX_GENERATION
         ? null
-        : new GenerationReport(new ReplicaKey(partition.partitionMaxBytes(), partition.replicaDirectoryId()), partition.logStartOffset());
+        : new GenerationReport(
+            new ReplicaKey(partition.partitionMaxBytes(), partition.replicaDirectoryId()),
+            partition.logStartOffset());
   }
 }
