@@ -7,6 +7,6 @@
 - **Test:** `ElectionTest.electsAlthoughEveryDiskIsSlow`.
 - **Cost:** Such a node repeats a failed election later. A write that takes longer than `controller.quorum.request.timeout.ms` still needs a higher value.
 - **Same kind:** An independent check found that with more than a bare majority, rivals deposed each new leader, because a voter deferred
-  for only 250 ms. After a write of over 100 ms it now defers for six times that, at most 4 s, and grants no pre-vote while an
-  election in which it has voted runs
+  for only 250 ms. After a write of over 100 ms it now defers for six times that, at most 4 s, and grants no pre-vote for as long after
+  its own vote. Without that bound, a failed election blocked all later ones
   (`ElectionTest.fiveVotersWithSlowDisksNeedFewElections`). A failover right after a slow write can start that much later.

@@ -410,6 +410,25 @@ class ElectionTest {
     }
   }
 
+  @Test
+  void electsAfterAnElectionOnSlowDisksHasFailed() {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(5));
+    quorum.waitForConvergence();
+    List<QuorumNode> followers = quorum.getFollowers();
+    followers.forEach(node -> node.getMachine().setDiskLatencyUs(600_000));
+    quorum.getLeader().kill();
+    quorum.waitUntil(
+        () -> followers.stream().allMatch(node -> node.getView().election().votedKey() != null));
+    quorum.network.block(_ -> true);
+    quorum.runFor(10_000);
+
+    quorum.network.heal();
+    long startMs = quorum.getNowMs();
+    quorum.commitRecord();
+
+    assertThat(quorum.getNowMs() - startMs).isLessThan(15_000);
+  }
+
   private static ErrorCode transfer(ScriptedQuorum quorum, int successorId) {
     QuorumNode leader = quorum.getLeader();
     EndQuorumEpochResponse response =

@@ -160,9 +160,8 @@ public final class VoteHandler {
   private boolean isElectionSlow() {
     return replica.getElection().votedKey() != null
         && replica.getElection().leaderId() < 0
-        && (context.outbox().isWithholding() || !replica.getTimer().hasExpired())
-        && Math.max(context.disk().getLastWriteMs(), context.disk().getStallMs())
-            >= ElectionTimer.SLOW_WRITE_MS;
+        && (context.disk().getStallMs() >= ElectionTimer.SLOW_WRITE_MS
+            || replica.getTimer().isWithinSlowWriteDeferral());
   }
 
   /**

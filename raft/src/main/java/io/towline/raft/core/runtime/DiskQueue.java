@@ -19,6 +19,7 @@ public final class DiskQueue {
   private final Deque<Pending> pending = new ArrayDeque<>();
 
   private long lastWriteMs;
+  private long lastWriteEndMs;
 
   public DiskQueue(RaftEffects effects, ReplicaClock clock) {
     this.effects = effects;
@@ -49,6 +50,7 @@ public final class DiskQueue {
       if (completed.task instanceof DiskTask.Append
           || completed.task instanceof DiskTask.WriteElection) {
         lastWriteMs = clock.getNowMs() - completed.submitTimeMs;
+        lastWriteEndMs = clock.getNowMs();
       }
       completed.continuation.accept(isRead ? result.reads().get(readIndex++) : NO_BYTES);
     }
@@ -57,6 +59,10 @@ public final class DiskQueue {
   /** Returns how long the last append or write of the election state took. */
   public long getLastWriteMs() {
     return lastWriteMs;
+  }
+
+  public long getLastWriteEndMs() {
+    return lastWriteEndMs;
   }
 
   /** Returns for how long the oldest task has been pending, or 0. */

@@ -118,6 +118,12 @@ public final class ElectionTimer {
     hasDeferred = false;
   }
 
+  /** Returns whether a slow write has ended less than one deferral ago. */
+  public boolean isWithinSlowWriteDeferral() {
+    return disk.getLastWriteMs() >= SLOW_WRITE_MS
+        && clock.getNowMs() < disk.getLastWriteEndMs() + getDeferralMs();
+  }
+
   /** The other voters' disks may be as slow as this one. */
   private long getDeferralMs() {
     long writeMs = disk.getLastWriteMs();
