@@ -11,4 +11,6 @@
   `.followerJoinsOnlyWithTheLeadersStartOffset`, `.deletionWaitsUntilTheStartOffsetIsDurable`
 - **Cost:** Below the minimum ISR, DeleteRecords gets REQUEST_TIMED_OUT, although the leader deletes the records. A follower's fetch waits for
   one sync after its start offset has risen.
+- **Regression:** An independent check found that the wait for a fenced replica made the client's call time out for every partition of that
+  leader. The response no longer waits for it (`.deletionThatNeedsAFencedReplicaFailsBeforeItsTimeout`).
 - **Same kind:** The response did not wait for any sync, so a crash could undo it. That is fixed too. A stock leader keeps stock's rule.

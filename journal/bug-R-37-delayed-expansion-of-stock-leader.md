@@ -6,6 +6,8 @@
 - **Fix:** The controller raises the partition epoch when it refuses such a leader's expansion. It answers after that record has committed,
   so the copy also fails after a failover.
 - **Test:** `AlterPartitionTest.refusedExpansionOfAStockLeaderInvalidatesItsDelayedCopy`
-- **Cost:** One record for each such refusal. A stock leader is refused only until it learns of the follower's fencing. A 0.2.0 leader is
-  also refused while the follower is suspected.
+- **Cost:** One record for each such refusal. A leader is refused only until it learns of the follower's fencing.
+- **Regression:** An independent check found a loop of 60,000 records for one paused follower: the controller also refused suspects, and each
+  new epoch ended a 0.2.0 leader's backoff. It now leaves the ISR to such a leader, except when it moves the leadership to it
+  (`FailureDetectorTest.leavesTheIsrToALeaderOfAnEarlierRelease`).
 - **Same kind:** Under a stock controller, Towline takes no part in a stock leader's request.

@@ -4,7 +4,8 @@
 - **Symptom:** It said "Safe" while another replica's broker waited for its registration, and `acks=all` then failed.
 - **Cause:** Since [R-17](bug-R-17-safe-to-stop-with-hung-replica.md), a metadata fetch proved that a broker works. A new process fetches under the same id while its
   predecessor is still in the ISR.
-- **Fix:** The broker must also keep a TCP connection on a registered listener, which stock and Towline open only once they are unfenced.
-  The ISRs are read after that probe.
-- **Test:** `SafeToStopTest`
-- **Cost:** The command needs a route to one advertised listener of each other replica. It takes 0.3 s and a second read of the metadata longer.
+- **Fix:** The broker must also answer ApiVersions or a TLS ClientHello on a registered listener, which stock and Towline open only once they
+  are unfenced. The ISRs are read after that probe. An independent check showed that an accepted connection is not enough behind a router.
+- **Test:** `SafeToStopTest`, `ListenerProbeTest`
+- **Cost:** The command needs a route to one advertised listener of each other replica. It reads the metadata twice, and waits 3 s for a
+  listener that does not respond. A proxy that terminates TLS still counts as its broker.

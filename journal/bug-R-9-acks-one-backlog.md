@@ -18,6 +18,8 @@
 - **Cost:** `acks=1` has the latency of replication while such a follower joins. `acks=all` resumes only once the backlog is copied.
   Removing a leader takes one more metadata record, and a stock controller logs a warning about the unknown feature. A cancellation that
   would remove the leader is refused while an original replica is out of sync (`.refusesACancellationThatRemovesTheLeaderWithoutAHandover`).
+- **Regression:** An independent check found that a stock successor never completed a cancellation that listed the leader as both adding and
+  removing. It is now only removing, and a cancellation gets NO_REASSIGNMENT_IN_PROGRESS while only the handover remains, as on stock.
 - **Same kind:** Any other election among members of the ISR loses the `acks=1` records that the new leader has not fetched.
   A stock or 0.2.0 controller removes a leader at once, and a
   stock leader admits followers by its own rule. For a shutdown, see [R-31](bug-R-31-shutdown-elects-eligible-replica.md).

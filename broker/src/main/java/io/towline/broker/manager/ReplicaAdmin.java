@@ -43,6 +43,13 @@ public final class ReplicaAdmin {
         return new DeleteRecordsResponse.Partition(index, -1, e.error().code());
       }
     }
+
+    /** Waiting for a fenced replica would make the client's call time out for every partition. */
+    boolean isWaiting() {
+      return getResult().errorCode() == ErrorCode.REQUEST_TIMED_OUT.code()
+          && replica != null
+          && !replica.isDeletionBlocked(offset);
+    }
   }
 
   private record TopicDeletions(String name, List<Deletion> deletions) {}
@@ -189,16 +196,8 @@ public final class ReplicaAdmin {
       Scheduler scheduler,
       long deadlineMs,
       Consumer<DeleteRecordsResponse> responder) {
-    List<DeleteRecordsResponse.Topic> results =
-        topics.stream()
-            .map(topic ->
-                new DeleteRecordsResponse.Topic(
-                    topic.name, topic.deletions.stream().map(Deletion::getResult).toList()))
-            .toList();
     boolean isWaiting =
-        results.stream()
-            .flatMap(topic -> topic.partitions().stream())
-            .anyMatch(result -> result.errorCode() == ErrorCode.REQUEST_TIMED_OUT.code());
+        topics.stream().flatMap(topic -> topic.deletions.stream()).anyMatch(Deletion::isWaiting);
     // Each poll visits every partition, so a large request polls less often.
     long intervalMs =
         POLL_INTERVAL_MS + topics.stream().mapToLong(topic -> topic.deletions.size()).sum() / 100;
@@ -206,6 +205,12 @@ public final class ReplicaAdmin {
       scheduler.schedule(
           () -> awaitDeletions(topics, scheduler, deadlineMs, responder), intervalMs);
     } else {
+      List<DeleteRecordsResponse.Topic> results =
+          topics.stream()
+              .map(topic ->
+                  new DeleteRecordsResponse.Topic(
+                      topic.name, topic.deletions.stream().map(Deletion::getResult).toList()))
+              .toList();
       responder.accept(new DeleteRecordsResponse(0, results));
     }
   }

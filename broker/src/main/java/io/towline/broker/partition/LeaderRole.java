@@ -422,6 +422,7 @@ public final class LeaderRole {
             getLog().getDurableEndOffset(), getLog().getHighWatermark(), replica.getMinIsrSize());
     if (waiters.completeDurable(offset)) {
       leadership.recordLeaderAcknowledgement(offset);
+      replica.recordBacklogEnd(offset);
     }
   }
 

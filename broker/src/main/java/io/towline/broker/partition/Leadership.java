@@ -237,11 +237,6 @@ final class Leadership {
     leaderAcknowledgedOffset = Math.max(leaderAcknowledgedOffset, endOffset);
   }
 
-  /** Whether {@code acks=1} may have acknowledged a record at or above {@code highWatermark}. */
-  boolean hasBacklog(long highWatermark) {
-    return leaderAcknowledgedOffset > highWatermark;
-  }
-
   /** Returns the high watermark that every member of the ISR is known to have. */
   long getConfirmedOffset(long highWatermark) {
     long offset = highWatermark;
@@ -272,14 +267,18 @@ final class Leadership {
   long getLowWatermark(long leaderStartOffset, int minIsrSize) {
     long offset = leaderStartOffset;
     for (FollowerProgress follower : followers) {
-      Broker registration = broker.getImage().getBroker(follower.brokerId);
-      if ((registration != null && !registration.isFenced())
-          || mayBeInIsr(follower.brokerId)
-          || isr.length < minIsrSize) {
+      if (isUnfenced(follower) || mayBeInIsr(follower.brokerId) || isr.length < minIsrSize) {
         offset = Math.min(offset, follower.startOffset);
       }
     }
     return offset;
+  }
+
+  /** Whether a fenced replica keeps {@link #getLowWatermark} below {@code offset}. */
+  boolean isDeletionBlocked(long offset, int minIsrSize) {
+    return isr.length < minIsrSize
+        && Arrays.stream(followers)
+            .anyMatch(follower -> follower.startOffset < offset && !isUnfenced(follower));
   }
 
   /**
@@ -548,6 +547,11 @@ final class Leadership {
         && isEligible(follower)
         && !follower.probe.isReturning()
         && getResponsiveness(follower.brokerId, nowMs) == Responsiveness.NORMAL;
+  }
+
+  private boolean isUnfenced(FollowerProgress follower) {
+    Broker registration = broker.getImage().getBroker(follower.brokerId);
+    return registration != null && !registration.isFenced();
   }
 
   private boolean isEligible(FollowerProgress follower) {

@@ -55,6 +55,10 @@ public final class PartitionReplica {
   private volatile int leaderEpoch = -1;
   private volatile boolean isAtMinIsr;
   private DurableStartOffset durableStart;
+
+  /** The end of this process's latest {@code acks=1} acknowledgement, in any leader epoch. */
+  private long backlogEndOffset;
+
   private int minIsrCap;
   private int[] previousIsr = BrokerIds.NONE;
   private boolean isLatencyReviewed;
@@ -129,9 +133,13 @@ public final class PartitionReplica {
     return leader != null && leader.isBelowMinIsr();
   }
 
-  /** Whether this leader may have acknowledged {@code acks=1} records that are not committed. */
+  /** Whether this process has acknowledged {@code acks=1} records that are not committed. */
   synchronized boolean hasBacklog() {
-    return leader != null && leader.getLeadership().hasBacklog(getLog().getHighWatermark());
+    return Math.min(backlogEndOffset, getLog().getEndOffset()) > getLog().getHighWatermark();
+  }
+
+  void recordBacklogEnd(long endOffset) {
+    backlogEndOffset = endOffset;
   }
 
   public boolean isLeader() {
@@ -438,6 +446,11 @@ public final class PartitionReplica {
     return requireLeadership(ANY_EPOCH)
         .getLeadership()
         .getLowWatermark(durableStart.getOffset(), getMinIsrSize());
+  }
+
+  /** Whether the low watermark cannot reach {@code offset} until a fenced broker returns. */
+  public synchronized boolean isDeletionBlocked(long offset) {
+    return leader != null && leader.getLeadership().isDeletionBlocked(offset, getMinIsrSize());
   }
 
   /**

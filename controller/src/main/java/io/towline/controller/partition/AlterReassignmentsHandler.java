@@ -126,6 +126,13 @@ public final class AlterReassignmentsHandler
     if (!partition.isReassigning()) {
       throw new ApiException(ErrorCode.NO_REASSIGNMENT_IN_PROGRESS);
     }
+    if (awaitsOnlyHandover(partition)) {
+      // Otherwise a repeated cancellation would revert the first one and keep the added leader.
+      throw new ApiException(
+          ErrorCode.NO_REASSIGNMENT_IN_PROGRESS,
+          "The target replicas are in sync, and leader %d is completing the reassignment."
+              .formatted(partition.leader()));
+    }
     int[] replicas = ReplicaLists.subtract(partition.replicas(), partition.addingReplicas());
     int[] isr = ReplicaLists.subtract(partition.isr(), partition.addingReplicas());
     if (isr.length == 0) {
@@ -146,10 +153,10 @@ public final class AlterReassignmentsHandler
         && LeaderHandover.isSupportedBy(leader)) {
       // A leader hands over its acks=1 records only to a target that is in sync.
       if (BrokerIds.containsAll(partition.isr(), replicas)) {
-        // It remains an addition, so that a repeated cancellation has the same target.
+        // A stock controller never completes while a replica is both adding and removing.
         int[] leaderIds = {leader.id()};
         new PartitionChange(rules, changes, entry)
-            .setAssignment(ReplicaLists.union(replicas, leaderIds), leaderIds, leaderIds)
+            .setAssignment(ReplicaLists.union(replicas, leaderIds), BrokerIds.NONE, leaderIds)
             .setIsr(ReplicaLists.union(isr, leaderIds))
             .append(Election.CLEAN);
         return;
@@ -164,6 +171,14 @@ public final class AlterReassignmentsHandler
         .setAssignment(replicas, BrokerIds.NONE, BrokerIds.NONE)
         .setIsr(isr)
         .append(Election.CONFIGURED);
+  }
+
+  /** Returns whether only the leader's removal remains, which stock would have completed. */
+  private static boolean awaitsOnlyHandover(Partition partition) {
+    int[] removing = partition.removingReplicas();
+    return partition.addingReplicas().length == 0
+        && Arrays.equals(removing, new int[] {partition.leader()})
+        && Partition.isTargetInSync(partition.replicas(), removing, partition.isr());
   }
 
   /**

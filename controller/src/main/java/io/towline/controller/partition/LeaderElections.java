@@ -46,8 +46,9 @@ public final class LeaderElections {
   }
 
   /**
-   * Also makes each partition of {@code backlogTopicIds} whose ISR has only {@code brokerId} wait
-   * for its return, because no other replica has its {@code acks=1} records.
+   * In each partition of {@code backlogTopicIds} whose ISR is below its minimum or has only {@code
+   * brokerId}, the replicas outside the ISR also cease to be electable, because they lack its
+   * {@code acks=1} records.
    */
   public void removeFromIsrs(
       ChangeSet changes, int brokerId, int[] departingIds, Set<Uuid> backlogTopicIds) {
@@ -56,7 +57,9 @@ public final class LeaderElections {
         new PartitionChange(rules, changes, entry)
             .removeBroker(brokerId)
             .setHasBacklog(
-                entry.partition().isr().length == 1 && backlogTopicIds.contains(entry.topic().id()))
+                backlogTopicIds.contains(entry.topic().id())
+                    && entry.partition().isr().length
+                        < Math.max(2, rules.getMinIsr(changes.getImage(), entry.topic())))
             .setDepartingBrokers(departingIds)
             .append(Election.CONFIGURED);
       }

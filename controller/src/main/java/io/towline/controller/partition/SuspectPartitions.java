@@ -12,6 +12,7 @@ import io.towline.metadata.PartitionEntry;
 import io.towline.metadata.Topic;
 import io.towline.metadata.config.TopicConfigs;
 import io.towline.node.IncarnationIds;
+import io.towline.node.LeaderHandover;
 import io.towline.node.Responsiveness;
 import io.towline.protocol.Uuid;
 import java.util.Iterator;
@@ -131,6 +132,9 @@ public final class SuspectPartitions {
     Broker leader = image.getBroker(leaderId);
     return leader != null
         && IncarnationIds.isFromTowline(leader.incarnationId())
+        // A 0.2.0 leader changes its ISR itself. Refusing its expansion raises the partition epoch,
+        // upon which it proposes again without a backoff.
+        && (leaderId != partition.leader() || LeaderHandover.isSupportedBy(leader))
         && isMinIsrKnown(image, topic, leaderId)
         && isElectable(image, partition, leaderId)
         && state.isExcludedFrom(

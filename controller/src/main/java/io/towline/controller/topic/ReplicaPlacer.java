@@ -118,9 +118,9 @@ final class ReplicaPlacer {
               .formatted(replicationFactor, candidateCount));
     }
     if (leaders.isEmpty()) {
-      // The condition is temporary, and this is the error for which applications repeat a creation.
+      // The error is retriable. REQUEST_TIMED_OUT would mean "started" for a timeoutMs of 0.
       throw new ApiException(
-          ErrorCode.REQUEST_TIMED_OUT,
+          ErrorCode.NOT_ENOUGH_REPLICAS,
           "Cannot place %d replica(s) now: every broker that accepts replicas is fenced or shutting down."
               .formatted(replicationFactor));
     }

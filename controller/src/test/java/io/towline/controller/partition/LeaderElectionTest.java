@@ -83,6 +83,22 @@ class LeaderElectionTest {
   }
 
   @Test
+  void shutdownBelowTheMinimumIsrKeepsTheBacklogThatASuccessorInherits() {
+    controller.commitRecords(
+        new ConfigRecord(ConfigResource.TOPIC, "a", "min.insync.replicas", "3"));
+    controller.killBrokers(3);
+
+    controller.call(
+        controller
+            .beginHeartbeat(1)
+            .setWantShutDown(true)
+            .setOfflineLogDirs(List.of(controller.getTopic("a").id()))
+            .build());
+
+    assertThat(describePartition()).isEqualTo("leader=2 isr=[2] elr=[1] last=[] recovery=0");
+  }
+
+  @Test
   void lastLeaderThatLostItsDiskIsNotElected() {
     controller.killBrokers(3, 2, 1);
     controller.startBrokers(1);

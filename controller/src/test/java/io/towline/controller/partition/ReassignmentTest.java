@@ -253,8 +253,11 @@ class ReassignmentTest {
     controller.alterIsr(controller.buildIsrChange("a", 1, 2, 3, 4));
     controller.electLeader(0, "a");
     assertThat(send(true, null)).isEqualTo(ErrorCode.NONE);
-    assertThat(send(true, null)).isEqualTo(ErrorCode.NONE);
-    assertThat(controller.getPartition("a").leader()).isEqualTo(4);
+    // A stock successor never completes while a replica is both adding and removing.
+    String expectedState = "replicas=[3, 1, 2, 4] adding=[] removing=[4] leader=4";
+    assertThat(describePartition()).isEqualTo(expectedState);
+    assertThat(send(true, null)).isEqualTo(ErrorCode.NO_REASSIGNMENT_IN_PROGRESS);
+    assertThat(describePartition()).isEqualTo(expectedState);
 
     controller.alterIsr(controller.buildIsrChange("a", 1, 2, 3, 4));
     assertThat(describePartition()).isEqualTo("replicas=[3, 1, 2] adding=[] removing=[] leader=3");

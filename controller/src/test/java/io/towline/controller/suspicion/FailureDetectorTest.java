@@ -11,6 +11,7 @@ import io.towline.metadata.feature.Feature;
 import io.towline.metadata.feature.MetadataVersion;
 import io.towline.node.BrokerCondition;
 import io.towline.node.IncarnationIds;
+import io.towline.node.LeaderHandover;
 import io.towline.node.RegistrationOrder;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
@@ -266,6 +267,23 @@ class FailureDetectorTest {
   }
 
   @Test
+  void leavesTheIsrToALeaderOfAnEarlierRelease() {
+    controller.startBroker(
+        controller
+            .beginRegistration(2)
+            .setIncarnationId(controller.getBroker(2).incarnationId())
+            .build());
+    controller.runFor(SILENCE_MS, OTHER_IDS);
+    assertPartition("led", 2, 2, 3);
+    controller.takeRecords();
+
+    // A refusal would raise the partition epoch, which ends that leader's backoff.
+    assertThat(proposeIsr("led", 2, 3, 1)).isEqualTo(ErrorCode.NONE);
+    controller.runFor(2_000, OTHER_IDS);
+    assertThat(controller.takeRecords()).hasSize(1);
+  }
+
+  @Test
   void returnsLeadershipsAfterADelayThatDoubles() {
     for (int expectedDelayMs : new int[] {4_000, 8_000, 16_000}) {
       controller.runFor(SILENCE_MS, OTHER_IDS);
@@ -393,6 +411,7 @@ class FailureDetectorTest {
         controller
             .beginRegistration(brokerId)
             .setRack(rack)
+            .setFeatures(LeaderHandover.appendFeature(Feature.getSupportedRanges()))
             .setIncarnationId(incarnationId)
             .setPreviousBrokerEpoch(RegistrationOrder.encodeObservedEpoch(observedEpoch))
             .build());

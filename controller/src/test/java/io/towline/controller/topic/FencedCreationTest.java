@@ -12,7 +12,10 @@ class FencedCreationTest {
   @Test
   void creationGetsAFinalErrorOnlyForTooFewRegisteredBrokers() {
     controller.killBrokers(1, 2, 3);
-    assertThat(createTopic(3).isRetriable()).isTrue();
+    // librdkafka reports REQUEST_TIMED_OUT as a success if its operation timeout is 0.
+    assertThat(createTopic(3))
+        .matches(ErrorCode::isRetriable)
+        .isNotEqualTo(ErrorCode.REQUEST_TIMED_OUT);
     assertThat(createTopic(4)).isEqualTo(ErrorCode.INVALID_REPLICATION_FACTOR);
 
     controller.restartBrokerCleanly(1);

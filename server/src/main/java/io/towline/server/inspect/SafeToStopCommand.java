@@ -146,7 +146,7 @@ public final class SafeToStopCommand implements Callable<Integer> {
       throw unreachableIds.isEmpty()
           ? e
           : new RequestException(
-              "%s No advertised listener of brokers %s accepts a connection from this host."
+              "%s No advertised listener of brokers %s responds to this host."
                   .formatted(e.getMessage(), unreachableIds));
     }
   }

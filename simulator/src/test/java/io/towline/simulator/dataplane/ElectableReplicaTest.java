@@ -3,14 +3,18 @@ package io.towline.simulator.dataplane;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.towline.broker.manager.ReplicaAdmin;
 import io.towline.config.ConfigException;
 import io.towline.protocol.ErrorCode;
+import io.towline.protocol.message.data.DeleteRecordsRequest;
+import io.towline.protocol.message.data.DeleteRecordsResponse;
 import io.towline.protocol.message.data.ProduceResponse;
 import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.metadata.FenceBrokerRecord;
 import io.towline.protocol.metadata.RegisterBrokerRecordBuilder;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -241,6 +245,46 @@ class ElectableReplicaTest {
     var write = leader.produce(1, Batches.createBatch("c"));
     cluster.runFor(ScriptedCluster.EXCHANGE_MS);
     assertThat(write).isNotDone();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 1})
+  void onlyRecordsAcknowledgedWithAcksOneAreABacklogInALaterEpoch(int acks) {
+    cluster.writeAndCommit("a");
+    cluster.getBroker(2).isIsolated = true;
+    cluster.getBroker(3).isIsolated = true;
+    if (acks == 1) {
+      setIsr(1);
+    }
+    var _ = leader.produce(acks, Batches.createBatch("b"));
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+    cluster.electLeader(1, 1);
+
+    assertThat(leader.getPlane().getReplicas().beginShutdown()).hasSize(acks == 1 ? 1 : 0);
+  }
+
+  @Test
+  void deletionThatNeedsAFencedReplicaFailsBeforeItsTimeout() throws IOException {
+    cluster.writeAndCommit("deleted");
+    stopBroker(3);
+    stopBroker(2);
+    setIsr(1);
+    var topic =
+        new DeleteRecordsRequest.Topic(
+            ScriptedCluster.TOPIC, List.of(new DeleteRecordsRequest.Partition(0, 1)));
+    var response = new CompletableFuture<DeleteRecordsResponse>();
+
+    new ReplicaAdmin(leader.getPlane().getReplicas())
+        .deleteRecords(
+            new DeleteRecordsRequest(List.of(topic), Integer.MAX_VALUE),
+            ScriptedBroker.CALLER,
+            leader.getScheduler(),
+            response::complete);
+    cluster.runFor(ScriptedCluster.MAX_LAG_MS);
+
+    assertThat(response).isDone();
+    assertThat(response.join().topics().getFirst().partitions().getFirst().errorCode())
+        .isEqualTo(ErrorCode.REQUEST_TIMED_OUT.code());
   }
 
   @Test

@@ -43,18 +43,38 @@ class SafeToStopTest {
                   .readLog()
                   .contains("Refusing the registration of broker 102"));
 
-      ChildProcess.Result result =
-          ChildProcess.run(
-              Distribution.TOWLINE.createCommand(
-                  "quorum",
-                  "safe-to-stop",
-                  "101",
-                  "--config",
-                  cluster.getNode(101).getConfigFile().toString()),
-              directory);
+      ChildProcess.Result result = runSafeToStop(cluster);
 
       assertThat(result.exitStatus()).isEqualTo(1);
       assertThat(result.output()).contains("[orders-0]", "brokers [102]");
     }
+  }
+
+  @Test
+  void brokerWithTlsListenersCounts() throws Exception {
+    try (Cluster cluster =
+        new ClusterBuilder(directory)
+            .addControllers(1, Distribution.TOWLINE)
+            .addBrokers(2, Distribution.TOWLINE)
+            .enableSecurity()
+            .start()) {
+      new TopicFixture(
+              cluster,
+              new NewTopic("orders", 1, (short) 2).configs(Map.of("min.insync.replicas", "1")))
+          .waitForIsrSize(2);
+
+      cluster.waitUntil("exit status 0", () -> runSafeToStop(cluster).exitStatus() == 0);
+    }
+  }
+
+  private ChildProcess.Result runSafeToStop(Cluster cluster) {
+    return ChildProcess.run(
+        Distribution.TOWLINE.createCommand(
+            "quorum",
+            "safe-to-stop",
+            "101",
+            "--config",
+            cluster.getNode(101).getConfigFile().toString()),
+        directory);
   }
 }
