@@ -11,6 +11,7 @@ import io.towline.protocol.Request;
 import io.towline.protocol.Response;
 import io.towline.protocol.message.common.ApiVersionsRequest;
 import io.towline.protocol.message.group.OffsetCommitRequest;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -131,6 +132,14 @@ public final class RequestOrigins {
     Handshake handshake = connection.attributes().attr(HANDSHAKE).get();
     return handshake == null
         || (handshake.version == KAFKAJS_HANDSHAKE_VERSION && handshake.correlationId == 0);
+  }
+
+  /** Sarama and kafka-python can omit ApiVersions too, and send the batch headers of kafkajs. */
+  public static boolean mayBeKafkajsProducer(Exchange<?, ?> exchange) {
+    String clientId = Objects.requireNonNullElse(exchange.clientId(), "");
+    return mayBeKafkajs(exchange.connection())
+        && !clientId.equals("sarama")
+        && !clientId.startsWith("kafka-python-");
   }
 
   static boolean isJavaOrLibrdkafka(Connection connection) {

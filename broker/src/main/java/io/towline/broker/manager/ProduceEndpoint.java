@@ -33,7 +33,7 @@ final class ProduceEndpoint {
 
   void handle(Exchange<ProduceRequest, ProduceResponse> exchange) {
     KafkajsRequest request =
-        RequestOrigins.mayBeKafkajs(exchange.connection())
+        RequestOrigins.mayBeKafkajsProducer(exchange)
                 && !ProduceForwarder.isForwarded(exchange)
             ? KafkajsRequest.tryCreate(exchange.request(), exchange.version())
             : null;

@@ -41,17 +41,32 @@ public final class ReusedSequences {
           && stored.recordCount() == stored.lastOffsetDelta() + 1
           && !stored.hasDeleteHorizon()
           && stored.baseTimestamp() <= batch.baseTimestamp()
-          && !haveEqualRecords(stored, batch);
+          && (followsTransaction(replica, stored, batch) || !haveEqualPrefix(stored, batch));
     } catch (MalformedInputException _) {
       return false;
     }
   }
 
-  /** Ignores the timestamps, which kafkajs renews in a retry. */
-  private static boolean haveEqualRecords(RecordBatch first, RecordBatch second) {
-    if (first.recordCount() != second.recordCount()) {
-      return false;
-    }
+  /**
+   * Whether {@code batch} was created after the marker that ended the transaction of {@code
+   * stored}, unlike a delayed retry.
+   */
+  private static boolean followsTransaction(
+      PartitionReplica replica, RecordBatch stored, RecordBatch batch) {
+    long endTimeMs = replica.accessProducers(producers -> {
+          ProducerEntry entry = producers.findEntry(batch.producerId());
+          return entry != null
+              && entry.getTransactionEndOffset() > stored.baseOffset()
+              ? entry.getUpdateTimeMs() : Long.MAX_VALUE;
+        });
+    return Math.max(endTimeMs, stored.baseTimestamp()) < batch.baseTimestamp();
+  }
+
+  /**
+   * Ignores the timestamps, which kafkajs renews in a retry, and the end of the longer batch:
+   * Sarama retries with more or fewer records.
+   */
+  private static boolean haveEqualPrefix(RecordBatch first, RecordBatch second) {
     RecordCursor firstCursor = first.openCursor(MAX_DECOMPRESSED_BYTES);
     RecordCursor secondCursor = second.openCursor(MAX_DECOMPRESSED_BYTES);
     while (firstCursor.next() && secondCursor.next()) {

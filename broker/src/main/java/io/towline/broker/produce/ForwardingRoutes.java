@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 final class ForwardingRoutes {
-  private static final int MAX_ROUTE_COUNT = 256;
+  /** About 2 MB. A batch without a route is not pipelined, which a busy client cannot sustain. */
+  private static final int MAX_ROUTE_COUNT = 16_384;
 
   /** Twice kafkajs's metadata age. A client that stays for longer moves only after an error. */
   private static final long MAX_ROUTE_AGE_MS = 600_000;

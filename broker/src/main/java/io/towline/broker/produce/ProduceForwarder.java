@@ -8,6 +8,7 @@ import io.towline.broker.partition.LocalBroker;
 import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.Scheduler;
 import io.towline.broker.replication.Peers;
+import io.towline.config.Config;
 import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Partition;
@@ -16,8 +17,10 @@ import io.towline.network.Connection;
 import io.towline.network.Exchange;
 import io.towline.network.Futures;
 import io.towline.network.MemoryLimitException;
+import io.towline.network.NetworkSettings;
 import io.towline.network.RequestSender;
 import io.towline.network.VersionRange;
+import io.towline.metadata.config.NodeOverrides;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.acl.AclOperation;
 import io.towline.protocol.message.data.ProduceRequest;
@@ -61,11 +64,11 @@ public final class ProduceForwarder {
   private final OutageMonitor outages;
 
   /** The connections of {@code peers} must have {@link #CLIENT_ID}. */
-  public ProduceForwarder(LocalBroker broker, Peers peers) {
+  public ProduceForwarder(Config config, LocalBroker broker, Peers peers) {
     this.broker = broker;
     this.peers = peers;
     scheduler = broker.getScheduler();
-    channels = new ForwardingChannels(peers, scheduler);
+    channels = new ForwardingChannels(peers, scheduler, () -> NodeOverrides.read(config, broker.getImage()).resolveConfig(key -> key.startsWith(NetworkSettings.MAX_CONNECTIONS.name())));
     outcomes = new LeaderOutcomes(broker, channels);
     outages = new OutageMonitor(broker.getLease(), scheduler, TIMEOUT_MS);
   }

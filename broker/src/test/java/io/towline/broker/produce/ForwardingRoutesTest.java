@@ -27,6 +27,14 @@ class ForwardingRoutesTest {
     assertThat(routes.takeOverload(11_000)).isFalse();
   }
 
+  @Test
+  void keepsTheRoutesOfThousandsOfPartitions() {
+    for (int index = 0; index < 10_000; index++) {
+      routes.addRoute(new ForwardingRoutes.Key("events", index), new ForwardingRoutes.Route(1, 0));
+    }
+    assertThat(routes.findRoute(new ForwardingRoutes.Key("events", 0))).isNotNull();
+  }
+
   private void addRequest(long nowMs) {
     routes.addRequest(
         new ForwardingRoutes.Progress(new CompletableFuture<>(), new CompletableFuture<>()), nowMs);

@@ -92,6 +92,20 @@ class RestartedSequenceTest {
         .containsExactly("first", "unanswered", "other", "next");
   }
 
+  /** Sarama can pass for kafkajs, and rebuilds its batches for a retry. */
+  @Test
+  void refusesARetryWithFurtherRecords() {
+    cluster.getBroker(1).isClientKafkajs = true;
+    cluster.writeAndCommit(createBatch(0, 0, "unanswered"));
+    ByteBuffer retry =
+        new RecordBatchBuilder()
+            .setProducer(7, (short) 0, 0)
+            .append(Batches.TIMESTAMP + 1, null, UTF_8.encode("unanswered"))
+            .append(Batches.TIMESTAMP + 1, null, UTF_8.encode("next"))
+            .build(0, -1);
+    assertThat(produce(retry)).isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
+  }
+
   private void writeBatches() {
     for (int sequence = 0; sequence < BATCH_COUNT; sequence++) {
       cluster.writeAndCommit(createBatch(sequence, 0, "old"));

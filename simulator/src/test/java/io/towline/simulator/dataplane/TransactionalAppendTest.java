@@ -3,6 +3,7 @@ package io.towline.simulator.dataplane;
 import static io.towline.simulator.dataplane.ScriptedTransactions.COORDINATOR_EPOCH;
 import static io.towline.simulator.dataplane.ScriptedTransactions.createBatch;
 import static io.towline.simulator.dataplane.ScriptedTransactions.createMarker;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.node.IncarnationIds;
@@ -13,7 +14,9 @@ import io.towline.protocol.message.data.ListOffsetsRequest;
 import io.towline.protocol.message.data.ListOffsetsResponse;
 import io.towline.protocol.message.fetch.FetchResponse.AbortedTransaction;
 import io.towline.protocol.metadata.RegisterBrokerRecordBuilder;
+import io.towline.protocol.record.RecordBatchBuilder;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Random;
@@ -67,6 +70,32 @@ class TransactionalAppendTest {
     var result = leader.produce(0, -1, createBatch(1, 0, 1, "next"), 7);
 
     assertThat(cluster.awaitError(result)).isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
+  }
+
+  @Test
+  void storesTheRepetitionOfAnAbortedBatchOfKafkajsButNoDelayedRetry() {
+    leader.isClientKafkajs = true;
+    transactions.setVerificationResult(ErrorCode.NONE);
+    cluster.writeAndCommit(createCurrentBatch());
+    cluster.runFor(10);
+    ByteBuffer delayedRetry = createCurrentBatch();
+    transactions.abortTransaction(1, 0);
+    assertThat(cluster.awaitError(leader.produce(0, -1, delayedRetry, 7)))
+        .isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
+
+    cluster.runFor(10);
+    long offset = cluster.writeAndCommit(createCurrentBatch());
+    assertThat(cluster.writeAndCommit(createCurrentBatch())).as("its retry").isEqualTo(offset);
+    transactions.commitTransaction(1, 0);
+    assertThat(transactions.readCommitted(0)).containsExactly("value");
+  }
+
+  private ByteBuffer createCurrentBatch() {
+    return new RecordBatchBuilder()
+        .setTransactional(true)
+        .setProducer(1, (short) 0, 0)
+        .append(leader.getScheduler().getWallClockMs(), null, UTF_8.encode("value"))
+        .build(0, -1);
   }
 
   @Test

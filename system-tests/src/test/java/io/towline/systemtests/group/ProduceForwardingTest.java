@@ -34,6 +34,13 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
+import org.apache.kafka.common.acl.AccessControlEntry;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.acl.AclPermissionType;
+import org.apache.kafka.common.resource.PatternType;
+import org.apache.kafka.common.resource.ResourcePattern;
+import org.apache.kafka.common.resource.ResourceType;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -49,7 +56,9 @@ class ProduceForwardingTest {
 
   @BeforeAll
   static void startCluster() throws Exception {
-    cluster = GroupFixture.describeCluster(directory).start();
+    cluster = GroupFixture.describeCluster(directory)
+.setProperty("authorizer.class.name", "org.apache.kafka.metadata.authorizer.StandardAuthorizer")
+.setProperty("allow.everyone.if.no.acl.found", "true").start();
   }
 
   @AfterAll
@@ -114,6 +123,11 @@ class ProduceForwardingTest {
           .setMaxTimestamp(-1, false);
       assertThat(getError(connection.send(ofSarama, VERSION)))
           .isEqualTo(ErrorCode.NOT_LEADER_OR_FOLLOWER);
+
+      for (String clientId : List.of("sarama", "kafka-python-producer-1")) {
+        writeRequest(connection, clientId, createRequest(topic.name(), KAFKAJS_LEADER_EPOCH, "refused"));
+        assertThat(readError(connection)).isEqualTo(ErrorCode.NOT_LEADER_OR_FOLLOWER);
+      }
 
       for (String value : values) {
         writeRequest(connection, createRequest(topic.name(), KAFKAJS_LEADER_EPOCH, value));
@@ -200,6 +214,25 @@ class ProduceForwardingTest {
         .hasSize(3);
   }
 
+  @Test
+  void appliesTheAclsOfATopicToTheClientIdOfTheForwarder() throws Exception {
+    var topic = GroupFixture.create(cluster, "restricted");
+    Node leader = cluster.getNode(topic.describePartitions(topic.name()).getFirst().leader().id());
+    var denial =
+        new AclBinding(
+            new ResourcePattern(ResourceType.TOPIC, topic.name(), PatternType.LITERAL),
+            new AccessControlEntry("User:*", "*", AclOperation.WRITE, AclPermissionType.DENY));
+    cluster.getAdmin().createAcls(List.of(denial)).all().get();
+    ProduceRequest request = createRequest(topic.name(), KAFKAJS_LEADER_EPOCH, "value");
+    try (var connection = new WireConnection(leader)) {
+      cluster.waitUntil(
+          "the denial",
+          () -> getError(connection.send(request, VERSION)) == ErrorCode.TOPIC_AUTHORIZATION_FAILED);
+      writeRequest(connection, "towline-produce-forwarder", request);
+      assertThat(readError(connection)).isEqualTo(ErrorCode.TOPIC_AUTHORIZATION_FAILED);
+    }
+  }
+
   private static void setReplicas(GroupFixture topic, int index, List<Integer> replicaIds)
       throws Exception {
     AdminOperations.reassignPartition(cluster.getAdmin(), topic.name(), index, replicaIds);
@@ -219,8 +252,13 @@ class ProduceForwardingTest {
 
   private static void writeRequest(WireConnection connection, ProduceRequest request)
       throws IOException {
+    writeRequest(connection, "test", request);
+  }
+
+  private static void writeRequest(WireConnection connection, String clientId, ProduceRequest request)
+      throws IOException {
     var writer = new WireWriter();
-    Api.forRequest(request).writeRequest(writer, VERSION, 0, "test", request);
+    Api.forRequest(request).writeRequest(writer, VERSION, 0, clientId, request);
     connection.writeFrame(writer.toBuffer());
   }
 
