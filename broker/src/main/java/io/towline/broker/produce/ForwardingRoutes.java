@@ -45,6 +45,9 @@ final class ForwardingRoutes {
   @GuardedBy("this")
   private long backlogStartMs;
 
+  @GuardedBy("this")
+  private boolean isThrottled;
+
   /** Returns the progress of the request before that of {@code progress}. */
   synchronized Progress addRequest(Progress progress, long nowMs) {
     if (++unansweredCount < BACKLOG_REQUEST_COUNT) {
@@ -59,12 +62,18 @@ final class ForwardingRoutes {
     unansweredCount--;
   }
 
+  /** A stock or 0.2.0 leader charges all forwarded clients to one quota. */
+  synchronized void recordThrottle() {
+    isThrottled = true;
+  }
+
   /**
-   * Returns true once for each timeout during which the client has sent faster than it is served.
+   * Returns true once after a leader's throttle, and once for each timeout during which the client has sent faster than it is served.
    */
   synchronized boolean takeOverload(long nowMs) {
-    boolean isOverloaded = nowMs - backlogStartMs > ProduceForwarder.TIMEOUT_MS;
+    boolean isOverloaded = isThrottled || nowMs - backlogStartMs > ProduceForwarder.TIMEOUT_MS;
     if (isOverloaded) {
+      isThrottled = false;
       backlogStartMs = nowMs;
     }
     return isOverloaded;

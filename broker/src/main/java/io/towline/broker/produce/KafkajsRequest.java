@@ -3,9 +3,12 @@ package io.towline.broker.produce;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.protocol.Records;
+import io.towline.protocol.Uuid;
 import io.towline.protocol.message.data.ProduceRequest;
 import io.towline.protocol.record.RecordBatch;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,8 +17,7 @@ public final class KafkajsRequest {
   /** The latest Produce version of kafkajs. */
   static final int LAST_VERSION = 7;
 
-  /** A request with a single batch. */
-  record Batch(ProduceRequest request, int sizeBytes, boolean isIdempotent) {}
+  record Batch(String topic, ProduceRequest.Partition data, int sizeBytes, boolean isIdempotent) {}
 
   private final ProduceRequest request;
   private final short version;
@@ -59,13 +61,22 @@ public final class KafkajsRequest {
     var original =
         new ProduceRequest.Partition(partition.index(), Records.concatenate(List.of(header, body)));
     return new Batch(
-        new ProduceRequest(
-            request.transactionalId(),
-            request.acks(),
-            request.timeoutMs(),
-            List.of(new ProduceRequest.Topic(topic.name(), topic.topicId(), List.of(original)))),
+topic.name(), original,
         body.limit(),
         header.getLong(RecordBatch.PRODUCER_ID_INDEX) >= 0);
+  }
+
+  /** Returns this request with only {@code batches}. */
+  ProduceRequest createRequest(List<Batch> batches) {
+    var partitionsByTopic = new LinkedHashMap<String, List<ProduceRequest.Partition>>();
+    batches.forEach(batch -> partitionsByTopic.computeIfAbsent(batch.topic, _ -> new ArrayList<>()).add(batch.data));
+    return new ProduceRequest(
+        request.transactionalId(),
+        request.acks(),
+        request.timeoutMs(),
+        partitionsByTopic.entrySet().stream()
+            .map(entry -> new ProduceRequest.Topic(entry.getKey(), Uuid.ZERO, entry.getValue()))
+            .toList());
   }
 
   /**

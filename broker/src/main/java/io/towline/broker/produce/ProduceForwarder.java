@@ -29,6 +29,7 @@ import io.towline.protocol.record.RecordBatch;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -124,6 +125,9 @@ public final class ProduceForwarder {
 
     private final Set<ForwardingRoutes.Key> pipelinedKeys = new HashSet<>(0);
 
+    /** The attempts of each leader's next request. Only the scheduler's thread uses them. */
+    private final Map<RequestSender, Map<ForwardingRoutes.Key, Forwarding>> queuedAttempts = new LinkedHashMap<>(0);
+
     private Operation(Exchange<ProduceRequest, ProduceResponse> exchange, KafkajsRequest request) {
       this.exchange = exchange;
       this.request = request;
@@ -181,7 +185,10 @@ public final class ProduceForwarder {
           (_, _) -> {
             if (!forwardings.isEmpty()) {
               // One thread sends all batches, so they leave in the order of these calls.
-              scheduler.execute(() -> forwardings.forEach(Forwarding::start));
+              scheduler.execute(() -> {
+forwardings.forEach(Forwarding::start);
+sendQueuedAttempts();
+});
             }
             progress.dispatch().complete(true);
           });
@@ -196,6 +203,42 @@ public final class ProduceForwarder {
             exchange.sendResponse(response);
             progress.response().complete(true);
           });
+    }
+
+    /** Stock serves one request of a connection at a time, so a leader's batches share one. */
+    private void queueAttempt(RequestSender sender, Forwarding forwarding) {
+      if (queuedAttempts.getOrDefault(sender, Map.of()).containsKey(forwarding.key)) {
+        // A response has one result for each partition.
+        sendQueuedAttempts();
+      }
+      if (queuedAttempts.isEmpty()) {
+        scheduler.execute(this::sendQueuedAttempts);
+      }
+      queuedAttempts.computeIfAbsent(sender, _ -> new LinkedHashMap<>()).put(forwarding.key, forwarding);
+    }
+
+    private void sendQueuedAttempts() {
+      var versions = new VersionRange(request.getVersion(), request.getVersion());
+      queuedAttempts.forEach((sender, attempts) -> {
+        ProduceRequest forwarded = request.createRequest(attempts.values().stream().map(attempt -> attempt.batch).toList());
+        Futures.handleResult(
+            sender.send(forwarded, versions, TIMEOUT_MS),
+            (response, _) -> handleResponse(attempts, response));
+      });
+      queuedAttempts.clear();
+    }
+
+    private void handleResponse(Map<ForwardingRoutes.Key, Forwarding> attempts, @Nullable ProduceResponse response) {
+      var results = new HashMap<ForwardingRoutes.Key, ProduceResponse.Partition>();
+      if (response != null) {
+        if (response.throttleTimeMs() > 0) {
+          routes.recordThrottle();
+        }
+        for (ProduceResponse.Topic topic : response.responses()) {
+          topic.partitionResponses().forEach(result -> results.put(new ForwardingRoutes.Key(topic.name(), result.index()), result));
+        }
+      }
+      attempts.forEach((key, attempt) -> attempt.handleResult(results.get(key)));
     }
 
     private List<Forwarding> listForwardings(ProduceResponse response) {
@@ -241,6 +284,7 @@ public final class ProduceForwarder {
     private final int slot;
     private final long retryDeadlineMs;
     private int leaderEpoch = -1;
+    private boolean isStockLeader;
 
     Forwarding(
         Operation operation,
@@ -290,14 +334,11 @@ public final class ProduceForwarder {
         return;
       }
       leaderEpoch = partition.leader() == broker.getId() ? -1 : partition.leaderEpoch();
-      boolean isStockLeader = broker.isStockBroker(partition.leader());
-      short version = operation.request.getVersion();
-      Futures.handleResult(
-          sender.send(batch.request(), new VersionRange(version, version), TIMEOUT_MS),
-          (response, _) -> handleResult(findResult(response), isStockLeader));
+      isStockLeader = broker.isStockBroker(partition.leader());
+      operation.queueAttempt(sender, this);
     }
 
-    private void handleResult(ProduceResponse.@Nullable Partition result, boolean isStockLeader) {
+    private void handleResult(ProduceResponse.@Nullable Partition result) {
       ErrorCode error =
           result == null ? ErrorCode.NETWORK_EXCEPTION : ErrorCode.forCode(result.errorCode());
       boolean isRetried = false;
@@ -322,16 +363,6 @@ public final class ProduceForwarder {
       } else {
         completion.complete(null);
       }
-    }
-
-    private static ProduceResponse.@Nullable Partition findResult(
-        @Nullable ProduceResponse response) {
-      return response == null
-          ? null
-          : response.responses().stream()
-              .flatMap(topic -> topic.partitionResponses().stream())
-              .findFirst()
-              .orElse(null);
     }
   }
 }

@@ -35,6 +35,13 @@ class ForwardingRoutesTest {
     assertThat(routes.findRoute(new ForwardingRoutes.Key("events", 0))).isNotNull();
   }
 
+  @Test
+  void reportsAThrottleOnce() {
+    routes.recordThrottle();
+    assertThat(routes.takeOverload(0)).isTrue();
+    assertThat(routes.takeOverload(0)).isFalse();
+  }
+
   private void addRequest(long nowMs) {
     routes.addRequest(
         new ForwardingRoutes.Progress(new CompletableFuture<>(), new CompletableFuture<>()), nowMs);
