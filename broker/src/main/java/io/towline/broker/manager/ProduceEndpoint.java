@@ -33,8 +33,7 @@ final class ProduceEndpoint {
 
   void handle(Exchange<ProduceRequest, ProduceResponse> exchange) {
     KafkajsRequest request =
-        RequestOrigins.mayBeKafkajsProducer(exchange)
-                && !ProduceForwarder.isForwarded(exchange)
+        RequestOrigins.mayBeKafkajsProducer(exchange) && !ProduceForwarder.isForwarded(exchange)
             ? KafkajsRequest.tryCreate(exchange.request(), exchange.version())
             : null;
     if (request == null) {

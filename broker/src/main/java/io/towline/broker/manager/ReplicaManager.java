@@ -82,8 +82,10 @@ public final class ReplicaManager implements Closeable {
             new ProcessorCounters(Path.of("/proc/stat"))::checkContention);
     plane = new DataPlane(config, directories, environment);
     forwarder =
-        new ProduceForwarder(config,
-            plane.getReplicas().getBroker(), new NetworkPeers(network, ProduceForwarder.CLIENT_ID));
+        new ProduceForwarder(
+            config,
+            plane.getReplicas().getBroker(),
+            new NetworkPeers(network, ProduceForwarder.CLIENT_ID));
   }
 
   /**

@@ -53,11 +53,12 @@ public final class ReusedSequences {
    */
   private static boolean followsTransaction(
       PartitionReplica replica, RecordBatch stored, RecordBatch batch) {
-    long endTimeMs = replica.accessProducers(producers -> {
+    long endTimeMs =
+        replica.accessProducers(producers -> {
           ProducerEntry entry = producers.findEntry(batch.producerId());
-          return entry != null
-              && entry.getTransactionEndOffset() > stored.baseOffset()
-              ? entry.getUpdateTimeMs() : Long.MAX_VALUE;
+          return entry != null && entry.getTransactionEndOffset() > stored.baseOffset()
+              ? entry.getUpdateTimeMs()
+              : Long.MAX_VALUE;
         });
     return Math.max(endTimeMs, stored.baseTimestamp()) < batch.baseTimestamp();
   }

@@ -68,17 +68,17 @@ final class ForwardingChannels {
 
   /** Returns the count beyond which further owners share one connection for each leader. */
   private int computeMaxCount() {
-try {
-    Config config = connectionLimits.get();
-    int limit =
-        Math.min(
-            config.get(NetworkSettings.MAX_CONNECTIONS),
-            config.get(NetworkSettings.MAX_CONNECTIONS_PER_IP));
-    return Math.min(MAX_COUNT, limit / LIMIT_DIVISOR);
-} catch (ConfigException _) {
-// A dynamic limit has an unresolved reference.
-return 0;
-}
+    try {
+      Config config = connectionLimits.get();
+      int limit =
+          Math.min(
+              config.get(NetworkSettings.MAX_CONNECTIONS),
+              config.get(NetworkSettings.MAX_CONNECTIONS_PER_IP));
+      return Math.min(MAX_COUNT, limit / LIMIT_DIVISOR);
+    } catch (ConfigException _) {
+      // A dynamic limit has an unresolved reference.
+      return 0;
+    }
   }
 
   private synchronized void closeIdle() {

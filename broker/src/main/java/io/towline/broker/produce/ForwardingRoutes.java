@@ -68,7 +68,8 @@ final class ForwardingRoutes {
   }
 
   /**
-   * Returns true once after a leader's throttle, and once for each timeout during which the client has sent faster than it is served.
+   * Returns true once after a leader's throttle, and once for each timeout during which the client
+   * has sent faster than it is served.
    */
   synchronized boolean takeOverload(long nowMs) {
     boolean isOverloaded = isThrottled || nowMs - backlogStartMs > ProduceForwarder.TIMEOUT_MS;

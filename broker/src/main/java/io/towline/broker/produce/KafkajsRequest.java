@@ -61,15 +61,14 @@ public final class KafkajsRequest {
     var original =
         new ProduceRequest.Partition(partition.index(), Records.concatenate(List.of(header, body)));
     return new Batch(
-topic.name(), original,
-        body.limit(),
-        header.getLong(RecordBatch.PRODUCER_ID_INDEX) >= 0);
+        topic.name(), original, body.limit(), header.getLong(RecordBatch.PRODUCER_ID_INDEX) >= 0);
   }
 
   /** Returns this request with only {@code batches}. */
   ProduceRequest createRequest(List<Batch> batches) {
     var partitionsByTopic = new LinkedHashMap<String, List<ProduceRequest.Partition>>();
-    batches.forEach(batch -> partitionsByTopic.computeIfAbsent(batch.topic, _ -> new ArrayList<>()).add(batch.data));
+    batches.forEach(batch ->
+        partitionsByTopic.computeIfAbsent(batch.topic, _ -> new ArrayList<>()).add(batch.data));
     return new ProduceRequest(
         request.transactionalId(),
         request.acks(),

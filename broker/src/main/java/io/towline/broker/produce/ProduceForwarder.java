@@ -13,6 +13,7 @@ import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Partition;
 import io.towline.metadata.Topic;
+import io.towline.metadata.config.NodeOverrides;
 import io.towline.network.Connection;
 import io.towline.network.Exchange;
 import io.towline.network.Futures;
@@ -20,7 +21,6 @@ import io.towline.network.MemoryLimitException;
 import io.towline.network.NetworkSettings;
 import io.towline.network.RequestSender;
 import io.towline.network.VersionRange;
-import io.towline.metadata.config.NodeOverrides;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.acl.AclOperation;
 import io.towline.protocol.message.data.ProduceRequest;
@@ -69,7 +69,13 @@ public final class ProduceForwarder {
     this.broker = broker;
     this.peers = peers;
     scheduler = broker.getScheduler();
-    channels = new ForwardingChannels(peers, scheduler, () -> NodeOverrides.read(config, broker.getImage()).resolveConfig(key -> key.startsWith(NetworkSettings.MAX_CONNECTIONS.name())));
+    channels =
+        new ForwardingChannels(
+            peers,
+            scheduler,
+            () ->
+                NodeOverrides.read(config, broker.getImage())
+                    .resolveConfig(key -> key.startsWith(NetworkSettings.MAX_CONNECTIONS.name())));
     outcomes = new LeaderOutcomes(broker, channels);
     outages = new OutageMonitor(broker.getLease(), scheduler, TIMEOUT_MS);
   }
@@ -126,7 +132,8 @@ public final class ProduceForwarder {
     private final Set<ForwardingRoutes.Key> pipelinedKeys = new HashSet<>(0);
 
     /** The attempts of each leader's next request. Only the scheduler's thread uses them. */
-    private final Map<RequestSender, Map<ForwardingRoutes.Key, Forwarding>> queuedAttempts = new LinkedHashMap<>(0);
+    private final Map<RequestSender, Map<ForwardingRoutes.Key, Forwarding>> queuedAttempts =
+        new LinkedHashMap<>(0);
 
     private Operation(Exchange<ProduceRequest, ProduceResponse> exchange, KafkajsRequest request) {
       this.exchange = exchange;
@@ -186,9 +193,9 @@ public final class ProduceForwarder {
             if (!forwardings.isEmpty()) {
               // One thread sends all batches, so they leave in the order of these calls.
               scheduler.execute(() -> {
-forwardings.forEach(Forwarding::start);
-sendQueuedAttempts();
-});
+                forwardings.forEach(Forwarding::start);
+                sendQueuedAttempts();
+              });
             }
             progress.dispatch().complete(true);
           });
@@ -214,13 +221,17 @@ sendQueuedAttempts();
       if (queuedAttempts.isEmpty()) {
         scheduler.execute(this::sendQueuedAttempts);
       }
-      queuedAttempts.computeIfAbsent(sender, _ -> new LinkedHashMap<>()).put(forwarding.key, forwarding);
+      queuedAttempts
+          .computeIfAbsent(sender, _ -> new LinkedHashMap<>())
+          .put(forwarding.key, forwarding);
     }
 
     private void sendQueuedAttempts() {
       var versions = new VersionRange(request.getVersion(), request.getVersion());
       queuedAttempts.forEach((sender, attempts) -> {
-        ProduceRequest forwarded = request.createRequest(attempts.values().stream().map(attempt -> attempt.batch).toList());
+        ProduceRequest forwarded =
+            request.createRequest(
+                attempts.values().stream().map(attempt -> attempt.batch).toList());
         Futures.handleResult(
             sender.send(forwarded, versions, TIMEOUT_MS),
             (response, _) -> handleResponse(attempts, response));
@@ -228,14 +239,18 @@ sendQueuedAttempts();
       queuedAttempts.clear();
     }
 
-    private void handleResponse(Map<ForwardingRoutes.Key, Forwarding> attempts, @Nullable ProduceResponse response) {
+    private void handleResponse(
+        Map<ForwardingRoutes.Key, Forwarding> attempts, @Nullable ProduceResponse response) {
       var results = new HashMap<ForwardingRoutes.Key, ProduceResponse.Partition>();
       if (response != null) {
         if (response.throttleTimeMs() > 0) {
           routes.recordThrottle();
         }
         for (ProduceResponse.Topic topic : response.responses()) {
-          topic.partitionResponses().forEach(result -> results.put(new ForwardingRoutes.Key(topic.name(), result.index()), result));
+          topic
+              .partitionResponses()
+              .forEach(result ->
+                  results.put(new ForwardingRoutes.Key(topic.name(), result.index()), result));
         }
       }
       attempts.forEach((key, attempt) -> attempt.handleResult(results.get(key)));

@@ -19,11 +19,13 @@ import org.junit.jupiter.api.Test;
 
 class ForwardingChannelsTest implements Scheduler, Peers {
   private static final Broker LEADER =
-      new Broker(2, 1, Uuid.ZERO, List.of(), List.of(), null, false, false, false, List.of(), null, 1);
+      new Broker(
+          2, 1, Uuid.ZERO, List.of(), List.of(), null, false, false, false, List.of(), null, 1);
 
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
   private final ForwardingChannels channels =
-      new ForwardingChannels(this, this, () -> new Config("test", Map.of("max.connections.per.ip", "40")));
+      new ForwardingChannels(
+          this, this, () -> new Config("test", Map.of("max.connections.per.ip", "40")));
   private long nowMs;
   private int openCount;
 

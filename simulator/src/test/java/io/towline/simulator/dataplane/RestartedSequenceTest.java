@@ -2,6 +2,7 @@ package io.towline.simulator.dataplane;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.record.RecordBatchBuilder;
@@ -90,6 +91,19 @@ class RestartedSequenceTest {
     cluster.writeAndCommit(createBatch(2, 4, "next"));
     assertThat(cluster.getBroker(3).readLog())
         .containsExactly("first", "unanswered", "other", "next");
+  }
+
+  /** Expected to fail: journal/bug-T-37-kafkajs-reused-sequence.md. */
+  @Test
+  void storesOtherRecordsOfKafkajsAfterADeletedBatch() throws IOException {
+    cluster.getBroker(1).isClientKafkajs = true;
+    cluster.writeAndCommit(createBatch(0, 0, "first"));
+    cluster.writeAndCommit(createBatch(1, 1, "unanswered"));
+    cluster.getBroker(1).getReplica(0).deleteRecords(2);
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+    long offset = cluster.writeAndCommit(createBatch(1, 2, "other"));
+
+    assertThatThrownBy(() -> assertThat(offset).isEqualTo(2)).isInstanceOf(AssertionError.class);
   }
 
   /** Sarama can pass for kafkajs, and rebuilds its batches for a retry. */

@@ -2,6 +2,7 @@ package io.towline.systemtests.group;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.protocol.Api;
 import io.towline.protocol.ErrorCode;
@@ -14,6 +15,7 @@ import io.towline.protocol.message.data.ProduceResponse;
 import io.towline.protocol.message.data.ProduceResponseCodec;
 import io.towline.protocol.message.transaction.AddPartitionsToTxnRequest;
 import io.towline.protocol.message.transaction.AddPartitionsToTxnRequestBuilder;
+import io.towline.protocol.message.transaction.EndTxnRequest;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordBatchBuilder;
 import io.towline.testkit.AdminOperations;
@@ -56,9 +58,12 @@ class ProduceForwardingTest {
 
   @BeforeAll
   static void startCluster() throws Exception {
-    cluster = GroupFixture.describeCluster(directory)
-.setProperty("authorizer.class.name", "org.apache.kafka.metadata.authorizer.StandardAuthorizer")
-.setProperty("allow.everyone.if.no.acl.found", "true").start();
+    cluster =
+        GroupFixture.describeCluster(directory)
+            .setProperty(
+                "authorizer.class.name", "org.apache.kafka.metadata.authorizer.StandardAuthorizer")
+            .setProperty("allow.everyone.if.no.acl.found", "true")
+            .start();
   }
 
   @AfterAll
@@ -125,7 +130,8 @@ class ProduceForwardingTest {
           .isEqualTo(ErrorCode.NOT_LEADER_OR_FOLLOWER);
 
       for (String clientId : List.of("sarama", "kafka-python-producer-1")) {
-        writeRequest(connection, clientId, createRequest(topic.name(), KAFKAJS_LEADER_EPOCH, "refused"));
+        writeRequest(
+            connection, clientId, createRequest(topic.name(), KAFKAJS_LEADER_EPOCH, "refused"));
         assertThat(readError(connection)).isEqualTo(ErrorCode.NOT_LEADER_OR_FOLLOWER);
       }
 
@@ -212,6 +218,19 @@ class ProduceForwardingTest {
                 .get()
                 .topicPartitions())
         .hasSize(3);
+
+    // Expected to fail: journal/bug-T-33-kafkajs-after-leader-move.md.
+    var commit =
+        new EndTxnRequest(topic.name(), state.producerId(), (short) state.producerEpoch(), true);
+    Node other =
+        cluster.getBrokers().stream()
+            .filter(node -> node.getId() != state.coordinatorId())
+            .findFirst()
+            .orElseThrow();
+    try (var connection = new WireConnection(other)) {
+      short errorCode = connection.send(commit, 1).errorCode();
+      assertThatThrownBy(() -> assertThat(errorCode).isZero()).isInstanceOf(AssertionError.class);
+    }
   }
 
   @Test
@@ -227,7 +246,8 @@ class ProduceForwardingTest {
     try (var connection = new WireConnection(leader)) {
       cluster.waitUntil(
           "the denial",
-          () -> getError(connection.send(request, VERSION)) == ErrorCode.TOPIC_AUTHORIZATION_FAILED);
+          () ->
+              getError(connection.send(request, VERSION)) == ErrorCode.TOPIC_AUTHORIZATION_FAILED);
       writeRequest(connection, "towline-produce-forwarder", request);
       assertThat(readError(connection)).isEqualTo(ErrorCode.TOPIC_AUTHORIZATION_FAILED);
     }
@@ -255,8 +275,8 @@ class ProduceForwardingTest {
     writeRequest(connection, "test", request);
   }
 
-  private static void writeRequest(WireConnection connection, String clientId, ProduceRequest request)
-      throws IOException {
+  private static void writeRequest(
+      WireConnection connection, String clientId, ProduceRequest request) throws IOException {
     var writer = new WireWriter();
     Api.forRequest(request).writeRequest(writer, VERSION, 0, clientId, request);
     connection.writeFrame(writer.toBuffer());
