@@ -16,3 +16,4 @@ as after any full response.
 
 **Of the same kind:** A Produce request is handled before its connection pauses, so a producer that reconnects for each request exceeds
 `producer_byte_rate`. Its bytes have already arrived, and holding them would reorder them with its retries, so that is unchanged.
+`KnownQuotaBugsTest.throttlesAProducerThatReconnects` is expected to fail.

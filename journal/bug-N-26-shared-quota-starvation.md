@@ -6,4 +6,4 @@
 - **Fix.** A connection that met a debt in its last Fetch gets one second of the quota, while the debt is at most two bursts. A new connection gets nothing, as before.
 - **Cost.** The longest throttle grows from about 10 s to 21 s. The shares remain unequal, and a single batch of over 30 s of the quota still excludes the others.
   An independent check found that the allowance covers about 20 consumers: of 40, 10 to 13 got no record in 150 s, against 26 before and 34 on stock.
-- **Test.** `QuotaTrackerTest`.
+- **Test.** `QuotaTrackerTest`. `KnownQuotaBugsTest.servesEachOfFortyConsumersOfOneQuota` is expected to fail.

@@ -11,3 +11,4 @@
   inherited count as a backlog. `acks=1` has the latency of replication during a shutdown.
 - **Same kind:** A crash of that leader still elects from the ELR, which keeps `acks=all` records fetchable. A stock or 0.2.0 leader reports
   no backlog, and a stock or 0.2.0 controller ignores the report.
+- **Open:** `KnownMixedClusterBugsTest.shutdownOfALeaderThatReportsNoBacklogKeepsItsBacklog` is expected to fail.

@@ -14,3 +14,4 @@
   `TwoReplicaRestartTest`
 - **Cost:** A two-replica topic refuses `acks=all` while either broker is down, and so does a single replica on a stock leader while it is
   moved, unless the operator sets a minimum of 1.
+- **Open:** `KnownMixedClusterBugsTest.thirdReplicaDeletesTheMinimumIsrOfARuleThatWasDisabledBeforeTheUpgrade` is expected to fail.

@@ -23,3 +23,4 @@
 - **Same kind:** Any other election among members of the ISR loses the `acks=1` records that the new leader has not fetched.
   A stock or 0.2.0 controller removes a leader at once, and a
   stock leader admits followers by its own rule. For a shutdown, see [R-31](bug-R-31-shutdown-elects-eligible-replica.md).
+- **Open:** `KnownMixedClusterBugsTest.removalOfALeaderWithoutTheHandoverFeatureKeepsItsBacklog` is expected to fail.

@@ -3,7 +3,7 @@
 | Lead | Source | Verdict | Evidence |
 |---|---|---|---|
 | A shared `consumer_byte_rate` starves one consumer | Review of N-20 | Real, fixed | [N-26](bug-N-26-shared-quota-starvation.md) |
-| A producer bypasses `producer_byte_rate` by reconnecting | N-20's kind | Real, unchanged: it is stock's behavior, and loses nothing | With a connection per request and 100 KB/s, Towline stored 112 MB in 10 s and stock 4.4.0 575 MB. Both throttle after a request. Delaying a new connection's first request would time out clients that work on stock. An `ip` quota bounds it |
+| A producer bypasses `producer_byte_rate` by reconnecting | N-20's kind | Real, unchanged: it is stock's behavior, and loses nothing | With a connection per request and 100 KB/s, Towline stored 112 MB in 10 s and stock 4.4.0 575 MB. Both throttle after a request. Delaying a new connection's first request would time out clients that work on stock. An `ip` quota bounds it. `KnownQuotaBugsTest.throttlesAProducerThatReconnects` is expected to fail |
 | The same for `request_percentage` | N-20's kind | The same | By reading: a throttle pauses only its connection |
 | Ed25519, Ed448 and RSA-PSS keys no longer load | Review of N-18 | Refuted | From PKCS12, all three complete a TLS 1.3 handshake. From PEM, they are refused at start-up, with the same message as in 0.2.0 |
 | A controller exits with status 70 after ACLs with 30,000-character names | One run of the case for N-9 | Not reproduced | In one more run, the bound admitted 1,056 ACLs, and all controllers survived four starts. The first run's log was not available |

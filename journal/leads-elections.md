@@ -5,7 +5,7 @@
 | A lease outlasts a successor's suspicion | U-1 | Real; fixed for unequal timeouts, open otherwise | [U-1](bug-U-1-lease-of-predecessor.md) |
 | A deposed stock controller confirms a leader | U-6 | Real; fixed | [U-6](bug-U-6-deposed-stock-controller.md) |
 | A dead broker stays unfenced while elections are under 9 s apart | U-11 | By reading, a delay that ends with the faults | Exit probes and suspicions restart at each election. No answer depends on fencing |
-| A delayed registration displaces a live broker beside stock | U-11, W13 | Real; no fix on Towline's side | A stock controller decides, or a stock broker's request has previous epoch -1, like that of a real restart. It needs a successor without a lease; a displaced Towline broker [exits](bug-R-5-replaced-process-acts.md) |
+| A delayed registration displaces a live broker beside stock | U-11, W13 | Real; no fix on Towline's side | A stock controller decides, or a stock broker's request has previous epoch -1, like that of a real restart. It needs a successor without a lease; a displaced Towline broker [exits](bug-R-5-replaced-process-acts.md). `KnownMixedClusterBugsTest.delayedRegistrationOfAStockBrokerDoesNotReplaceALaterOne` is expected to fail |
 | Enabling the ELR feature changes the minimum; disabling and enabling it revives members | Design review | Fixed earlier | [R-2](bug-R-2-raised-minimum-isr.md), [R-3](bug-R-3-lowered-minimum-isr.md) |
 | One replica counts twice in a comparison | Design review | Fixed earlier | [R-28](bug-R-28-comparison-asks-other-broker.md) |
 | A broker's catch-up accepts any cluster's DescribeQuorum | Design review | Not examined here | It belongs to the quorum; see [Q-18](bug-Q-18-other-cluster.md) |
