@@ -1,17 +1,19 @@
-# M-31: a copy from a stock leader does not learn where a compacted epoch starts (open)
+# M-31: a copy from a stock leader did not learn where a compacted epoch starts
 
 **Found by:** a review of the fix of [D-8](bug-D-8-conversion-forgets-epochs.md).
 
 **Symptom:** In the simulator, a former leader kept an uncommitted record and rejoined the ISR.
 
-**Cause:** Stock's compaction removes an epoch's first batches, and Fetch carries no other trace of them. The copy takes the gap for the end of the
-previous epoch. As leader, it misses a replica that diverged there. A stock follower does the same.
+**Cause:** Stock's compaction removes an epoch's first batches, and Fetch carries no other trace of them. The copy took the gap for the end of the
+previous epoch. As leader, it missed a replica that diverged there.
 
-**What remains:** A follower of either kind that meets a gap after its end [copies the log again](bug-M-9-stock-follower-misses-tombstone.md). So its
-uncommitted records must end exactly where the gap does, and no later record may be compacted. Logs that release 0.1.0 compacted or 0.2.0 converted
-have the same limit.
+**Fix:** If the epoch changes across a gap, the follower asks its stock leader with OffsetForLeaderEpoch, and adds an empty batch where each epoch
+starts, as a conversion does. Giving the gap to the later epoch instead would report truncations to consumers that never happened.
 
-**Not fixed:** Giving the gap to the later epoch would report truncations to consumers that never happened. An OffsetsForLeaderEpoch request at each
-such gap would be exact for a copy, and has not been built.
+**Test:** `StockLeaderEpochsTest`.
 
-**Test:** `KnownStorageBugsTest.copyFromAStockLeaderDetectsADivergenceInsideAGap`.
+**Cost:** One round trip for each such epoch, during which that leader's other partitions are not fetched.
+
+**Of the same kind:** A log that has already forgotten the start cannot tell: a stock follower's copy across such a gap, and a log that release
+0.1.0 compacted or 0.2.0 converted or copied. A follower that meets a gap after its end [copies the log again](bug-M-9-stock-follower-misses-tombstone.md),
+so there its uncommitted records must end exactly where the gap does, and no later record may be compacted.

@@ -18,7 +18,7 @@ Suspicions from the reports of independent tests and from a design review, which
 | A running broker deletes a reassigned replica unconditionally | Design review, 2 | Fixed | D-5: both paths use `removeReassignedLog` |
 | Canceling a switched move deletes the source before the target is durable | Design review, 3 | Fixed | [D-10](bug-D-10-move-to-full-directory.md): `cancel` keeps it, and `close` syncs the target first |
 | A missing segment breaks atomicity | The manual's limits (W7) | Fixed where any file has the outcome | [D-14](bug-D-14-missing-marker-segment.md), [D-29](bug-D-29-gap-aborts-committed-transaction.md) |
-| A log that lacks an epoch's start keeps uncommitted records on a follower | The manual's limits (W9), D-8 | Reproduced; open | [M-31](bug-M-31-copy-lacks-epoch-start.md) |
+| A log that lacks an epoch's start keeps uncommitted records on a follower | The manual's limits (W9), D-8 | Reproduced and fixed | [M-31](bug-M-31-copy-lacks-epoch-start.md) |
 | Mixed brokers store retries twice | The manual's limits (W9), a fault run | Reproduced; open | [M-30](bug-M-30-new-copy-refuses-retry.md). Stock's own refusals are in [broker-swap.md](broker-swap.md#duplicates-in-mixed-clusters) |
 | An isolated replica compacts under outdated settings | D-25 | Reproduced and fixed | [D-25](bug-D-25-outdated-retention.md) |
 | A stray of an earlier release inherits the start offset | D-13 | Reproduced and fixed | [D-13](bug-D-13-stray-inherits-checkpoint.md) |

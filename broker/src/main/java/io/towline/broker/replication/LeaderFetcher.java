@@ -99,6 +99,9 @@ final class LeaderFetcher {
   /** The partitions of the current response that lack the leader's start offset. */
   private @Nullable StartOffsetLookup lookup;
 
+  /** The partitions of the current response that may lack the start of an epoch. */
+  private final EpochStartLookup epochLookup = new EpochStartLookup();
+
   /** A store that was overloaded after an append from the last response. */
   private @Nullable LogStore overloadedStore;
 
@@ -356,13 +359,22 @@ final class LeaderFetcher {
         resetSession();
       }
     }
-    if (lookup != null) {
-      StartOffsetLookup started = lookup;
-      lookup = null;
+    if (lookup != null || !epochLookup.isEmpty()) {
       isInFlight = true;
       isInterrupted = true;
-      started.sendRequest(
-          Objects.requireNonNull(sender),
+      sendLookups(Objects.requireNonNull(sender));
+    }
+    sendFetch();
+  }
+
+  private void sendLookups(RequestSender connection) {
+    StartOffsetLookup started = lookup;
+    lookup = null;
+    if (started != null) {
+      started.sendRequest(connection, broker.getId(), TIMEOUT_MS, () -> sendLookups(connection));
+    } else {
+      epochLookup.sendRequests(
+          connection,
           broker.getId(),
           TIMEOUT_MS,
           () -> {
@@ -370,7 +382,6 @@ final class LeaderFetcher {
             sendFetch();
           });
     }
-    sendFetch();
   }
 
   private void applyPartition(Uuid topicId, FetchResponse.Partition response) {
@@ -399,26 +410,61 @@ final class LeaderFetcher {
   }
 
   private void applyResponse(Entry entry, FetchResponse.Partition response) {
-    if (entry.position == null) {
+    FetchRequest.Partition position = entry.position;
+    if (position == null) {
       return;
     }
     ByteBuffer records = Objects.requireNonNullElse(response.records(), Records.EMPTY).toBuffer();
-    String problem;
+    List<RecordBatch> batches;
     try {
-      List<RecordBatch> batches = RecordBatch.split(records);
+      batches = RecordBatch.split(records);
       batches.forEach(RecordBatch::ensureValid);
+    } catch (MalformedInputException e) {
+      handlePartitionFailure(entry, e.toString());
+      return;
+    }
+    int byteCount = records.remaining();
+    EpochStartSearch search =
+        broker.isStockBroker(leaderId) ? new EpochStartSearch(position, batches) : null;
+    if (search == null || search.isComplete()) {
+      applyBatches(entry, response, batches, byteCount);
+    } else if (sender != null) {
+      epochLookup.addPartition(
+          entry.replica.getTopic(),
+          position,
+          search,
+          () -> {
+            if (search.isComplete()) {
+              applyBatches(entry, response, search.getBatches(), byteCount);
+            } else if (entry.position != null) {
+              handlePartitionFailure(entry, "it did not report where an epoch starts");
+            }
+          });
+    } else {
+      handlePartitionFailure(entry, "the connection is closed");
+    }
+  }
+
+  private void applyBatches(
+      Entry entry, FetchResponse.Partition response, List<RecordBatch> batches, int byteCount) {
+    if (entry.position == null) {
+      return;
+    }
+    try {
       if (entry.replica.applyFetch(entry.position, response, batches)) {
-        recordProgress(entry, entry.position, records.remaining());
-        return;
+        recordProgress(entry, entry.position, byteCount);
       } else {
-        problem =
-            "its response with error "
-                + ErrorCode.forCode(response.errorCode())
-                + " does not fit the log";
+        handlePartitionFailure(
+            entry,
+            "its response with error %s does not fit the log"
+                .formatted(ErrorCode.forCode(response.errorCode())));
       }
     } catch (MalformedInputException e) {
-      problem = e.toString();
+      handlePartitionFailure(entry, e.toString());
     }
+  }
+
+  private void handlePartitionFailure(Entry entry, String problem) {
     // Most errors mean that one of the two brokers is a few milliseconds behind in metadata.
     if (entry.backoff.increaseDelay()) {
       LOG.warn(

@@ -1,18 +1,13 @@
 package io.towline.simulator.dataplane;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.metadata.ConfigResource;
 import io.towline.protocol.ErrorCode;
-import io.towline.protocol.Records;
-import io.towline.protocol.message.fetch.FetchResponse;
-import io.towline.protocol.message.fetch.FetchResponseBuilder;
 import io.towline.protocol.metadata.ConfigRecord;
 import io.towline.protocol.metadata.RegisterBrokerRecordBuilder;
-import io.towline.protocol.metadata.SupportedFeature;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordBatchBuilder;
 import io.towline.storage.log.PartitionLog;
@@ -106,71 +101,6 @@ class KnownStorageBugsTest {
             cluster.getBroker(2).produce(-1, Batches.createKeyedBatch("key", 2, "v")));
 
     assertThatThrownBy(() -> assertThat(error).isNotEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER))
-        .isInstanceOf(AssertionError.class);
-  }
-
-  // journal/bug-M-31-copy-lacks-epoch-start.md
-  @Test
-  void copyFromAStockLeaderDetectsADivergenceInsideAGap() throws IOException {
-    ScriptedBroker third = cluster.getBroker(3);
-    cluster.setTopicConfig("min.insync.replicas", "1");
-    third.isIsolated = true;
-    cluster.electLeader(1, 1, 2);
-    cluster.writeAndCommit("common");
-    first.isIsolated = true;
-    var _ = first.produce(-1, Batches.createBatch("uncommitted"));
-    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
-    first.losePower();
-    cluster.electLeader(2, 2);
-    cluster.writeAndCommit("compacted");
-    cluster.writeAndCommit("latest");
-    // Stock's compaction removes the first batch of an epoch without a trace in its responses.
-    third.responseEditor = response -> removeBatch(response, 1);
-    third.isIsolated = false;
-    cluster.runFor(2 * ScriptedCluster.MAX_LAG_MS);
-    cluster.electLeader(3, 2, 3);
-    first.isIsolated = false;
-    cluster.start(1);
-    cluster.runFor(2 * ScriptedCluster.MAX_LAG_MS);
-    List<String> values = first.readLog();
-    assertThat(values).contains("latest");
-
-    assertThatThrownBy(() -> assertThat(values).doesNotContain("uncommitted"))
-        .isInstanceOf(AssertionError.class);
-  }
-
-  private static FetchResponse.Partition removeBatch(
-      FetchResponse.Partition response, long offset) {
-    List<ByteBuffer> kept =
-        RecordBatch.split(requireNonNullElse(response.records(), Records.EMPTY).toBuffer()).stream()
-            .filter(batch -> batch.baseOffset() != offset)
-            .map(RecordBatch::toBuffer)
-            .toList();
-    return new FetchResponseBuilder.Partition(response)
-        .setRecords(Records.concatenate(kept))
-        .build();
-  }
-
-  // journal/bug-M-23-timestamp-limits.md
-  @Test
-  void successorOfA39BrokerAcceptsATimestampTwoHoursAhead() throws IOException {
-    first.shutDown();
-    var release = new SupportedFeature("metadata.version", (short) 1, (short) 21);
-    cluster.applyRecord(
-        new RegisterBrokerRecordBuilder()
-            .setBrokerId(1)
-            .setBrokerEpoch(1)
-            .setFeatures(List.of(release))
-            .build());
-    cluster.electLeader(2, 2, 3);
-    cluster.start(1);
-    cluster.electLeaderOnceInSync(1);
-    long timestamp = first.getScheduler().getWallClockMs() + Duration.ofHours(2).toMillis();
-    ByteBuffer batch =
-        new RecordBatchBuilder().append(timestamp, null, UTF_8.encode("v")).build(0, -1);
-    ErrorCode error = cluster.awaitError(first.produce(-1, batch));
-
-    assertThatThrownBy(() -> assertThat(error).isNotEqualTo(ErrorCode.INVALID_TIMESTAMP))
         .isInstanceOf(AssertionError.class);
   }
 

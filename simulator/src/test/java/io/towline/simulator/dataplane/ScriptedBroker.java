@@ -35,6 +35,8 @@ import io.towline.protocol.message.data.AlterReplicaLogDirsRequest;
 import io.towline.protocol.message.data.AlterReplicaLogDirsResponse;
 import io.towline.protocol.message.data.ListOffsetsRequest;
 import io.towline.protocol.message.data.ListOffsetsResponse;
+import io.towline.protocol.message.data.OffsetForLeaderEpochRequest;
+import io.towline.protocol.message.data.OffsetForLeaderEpochResponseCodec;
 import io.towline.protocol.message.data.ProduceRequest;
 import io.towline.protocol.message.data.ProduceResponse;
 import io.towline.protocol.message.fetch.FetchRequest;
@@ -339,9 +341,20 @@ final class ScriptedBroker {
           ownScheduler.schedule(
               () -> result.completeExceptionally(new IOException("Timed out")),
               ScriptedCluster.FETCH_TIMEOUT_MS);
-          if (canReach(leader)) {
+          var codec = Api.forRequest(request).responseCodec();
+          if (canReach(leader) && request instanceof OffsetForLeaderEpochRequest query) {
+            new OffsetLookups(leader.getPlane().getReplicas())
+                .findEpochEnds(
+                    query,
+                    CALLER,
+                    leader.scheduler,
+                    response -> {
+                      ByteBuffer encoded =
+                          OffsetForLeaderEpochResponseCodec.INSTANCE.encode(response, (short) 4);
+                      ownScheduler.execute(() -> result.complete(codec.decode(encoded, (short) 4)));
+                    });
+          } else if (canReach(leader)) {
             leader.followerFetchCount++;
-            var codec = Api.forRequest(request).responseCodec();
             Futures.handleResult(
                 leader.fetch((FetchRequest) request, CALLER),
                 (response, _) -> {

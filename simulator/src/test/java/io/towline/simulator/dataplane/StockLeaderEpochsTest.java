@@ -1,0 +1,89 @@
+package io.towline.simulator.dataplane;
+
+import static java.util.Objects.requireNonNullElse;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.protocol.Records;
+import io.towline.protocol.message.fetch.FetchResponse;
+import io.towline.protocol.message.fetch.FetchResponseBuilder;
+import io.towline.protocol.metadata.RegisterBrokerRecordBuilder;
+import io.towline.protocol.record.RecordBatch;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Broker 3 copies a log in which stock's compaction has removed the first batch of an epoch. */
+class StockLeaderEpochsTest {
+  private final ScriptedCluster cluster = ScriptedCluster.createWithTopic(1);
+  private final ScriptedBroker first = cluster.getBroker(1);
+  private final ScriptedBroker third = cluster.getBroker(3);
+
+  StockLeaderEpochsTest() throws IOException {
+    cluster.setTopicConfig("min.insync.replicas", "1");
+    third.isIsolated = true;
+    cluster.electLeader(1, 1, 2);
+  }
+
+  @Test
+  void detectsADivergenceInsideAGap() throws IOException {
+    cluster.writeAndCommit("common");
+    first.isIsolated = true;
+    var _ = first.produce(-1, Batches.createBatch("uncommitted"));
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+    first.losePower();
+    cluster.electLeader(2, 2);
+    cluster.writeAndCommit("compacted");
+    cluster.writeAndCommit("latest");
+    copyFromStockLeader(2, 1, 2);
+    cluster.electLeader(3, 2, 3);
+    first.isIsolated = false;
+    cluster.start(1);
+    cluster.runFor(2 * ScriptedCluster.MAX_LAG_MS);
+
+    assertThat(first.readLog()).containsExactly("common", "latest");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 7", "1, 6", "2, 5", "3, 4"})
+  void learnsEveryEpochOfAGap(long startOffset, long endOffset) throws IOException {
+    for (int count = 0; count < 4; count++) {
+      cluster.electLeader(2, 1, 2);
+      cluster.electLeader(1, 1, 2);
+      cluster.writeAndCommit("first");
+      cluster.writeAndCommit("second");
+    }
+    copyFromStockLeader(1, startOffset, endOffset);
+
+    assertThat(third.getReplica(0).getLog().getEpochs())
+        .isEqualTo(first.getReplica(0).getLog().getEpochs());
+  }
+
+  /** The leader's responses lack the batches from {@code startOffset} up to {@code endOffset}. */
+  private void copyFromStockLeader(int leaderId, long startOffset, long endOffset) {
+    // A stock leader has an incarnation id without Towline's mark.
+    cluster.applyRecord(
+        new RegisterBrokerRecordBuilder()
+            .setBrokerId(leaderId)
+            .setBrokerEpoch(cluster.getBroker(leaderId).getPlane().getReplicas().getBroker().getEpoch())
+            .setFenced(false)
+            .build());
+    third.responseEditor = response -> removeBatches(response, startOffset, endOffset);
+    third.isIsolated = false;
+    cluster.runFor(2 * ScriptedCluster.MAX_LAG_MS);
+  }
+
+  private static FetchResponse.Partition removeBatches(
+      FetchResponse.Partition response, long startOffset, long endOffset) {
+    List<ByteBuffer> kept =
+        RecordBatch.split(requireNonNullElse(response.records(), Records.EMPTY).toBuffer()).stream()
+            .filter(batch -> batch.baseOffset() < startOffset || batch.baseOffset() >= endOffset)
+            .map(RecordBatch::toBuffer)
+            .toList();
+    return new FetchResponseBuilder.Partition(response)
+        .setRecords(Records.concatenate(kept))
+        .build();
+  }
+}
