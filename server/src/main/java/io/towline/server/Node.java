@@ -19,7 +19,9 @@ import io.towline.raft.driver.RaftDriver;
 import io.towline.server.inspect.ConversionCheck;
 import io.towline.server.logging.LogbackLevels;
 import io.towline.server.status.NodeComponents;
+import io.towline.metadata.Broker;
 import io.towline.storage.MetaProperties;
+import io.towline.storage.disk.LocalDisk;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.util.List;
@@ -64,11 +66,17 @@ public final class Node implements AutoCloseable {
     var security = new ClusterSecurity(config);
     network = new NettyNetwork(config, security);
     directories = new NodeDirectories(config);
+    Broker predecessor = null;
     if (!NodeDirectories.listStockDirectories(config).isEmpty()) {
       // A conversion would discard what stock knows about the remote segments of a tiered topic.
-      ConversionCheck.requireAdmission(
-          config, directories.getMetadataIdentity().clusterId(), network);
+      predecessor =
+          ConversionCheck.requireAdmission(
+              config, directories.getMetadataIdentity().clusterId(), network);
     }
+    Config brokerConfig =
+        roles.contains(Role.BROKER)
+            ? InheritedTimestampLimit.applyDefault(LocalDisk.INSTANCE, config, predecessor)
+            : config;
     MetaProperties identity = directories.getMetadataIdentity();
     LOG.info(
         "Starting node {} of cluster {} as {}, build {}",
@@ -87,7 +95,7 @@ public final class Node implements AutoCloseable {
     }
     var adminApis =
         new LocalAdminApis(
-            config, SettingCatalog.getSettings(), new LogbackLevels(), publisher::getLatestUpdate);
+            brokerConfig, SettingCatalog.getSettings(), new LogbackLevels(), publisher::getLatestUpdate);
     controller =
         roles.contains(Role.CONTROLLER)
             ? new ControllerServer(
@@ -96,7 +104,7 @@ public final class Node implements AutoCloseable {
     broker =
         roles.contains(Role.BROKER)
             ? new BrokerServer(
-                config,
+                brokerConfig,
                 directories.getLogIdentities(),
                 network,
                 raft,

@@ -228,7 +228,7 @@ public final class LogDirectories {
   }
 
   /**
-   * Notes the partitions that only broker {@code brokerId} can lead and whose logs may be in an
+   * Notes the partitions that no other broker leads and whose logs may be in an
    * offline directory, whatever {@code image} says: a move or a creation may not have been
    * reported.
    */
@@ -239,7 +239,7 @@ public final class LogDirectories {
     for (PartitionEntry entry : image.getPartitionsOfBroker(brokerId)) {
       var id = new PartitionId(entry.topic().id(), entry.index());
       Partition state = entry.partition();
-      if ((state.replicas().length == 1 || (state.isr().length == 1 && state.isInIsr(brokerId)))
+      if (!hasOtherLeader(state, brokerId)
           && !unclaimedLogs.containsKey(new LogName(id, entry.topic().name()))) {
         LOG.error(
             "{}-{} stays offline: its log may be in an offline directory",
@@ -252,10 +252,14 @@ public final class LogDirectories {
 
   /** Returns whether an empty log of {@code id} would replace the partition's only complete one. */
   public synchronized boolean isLogUnavailable(PartitionId id, Partition state, int brokerId) {
-    if (state.hasLeader() && state.leader() != brokerId) {
+    if (hasOtherLeader(state, brokerId)) {
       unavailableIds.remove(id);
     }
     return unavailableIds.contains(id);
+  }
+
+  private static boolean hasOtherLeader(Partition state, int brokerId) {
+    return state.hasLeader() && state.leader() != brokerId;
   }
 
   private boolean removeIfStray(ReplicaLog replicaLog, MetadataImage image, int brokerId) {

@@ -127,6 +127,7 @@ public final class ResponseReader {
     private final List<ReadPlan> plans;
     private final boolean readsCommitted;
     private final int senderId;
+    private final int requestMaxBytes;
     private final boolean isConsumer;
     private final boolean isStockFollower;
     private final boolean acceptsFollower;
@@ -149,7 +150,8 @@ public final class ResponseReader {
       senderId = request.getSenderId();
       isConsumer = senderId == -1;
       isStockFollower = senderId >= 0 && replicas.getBroker().isStockBroker(senderId);
-      remainingBytes = Math.min(request.maxBytes(), maxResponseBytes);
+      requestMaxBytes = request.maxBytes();
+      remainingBytes = Math.min(requestMaxBytes, maxResponseBytes);
     }
 
     void run(boolean mayBlock) {
@@ -278,9 +280,18 @@ public final class ResponseReader {
         return records;
       }
       Records kept = EmptyBatches.omitAllButLast(records);
-      return fetcher.version() <= LAST_KAFKA_GO_VERSION && EmptyBatches.hasOnlyEmptyBatches(kept)
+      return mayBeKafkaGo(plan) && EmptyBatches.hasOnlyEmptyBatches(kept)
           ? EmptyBatches.appendIncompleteBatch(kept)
           : kept;
+    }
+
+    /**
+     * kafka-go sends the same value for both limits. Sarama, which takes an incomplete batch for an
+     * oversized one, has the same versions but not that.
+     */
+    private boolean mayBeKafkaGo(ReadPlan plan) {
+      return fetcher.version() <= LAST_KAFKA_GO_VERSION
+          && plan.position().partitionMaxBytes() == requestMaxBytes;
     }
 
     /** Returns null if the read needs the disk and must not block. */

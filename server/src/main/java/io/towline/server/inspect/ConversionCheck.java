@@ -4,6 +4,7 @@ import io.towline.broker.lifecycle.BrokerStartException;
 import io.towline.broker.lifecycle.StockFeatureCheck;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
+import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataImage;
 import io.towline.network.Network;
 import io.towline.server.client.QuorumClient;
@@ -11,6 +12,7 @@ import io.towline.server.client.ToolClient;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,8 +22,12 @@ public final class ConversionCheck {
 
   private ConversionCheck() {}
 
-  /** Throws if the cluster uses what only stock brokers serve or enforce. */
-  public static void requireAdmission(Config config, String clusterId, Network network)
+  /**
+   * Throws if the cluster uses what only stock brokers serve or enforce.
+   *
+   * @return this broker's latest registration in its own copy of the metadata, if any
+   */
+  public static @Nullable Broker requireAdmission(Config config, String clusterId, Network network)
       throws IOException {
     MetadataImage stored =
         new StoredMetadata(NodeSettings.getMetadataDirectory(config)).replayUntilDamage();
@@ -31,6 +37,7 @@ public final class ConversionCheck {
       // The stored copy lacks what the operator has deleted since the broker stopped.
       checkImage(config, readQuorumImage(config, clusterId).orElseThrow(() -> refusal), network);
     }
+    return stored.getBroker(config.get(NodeSettings.NODE_ID));
   }
 
   private static void checkImage(Config config, MetadataImage image, Network network)

@@ -150,6 +150,7 @@ public final class PreflightCommand implements Callable<Integer> {
           "Towline ignores the dynamic broker keys " + String.join(", ", ignoredKeys));
     }
     TimestampChecks.checkLimits(config, image, findings);
+    RemovedVersions.reportVersions(config, image, findings::reportWarning);
     NodeOverrides overrides = NodeOverrides.read(config, image);
     boolean isBroker = config.get(NodeSettings.PROCESS_ROLES).contains(NodeSettings.Role.BROKER);
     overrides.listReferencingKeys().stream()

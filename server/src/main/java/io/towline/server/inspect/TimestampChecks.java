@@ -13,14 +13,21 @@ import io.towline.metadata.feature.MetadataVersion;
 import java.util.Map;
 import java.util.function.Consumer;
 
-/** The timestamp limits that change when a broker leaves Kafka 3.9, for Towline or for 4.0. */
-final class TimestampChecks {
+/** The timestamp limits that change when a broker leaves Kafka 3.9. */
+public final class TimestampChecks {
   private static final String DIFFERENCE_KEY = "message.timestamp.difference.max.ms";
   private static final String BROKER_PREFIX = "log.";
   private static final String BEFORE_KEY = TopicConfigs.MESSAGE_TIMESTAMP_BEFORE_MAX_MS.name();
   private static final String AFTER_KEY = TopicConfigs.MESSAGE_TIMESTAMP_AFTER_MAX_MS.name();
+  public static final String BROKER_AFTER_KEY = BROKER_PREFIX + AFTER_KEY;
 
   private TimestampChecks() {}
+
+  /** Returns whether {@code broker} has registered with a release before Kafka 4.0. */
+  public static boolean isKafka3(Broker broker) {
+    return !Feature.isSupported(
+        broker.features(), Feature.METADATA.featureName(), MetadataVersion.V4_0_IV0.level());
+  }
 
   /** Reports nothing unless the node of {@code config} is registered as a 3.9 broker. */
   static void checkLimits(Config config, MetadataImage image, Findings findings) {
@@ -30,9 +37,7 @@ final class TimestampChecks {
   static void checkLimits(
       Config config, MetadataImage image, Consumer<String> failures, Consumer<String> warnings) {
     Broker broker = image.getBroker(config.get(NodeSettings.NODE_ID));
-    if (broker == null
-        || Feature.isSupported(
-            broker.features(), Feature.METADATA.featureName(), MetadataVersion.V4_0_IV0.level())) {
+    if (broker == null || !isKafka3(broker)) {
       return;
     }
     Map<String, String> defaults =
@@ -41,10 +46,10 @@ final class TimestampChecks {
             .values();
     if (dependsOnDifference(defaults, BROKER_PREFIX)) {
       failures.accept(describeReplacement("this broker", BROKER_PREFIX));
-    } else if (!defaults.containsKey(BROKER_PREFIX + AFTER_KEY)) {
+    } else if (!defaults.containsKey(BROKER_AFTER_KEY)) {
       warnings.accept(
-          "unlike Kafka 3.9, Towline refuses timestamps over an hour ahead; to accept them, set %s%s=%d"
-              .formatted(BROKER_PREFIX, AFTER_KEY, Long.MAX_VALUE));
+          "this broker keeps accepting timestamps over an hour ahead, but one with new directories refuses them; set %s on all brokers, to %d for no limit"
+              .formatted(BROKER_AFTER_KEY, Long.MAX_VALUE));
     }
     for (Topic topic : image.getTopics()) {
       if (dependsOnDifference(image.configs().get(ConfigResource.ofTopic(topic.name())), "")) {

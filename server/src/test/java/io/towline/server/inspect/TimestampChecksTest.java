@@ -13,6 +13,7 @@ import io.towline.protocol.metadata.ConfigRecord;
 import io.towline.protocol.metadata.RegisterBrokerRecordBuilder;
 import io.towline.protocol.metadata.SupportedFeature;
 import io.towline.protocol.metadata.TopicRecord;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -45,6 +46,17 @@ class TimestampChecksTest {
             () -> ConversionCheck.checkTimestamps(CONFIG, createImage((short) 21, "difference")))
         .isInstanceOf(BrokerStartException.class)
         .hasMessageContaining("topic orders has message.timestamp.difference.max.ms");
+  }
+
+  @Test
+  void namesTheRemovedRequestVersionsOnlyForAKafka3Broker() {
+    var warnings = new ArrayList<String>();
+    RemovedVersions.reportVersions(CONFIG, createImage((short) 25, "after"), warnings::add);
+    assertThat(warnings).isEmpty();
+
+    RemovedVersions.reportVersions(CONFIG, createImage((short) 21, "after"), warnings::add);
+    assertThat(warnings.getFirst())
+        .contains("PRODUCE 0-2, FETCH 0-3, LIST_OFFSETS 0, OFFSET_COMMIT 0, OFFSET_FETCH 0,");
   }
 
   private static MetadataImage createImage(short brokerLevel, String limitNames) {

@@ -153,6 +153,15 @@ class CompactedReplicationTest {
         .containsExactly(tuple(0, 10L));
 
     // kafka-go keeps its position only if the response seems to be cut off.
+    ByteBuffer bytes = fetchWithVersion10(1 << 20);
+    assertThat(RecordBatch.split(bytes)).map(RecordBatch::endOffset).containsExactly(10L);
+    assertThat(bytes.remaining()).isEqualTo(2 * RecordBatch.HEADER_BYTES);
+
+    // Sarama would then report an oversized message.
+    assertThat(fetchWithVersion10(100 << 20).remaining()).isEqualTo(RecordBatch.HEADER_BYTES);
+  }
+
+  private ByteBuffer fetchWithVersion10(int maxBytes) {
     var result = new CompletableFuture<FetchResponse>();
     ScriptedBroker leader = cluster.getBroker(1);
     var origin =
@@ -168,12 +177,10 @@ class CompactedReplicationTest {
         .getPlane()
         .getFetchHandler()
         .handle(
-            Batches.buildFetch(cluster.getTopicId(), Batches.createPosition(0, 0)).build(), origin);
+            Batches.buildFetch(cluster.getTopicId(), Batches.createPosition(0, 0)).setMaxBytes(maxBytes).build(), origin);
     FetchResponse.Partition response =
         cluster.awaitResponse(result).responses().getFirst().partitions().getFirst();
-    ByteBuffer bytes = Objects.requireNonNull(response.records()).toBuffer();
-    assertThat(RecordBatch.split(bytes)).map(RecordBatch::endOffset).containsExactly(10L);
-    assertThat(bytes.remaining()).isEqualTo(2 * RecordBatch.HEADER_BYTES);
+    return Objects.requireNonNull(response.records()).toBuffer();
   }
 
   private List<RecordBatch> fetchBatches(int maxBytes) {

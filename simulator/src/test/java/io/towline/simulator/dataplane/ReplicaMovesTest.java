@@ -12,6 +12,7 @@ import io.towline.storage.store.LogStore;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import io.towline.metadata.Partition;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -90,15 +91,19 @@ class ReplicaMovesTest {
     assertThat(cluster.writeAndCommit("later")).isZero();
   }
 
-  @Test
-  void createsNoEmptyLogForASoleReplicaWhoseUnreportedTargetIsOffline() throws IOException {
-    cluster.applyRecord(
-        cluster
-            .buildChange()
-            .setReplicas(new int[] {1})
-            .setIsr(new int[] {1})
-            .setDirectories(List.of(broker.getDirectoryId(0)))
-            .build());
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void createsNoEmptyLogForTheOnlyCompleteReplicaIfItsUnreportedTargetIsOffline(
+      boolean isSoleReplica) throws IOException {
+    if (isSoleReplica) {
+      cluster.applyRecord(
+          cluster
+              .buildChange()
+              .setReplicas(new int[] {1})
+              .setIsr(new int[] {1})
+              .setDirectories(List.of(broker.getDirectoryId(0)))
+              .build());
+    }
     cluster.controller.isUnreachable = true;
     broker.startMove(1);
     cluster.runFor(ScriptedCluster.EXCHANGE_MS);
@@ -106,6 +111,10 @@ class ReplicaMovesTest {
     broker.shutDown();
     MemoryDisk.Backup backup = broker.disk.createBackup(broker.paths.get(1));
     broker.disk.erase(broker.paths.get(1));
+    if (!isSoleReplica) {
+      // With eligible leader replicas, even the last member leaves the ISR.
+      cluster.electLeader(Partition.NO_LEADER);
+    }
     broker.isMetadataDelayed = true;
     cluster.start(1);
     broker.getDirectories().markOffline(broker.getDirectories().getAll().get(1));
