@@ -10,13 +10,16 @@ import io.towline.protocol.metadata.ConfigRecord;
 import io.towline.protocol.metadata.RegisterBrokerRecordBuilder;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordBatchBuilder;
+import io.towline.storage.log.FollowerOffsets;
 import io.towline.storage.log.PartitionLog;
+import io.towline.storage.segment.DirectoryNames;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** Open bugs. The final assertion of each test is the correct behavior, and is expected to fail. */
@@ -63,23 +66,73 @@ class KnownStorageBugsTest {
       cluster.writeAndCommit(
           Batches.createKeyedBatch(keys.get(sequence), sequence, "v".repeat(2_000)));
     }
-    // A stock leader has an incarnation id without Towline's mark.
-    cluster.applyRecord(
-        new RegisterBrokerRecordBuilder()
-            .setBrokerId(1)
-            .setBrokerEpoch(1)
-            .setFenced(false)
-            .build());
+    registerFirstAsStock();
     first.compactLog(Duration.ofDays(2));
-    cluster.setTopicConfig("follower.replication.throttled.replicas", "*");
-    cluster.applyRecord(
-        new ConfigRecord(
-            ConfigResource.BROKER, "3", "follower.replication.throttled.rate", "1000"));
+    throttleThird();
     third.isIsolated = false;
     cluster.runFor(60_000);
 
     assertThatThrownBy(() -> assertThat(cluster.getPartition().isr()).contains(3))
         .isInstanceOf(AssertionError.class);
+  }
+
+  // journal/bug-M-8-slow-copy-from-stock.md
+  @Test
+  void copyThatStartsDuringAPassOfStocksCleanerKeepsAKeyDeleted() throws IOException {
+    ScriptedBroker third = cluster.getBroker(3);
+    third.isIsolated = true;
+    cluster.electLeader(1, 1, 2);
+    cluster.setTopicConfig("cleanup.policy", "compact");
+    cluster.setTopicConfig("delete.retention.ms", "60000");
+    String deletedValue = "d".repeat(20_000);
+    writeRecord("deleted", deletedValue);
+    writeRecord("deleted", null);
+    writeRecord("later", "v");
+    registerFirstAsStock();
+    first.getReplica(0).getLog().setFollowerOffsetsSupplier(() -> FollowerOffsets.NONE);
+    throttleThird();
+    third.isIsolated = false;
+    cluster.runFor(5_000);
+    assertThat(third.readLog()).containsExactly(deletedValue);
+    // The first pass began 55 s before the copy, and stock counts the tombstone's age from then.
+    first.compactLog(Duration.ofDays(2));
+    first.compactLog(Duration.ofDays(2).plusSeconds(61));
+    assertThat(first.readLog()).containsExactly("v");
+    cluster.setTopicConfig("follower.replication.throttled.replicas", "");
+    cluster.runFor(2 * ScriptedCluster.MAX_LAG_MS);
+    List<String> values = third.readLog();
+    assertThat(values).contains("v");
+
+    assertThatThrownBy(() -> assertThat(values).doesNotContain(deletedValue))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  // journal/bug-D-5-truncation-erases-records.md
+  @Test
+  void newCopyOnANearlyFullVolumeKeepsTheFormerLogUntilItHasPassedIt() throws IOException {
+    ScriptedBroker third = cluster.getBroker(3);
+    cluster.setTopicConfig("cleanup.policy", "compact");
+    for (int count = 0; count < 10; count++) {
+      writeRecord("key" + count, "v".repeat(200_000));
+    }
+    cluster.runFor(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
+    third.isIsolated = true;
+    cluster.electLeader(1, 1, 2);
+    writeRecord("later", "1");
+    writeRecord("later", "2");
+    first.compactLog(Duration.ofDays(2));
+    third.getReplica(0).getStore().checkpoint();
+    Path directory = third.paths.getFirst();
+    long usedBytes = Long.MAX_VALUE - third.disk.getUsableBytes(directory);
+    third.disk.setCapacityBytes(usedBytes + 1_500_000);
+    throttleThird();
+    third.isIsolated = false;
+    cluster.runFor(2 * ScriptedCluster.MAX_LAG_MS);
+    boolean hasRecords =
+        third.readLog().size() >= 10
+            || third.disk.list(directory).stream().anyMatch(DirectoryNames::isStray);
+
+    assertThatThrownBy(() -> assertThat(hasRecords).isTrue()).isInstanceOf(AssertionError.class);
   }
 
   // journal/bug-M-30-new-copy-refuses-retry.md
@@ -130,5 +183,29 @@ class KnownStorageBugsTest {
 
     assertThatThrownBy(() -> assertThat(values).doesNotContain("a"))
         .isInstanceOf(AssertionError.class);
+  }
+
+  private void registerFirstAsStock() {
+    // A stock leader has an incarnation id without Towline's mark.
+    cluster.applyRecord(
+        new RegisterBrokerRecordBuilder()
+            .setBrokerId(1)
+            .setBrokerEpoch(1)
+            .setFenced(false)
+            .build());
+  }
+
+  private void throttleThird() {
+    cluster.setTopicConfig("follower.replication.throttled.replicas", "*");
+    cluster.applyRecord(
+        new ConfigRecord(
+            ConfigResource.BROKER, "3", "follower.replication.throttled.rate", "1000"));
+  }
+
+  private void writeRecord(String key, @Nullable String value) {
+    cluster.writeAndCommit(
+        new RecordBatchBuilder()
+            .append(Batches.TIMESTAMP, UTF_8.encode(key), value == null ? null : UTF_8.encode(value))
+            .build(0, -1));
   }
 }

@@ -5,6 +5,7 @@ import io.towline.storage.batch.Batches;
 import io.towline.storage.disk.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
 
 /**
  * Tells an interrupted write from damage. A crash leaves each sector of an unsynced write either
@@ -16,6 +17,9 @@ public final class TornTailDetector {
 
   /** More than any batch that a Raft leader writes. */
   private static final int MAX_INSPECTED_BYTES = 32 << 20;
+
+  /** In reversed bit order. */
+  private static final int CRC32C_POLYNOMIAL = 0x82f63b78;
 
   private TornTailDetector() {}
 
@@ -33,12 +37,36 @@ public final class TornTailDetector {
     if (!Batches.hasHeader(tail, 0, Integer.MAX_VALUE) || Batches.getSize(tail, 0) <= blankIndex) {
       return false;
     }
+    if (Batches.isComplete(tail, 0) && !canRestoreChecksum(tail, blankIndex)) {
+      return false;
+    }
     for (int index = 1; index < blankIndex; index++) {
       if (Batches.isComplete(tail, index) && Batches.hasValidChecksum(tail, index)) {
         return false;
       }
     }
     return true;
+  }
+
+  /**
+   * Returns whether other bytes from {@code blankIndex} on could give the first batch its stored
+   * checksum. A batch ends with a few zeros, which look blank at the end of a file.
+   */
+  private static boolean canRestoreChecksum(ByteBuffer tail, int blankIndex) {
+    int sizeBytes = Batches.getSize(tail, 0);
+    if (sizeBytes - blankIndex >= Integer.BYTES) {
+      return true;
+    }
+    var checksum = new CRC32C();
+    checksum.update(
+        tail.slice(RecordBatch.ATTRIBUTES_INDEX, sizeBytes - RecordBatch.ATTRIBUTES_INDEX));
+    // A CRC is linear, so reversing its last steps gives the change that those bytes would need.
+    int difference = (int) checksum.getValue() ^ tail.getInt(RecordBatch.CHECKSUM_INDEX);
+    int blankBits = (sizeBytes - blankIndex) * Byte.SIZE;
+    for (int step = 0; step < blankBits; step++) {
+      difference = difference < 0 ? ((difference ^ CRC32C_POLYNOMIAL) << 1) | 1 : difference << 1;
+    }
+    return difference >>> blankBits == 0;
   }
 
   /** Returns the index in {@code tail} of its first blank sector, or its size. */
@@ -53,9 +81,13 @@ public final class TornTailDetector {
     int start = isFirstSectorWritten ? firstBytes : 0;
     while (start < tail.limit()) {
       int end = Math.min(tail.limit(), start + SECTOR_BYTES - (position + start) % SECTOR_BYTES);
-      // The last sector of preallocated space continues with zeros, so both count as blank.
+      // The last sector of preallocated space continues with zeros. Zeros before the fill are the
+      // written end of a batch.
       int index = start;
-      while (index < end && (tail.get(index) == 0 || tail.get(index) == SegmentWriter.FILL)) {
+      while (index < end && tail.get(index) == SegmentWriter.FILL) {
+        index++;
+      }
+      while (index < end && tail.get(index) == 0) {
         index++;
       }
       if (index == end) {

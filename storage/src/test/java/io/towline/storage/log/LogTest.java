@@ -25,6 +25,9 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.Arrays;
 import org.junit.jupiter.api.io.TempDir;
 
 class LogTest {
@@ -67,6 +70,43 @@ class LogTest {
       try (Log log = TestLogs.openLog(logDirectory)) {
         assertThat(log.getDamage()).as("position=%d", position).isPresent();
       }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, true", "3, true", "9, true", "1, false", "3, false"})
+  void reportsAFlippedBitInABatchThatEndsWithZerosInASector(int zeroCount, boolean isPreallocated)
+      throws IOException {
+    byte[] bytes = writeBatchAcrossSectors(zeroCount, "\0");
+    bytes[100] ^= 1;
+
+    assertThat(isDamaged(isPreallocated ? bytes : Arrays.copyOf(bytes, 512 + zeroCount))).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 127", "2, 127", "3, 127", "4, 127", "2, 0", "3, 0", "4, 0", "9, 0"})
+  void discardsABatchWhoseLastSectorIsUnwritten(int missingBytes, byte blank) throws IOException {
+    byte[] bytes = writeBatchAcrossSectors(missingBytes, "v");
+    Arrays.fill(bytes, 512, bytes.length, blank);
+
+    assertThat(isDamaged(bytes)).isFalse();
+  }
+
+  /** Returns a segment whose only batch has {@code lastBytes} in its second sector. */
+  private byte[] writeBatchAcrossSectors(int lastBytes, String valueCharacter) throws IOException {
+    try (Log log = TestLogs.openLog(directory)) {
+      TestLogs.append(log, 0, "a=" + valueCharacter.repeat(441 + lastBytes));
+      assertThat(log.getSizeBytes()).isEqualTo(512 + lastBytes);
+      log.flush();
+      return Files.readAllBytes(directory.resolve(FIRST_SEGMENT));
+    }
+  }
+
+  private boolean isDamaged(byte[] segment) throws IOException {
+    Files.write(directory.resolve(FIRST_SEGMENT), segment);
+    try (Log log = TestLogs.openLog(directory)) {
+      assertThat(log.getEndOffset()).isZero();
+      return log.getDamage().isPresent();
     }
   }
 

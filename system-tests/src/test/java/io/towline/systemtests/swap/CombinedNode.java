@@ -9,7 +9,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.common.serialization.StringSerializer;
 
 /** A cluster whose node 1 has both roles and two log directories. */
 final class CombinedNode {
@@ -45,6 +49,27 @@ final class CombinedNode {
         listLogDirectories(node).stream().map(Path::toString).collect(Collectors.joining(",")));
     node.formatStorage("--ignore-formatted");
     return cluster;
+  }
+
+  /** Waits for the broker, and creates a topic with one partition. */
+  static void createTopic(Cluster cluster, String name) throws Exception {
+    cluster.waitUntil(
+        "the broker", () -> !cluster.getAdmin().describeCluster().nodes().get().isEmpty());
+    cluster.waitUntil(
+        "topic " + name,
+        () -> {
+          if (!cluster.getAdmin().listTopics().names().get().contains(name)) {
+            cluster.getAdmin().createTopics(List.of(new NewTopic(name, 1, (short) 1))).all().get();
+          }
+          return true;
+        });
+  }
+
+  static KafkaProducer<String, String> createProducer(Cluster cluster) {
+    return new KafkaProducer<>(
+        Map.of("bootstrap.servers", cluster.getBootstrapServers()),
+        new StringSerializer(),
+        new StringSerializer());
   }
 
   /** Returns the lines of stock's start offset files. */

@@ -1,0 +1,87 @@
+package io.towline.systemtests.swap;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.towline.testkit.Cluster;
+import io.towline.testkit.Distribution;
+import io.towline.testkit.Node;
+import io.towline.testkit.Waits;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.config.ConfigResource;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Open bugs. The final assertion of each test is the correct behavior, and is expected to fail. */
+class KnownSwapBugsTest {
+  private static final String TOPIC = "events";
+  private static final String INDEX_ERROR = "Attempt to append to a full";
+
+  @TempDir Path directory;
+
+  // journal/bug-D-24-stock-exits-after-checkpoint.md
+  @Test
+  void stockLoadsASegmentFromBeforeItsIndexSizeWasLowered() throws Exception {
+    try (Cluster cluster = CombinedNode.formatCluster(directory, Distribution.STOCK_4_4)) {
+      Node node = cluster.getNode(1);
+      node.start(Distribution.TOWLINE);
+      CombinedNode.createTopic(cluster, TOPIC);
+      try (var producer = CombinedNode.createProducer(cluster)) {
+        for (int count = 0; count < 20; count++) {
+          producer.send(new ProducerRecord<>(TOPIC, "v".repeat(5_000))).get();
+        }
+      }
+      var change =
+          new AlterConfigOp(new ConfigEntry("segment.index.bytes", "48"), AlterConfigOp.OpType.SET);
+      cluster
+          .getAdmin()
+          .incrementalAlterConfigs(
+              Map.of(new ConfigResource(ConfigResource.Type.TOPIC, TOPIC), List.of(change)))
+          .all()
+          .get();
+      node.swap(Distribution.STOCK_4_4);
+      Waits.waitUntil(
+          "the end of stock's recovery",
+          () -> node.readLog().contains("Kafka Server started") || node.readLog().contains(INDEX_ERROR));
+      String output = node.readLog();
+
+      assertThatThrownBy(() -> assertThat(output).doesNotContain(INDEX_ERROR))
+          .isInstanceOf(AssertionError.class);
+    }
+  }
+
+  // journal/bug-M-32-offset-commit-version-1.md
+  @Test
+  void successorOfA39BrokerServesVersion0OfListOffsets() throws Exception {
+    try (Cluster cluster = CombinedNode.formatCluster(directory, Distribution.STOCK_3_9)) {
+      Node node = cluster.getNode(1);
+      node.start();
+      CombinedNode.createTopic(cluster, TOPIC);
+      assertThat(answersListOffsets(cluster)).isTrue();
+      node.swap(Distribution.TOWLINE);
+      CombinedNode.createTopic(cluster, "later");
+      boolean isAnswered = answersListOffsets(cluster);
+
+      assertThatThrownBy(() -> assertThat(isAnswered).isTrue()).isInstanceOf(AssertionError.class);
+    }
+  }
+
+  private static boolean answersListOffsets(Cluster cluster) throws IOException {
+    String header = "0002" + "0000" + "00000001" + "ffff";
+    String bodyWithoutTopics = "ffffffff" + "00000000";
+    InetSocketAddress address = cluster.getNode(101).getSocketAddress();
+    try (var socket = new Socket(address.getAddress(), address.getPort())) {
+      socket.getOutputStream().write(HexFormat.of().parseHex("00000012" + header + bodyWithoutTopics));
+      return socket.getInputStream().read() >= 0;
+    }
+  }
+}
