@@ -13,8 +13,9 @@
 
 **Cost:** Smaller segments for topics with a small index.
 
-**Of the same kind:** Segments from before this fix, or from before the value was lowered, can still overflow. Raise `segment.index.bytes`
-before the rollback.
+**Of the same kind, and open:** Segments from before this fix, or from before the value was lowered, can still overflow. Raise `segment.index.bytes`
+before the rollback. Stock exits and loses nothing. A fix would have to split those segments, and has not been built
+(`KnownSwapBugsTest.stockLoadsASegmentFromBeforeItsIndexSizeWasLowered`).
 
 An independent test of this fix found that the lowered segment size also refused larger batches. Only `segment.bytes` bounds them again
 (`RetentionTest.acceptsABatchAboveTheSizeAtWhichTheIndexRollsASegment`).

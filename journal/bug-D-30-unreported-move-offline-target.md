@@ -7,11 +7,14 @@ It led with an empty log. The records would have become a stray at the directory
 
 **Cause:** The metadata named an online directory, so the absent log was taken for a new one.
 
-**Fix:** A broker that starts with an offline directory creates no log for a partition that it lacks, if it is the only replica or ISR member. It
+**Fix:** A broker that starts with an offline directory creates no log for a partition that it lacks and that no other broker leads. It
 does once another broker leads, or after a start without an offline directory.
 
-**Test:** `ReplicaMovesTest.createsNoEmptyLogForASoleReplicaWhoseUnreportedTargetIsOffline`.
+**Test:** `ReplicaMovesTest.createsNoEmptyLogForTheOnlyCompleteReplicaIfItsUnreportedTargetIsOffline`.
 
-**Cost:** A partition that was created just before the broker stopped waits for that directory too.
+**Cost:** A leaderless partition that was assigned just before the broker stopped can wait for that directory too.
 
-**Of the same kind:** A new replica whose directory was never reported. Other replicas are covered by the unclean registration.
+**Of the same kind:** A new replica whose directory was never reported.
+
+**Found by the test of this fix:** It first covered only a sole replica or ISR member. With eligible leader replicas the last member leaves the ISR,
+so it offered an empty log to the comparison, and an acknowledged record became a stray.

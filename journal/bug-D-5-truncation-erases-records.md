@@ -27,6 +27,10 @@ stays for good, with an error. That costs one more write of the log. It is omitt
 space, since a full volume would take all its replicas offline. `TombstoneReplicationTest`: `keepsADiscardedLog*` and
 `copiesAgainOnAVolumeWithoutSpaceForAStray`.
 
+That omission is open: if all other replicas lose their disks during the copy, records that this one had are gone. The volume cannot hold both logs, and
+keeping the former one would leave the partition without this replica until an operator acts
+(`KnownStorageBugsTest.newCopyOnANearlyFullVolumeKeepsTheFormerLogUntilItHasPassedIt`).
+
 **Found by the test of this fix:** A reassignment deleted a log during its stray copy; the whole log now becomes a stray
 (`keepsAReplicaThatIsReassignedBeforeItsStrayCopyIsWritten`). A compacted topic also keeps a stray if the gap ends in the filler of a
 missing segment.

@@ -7,16 +7,15 @@ no longer enforced.
 
 **Cause:** Towline follows Kafka 4.0, which removed that key and limits future timestamps to an hour by default.
 
-**Fix:** For a 3.9 broker, `preflight` fails while a limit depends on the removed key, and warns of the new default. Applying the key
-instead would make the swap of a 4.x broker, which ignores a stored one, refuse records.
+**Fix:** The successor of a 3.9 broker keeps that release's default for future timestamps, which is no limit. A file in its log directories
+records that, until a swap from a 4.x broker. A default by `metadata.version` instead would lift the limit of a 4.x broker whose cluster has an older level.
 
-The first start as Towline makes the same check, and exits before it converts anything.
+While a limit of a 3.9 broker depends on the removed key, `preflight` fails, and the first start as Towline exits before it converts anything.
+Applying the key instead would make the swap of a 4.x broker, which ignores a stored one, refuse records.
 
-**Test:** `TimestampChecksTest`.
+**Test:** `TimestampLimitTest`, `InheritedTimestampLimitTest` and `TimestampChecksTest`.
 
-**Cost:** An operator who skips `preflight` finds that broker stopped, and sets the keys or starts stock again.
+**Cost:** An operator who skips `preflight` finds that broker stopped, and sets the keys or starts stock again. DescribeConfigs reports the inherited default
+as a value of the broker's file.
 
-**Still open:** Without `log.message.timestamp.after.max.ms`, a record over an hour ahead gets INVALID_TIMESTAMP after the swap, as after stock's
-upgrade to 4.0. The first start logs that warning. Nothing is stored or acknowledged wrongly. A default by `metadata.version` would lift the limit
-of a 4.x broker whose cluster has an older level, and a refusal would stop every 3.9 broker with an unchanged file.
-`KnownStorageBugsTest.successorOfA39BrokerAcceptsATimestampTwoHoursAhead`.
+**Of the same kind:** A broker with new directories, or one that an earlier release converted, has the default of 4.0. `preflight` advises setting the key on all brokers.

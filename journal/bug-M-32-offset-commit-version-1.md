@@ -13,5 +13,6 @@ Sarama reports that only on request.
 
 **Cost:** One more deliberate difference from 4.4.0.
 
-**Of the same kind:** The other removed versions still close the connection. Their requests fail visibly, and those of Produce and Fetch need
-record formats that Towline lacks. [swap.md](../docs/swap.md#before-the-first-broker) names stock's metric that counts them.
+**Of the same kind, and open:** The other removed versions still close the connection. Their requests fail visibly, and those of Produce and Fetch need
+record formats that Towline lacks. For a 3.9 broker, `preflight` lists them and names stock's metric that counts them.
+`KnownSwapBugsTest.successorOfA39BrokerServesVersion0OfListOffsets`.

@@ -16,7 +16,9 @@ That is open: `KnownStorageBugsTest.copyFromAStockLeaderEndsAlthoughItOutlastsTh
 held a tombstone, so one pass cannot be safe. A second pass over the older records could be, while the follower reads the tail without a gap. It
 was not built: stock adds a follower to the ISR as soon as it reaches that tail, and could elect it before the second pass has ended.
 
-**Of the same kind:** Stock counts from the start of the cleaner's pass, so a copy that begins during a pass has that much less time.
+**Of the same kind, and open:** Stock counts from the start of the cleaner's pass, so a copy that begins during a pass has that much less time, and can
+still keep a deleted key. No response shows when a pass began, so no limit on the copy's duration is safe; this needs the second pass too.
+`KnownStorageBugsTest.copyThatStartsDuringAPassOfStocksCleanerKeepsAKeyDeleted`.
 
 **Found by the test of this fix:** With `delete.retention.ms=0`, even a small copy restarted 100 times a second. A copy now has at least 1
 s. If stock runs both of its passes within that second, a tombstone can still be missed.

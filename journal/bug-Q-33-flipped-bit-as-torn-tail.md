@@ -6,6 +6,9 @@
 - **Fix:** Such a fragment counts as written if it equals the expected base offset.
 - **Test:** `LogTest.reportsAFlippedBitInABatchThatStartsAtTheEndOfASector`.
 - **Cost:** None.
+- **Found by the test of this fix:** The zeros with which a batch ends also looked blank in the next sector. Zeros before the preallocated fill now count
+  as written, and up to three blank bytes must be able to explain the checksum (`LogTest.reportsAFlippedBitInABatchThatEndsWithZerosInASector`).
+  Four or more zeros at the end of a file can explain any checksum.
 - **Same kind:** Partition logs go by their recovery point, and the write-ahead log by later frames, so neither uses this rule.
   A whole sector that damage has zeroed remains: a power loss can leave the same bytes, because the sectors of one write reach the disk in any
   order. Only a witness or another voter tells them apart (`KnownLogBugsTest`).

@@ -13,7 +13,7 @@ Suspicions from the reports of independent tests and from a design review, which
 | A conversion's fillers get the previous epoch | Tests of earlier leads | Fixed | [D-8](bug-D-8-conversion-forgets-epochs.md): they take stock's epochs |
 | A failed `stat` hides the start state or the gap marker | Tests of others' bug reports | Fixed | [D-6](bug-D-6-failed-stat.md): `Disk.exists` throws |
 | A copy trusts a stock leader to keep its tombstones | Tests of mixed clusters | Fixed, with an open hang | [M-8](bug-M-8-slow-copy-from-stock.md) |
-| A copy that begins during a pass of stock's cleaner has less than `delete.retention.ms` | M-8 | Open; not reproduced | No response shows when a pass began. The copy must last to within one pass of that limit |
+| A copy that begins during a pass of stock's cleaner has less than `delete.retention.ms` | M-8 | Reproduced in the simulator; open | No response shows when a pass began. The copy must last to within one pass of that limit |
 | A truncation erases committed records | Design review, 2 | Fixed | [D-5](bug-D-5-truncation-erases-records.md), now also for a compacted copy |
 | A running broker deletes a reassigned replica unconditionally | Design review, 2 | Fixed | D-5: both paths use `removeReassignedLog` |
 | Canceling a switched move deletes the source before the target is durable | Design review, 3 | Fixed | [D-10](bug-D-10-move-to-full-directory.md): `cancel` keeps it, and `close` syncs the target first |
@@ -24,6 +24,6 @@ Suspicions from the reports of independent tests and from a design review, which
 | A stray of an earlier release inherits the start offset | D-13 | Reproduced and fixed | [D-13](bug-D-13-stray-inherits-checkpoint.md) |
 | A sole replica starts empty if the target of an unreported move is offline | Tests of histories | Reproduced and fixed | [D-30](bug-D-30-unreported-move-offline-target.md) |
 | A stock follower misses an abort marker | Tests of histories | Fixed under a Towline leader | [M-9](bug-M-9-stock-follower-misses-tombstone.md) |
-| Older segments overflow stock's index at a rollback | D-24 | Open; not reproduced | Stock exits and nothing is lost. It needs a lowered `segment.index.bytes` or `index.interval.bytes`; raise them first |
+| Older segments overflow stock's index at a rollback | D-24 | Reproduced; open | Stock exits and nothing is lost. It needs a lowered `segment.index.bytes` or `index.interval.bytes`; raise them first |
 | Nothing tests that the earlier `towline-registration` is deleted | A review of the tests | Tested | `InterruptedRegistrationTest` |
 | No random seed has compaction or several directories | A review of the simulator (C-8) | Added | The `compaction` scenario finds D-7 when its fix is removed. It does not find R-11, and cannot stop a process within start-up, as D-4 needs |

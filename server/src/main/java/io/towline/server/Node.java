@@ -6,6 +6,7 @@ import io.towline.config.NodeSettings;
 import io.towline.config.NodeSettings.Role;
 import io.towline.controller.BootstrapCleaner;
 import io.towline.controller.ControllerServer;
+import io.towline.metadata.Broker;
 import io.towline.network.Network;
 import io.towline.network.transport.NettyNetwork;
 import io.towline.node.BuildId;
@@ -19,7 +20,6 @@ import io.towline.raft.driver.RaftDriver;
 import io.towline.server.inspect.ConversionCheck;
 import io.towline.server.logging.LogbackLevels;
 import io.towline.server.status.NodeComponents;
-import io.towline.metadata.Broker;
 import io.towline.storage.MetaProperties;
 import io.towline.storage.disk.LocalDisk;
 import java.io.IOException;
@@ -95,7 +95,10 @@ public final class Node implements AutoCloseable {
     }
     var adminApis =
         new LocalAdminApis(
-            brokerConfig, SettingCatalog.getSettings(), new LogbackLevels(), publisher::getLatestUpdate);
+            brokerConfig,
+            SettingCatalog.getSettings(),
+            new LogbackLevels(),
+            publisher::getLatestUpdate);
     controller =
         roles.contains(Role.CONTROLLER)
             ? new ControllerServer(

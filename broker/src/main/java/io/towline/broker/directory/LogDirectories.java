@@ -228,9 +228,8 @@ public final class LogDirectories {
   }
 
   /**
-   * Notes the partitions that no other broker leads and whose logs may be in an
-   * offline directory, whatever {@code image} says: a move or a creation may not have been
-   * reported.
+   * Notes the partitions that no other broker leads and whose logs may be in an offline directory,
+   * whatever {@code image} says: a move or a creation may not have been reported.
    */
   public synchronized void findUnavailableLogs(MetadataImage image, int brokerId) {
     if (offlineIds.isEmpty()) {

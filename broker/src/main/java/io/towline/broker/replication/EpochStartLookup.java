@@ -25,7 +25,9 @@ final class EpochStartLookup {
 
   private final Map<Key, Query> queries = new LinkedHashMap<>();
 
-  /** Adds a partition, whose {@code callback} runs once {@code search} is complete or has failed. */
+  /**
+   * Adds a partition, whose {@code callback} runs once {@code search} is complete or has failed.
+   */
   void addPartition(
       String topic, FetchRequest.Partition position, EpochStartSearch search, Runnable callback) {
     queries.put(

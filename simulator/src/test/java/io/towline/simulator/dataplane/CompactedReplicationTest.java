@@ -177,7 +177,10 @@ class CompactedReplicationTest {
         .getPlane()
         .getFetchHandler()
         .handle(
-            Batches.buildFetch(cluster.getTopicId(), Batches.createPosition(0, 0)).setMaxBytes(maxBytes).build(), origin);
+            Batches.buildFetch(cluster.getTopicId(), Batches.createPosition(0, 0))
+                .setMaxBytes(maxBytes)
+                .build(),
+            origin);
     FetchResponse.Partition response =
         cluster.awaitResponse(result).responses().getFirst().partitions().getFirst();
     return Objects.requireNonNull(response.records()).toBuffer();

@@ -205,7 +205,8 @@ class KnownStorageBugsTest {
   private void writeRecord(String key, @Nullable String value) {
     cluster.writeAndCommit(
         new RecordBatchBuilder()
-            .append(Batches.TIMESTAMP, UTF_8.encode(key), value == null ? null : UTF_8.encode(value))
+            .append(
+                Batches.TIMESTAMP, UTF_8.encode(key), value == null ? null : UTF_8.encode(value))
             .build(0, -1));
   }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.towline.metadata.Partition;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.metadata.RemoveTopicRecord;
 import io.towline.simulator.disk.MemoryDisk;
@@ -12,7 +13,6 @@ import io.towline.storage.store.LogStore;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import io.towline.metadata.Partition;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 

@@ -67,7 +67,8 @@ class StockLeaderEpochsTest {
     cluster.applyRecord(
         new RegisterBrokerRecordBuilder()
             .setBrokerId(leaderId)
-            .setBrokerEpoch(cluster.getBroker(leaderId).getPlane().getReplicas().getBroker().getEpoch())
+            .setBrokerEpoch(
+                cluster.getBroker(leaderId).getPlane().getReplicas().getBroker().getEpoch())
             .setFenced(false)
             .build());
     third.responseEditor = response -> removeBatches(response, startOffset, endOffset);

@@ -51,7 +51,9 @@ class KnownSwapBugsTest {
       node.swap(Distribution.STOCK_4_4);
       Waits.waitUntil(
           "the end of stock's recovery",
-          () -> node.readLog().contains("Kafka Server started") || node.readLog().contains(INDEX_ERROR));
+          () ->
+              node.readLog().contains("Kafka Server started")
+                  || node.readLog().contains(INDEX_ERROR));
       String output = node.readLog();
 
       assertThatThrownBy(() -> assertThat(output).doesNotContain(INDEX_ERROR))
@@ -80,7 +82,9 @@ class KnownSwapBugsTest {
     String bodyWithoutTopics = "ffffffff" + "00000000";
     InetSocketAddress address = cluster.getNode(101).getSocketAddress();
     try (var socket = new Socket(address.getAddress(), address.getPort())) {
-      socket.getOutputStream().write(HexFormat.of().parseHex("00000012" + header + bodyWithoutTopics));
+      socket
+          .getOutputStream()
+          .write(HexFormat.of().parseHex("00000012" + header + bodyWithoutTopics));
       return socket.getInputStream().read() >= 0;
     }
   }
