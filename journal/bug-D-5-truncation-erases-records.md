@@ -34,3 +34,6 @@ keeping the former one would leave the partition without this replica until an o
 **Found by the test of this fix:** A reassignment deleted a log during its stray copy; the whole log now becomes a stray
 (`keepsAReplicaThatIsReassignedBeforeItsStrayCopyIsWritten`). A compacted topic also keeps a stray if the gap ends in the filler of a
 missing segment.
+
+The temporary stray stayed for good after a deletion, a reassignment or a move during the new copy, and its space stayed reserved. It now follows its log
+(`TombstoneReplicationTest.removesADiscardedLogAfterAChangeDuringTheNewCopy`).

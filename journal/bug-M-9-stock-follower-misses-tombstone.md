@@ -17,6 +17,11 @@ The original scripts pass with 4.4.0 and 3.9.1.
 **Cost:** After an outage of over an hour, a stock follower copies its compacted partitions again, and a new leader epoch restarts that
 copy. Stock keeps no stray, and forgets the producers whose batches are gone.
 
+**Found by the test of this fix:** The filler of a lost segment also restarted the follower, which thus erased the only copy of those records. A conversion
+now flags the fillers of compaction gaps, and no other filler restarts a stock follower
+(`StockFollowerTest.restartsAFollowerAtAFillerOnlyIfStockHasCompactedItsRecords`). The fillers of release 0.2.0 have no flag, so a stock follower passes them.
+A follower that also lacks compacted records is still restarted, and then loses what the leader has lost.
+
 **Still open, with a stock leader:** No Towline process takes part. The follower's files then equal those of a log in which the key was
 never deleted and other records were compacted, so its conversion cannot tell. Copying every compacted partition again at the swap would
 not help: the leader is as likely to be the replica that missed the tombstone. `KnownBugsTest`, case `stock-follower-keeps-deleted-key`.

@@ -209,6 +209,7 @@ public final class LogDirectories {
     Optional.ofNullable(unclaimedLogs.remove(new LogName(id, topic))).ifPresent(logs::add);
     for (ReplicaLog log : logs) {
       if (current == null) {
+        log.releaseStrays(/* isRedundant= */ true);
         log.getStore().delete(log.get());
       } else {
         removeReassignedLog(log, current, previous.leaderEpoch());
@@ -300,6 +301,7 @@ public final class LogDirectories {
   /** Deletes {@code log} if it is empty or {@code isRedundant}, and otherwise keeps its files. */
   private void removeLog(ReplicaLog log, boolean isRedundant, String reason) {
     DataDirectory directory = getDirectory(log.getStore());
+    log.releaseStrays(isRedundant);
     if (isRedundant || log.get().getSizeBytes() == 0) {
       LOG.info("Deleting {}: {}", log.get().getDirectory(), reason);
       log.getStore().delete(log.get());

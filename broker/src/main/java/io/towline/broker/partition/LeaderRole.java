@@ -15,6 +15,7 @@ import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.TransactionMarker;
 import io.towline.storage.batch.Batches;
 import io.towline.storage.log.PartitionLog;
+import io.towline.storage.segment.FillerSegments;
 import java.nio.ByteBuffer;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -174,9 +175,13 @@ public final class LeaderRole {
     long offset = fetchOffset;
     for (ByteBuffer bytes : Batches.listBuffers(records)) {
       for (RecordBatch batch : RecordBatch.split(bytes)) {
-        // Without compaction, the follower may have the only copy of what a filler replaces.
+        // The follower may have the only copy of what a filler replaces.
+        boolean mayBeLost =
+            getLog().getPolicy().compacts()
+                ? FillerSegments.replacesLostRecords(batch)
+                : FillerSegments.isFiller(batch);
         if (LogCopy.hasGap(offset, batch)
-            && (getLog().getPolicy().compacts() || !LogCopy.isFiller(batch))
+            && !mayBeLost
             && !follower.copy.allowsGap(offset, leaderEpoch, getLog().getHighWatermark())) {
           LOG.info(
               "Stock broker {} must copy {} again: records after offset {} are compacted, and may have included tombstones",

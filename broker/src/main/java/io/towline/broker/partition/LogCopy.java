@@ -28,11 +28,6 @@ final class LogCopy {
     return batch.endOffset() - offset > batch.recordCount();
   }
 
-  /** Returns whether {@code batch} may replace a segment that its log has lost. */
-  static boolean isFiller(RecordBatch batch) {
-    return batch.maxTimestamp() < 0 && (batch.recordCount() == 0 || batch.isControl());
-  }
-
   boolean isRunning() {
     return isRunning;
   }

@@ -14,6 +14,7 @@ import io.towline.storage.log.LogOrigin;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.log.StateSnapshot;
 import io.towline.storage.log.TransactionOutcomes;
+import io.towline.storage.segment.FillerSegments;
 import io.towline.storage.store.LogStore;
 import io.towline.storage.store.StrayCopy;
 import io.towline.storage.wal.Revision;
@@ -129,6 +130,18 @@ public final class ReplicaLog {
     return isIncomplete;
   }
 
+  /**
+   * Removes the temporary strays of this closed log, but its former log only if that is redundant.
+   */
+  public void releaseStrays(boolean isRedundant) {
+    replaceStrayCopy(null);
+    if (isRedundant) {
+      removeDiscardedLog();
+    } else {
+      keepDiscardedLog();
+    }
+  }
+
   /** Extends this copy of {@code source} by {@code batches}, which were read after its end. */
   public void appendCopy(ReplicaLog source, ByteBuffer batches) {
     long startOffset = source.log.getStartOffset();
@@ -162,6 +175,9 @@ public final class ReplicaLog {
     log.setHighWatermark(source.log.getHighWatermark());
     deletePrefix(
         source.log.getStartOffset(), source.encodeStateBefore(source.log.getStartOffset()));
+    source.replaceStrayCopy(null);
+    discardedLog = source.discardedLog;
+    source.discardedLog = null;
     // The source keeps a state that matches its own end, in case a crash leaves it as the longer
     // copy.
     producers = source.producers;
@@ -342,7 +358,7 @@ public final class ReplicaLog {
   /** Returns whether the log may be discarded because of the gap in or before {@code batch}. */
   private boolean saveLogBeforeNewCopy(RecordBatch batch, int leaderEpoch) {
     // A filler, or any gap without compaction, shows that the leader may have lost segments.
-    if (LogCopy.isFiller(batch) || !log.getPolicy().compacts()) {
+    if (FillerSegments.isFiller(batch) || !log.getPolicy().compacts()) {
       return saveCommittedRecords(log.getStartOffset(), "its leader has a gap");
     }
     resolveDiscardedLog(leaderEpoch);
@@ -357,7 +373,7 @@ public final class ReplicaLog {
       return copy.lacksSpace();
     }
     if (copy.isTemporary()) {
-      discardedLog = new DiscardedLog(copy, log.getRevision(), leaderEpoch);
+      discardedLog = new DiscardedLog(store, copy, log.getRevision(), leaderEpoch);
       strayCopy = null;
     }
     return true;
@@ -376,10 +392,16 @@ public final class ReplicaLog {
       return;
     }
     if (discardedLog.isRedundant(log, leaderEpoch)) {
-      store.removeStray(discardedLog.stray());
-      discardedLog = null;
+      removeDiscardedLog();
     } else {
       keepDiscardedLog();
+    }
+  }
+
+  private void removeDiscardedLog() {
+    if (discardedLog != null) {
+      discardedLog.store().removeStray(discardedLog.stray());
+      discardedLog = null;
     }
   }
 
@@ -389,6 +411,7 @@ public final class ReplicaLog {
           "Keeping {}: the leader of {} may lack some of its committed records",
           discardedLog.stray().getDirectory(),
           this);
+      discardedLog.store().keepStray(discardedLog.stray());
       discardedLog = null;
     }
   }

@@ -135,6 +135,39 @@ class KnownStorageBugsTest {
     assertThatThrownBy(() -> assertThat(hasRecords).isTrue()).isInstanceOf(AssertionError.class);
   }
 
+  // journal/bug-D-31-false-stray-at-a-filler.md
+  @Test
+  void followerKeepsNoStrayForAGapThatStockHasCompacted() throws IOException {
+    ScriptedBroker third = cluster.getBroker(3);
+    cluster.setTopicConfig("cleanup.policy", "compact");
+    PartitionLog log = first.getReplica(0).getLog();
+    writeRecord("kept", "v");
+    cluster.runFor(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
+    third.isIsolated = true;
+    cluster.electLeader(1, 1, 2);
+    for (String value : List.of("compacted", "latest")) {
+      log.roll();
+      writeRecord("key", value);
+    }
+    StockFiles.stopAsStock(first);
+    for (String suffix : List.of(".log", ".index", ".timeindex")) {
+      first.disk.delete(StockFiles.getPath(log.getDirectory(), 1, suffix));
+    }
+    first.disk.replace(
+        first.paths.getFirst().resolve("cleaner-offset-checkpoint"),
+        "0\n1\n%s 0 3\n".formatted(ScriptedCluster.TOPIC).getBytes(UTF_8));
+    StockFiles.convertDirectory(first);
+    cluster.start(1);
+    cluster.electLeader(1, 1, 2);
+    third.isIsolated = false;
+    cluster.runFor(2 * ScriptedCluster.MAX_LAG_MS);
+    assertThat(third.readLog()).containsExactly("v", "latest");
+    List<Path> paths = third.disk.list(third.paths.getFirst());
+
+    assertThatThrownBy(() -> assertThat(paths).noneMatch(DirectoryNames::isStray))
+        .isInstanceOf(AssertionError.class);
+  }
+
   // journal/bug-M-30-new-copy-refuses-retry.md
   @Test
   void newCopyOfALogThatStockHasCompactedConfirmsARetry() throws IOException {

@@ -18,6 +18,7 @@ import io.towline.protocol.message.fetch.FetchRequestBuilder;
 import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.metadata.RegisterBrokerRecordBuilder;
 import io.towline.protocol.record.RecordBatchBuilder;
+import io.towline.storage.log.PartitionLog;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -171,6 +172,37 @@ class StockFollowerTest {
     }
 
     assertThat(fetchAsFollower(2).divergingEpoch().endOffset()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void restartsAFollowerAtAFillerOnlyIfStockHasCompactedItsRecords(boolean isCompacted)
+      throws IOException {
+    isFetcherBlocked = true;
+    cluster.setTopicConfig("cleanup.policy", "compact");
+    cluster.setTopicConfig("min.insync.replicas", "1");
+    cluster.electLeader(1, 1);
+    PartitionLog log = leader.getReplica(0).getLog();
+    for (int sequence = 0; sequence < 4; sequence++) {
+      cluster.writeAndCommit(Batches.createKeyedBatch("key" + sequence, sequence, "value"));
+      if (sequence % 2 == 0) {
+        log.roll();
+      }
+    }
+    StockFiles.stopAsStock(leader);
+    for (String suffix : List.of(".log", ".index", ".timeindex")) {
+      leader.disk.delete(StockFiles.getPath(log.getDirectory(), 1, suffix));
+    }
+    if (isCompacted) {
+      leader.disk.replace(
+          leader.paths.getFirst().resolve("cleaner-offset-checkpoint"),
+          "0\n1\n%s 0 3\n".formatted(ScriptedCluster.TOPIC).getBytes(UTF_8));
+    }
+    StockFiles.convertDirectory(leader);
+    cluster.start(1);
+    cluster.electLeader(1, 1);
+
+    assertThat(fetchAsFollower(2).divergingEpoch().endOffset()).isEqualTo(isCompacted ? 0 : -1);
   }
 
   @Test

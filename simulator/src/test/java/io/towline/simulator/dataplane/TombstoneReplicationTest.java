@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.towline.metadata.ConfigResource;
 import io.towline.protocol.metadata.ConfigRecord;
 import io.towline.protocol.metadata.RegisterBrokerRecordBuilder;
+import io.towline.protocol.metadata.RemoveTopicRecord;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordBatchBuilder;
 import io.towline.protocol.record.RecordCursor;
@@ -12,6 +13,7 @@ import io.towline.simulator.disk.MemoryDisk;
 import io.towline.storage.log.FollowerOffsets;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.segment.DirectoryNames;
+import io.towline.storage.store.LogStore;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -212,6 +214,34 @@ class TombstoneReplicationTest {
 
     assertThat(third.disk.list(third.paths.getFirst()))
         .noneMatch(path -> path.toString().contains(ScriptedCluster.TOPIC + "-0."));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"deletion", "reassignment", "move"})
+  void removesADiscardedLogAfterAChangeDuringTheNewCopy(String change) throws IOException {
+    restartCopyUnderThrottle();
+    LogStore store = third.getReplica(0).getStore();
+    assertThat(listStrays()).hasSize(1);
+    switch (change) {
+      case "deletion" -> cluster.applyRecord(new RemoveTopicRecord(cluster.getTopicId()));
+      case "reassignment" ->
+          cluster.applyRecord(
+              cluster
+                  .buildChange()
+                  .setReplicas(new int[] {1, 2})
+                  .setDirectories(cluster.getPartition().directories().subList(0, 2))
+                  .build());
+      default -> {
+        third.startMove(1);
+        cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+        assertThat(third.getReplica(0).getStore()).isNotEqualTo(store);
+        assertThat(listStrays()).hasSize(1);
+        cluster.setTopicConfig("follower.replication.throttled.replicas", "");
+      }
+    }
+    cluster.runFor(2 * ScriptedCluster.MAX_LAG_MS);
+
+    assertThat(listStrays()).isEmpty();
   }
 
   @Test

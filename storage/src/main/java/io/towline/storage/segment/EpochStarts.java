@@ -1,5 +1,6 @@
 package io.towline.storage.segment;
 
+import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.EpochCache;
 import io.towline.storage.batch.Batches;
 import io.towline.storage.batch.EmptyBatches;
@@ -83,9 +84,11 @@ public final class EpochStarts {
         break;
       }
       if (Batches.getBaseOffset(batch, 0) > offset && epoch >= entry.epoch()) {
-        return Optional.of(
-            new Insertion(
-                scanner.getBoundary().position(), EmptyBatches.create(offset, entry.epoch())));
+        ByteBuffer inserted =
+            FillerSegments.replacesLostRecords(RecordBatch.wrap(batch))
+                ? EmptyBatches.create(offset, entry.epoch())
+                : FillerSegments.createCompactedBatch(offset, entry.epoch());
+        return Optional.of(new Insertion(scanner.getBoundary().position(), inserted));
       }
       if (Batches.getEndOffset(batch, 0) > offset || epoch > entry.epoch()) {
         break;

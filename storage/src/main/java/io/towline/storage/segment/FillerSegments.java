@@ -25,7 +25,32 @@ public final class FillerSegments {
    */
   private static final int NO_MARKERS_FLAG = 1;
 
+  /** Like {@link #NO_MARKERS_FLAG}, for offsets that stock's compaction has emptied. */
+  private static final int COMPACTED_FLAG = 2;
+
   private FillerSegments() {}
+
+  /** Like {@link #writeFiller}, for a gap that stock's compaction has left. */
+  public static Segment writeCompactedFiller(
+      Disk disk, Segment previous, long endOffset, LongToIntFunction epochs) throws IOException {
+    int epoch = Math.max(0, epochs.applyAsInt(endOffset - 1));
+    return writeSegment(disk, previous, createCompactedBatch(endOffset - 1, epoch));
+  }
+
+  static ByteBuffer createCompactedBatch(long offset, int epoch) {
+    return EmptyBatches.removeRecords(
+        RecordBatch.wrap(EmptyBatches.create(offset, epoch)), COMPACTED_FLAG);
+  }
+
+  /** Returns whether {@code batch} was added to a log in place of records that the log lacks. */
+  public static boolean isFiller(RecordBatch batch) {
+    return batch.maxTimestamp() < 0 && (batch.recordCount() == 0 || batch.isControl());
+  }
+
+  /** Returns whether {@code batch} is a filler for which no compaction is known as the cause. */
+  public static boolean replacesLostRecords(RecordBatch batch) {
+    return isFiller(batch) && EmptyBatches.getPrecedingSequenceCount(batch) != COMPACTED_FLAG;
+  }
 
   /**
    * Atomically writes a segment from the end of {@code previous} to {@code endOffset}.
@@ -40,7 +65,6 @@ public final class FillerSegments {
       @Nullable List<RecordBatch> markers,
       LongToIntFunction epochs)
       throws IOException {
-    var filler = new Segment(Disk.getParent(previous.getPath()), previous.getEndOffset());
     LongToIntFunction validEpochs = offset -> Math.max(0, epochs.applyAsInt(offset));
     var writer = new WireWriter();
     if (markers == null || markers.isEmpty()) {
@@ -50,11 +74,17 @@ public final class FillerSegments {
               ? batch
               : EmptyBatches.removeRecords(RecordBatch.wrap(batch), NO_MARKERS_FLAG));
     } else {
-      assignOffsets(markers, filler.getBaseOffset(), endOffset, validEpochs)
+      assignOffsets(markers, previous.getEndOffset(), endOffset, validEpochs)
           .forEach(marker -> writer.writeRaw(marker.toBuffer()));
     }
-    var content = new byte[writer.sizeBytes()];
-    writer.toBuffer().get(content);
+    return writeSegment(disk, previous, writer.toBuffer());
+  }
+
+  private static Segment writeSegment(Disk disk, Segment previous, ByteBuffer batches)
+      throws IOException {
+    var filler = new Segment(Disk.getParent(previous.getPath()), previous.getEndOffset());
+    var content = new byte[batches.remaining()];
+    batches.get(content);
     long modifiedTimeMs = disk.getModifiedTimeMs(previous.getPath());
     disk.replace(filler.getPath(), content);
     // A segment without timestamps expires by this time.
@@ -64,7 +94,7 @@ public final class FillerSegments {
 
   /** Returns whether {@code batch}, the only one of its filler, may replace unknown markers. */
   public static boolean mayLackMarkers(RecordBatch batch) {
-    return EmptyBatches.getPrecedingSequenceCount(batch) != NO_MARKERS_FLAG;
+    return EmptyBatches.getPrecedingSequenceCount(batch) == 0;
   }
 
   /**

@@ -190,7 +190,7 @@ record StockPartition(Disk disk, Path directory) {
       if (mayBeCompacted
           && !(recoveryPoint == Long.MAX_VALUE
               && hasOrphanIndex(previous.getEndOffset(), endOffset))) {
-        return FillerSegments.writeFiller(disk, previous, endOffset, List.of(), gapEpochs);
+        return FillerSegments.writeCompactedFiller(disk, previous, endOffset, gapEpochs);
       }
       // Above the recovery point, a power loss may have removed the unsynced end of a segment.
       if (endOffset > recoveryPoint && previous.getBaseOffset() >= compactedOffset) {

@@ -81,8 +81,7 @@ public final class LogStore implements Closeable {
 
   private final Queue<StrayCopy> redundantStrays = new ConcurrentLinkedQueue<>();
 
-  /** Only {@link #writeStrayCopies} uses it. */
-  private long temporaryStrayBytes;
+  private final AtomicLong temporaryStrayBytes = new AtomicLong();
 
   @GuardedBy("itself")
   private final SequencedMap<PartitionLog, Long> truncationReads = new LinkedHashMap<>();
@@ -267,6 +266,13 @@ public final class LogStore implements Closeable {
     workers.signalStrayWriter();
   }
 
+  /**
+   * Leaves a durable, temporary {@code copy} to the operator, and ends its reservation of space.
+   */
+  public void keepStray(StrayCopy copy) {
+    temporaryStrayBytes.addAndGet(-copy.getSizeBytes());
+  }
+
   private StrayCopy scheduleCopy(StrayCopy copy) {
     strayCopies.add(copy);
     workers.signalStrayWriter();
@@ -391,11 +397,12 @@ public final class LogStore implements Closeable {
     for (StrayCopy copy = strayCopies.poll();
         copy != null && !workers.isStopping();
         copy = strayCopies.poll()) {
-      copy.writeFiles(files.getDisk(), temporaryStrayBytes, workers::isStopping);
-      temporaryStrayBytes += copy.isTemporary() && copy.isDurable() ? copy.getSizeBytes() : 0;
+      copy.writeFiles(files.getDisk(), temporaryStrayBytes.get(), workers::isStopping);
+      temporaryStrayBytes.addAndGet(
+          copy.isTemporary() && copy.isDurable() ? copy.getSizeBytes() : 0);
     }
     for (StrayCopy copy = redundantStrays.poll(); copy != null; copy = redundantStrays.poll()) {
-      temporaryStrayBytes -= copy.isDurable() ? copy.getSizeBytes() : 0;
+      temporaryStrayBytes.addAndGet(copy.isDurable() ? -copy.getSizeBytes() : 0);
       Path stray = copy.getDirectory();
       // An operator may have moved it.
       if (stray != null && files.getDisk().exists(stray)) {
