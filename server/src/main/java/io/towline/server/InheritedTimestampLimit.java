@@ -36,7 +36,7 @@ final class InheritedTimestampLimit {
             .map(directory -> directory.resolve(FILE_NAME))
             .toList();
     boolean isInherited =
-        predecessor == null || IncarnationIds.isFromTowline(predecessor.incarnationId())
+        (predecessor == null || IncarnationIds.isFromTowline(predecessor.incarnationId()))
             ? markers.stream().anyMatch(marker -> hasMarker(disk, marker))
             : TimestampChecks.isKafka3(predecessor);
     markers.forEach(marker -> updateMarker(disk, marker, isInherited));
