@@ -18,3 +18,5 @@ does once another broker leads, or after a start without an offline directory.
 
 **Found by the test of this fix:** It first covered only a sole replica or ISR member. With eligible leader replicas the last member leaves the ISR,
 so it offered an empty log to the comparison, and an acknowledged record became a stray.
+After an operator's move, recovery also left an empty log in the source. While a directory is offline, such a log now counts as absent
+(`ReplicaMovesTest.offersNoEmptyLogIfItsDirectoryMayHaveBeenMovedToAnOfflineOne`).

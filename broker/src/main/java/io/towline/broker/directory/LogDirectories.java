@@ -83,6 +83,7 @@ public final class LogDirectories {
         offlineIds.add(directory.id());
       }
     }
+    markIncompleteLogs();
   }
 
   /** Returns the pool that holds the producer state of all logs. */
@@ -236,11 +237,12 @@ public final class LogDirectories {
     if (offlineIds.isEmpty()) {
       return;
     }
+    markIncompleteLogs();
     for (PartitionEntry entry : image.getPartitionsOfBroker(brokerId)) {
       var id = new PartitionId(entry.topic().id(), entry.index());
       Partition state = entry.partition();
       if (!hasOtherLeader(state, brokerId)
-          && !unclaimedLogs.containsKey(new LogName(id, entry.topic().name()))) {
+          && isAbsent(unclaimedLogs.get(new LogName(id, entry.topic().name())))) {
         LOG.error(
             "{}-{} stays offline: its log may be in an offline directory",
             entry.topic().name(),
@@ -256,6 +258,23 @@ public final class LogDirectories {
       unavailableIds.remove(id);
     }
     return unavailableIds.contains(id);
+  }
+
+  /**
+   * An operator may have moved missing records to an offline directory. The origin keeps that
+   * across restarts.
+   */
+  private synchronized void markIncompleteLogs() {
+    for (ReplicaLog log : unclaimedLogs.values()) {
+      if (!offlineIds.isEmpty() && log.get().hasMissingRecords()) {
+        log.get().setOrigin(LogOrigin.MISSING_SEGMENTS);
+      }
+    }
+  }
+
+  private static boolean isAbsent(@Nullable ReplicaLog log) {
+    return log == null
+        || (log.get().getOrigin() == LogOrigin.MISSING_SEGMENTS && log.get().getSizeBytes() == 0);
   }
 
   private static boolean hasOtherLeader(Partition state, int brokerId) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.towline.broker.partition.PartitionId;
 import io.towline.metadata.Partition;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.metadata.RemoveTopicRecord;
@@ -11,6 +12,7 @@ import io.towline.simulator.disk.MemoryDisk;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.store.LogStore;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -128,6 +130,30 @@ class ReplicaMovesTest {
     broker.losePower();
     broker.disk.restore(backup);
     cluster.start(1);
+    assertThat(broker.readLog()).containsExactly("a", "b");
+  }
+
+  @Test
+  void offersNoEmptyLogIfItsDirectoryMayHaveBeenMovedToAnOfflineOne() throws IOException {
+    Path directory = broker.getReplica(0).getLog().getDirectory();
+    PartitionId id = broker.getReplica(0).getId();
+    broker.shutDown();
+    cluster.electLeader(Partition.NO_LEADER);
+    broker.disk.deleteDirectory(directory);
+    for (int count = 0; count < 2; count++) {
+      broker.isMetadataDelayed = true;
+      cluster.start(1);
+      broker.getDirectories().markOffline(broker.getDirectories().getAll().get(1));
+      broker.isMetadataDelayed = false;
+      cluster.publishImage();
+      cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+
+      assertThat(broker.getPlane().getReplicas().find(id)).isNull();
+      broker.shutDown();
+    }
+    cluster.start(1);
+    cluster.electLeader(2, 2, 3);
+    cluster.electLeaderOnceInSync(1);
     assertThat(broker.readLog()).containsExactly("a", "b");
   }
 

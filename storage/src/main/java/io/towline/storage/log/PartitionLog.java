@@ -48,6 +48,7 @@ public final class PartitionLog extends Log {
   private volatile long recoveredEndOffset;
   private volatile boolean isCreationDurable;
   private volatile boolean isDeleted;
+  private volatile boolean hasMissingRecords;
   private volatile boolean isCompactionPaused;
   private volatile BooleanSupplier policyCheck = () -> true;
   private volatile Runnable durabilityListener = () -> {};
@@ -134,6 +135,15 @@ public final class PartitionLog extends Log {
         owner.markCheckpointStale();
       }
     }
+  }
+
+  /** Notes that this start's recovery has found none of the records that the log had. */
+  public void markRecordsMissing() {
+    hasMissingRecords = true;
+  }
+
+  public boolean hasMissingRecords() {
+    return hasMissingRecords;
   }
 
   public LogPolicy getPolicy() {

@@ -300,6 +300,9 @@ final class LogReplay {
                 startOffset,
                 keptEndOffset,
                 keptEpoch);
+    if (log.getSizeBytes() == 0 && keptEndOffset > startOffset) {
+      log.markRecordsMissing();
+    }
     if (log.getStartOffset() > startOffset) {
       origin = LogOrigin.MISSING_SEGMENTS;
     }
