@@ -3,13 +3,13 @@
 - **Found by** an independent test of clients. Four callers shared an idempotent producer, with one record in each `send`. Pauses lost 11 acknowledged records, and a
   rolling restart 13. Stock lost none and 9.
 - **Cause.** After an error, kafkajs rolls its sequence back, and another caller's batch takes it. If the failed batch was stored, the leader confirmed the new one by its sequences.
-- **Fix.** [Forwarding](bug-T-33-kafkajs-after-leader-move.md) removes the errors of a pause. For the rest, a batch of kafkajs that starts at its producer's last stored
+- **Fix.** A batch of kafkajs that starts at its producer's last stored
   sequence is compared with that batch in the log, without timestamps. Other records are appended with the reused sequence, which followers of any release accept.
   A refusal would stop the producer, since it repeats that sequence for ever.
 - **An independent check found two more cases.** Sarama 1.45 passed for kafkajs, and its retries, which have more or fewer records, were stored twice. A batch is now new only if it differs
   within the shorter one; kafkajs gets an error for such a prefix too. And since T-39, kafkajs could never repeat an aborted transaction with the same records. They are now stored if their
   timestamp is after the marker, which a delayed retry's is not unless the client's clock is ahead. With explicit older timestamps, the application still needs a new producer.
-- **Cost.** One log read for each retry. The failed `send` is stored twice, as before. The rolling restart then lost none of 48,761 records; 20 were stored twice, and 11 calls
+- **Cost.** One log read for each retry. The failed `send` is stored twice, as before. With the forwarding of [T-33](bug-T-33-kafkajs-after-leader-move.md), since removed, the rolling restart lost none of 48,761 records; 20 were stored twice, and 11 calls
   failed with OUT_OF_ORDER_SEQUENCE_NUMBER.
 - **Not covered.** A batch with an earlier timestamp than the stored one counts as a delayed request, so explicit timestamps out of order can still be lost. So can batches that expand
   beyond 4 MiB, or whose predecessor retention or compaction has removed. Appending them would store a true retry twice, and a refusal would stop its producer.

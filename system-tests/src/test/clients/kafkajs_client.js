@@ -1,5 +1,5 @@
 // Usage: produce SERVERS TOPIC CODEC < values, or consume SERVERS TOPIC GROUP > values,
-// or transact SERVERS TOPIC GROUP, or commit SERVERS TOPIC, or stream SERVERS TOPIC > values.
+// or transact SERVERS TOPIC GROUP, or commit SERVERS TOPIC.
 const { readFileSync } = require("node:fs");
 const { CompressionTypes, Kafka, logLevel } = require("kafkajs");
 
@@ -55,21 +55,4 @@ async function commitAtEndOfInput() {
   await producer.disconnect();
 }
 
-// Sends in four modes until the end of its input, and prints the acknowledged values.
-async function streamValues() {
-  let isRunning = true;
-  process.stdin.on("end", () => (isRunning = false)).resume();
-  const sendValues = async (idempotent, isKeyed) => {
-    const producer = kafka.producer({ idempotent });
-    await producer.connect();
-    for (let index = 0; isRunning; index++) {
-      const values = [0, 1, 2, 3].map((position) => `value-${idempotent}-${isKeyed}-${index}-${position}`);
-      await producer.send({ topic, messages: values.map((value) => ({ value, key: isKeyed ? value : null })) });
-      console.log(values.join("\n"));
-    }
-    await producer.disconnect();
-  };
-  await Promise.all([false, true].flatMap((idempotent) => [false, true].map((isKeyed) => sendValues(idempotent, isKeyed))));
-}
-
-({ stream: streamValues, produce: produceValues, consume: consumeValues, transact: runTransactions, commit: commitAtEndOfInput })[command]();
+({ produce: produceValues, consume: consumeValues, transact: runTransactions, commit: commitAtEndOfInput })[command]();

@@ -174,7 +174,7 @@ public final class BrokerServer implements Closeable {
             network.resources().getPool(MemoryOwner.TRANSACTION_STATE),
             plane,
             clusterAccess);
-    transactions.registerApis(registry, producerIds, lookup, replicas.getForwarder());
+    transactions.registerApis(registry, producerIds, lookup);
 
     var groupApis =
         new GroupApis(

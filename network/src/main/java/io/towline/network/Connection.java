@@ -12,11 +12,6 @@ public interface Connection {
 
   boolean isOpen();
 
-  /** Whether other nodes of this node's role connect to the same listener. */
-  default boolean isOnPeerListener() {
-    return false;
-  }
-
   /** Returns when the connection was accepted, in milliseconds of {@link System#nanoTime}. */
   long getOpenTimeMs();
 
@@ -52,11 +47,6 @@ public interface Connection {
    * requests wait for that, it stops and runs {@code listener}. Call it from a handler.
    */
   default void readAhead(Runnable listener) {}
-
-  /** Handles no further request until the result has run. Both calls are thread-safe. */
-  default Runnable suspendRequests() {
-    return () -> {};
-  }
 
   /** Stops reading requests for {@code durationMs}, to enforce a quota. Thread-safe. */
   void throttle(int durationMs);

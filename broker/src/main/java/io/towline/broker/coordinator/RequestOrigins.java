@@ -123,10 +123,6 @@ public final class RequestOrigins {
     return !mayBeKafkajs || exchange.version() > KAFKAJS_TRANSACTION_VERSION;
   }
 
-  public static boolean isKafkajsTransactionRequest(Exchange<?, ?> exchange) {
-    return exchange.version() == KAFKAJS_TRANSACTION_VERSION && mayBeKafkajs(exchange.connection());
-  }
-
   /** kafkajs sends no software name, and no ApiVersions when it reconnects. */
   public static boolean mayBeKafkajs(Connection connection) {
     Handshake handshake = connection.attributes().attr(HANDSHAKE).get();

@@ -17,9 +17,10 @@ final class NetworkPeers implements Peers {
   private final Client client;
   private final Map<Integer, EventLoopScheduler> schedulers = new ConcurrentHashMap<>();
 
-  NetworkPeers(Network network, String clientId) {
+  NetworkPeers(Network network, int brokerId) {
     this.network = network;
-    client = network.createClient(NodeSettings.Role.BROKER, clientId);
+    client =
+        network.createClient(NodeSettings.Role.BROKER, "broker-%d-fetcher".formatted(brokerId));
   }
 
   @Override

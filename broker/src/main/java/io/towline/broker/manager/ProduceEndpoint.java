@@ -1,17 +1,13 @@
 package io.towline.broker.manager;
 
 import io.towline.broker.coordinator.RequestOrigins;
-import io.towline.broker.produce.ForwardingHooks;
 import io.towline.broker.produce.KafkajsRequest;
-import io.towline.broker.produce.ProduceForwarder;
 import io.towline.broker.produce.ProduceHandler;
 import io.towline.broker.produce.ProduceOrigin;
 import io.towline.network.Exchange;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.data.ProduceRequest;
 import io.towline.protocol.message.data.ProduceResponse;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Connects Produce requests to their handler, with the flow control of their connections. */
 final class ProduceEndpoint {
@@ -24,25 +20,13 @@ final class ProduceEndpoint {
   private static final int MAX_ELECTION_WAIT_MS = 100;
 
   private final ProduceHandler handler;
-  private final ProduceForwarder forwarder;
 
-  ProduceEndpoint(ProduceHandler handler, ProduceForwarder forwarder) {
+  ProduceEndpoint(ProduceHandler handler) {
     this.handler = handler;
-    this.forwarder = forwarder;
   }
 
   void handle(Exchange<ProduceRequest, ProduceResponse> exchange) {
-    KafkajsRequest request =
-        RequestOrigins.mayBeKafkajsProducer(exchange) && !ProduceForwarder.isForwarded(exchange)
-            ? KafkajsRequest.tryCreate(exchange.request(), exchange.version())
-            : null;
-    if (request == null) {
-      handleOnceElected(exchange, 0);
-    } else {
-      ProduceForwarder.Operation operation = forwarder.startOperation(exchange, request);
-      handler.handle(
-          exchange.request(), createOrigin(exchange, operation::forwardRefused, operation));
-    }
+    handleOnceElected(exchange, 0);
   }
 
   /** A former leader can redirect a client before its successor has applied the same election. */
@@ -54,18 +38,10 @@ final class ProduceEndpoint {
       exchange.connection().throttle(PAUSE_MS);
       return;
     }
-    handler.handle(
-        exchange.request(),
-        createOrigin(
-            exchange,
-            response -> respond(exchange, response),
-            ProduceForwarder.isForwarded(exchange) ? forwarder.getLeaderHooks() : null));
+    handler.handle(exchange.request(), createOrigin(exchange));
   }
 
-  private static ProduceOrigin createOrigin(
-      Exchange<ProduceRequest, ProduceResponse> exchange,
-      Consumer<ProduceResponse> responder,
-      @Nullable ForwardingHooks hooks) {
+  private static ProduceOrigin createOrigin(Exchange<ProduceRequest, ProduceResponse> exchange) {
     return new ProduceOrigin(
         exchange.caller(),
         exchange.version(),
@@ -76,8 +52,9 @@ final class ProduceEndpoint {
         task ->
             exchange.continueOnBulkLoop(
                 () -> task.accept(new EventLoopScheduler(exchange.eventLoop()))),
-        responder,
-        hooks);
+        response -> respond(exchange, response),
+        RequestOrigins.mayBeKafkajsProducer(exchange)
+            && KafkajsRequest.tryCreate(exchange.request(), exchange.version()) != null);
   }
 
   private static void respond(

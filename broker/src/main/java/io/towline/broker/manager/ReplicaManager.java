@@ -11,7 +11,6 @@ import io.towline.broker.fetch.FetchHandler;
 import io.towline.broker.fetch.FetchOrigin;
 import io.towline.broker.fetch.OffsetLookups;
 import io.towline.broker.latency.ProcessorCounters;
-import io.towline.broker.produce.ProduceForwarder;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
 import io.towline.config.resource.MemoryOwner;
@@ -61,7 +60,6 @@ public final class ReplicaManager implements Closeable {
 
   private final LogDirectories directories;
   private final DataPlane plane;
-  private final ProduceForwarder forwarder;
 
   private final ExecutorService diskExecutor = createDiskExecutor("disk-read-");
   private final ExecutorService clientDiskExecutor = createDiskExecutor("client-disk-read-");
@@ -74,18 +72,12 @@ public final class ReplicaManager implements Closeable {
             new EventLoopScheduler(network.clusterEventLoops().next()),
             diskExecutor,
             clientDiskExecutor,
-            new NetworkPeers(
-                network, "broker-%d-fetcher".formatted(config.get(NodeSettings.NODE_ID))),
+            new NetworkPeers(network, config.get(NodeSettings.NODE_ID)),
             controller,
             new SecureRandom(),
             network.resources(),
             new ProcessorCounters(Path.of("/proc/stat"))::checkContention);
     plane = new DataPlane(config, directories, environment);
-    forwarder =
-        new ProduceForwarder(
-            config,
-            plane.getReplicas().getBroker(),
-            new NetworkPeers(network, ProduceForwarder.CLIENT_ID));
   }
 
   /**
@@ -110,10 +102,6 @@ public final class ReplicaManager implements Closeable {
           "None of the log directories %s can be opened".formatted(identities.keySet()));
     }
     return new ReplicaManager(config, directories, network, controller);
-  }
-
-  public ProduceForwarder getForwarder() {
-    return forwarder;
   }
 
   public DataPlane getDataPlane() {
@@ -149,8 +137,7 @@ public final class ReplicaManager implements Closeable {
     var lookups = new OffsetLookups(plane.getReplicas());
     var admin = new ReplicaAdmin(plane.getReplicas());
     LogDirsHandler logDirs = plane.createLogDirsHandler();
-    registry.register(
-        ProduceRequest.class, new ProduceEndpoint(plane.getProduceHandler(), forwarder)::handle);
+    registry.register(ProduceRequest.class, new ProduceEndpoint(plane.getProduceHandler())::handle);
     registry.register(FetchRequest.class, this::handleFetch);
     registry.register(
         WriteTxnMarkersRequest.class,

@@ -300,20 +300,6 @@ public final class PartitionReplica {
   }
 
   /**
-   * Returns what became of the batch that this replica appended at {@code offset} in {@code epoch}.
-   */
-  public synchronized AppendOutcome getAppendOutcome(long offset, int epoch) {
-    PartitionLog current = getLog();
-    if (closeError != ErrorCode.NONE || offset < current.getStartOffset()) {
-      return AppendOutcome.UNKNOWN;
-    }
-    if (offset >= current.getEndOffset() || current.getEpochs().getEpochAt(offset) != epoch) {
-      return AppendOutcome.TRUNCATED;
-    }
-    return offset < current.getHighWatermark() ? AppendOutcome.COMMITTED : AppendOutcome.PENDING;
-  }
-
-  /**
    * Returns null if the producer's transaction is open in this partition. Otherwise the caller
    * verifies it with the coordinator, and passes the result to {@code append}.
    *

@@ -2,7 +2,6 @@ package io.towline.broker.produce;
 
 import static java.util.Objects.requireNonNull;
 
-import io.towline.broker.partition.AppendOutcome;
 import io.towline.broker.partition.AppendRequest;
 import io.towline.broker.partition.AppendResult;
 import io.towline.broker.partition.LeaderHint;
@@ -16,7 +15,6 @@ import io.towline.broker.partition.TrafficCounters;
 import io.towline.broker.partition.VerificationGuard;
 import io.towline.metadata.Topic;
 import io.towline.metadata.TopicNames;
-import io.towline.network.Futures;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Records;
@@ -43,7 +41,6 @@ public final class ProduceHandler {
       new ProduceResponse.CurrentLeader(-1, -1);
   private static final int FIRST_STORAGE_ERROR_VERSION = 4;
   private static final int FIRST_LEADER_HINT_VERSION = 10;
-  private static final int OUTCOME_POLL_MS = 10;
 
   private final Replicas replicas;
   private final Scheduler clock;
@@ -237,10 +234,6 @@ public final class ProduceHandler {
           if (topicError != ErrorCode.NONE) {
             throw new ApiException(topicError);
           }
-          if (producer.hooks() != null
-              && producer.hooks().mustForward(requireNonNull(topic).name(), index)) {
-            throw new ApiException(ErrorCode.NOT_LEADER_OR_FOLLOWER);
-          }
           target = replicas.require(topic, index);
           targetEpoch = target.getLeaderEpoch();
           TopicPolicy policy = target.getPolicy();
@@ -405,14 +398,6 @@ public final class ProduceHandler {
       }
 
       private void complete(ErrorCode error, int batchRecordCount, int batchBytes) {
-        if (error == ErrorCode.NOT_LEADER_OR_FOLLOWER
-            && producer.isKafkajs()
-            && requireNonNull(received).producerId() < 0) {
-          reportNotLeader();
-          awaitOutcome(
-              clock.getNowMs() + Math.min(ProduceForwarder.TIMEOUT_MS, request.timeoutMs()));
-          return;
-        }
         if (error != ErrorCode.NONE) {
           fail(new ApiException(error));
           return;
@@ -421,48 +406,10 @@ public final class ProduceHandler {
         countDown();
       }
 
-      /** The successor may have the appended batch, and would not recognize a forwarded copy. */
-      private void awaitOutcome(long deadlineMs) {
-        RecordBatch batch = requireNonNull(validBatch);
-        AppendOutcome outcome =
-            requireNonNull(target).getAppendOutcome(batch.baseOffset(), batch.leaderEpoch());
-        if (outcome == AppendOutcome.UNKNOWN) {
-          Futures.handleResult(
-              requireNonNull(producer.hooks()).fetchOutcome(requireNonNull(target).getId(), batch),
-              (fetched, _) ->
-                  executor.execute(() -> applyOutcome(requireNonNull(fetched), deadlineMs)));
-        } else {
-          applyOutcome(outcome, deadlineMs);
-        }
-      }
-
-      private void reportNotLeader() {
-        if (producer.hooks() != null) {
-          producer.hooks().handleNotLeader(requireNonNull(topic).name(), index);
-        }
-      }
-
-      private void applyOutcome(AppendOutcome outcome, long deadlineMs) {
-        if (outcome == AppendOutcome.COMMITTED) {
-          RecordBatch batch = requireNonNull(validBatch);
-          complete(ErrorCode.NONE, batch.recordCount(), batch.sizeBytes());
-        } else if (outcome == AppendOutcome.TRUNCATED) {
-          fail(new ApiException(ErrorCode.NOT_LEADER_OR_FOLLOWER));
-        } else if (outcome == AppendOutcome.PENDING && clock.getNowMs() < deadlineMs) {
-          clock.schedule(() -> executor.execute(() -> awaitOutcome(deadlineMs)), OUTCOME_POLL_MS);
-        } else {
-          fail(new ApiException(ErrorCode.LEADER_NOT_AVAILABLE));
-        }
-      }
-
       private void fail(ApiException refusal) {
-        if (refusal.error() == ErrorCode.NOT_LEADER_OR_FOLLOWER) {
-          reportNotLeader();
-        }
         ErrorCode error =
             refusal.error() == ErrorCode.KAFKA_STORAGE_ERROR
                     && producer.version() < FIRST_STORAGE_ERROR_VERSION
-                    && !producer.isKafkajs()
                 ? ErrorCode.NOT_LEADER_OR_FOLLOWER
                 : refusal.error();
         List<ProduceResponse.RecordError> recordErrors =

@@ -5,7 +5,6 @@ import io.towline.network.RequestMemory;
 import io.towline.protocol.message.data.ProduceResponse;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The origin of one Produce request.
@@ -15,9 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param bulkExecutor runs a long task before any later request of the connection, and passes it
  *     the thread that replaces {@code executor}
  * @param responder called once
- * @param hooks null unless the batches may be from kafkajs, directly or through a {@link
- *     ProduceForwarder}. For a batch without a sequence, NOT_LEADER_OR_FOLLOWER then means that it
- *     is not stored
+ * @param isKafkajs whether the batches may be from kafkajs, which can lose records in any retry
  */
 public record ProduceOrigin(
     Caller caller,
@@ -28,7 +25,7 @@ public record ProduceOrigin(
     RequestMemory memory,
     Consumer<Consumer<Executor>> bulkExecutor,
     Consumer<ProduceResponse> responder,
-    @Nullable ForwardingHooks hooks) {
+    boolean isKafkajs) {
   /** Creates the origin of a request whose client handles its own retries. */
   public ProduceOrigin(
       Caller caller,
@@ -48,10 +45,6 @@ public record ProduceOrigin(
         memory,
         bulkExecutor,
         responder,
-        null);
-  }
-
-  boolean isKafkajs() {
-    return hooks != null;
+        /* isKafkajs= */ false);
   }
 }

@@ -30,6 +30,11 @@ final class TransactionalAppends {
    */
   private static final long MAX_RETRY_MS = 100;
 
+  /** kafkajs can lose records in its own retry, so its batches wait for a coordinator's move. */
+  private static final int KAFKAJS_MAX_RETRY_MS = 10_000;
+
+  private static final int KAFKAJS_RETRY_BACKOFF_MS = 20;
+
   private static final long RETRY_BACKOFF_MS = 2;
 
   /**
@@ -90,8 +95,7 @@ final class TransactionalAppends {
   }
 
   private long computeDeadlineMs(Submission submission) {
-    return scheduler.getNowMs()
-        + (submission.isKafkajs ? ProduceForwarder.TIMEOUT_MS : MAX_RETRY_MS);
+    return scheduler.getNowMs() + (submission.isKafkajs ? KAFKAJS_MAX_RETRY_MS : MAX_RETRY_MS);
   }
 
   private void attemptAppend(Submission submission, long deadlineMs) {
@@ -154,7 +158,7 @@ final class TransactionalAppends {
       if (isRetried && scheduler.getNowMs() < deadlineMs) {
         scheduler.schedule(
             () -> submission.executor.execute(() -> attemptAppend(submission, deadlineMs)),
-            submission.isKafkajs ? ProduceForwarder.RETRY_BACKOFF_MS : RETRY_BACKOFF_MS);
+            submission.isKafkajs ? KAFKAJS_RETRY_BACKOFF_MS : RETRY_BACKOFF_MS);
         return;
       }
     }

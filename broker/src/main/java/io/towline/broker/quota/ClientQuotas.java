@@ -3,7 +3,6 @@ package io.towline.broker.quota;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.util.AttributeKey;
-import io.towline.broker.produce.ProduceForwarder;
 import io.towline.config.Config;
 import io.towline.metadata.ClientQuota;
 import io.towline.metadata.MetadataImage;
@@ -96,7 +95,6 @@ public final class ClientQuotas implements ApiRegistry {
           var quotas = images.get().quotas();
           if (quotas.isEmpty()
               || precedesLogin(exchange)
-              || ProduceForwarder.isForwarded(exchange)
               || isFromBroker(exchange.request(), exchange.caller())) {
             handler.accept(exchange);
           } else {

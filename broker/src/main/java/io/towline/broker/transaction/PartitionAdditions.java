@@ -121,7 +121,7 @@ record PartitionAdditions(
     return Responses.recover(result, refused -> _ -> refused.error());
   }
 
-  static List<NamedPartition> listPartitions(Transaction transaction) {
+  private static List<NamedPartition> listPartitions(Transaction transaction) {
     return transaction.topics().stream()
         .flatMap(topic -> NamedPartition.streamPartitions(topic.name(), topic.partitions()))
         .toList();

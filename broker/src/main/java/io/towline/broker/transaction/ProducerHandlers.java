@@ -50,8 +50,7 @@ record ProducerHandlers(
     TransactionCoordinator coordinator,
     PartitionAdditions additions,
     ProducerIdAllocator producerIds,
-    CoordinatorLookup lookup,
-    @Nullable AdditionForwarder forwarder) {
+    CoordinatorLookup lookup) {
   private static final int FENCED_ERROR_INIT_VERSION = 4;
   private static final int FENCED_ERROR_VERSION = 2;
   private static final int EPOCH_BUMP_END_VERSION = 5;
@@ -194,7 +193,12 @@ record ProducerHandlers(
             request.v3AndBelowTopics());
     CompletableFuture<Function<NamedPartition, ErrorCode>> result =
         mayWrite(exchange, transaction.transactionalId())
-            ? addAuthorized(exchange, transaction)
+            ? additions.serveRequest(
+                transaction,
+                findDeniedTopics(exchange.caller(), transaction),
+                RequestOrigins.createOrigin(
+                    exchange,
+                    new ProducerIdentity(transaction.producerId(), transaction.producerEpoch())))
             : completedFuture(_ -> ErrorCode.TRANSACTIONAL_ID_AUTHORIZATION_FAILED);
     return result.thenApply(errors ->
         new AddPartitionsToTxnResponseBuilder()
@@ -202,19 +206,6 @@ record ProducerHandlers(
                 PartitionAdditions.createResults(
                     transaction, errors.andThen(error -> convertError(exchange, error))))
             .build());
-  }
-
-  private CompletableFuture<Function<NamedPartition, ErrorCode>> addAuthorized(
-      Exchange<?, ?> exchange, Transaction transaction) {
-    RequestOrder.Origin origin =
-        RequestOrigins.createOrigin(
-            exchange, new ProducerIdentity(transaction.producerId(), transaction.producerEpoch()));
-    return additions
-        .serveRequest(transaction, findDeniedTopics(exchange.caller(), transaction), origin)
-        .thenCompose(errors ->
-            forwarder == null || origin.connection().hasRefused(exchange.api())
-                ? completedFuture(errors)
-                : forwarder.forwardIfRefused(exchange, transaction, errors));
   }
 
   /** Only AddOffsetsToTxn adds a partition of an internal topic. */

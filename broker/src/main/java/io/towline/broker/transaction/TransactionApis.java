@@ -6,7 +6,6 @@ import io.towline.broker.coordinator.CoordinatorThread;
 import io.towline.broker.coordinator.MetadataLag;
 import io.towline.broker.manager.DataPlane;
 import io.towline.broker.partition.LocalBroker;
-import io.towline.broker.produce.ProduceForwarder;
 import io.towline.broker.produce.ProducerIdAllocator;
 import io.towline.broker.produce.TransactionVerifier;
 import io.towline.config.Config;
@@ -18,7 +17,6 @@ import io.towline.network.ApiRegistry;
 import io.towline.protocol.message.transaction.ListTransactionsRequest;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** Runs a broker's transaction coordinator and serves its APIs. */
 public final class TransactionApis {
@@ -50,24 +48,10 @@ public final class TransactionApis {
     return verifier;
   }
 
-  /**
-   * {@code producerIds} serves the producers that have no transactional id. Without {@code
-   * forwarder}, no request of kafkajs is forwarded.
-   */
+  /** {@code producerIds} serves the producers that have no transactional id. */
   public void registerApis(
-      ApiRegistry registry,
-      ProducerIdAllocator producerIds,
-      CoordinatorLookup lookup,
-      @Nullable ProduceForwarder forwarder) {
-    new ProducerHandlers(
-            additions.coordinator(),
-            additions,
-            producerIds,
-            lookup,
-            forwarder == null
-                ? null
-                : new AdditionForwarder(
-                    forwarder, plane.getReplicas().getBroker().getScheduler(), additions))
+      ApiRegistry registry, ProducerIdAllocator producerIds, CoordinatorLookup lookup) {
+    new ProducerHandlers(additions.coordinator(), additions, producerIds, lookup)
         .registerApis(registry);
     new DescribeTransactionsHandler(additions.coordinator()).registerApis(registry);
   }

@@ -38,7 +38,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -87,7 +86,6 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
   private final ArrayDeque<ByteBuffer> waitingFrames = new ArrayDeque<>(2);
   private final Runnable flushTask = this::flush;
   private final long openTimeMs = NANOSECONDS.toMillis(System.nanoTime());
-  private final AtomicInteger suspensionCount = new AtomicInteger();
   private boolean isReading;
   private boolean isDispatching;
   private boolean isFlushScheduled;
@@ -221,11 +219,6 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
   }
 
   @Override
-  public boolean isOnPeerListener() {
-    return listener.isForPeers();
-  }
-
-  @Override
   public long getOpenTimeMs() {
     return openTimeMs;
   }
@@ -258,15 +251,6 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
   @Override
   public void readAhead(Runnable overflowListener) {
     backlogListener = overflowListener;
-  }
-
-  @Override
-  public Runnable suspendRequests() {
-    suspensionCount.incrementAndGet();
-    return () -> {
-      suspensionCount.decrementAndGet();
-      execute(this::dispatchWaiting);
-    };
   }
 
   @Override
@@ -436,7 +420,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
   }
 
   private boolean canDispatch(ByteBuffer frame) {
-    if (pauseCount > 0 || suspensionCount.get() > 0 || loops.isMoving() || !channel.isWritable()) {
+    if (pauseCount > 0 || loops.isMoving() || !channel.isWritable()) {
       return false;
     }
     // Any other request may depend on the effect of the one before it.

@@ -67,10 +67,7 @@ final class SimulatedCoordinators implements ApiRegistry {
             config, environment, new MemoryPool(Long.MAX_VALUE), plane, clusterAccess);
     // The scenario creates the coordinators' topics.
     transactions.registerApis(
-        this,
-        producerIds,
-        new CoordinatorLookup(config, environment.images(), _ -> {}),
-        /* forwarder= */ null);
+        this, producerIds, new CoordinatorLookup(config, environment.images(), _ -> {}));
     new GroupApis(
             config,
             environment,

@@ -12,7 +12,6 @@ import io.towline.broker.manager.DataPlane;
 import io.towline.broker.manager.Environment;
 import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.Scheduler;
-import io.towline.broker.produce.ForwardingHooks;
 import io.towline.broker.produce.ProduceOrigin;
 import io.towline.broker.replication.Peers;
 import io.towline.config.Config;
@@ -248,7 +247,7 @@ final class ScriptedBroker {
                 response ->
                     result.complete(
                         response.responses().getFirst().partitionResponses().getFirst()),
-                isClientKafkajs ? new ForwardingHooks() {} : null));
+                isClientKafkajs));
     return result;
   }
 

@@ -116,11 +116,6 @@ public enum ClientProgram {
     return createScript("commit", servers, topic);
   }
 
-  /** Only for KAFKAJS: sends until the end of its input, and prints the acknowledged values. */
-  ProcessBuilder createStreamingProducer(String servers, String topic) {
-    return createScript("stream", servers, topic);
-  }
-
   private Distribution getDistribution() {
     return this == JAVA_3_9 ? Distribution.STOCK_3_9 : Distribution.STOCK_4_4;
   }
