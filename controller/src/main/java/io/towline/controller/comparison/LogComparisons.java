@@ -140,7 +140,8 @@ public final class LogComparisons {
     int leader =
         comparison.findLeader(
             partition, elections.getCompleteReplicas(changes.getImage(), key, partition));
-    if (leader != Partition.NO_LEADER) {
+    if (leader != Partition.NO_LEADER
+        && !elections.awaitsBacklog(changes.getImage(), key, partition)) {
       elections.electComparedReplica(changes, key, leader);
       removeComparison(key);
       return;

@@ -47,8 +47,7 @@ public final class LeaderElections {
 
   /**
    * In each partition of {@code backlogTopicIds} whose ISR is below its minimum or has only {@code
-   * brokerId}, the replicas outside the ISR also cease to be electable, because they lack its
-   * {@code acks=1} records.
+   * brokerId}, the replicas outside the ISR also wait for its last member. See {@link Backlogs}.
    */
   public void removeFromIsrs(
       ChangeSet changes, int brokerId, int[] departingIds, Set<Uuid> backlogTopicIds) {
@@ -167,6 +166,12 @@ public final class LeaderElections {
     return rules
         .getUnverifiedReplicas()
         .getCompleteReplicas(key, partition, image.features().isElrEnabled());
+  }
+
+  /** Returns whether a leaderless partition waits for a broker with an {@code acks=1} backlog. */
+  public boolean awaitsBacklog(MetadataView image, PartitionKey key, Partition partition) {
+    return image.features().isElrEnabled()
+        && Backlogs.findBroker(key, partition, rules.getUnverifiedReplicas()) != Partition.NO_LEADER;
   }
 
   /** Returns an upper bound of the last leader epoch in which {@code brokerId} was in the ISR. */

@@ -98,8 +98,8 @@ final class PartitionChange {
   }
 
   /**
-   * Keeps the replicas outside the ISR from being elected in place of the departing leader, whose
-   * {@code acks=1} records they lack.
+   * Makes the replicas outside the ISR wait for its last member, whose {@code acks=1} records they
+   * lack. See {@link Backlogs}.
    */
   PartitionChange setHasBacklog(boolean value) {
     hasBacklog = value;
@@ -173,7 +173,9 @@ final class PartitionChange {
       setAssignment(ReplicaLists.subtract(replicas, removing), BrokerIds.NONE, BrokerIds.NONE);
     }
     updateElr();
-    int leader = electLeader(awaitsLeader ? Election.CLEAN : election);
+    int backlogBrokerId = findBacklogBroker();
+    int leader = electLeader(awaitsLeader ? Election.CLEAN : election, backlogBrokerId);
+    updateBacklogMark(backlogBrokerId, leader);
     boolean isCommitBlocked = isCommitBlocked(leader);
     int[] eligibleIds = isCommitBlocked ? elr : BrokerIds.NONE;
     // With a minimum of 1, a stock controller keeps the other members after it has elected one.
@@ -256,7 +258,7 @@ final class PartitionChange {
   }
 
   private int[] listUnverifiedReplicas() {
-    if (isUncleanElection || hasBacklog) {
+    if (isUncleanElection) {
       return BrokerIds.NONE;
     }
     int[] completeIds =
@@ -278,7 +280,6 @@ final class PartitionChange {
   private int[] getPreviousMembers() {
     int[] eligibleIds = rules.getUnverifiedReplicas().getEligibleReplicas(key, current);
     return eligibleIds.length > 0
-            && !hasBacklog
             && current.isr().length < getMinIsr(current.replicas(), current.addingReplicas())
         ? ReplicaLists.union(ReplicaLists.filter(eligibleIds, current::hasReplica), current.isr())
         : current.isr();
@@ -340,9 +341,44 @@ final class PartitionChange {
     }
   }
 
+  /** Returns the last ISR member if it has an {@code acks=1} backlog, or {@link #NO_BROKER}. */
+  private int findBacklogBroker() {
+    if (!isElrEnabled) {
+      return NO_BROKER;
+    }
+    if (hasBacklog && isr.length <= 1) {
+      return isr.length == 1 ? isr[0] : current.leader();
+    }
+    return Backlogs.findBroker(key, current, rules.getUnverifiedReplicas());
+  }
+
+  private void updateBacklogMark(int backlogBrokerId, int leader) {
+    if (backlogBrokerId == NO_BROKER || isUncleanElection) {
+      return;
+    }
+    int[] electableIds =
+        ReplicaLists.union(
+            getPreviousMembers(), rules.getUnverifiedReplicas().getBrokerIds(key, current));
+    if (Arrays.stream(electableIds).allMatch(id -> id == backlogBrokerId || current.isInIsr(id))) {
+      // No lagging replica is electable, so RECOVERING is unnecessary or from an unclean election.
+      return;
+    }
+    boolean isRetained =
+        leader == backlogBrokerId
+            || (leader == Partition.NO_LEADER && BrokerIds.contains(elr, backlogBrokerId));
+    if (!isRetained) {
+      recoveryState = Partition.RECOVERED;
+    } else if (hasBacklog) {
+      recoveryState = Partition.RECOVERING;
+    }
+  }
+
   /** Returns the leader, and adjusts the ISR, the ELR and the recovery state to it. */
-  private int electLeader(Election election) {
+  private int electLeader(Election election, int backlogBrokerId) {
     int[] candidates = isr.length > 0 ? isr : elr;
+    if (isr.length == 0 && BrokerIds.contains(elr, backlogBrokerId) && !allowsAnyReplica(election)) {
+      candidates = new int[] {backlogBrokerId};
+    }
     Set<Integer> silentIds = rules.getSilentBrokerIds();
     if (!silentIds.isEmpty() && !allowsAnyReplica(election)) {
       candidates =

@@ -68,18 +68,33 @@ class LeaderElectionTest {
     controller.brokerLogs.setLog(2, 0, 1, 0);
     controller.brokerLogs.setLog(3, 0, 1, 0);
 
-    controller.call(
-        controller
-            .beginHeartbeat(1)
-            .setWantShutDown(true)
-            .setOfflineLogDirs(List.of(controller.getTopic("a").id()))
-            .build());
+    stopWithBacklog(1);
 
     assertThat(controller.getPartition("committed").leader()).isEqualTo(2);
     assertThat(controller.compareLogs("a")).isEqualTo(Partition.NO_LEADER);
     controller.killBrokers(1);
     controller.restartBrokerCleanly(1);
-    assertThat(describePartition()).isEqualTo("leader=1 isr=[1] elr=[] last=[] recovery=0");
+    assertThat(controller.getPartition("a").leader()).isEqualTo(1);
+
+    // The restarted process does not know that it has a backlog.
+    controller.call(controller.beginHeartbeat(1).setWantShutDown(true).build());
+    assertThat(controller.getPartition("a").hasLeader()).isFalse();
+  }
+
+  @Test
+  void backlogKeepsTheOthersEligibleForTheLossOfItsDisk() {
+    controller.killBrokers(3, 2);
+    stopWithBacklog(1);
+    // With only its last leader in the ELR, a stock successor would elect that one without its disk.
+    assertThat(controller.getPartition("a").elr()).containsExactlyInAnyOrder(1, 2);
+
+    controller.killBrokers(1);
+    controller.startNewEpoch();
+    controller.restartBrokerCleanly(2);
+    assertThat(controller.getPartition("a").hasLeader()).isFalse();
+
+    controller.startBrokers(1);
+    assertThat(describePartition()).isEqualTo("leader=2 isr=[2] elr=[] last=[] recovery=0");
   }
 
   @Test
@@ -88,14 +103,13 @@ class LeaderElectionTest {
         new ConfigRecord(ConfigResource.TOPIC, "a", "min.insync.replicas", "3"));
     controller.killBrokers(3);
 
-    controller.call(
-        controller
-            .beginHeartbeat(1)
-            .setWantShutDown(true)
-            .setOfflineLogDirs(List.of(controller.getTopic("a").id()))
-            .build());
+    stopWithBacklog(1);
 
-    assertThat(describePartition()).isEqualTo("leader=2 isr=[2] elr=[1] last=[] recovery=0");
+    assertThat(controller.getPartition("a").leader()).isEqualTo(2);
+
+    controller.call(controller.beginHeartbeat(2).setWantShutDown(true).build());
+    controller.restartBrokerCleanly(3);
+    assertThat(controller.getPartition("a").hasLeader()).isFalse();
   }
 
   @Test
@@ -286,5 +300,15 @@ class LeaderElectionTest {
     controller = createController(version, Map.of());
     controller.killBrokers(3);
     assertThat(controller.getPartition("a").leaderEpoch()).isEqualTo(expectedEpoch);
+  }
+
+
+  private void stopWithBacklog(int brokerId) {
+    controller.call(
+        controller
+            .beginHeartbeat(brokerId)
+            .setWantShutDown(true)
+            .setOfflineLogDirs(List.of(controller.getTopic("a").id()))
+            .build());
   }
 }
