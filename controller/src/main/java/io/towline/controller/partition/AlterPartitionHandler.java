@@ -159,7 +159,7 @@ public final class AlterPartitionHandler
   /** Returns the reason to refuse a valid proposal of {@code isr} for now, or NONE. */
   private ErrorCode reviewProposal(ChangeSet changes, Topic topic, Partition partition, int[] isr) {
     if (extendsElr(changes.getImage(), topic, partition, isr)
-        && !minIsrChanges.isAppliedBy(partition.leader())) {
+        && !minIsrChanges.isAppliedBy(topic, partition.leader())) {
       // A stock or 0.2.0 leader adopts the ISR of the response, and would commit under an earlier
       // minimum.
       return ErrorCode.OPERATION_NOT_ATTEMPTED;

@@ -13,8 +13,8 @@ import io.towline.node.Responsiveness;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiPredicate;
 import java.util.function.IntFunction;
-import java.util.function.IntPredicate;
 import java.util.function.ToIntBiFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +30,7 @@ public final class ElectionRules {
   private ToIntBiFunction<PartitionKey, MetadataView> latestLogFinder =
       (_, _) -> Partition.NO_LEADER;
   private IntFunction<Responsiveness> responsiveness = _ -> Responsiveness.NORMAL;
-  private IntPredicate hasAppliedMinIsr = _ -> true;
+  private BiPredicate<Topic, Integer> hasAppliedMinIsr = (_, _) -> true;
   private @Nullable Configs cachedConfigs;
   private String cachedTopicName = "";
   private int cachedMinIsr;
@@ -59,8 +59,8 @@ public final class ElectionRules {
     responsiveness = source;
   }
 
-  /** Sets the test of whether a broker has reported that it applies the current minimum ISRs. */
-  public void setMinIsrCheck(IntPredicate check) {
+  /** Sets the test of whether a broker has reported that it applies a topic's minimum ISR. */
+  public void setMinIsrCheck(BiPredicate<Topic, Integer> check) {
     hasAppliedMinIsr = check;
   }
 
@@ -68,11 +68,11 @@ public final class ElectionRules {
    * Returns whether {@code brokerId} may apply a partition's next state under an earlier minimum
    * ISR. Of the records that it fetches together, a stock broker applies the configs last.
    */
-  boolean mayUseEarlierMinIsr(MetadataView image, int brokerId) {
+  boolean mayUseEarlierMinIsr(MetadataView image, Topic topic, int brokerId) {
     Broker broker = image.getBroker(brokerId);
     return broker != null
         && !IncarnationIds.isFromTowline(broker.incarnationId())
-        && !hasAppliedMinIsr.test(brokerId);
+        && !hasAppliedMinIsr.test(topic, brokerId);
   }
 
   /**

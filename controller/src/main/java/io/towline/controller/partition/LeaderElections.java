@@ -95,7 +95,7 @@ public final class LeaderElections {
       if (image.features().isElrEnabled() && rules.getMinIsr(image, entry.topic()) > 1) {
         // Electing one of these would cost the others their eligibility.
         Arrays.stream(ReplicaLists.remove(isr, brokerId))
-            .filter(id -> rules.mayUseEarlierMinIsr(image, id))
+            .filter(id -> rules.mayUseEarlierMinIsr(image, entry.topic(), id))
             .forEach(rules.getSilentBrokerIds()::add);
         new PartitionChange(rules, changes, entry)
             .setIsr(BrokerIds.NONE)

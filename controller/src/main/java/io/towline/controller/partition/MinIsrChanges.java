@@ -19,6 +19,7 @@ import io.towline.protocol.metadata.ConfigRecord;
 import io.towline.protocol.metadata.FeatureLevelRecord;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeSet;
 import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
@@ -33,12 +34,18 @@ public final class MinIsrChanges {
   /** Above this, one record clears every topic, so that the change fits one batch. */
   private static final int MAX_CLEARED_TOPIC_COUNT = 1_000;
 
+  /** Bounds the entries of deleted topics. */
+  private static final int MAX_TRACKED_TOPIC_COUNT = 10_000;
+
   private final ElectionRules rules;
   private final EffectiveConfigs configs;
   private final IntToLongFunction appliedOffsets;
   private final Runnable elrRestorer;
 
-  /** No change has a higher offset. */
+  /** The offsets of the changes after {@link #lastChangeOffset}, each of which is for one topic. */
+  private final Map<Uuid, Long> changeOffsetsByTopicId = new HashMap<>();
+
+  /** No other change has a higher offset. */
   private long lastChangeOffset;
 
   /**
@@ -59,7 +66,7 @@ public final class MinIsrChanges {
 
   /** Begins a term as the active controller. Any record of {@code image} may be a change. */
   public void activate(MetadataView image) {
-    lastChangeOffset = image.endOffset() - 1;
+    recordChangeOfAllTopics(image);
   }
 
   /** Appends {@code records}. Each is handled before the next, which may hide its effect. */
@@ -102,11 +109,20 @@ public final class MinIsrChanges {
     if (togglesElr && !wasEnabled) {
       clearEligibility(changes, List.of(ALL_TOPICS), _ -> true, /* isElrValid= */ false);
     }
+    if (togglesElr) {
+      recordChangeOfAllTopics(changes.getImage());
+    }
   }
 
-  /** Returns whether broker {@code brokerId} has reported that it applies the current minimums. */
-  public boolean isAppliedBy(int brokerId) {
-    return appliedOffsets.applyAsLong(brokerId) >= lastChangeOffset;
+  /** Returns whether {@code brokerId} has reported that it applies the minimum of {@code topic}. */
+  public boolean isAppliedBy(Topic topic, int brokerId) {
+    return appliedOffsets.applyAsLong(brokerId)
+        >= changeOffsetsByTopicId.getOrDefault(topic.id(), lastChangeOffset);
+  }
+
+  private void recordChangeOfAllTopics(MetadataView image) {
+    changeOffsetsByTopicId.clear();
+    lastChangeOffset = image.endOffset() - 1;
   }
 
   private int getMinIsr(MetadataView image, String topicName) {
@@ -118,6 +134,10 @@ public final class MinIsrChanges {
     Topic topic = image.getTopic(topicName);
     if (topic != null) {
       clearEligibility(changes, List.of(topicName), topic.id()::equals, /* isElrValid= */ true);
+      changeOffsetsByTopicId.put(topic.id(), image.endOffset() - 1);
+      if (changeOffsetsByTopicId.size() > MAX_TRACKED_TOPIC_COUNT) {
+        recordChangeOfAllTopics(image);
+      }
       return;
     }
     var affectedNames = new TreeSet<String>();
@@ -132,6 +152,7 @@ public final class MinIsrChanges {
         clearsAll ? List.of(ALL_TOPICS) : List.copyOf(affectedNames),
         topicId -> clearsAll || usesDefault(image, topicId),
         /* isElrValid= */ true);
+    recordChangeOfAllTopics(image);
   }
 
   private static boolean usesDefault(MetadataView image, Uuid topicId) {
@@ -168,7 +189,6 @@ public final class MinIsrChanges {
             requireNonNull(image.getPartition(key.topicId(), key.index())),
             kept.completeIds(),
             kept.eligibleIds()));
-    lastChangeOffset = image.endOffset() - 1;
   }
 
   /**

@@ -240,7 +240,7 @@ final class PartitionChange {
       return false;
     }
     // A change of the minimum clears both lists, so a member shows that its leader is blocked.
-    return !rules.mayUseEarlierMinIsr(image, leader)
+    return !rules.mayUseEarlierMinIsr(image, topic, leader)
         || (leader == current.leader()
             && (getPreviousMembers().length > current.isr().length
                 || rules.getUnverifiedReplicas().getBrokerIds(key, current).length > 0));

@@ -94,6 +94,15 @@ class MinIsrChangeTest {
   }
 
   @Test
+  void minimumOfAnotherTopicKeepsAStockLeadersFollowerEligible() {
+    controller.createTopic("other", 1, 2, 3);
+    setMinIsr(ConfigResource.ofTopic("other"), 3);
+    controller.killBrokers(3, 2);
+
+    assertThat(controller.getPartition("a").elr()).containsExactly(2);
+  }
+
+  @Test
   void failoverKeepsTheElrOfAStockLeader() {
     setAppliedMinIsr(TOPIC, 3);
     controller.killBrokers(3);
