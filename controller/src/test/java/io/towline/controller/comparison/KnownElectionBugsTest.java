@@ -94,6 +94,26 @@ class KnownElectionBugsTest {
   }
 
 
+  // journal/bug-R-31-shutdown-elects-eligible-replica.md
+  @Test
+  void stockSuccessorKeepsABacklog() {
+    ControllerFixture fixture = new ControllerFixture().startBrokers(1, 2);
+    fixture.createTopic("pair", 1, 2);
+    fixture.killBrokers(2);
+    fixture.call(
+        fixture
+            .beginHeartbeat(1)
+            .setWantShutDown(true)
+            .setOfflineLogDirs(List.of(fixture.getTopic("pair").id()))
+            .build());
+    assertThat(fixture.getPartition("pair").hasLeader()).isFalse();
+
+    // A stock controller elects the first member of the ELR that returns.
+    int[] eligibleIds = fixture.getPartition("pair").elr();
+    assertThatThrownBy(() -> assertThat(eligibleIds).doesNotContain(2))
+        .isInstanceOf(AssertionError.class);
+  }
+
   // journal/bug-R-35-fencing-after-raised-minimum.md
   @Test
   void followerThatLeavesAStockLeaderJustAfterAFailoverStaysEligible() {
