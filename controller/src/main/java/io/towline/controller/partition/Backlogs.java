@@ -23,7 +23,9 @@ final class Backlogs {
     }
     // A ClearElrRecord also removes the last leader, which then is the first eligible replica.
     int[] eligibleIds =
-        partition.elr().length > 0 ? partition.elr() : unverified.getEligibleReplicas(key, partition);
+        partition.elr().length > 0
+            ? partition.elr()
+            : unverified.getEligibleReplicas(key, partition);
     for (int brokerId : ReplicaLists.union(partition.lastKnownElr(), eligibleIds)) {
       if (BrokerIds.contains(eligibleIds, brokerId)) {
         return brokerId;

@@ -171,7 +171,8 @@ public final class LeaderElections {
   /** Returns whether a leaderless partition waits for a broker with an {@code acks=1} backlog. */
   public boolean awaitsBacklog(MetadataView image, PartitionKey key, Partition partition) {
     return image.features().isElrEnabled()
-        && Backlogs.findBroker(key, partition, rules.getUnverifiedReplicas()) != Partition.NO_LEADER;
+        && Backlogs.findBroker(key, partition, rules.getUnverifiedReplicas())
+            != Partition.NO_LEADER;
   }
 
   /** Returns an upper bound of the last leader epoch in which {@code brokerId} was in the ISR. */

@@ -376,7 +376,9 @@ final class PartitionChange {
   /** Returns the leader, and adjusts the ISR, the ELR and the recovery state to it. */
   private int electLeader(Election election, int backlogBrokerId) {
     int[] candidates = isr.length > 0 ? isr : elr;
-    if (isr.length == 0 && BrokerIds.contains(elr, backlogBrokerId) && !allowsAnyReplica(election)) {
+    if (isr.length == 0
+        && BrokerIds.contains(elr, backlogBrokerId)
+        && !allowsAnyReplica(election)) {
       candidates = new int[] {backlogBrokerId};
     }
     Set<Integer> silentIds = rules.getSilentBrokerIds();

@@ -93,7 +93,6 @@ class KnownElectionBugsTest {
     return controller.getPartition("a").leaderEpoch();
   }
 
-
   // journal/bug-R-31-shutdown-elects-eligible-replica.md
   @Test
   void stockSuccessorKeepsABacklog() {

@@ -85,7 +85,8 @@ class LeaderElectionTest {
   void backlogKeepsTheOthersEligibleForTheLossOfItsDisk() {
     controller.killBrokers(3, 2);
     stopWithBacklog(1);
-    // With only its last leader in the ELR, a stock successor would elect that one without its disk.
+    // With only its last leader in the ELR, a stock successor would elect that one without its
+    // disk.
     assertThat(controller.getPartition("a").elr()).containsExactlyInAnyOrder(1, 2);
 
     controller.killBrokers(1);
@@ -301,7 +302,6 @@ class LeaderElectionTest {
     controller.killBrokers(3);
     assertThat(controller.getPartition("a").leaderEpoch()).isEqualTo(expectedEpoch);
   }
-
 
   private void stopWithBacklog(int brokerId) {
     controller.call(

@@ -103,6 +103,7 @@ final class AdminClients {
             case TOPIC_ALREADY_EXISTS -> before.getTopic(name) != null;
             case INVALID_REPLICATION_FACTOR ->
                 before.getBrokers().stream().filter(Broker::isActive).count() < 2;
+            case NOT_ENOUGH_REPLICAS -> before.getBrokers().stream().noneMatch(Broker::isActive);
             case ErrorCode other -> isIndefinite(other.code());
           };
         });

@@ -101,7 +101,7 @@ final class ForwardingClients {
     switch (error) {
       case NONE -> scheduler.countEvent("forwarded change confirmed");
       case REQUEST_TIMED_OUT -> scheduler.countEvent("forwarded change timed out");
-      case INVALID_REPLICATION_FACTOR -> {}
+      case INVALID_REPLICATION_FACTOR, NOT_ENOUGH_REPLICAS -> {}
       default ->
           throw new SafetyViolation(
               "At most once: the only request to change topic %s got %s".formatted(name, error));

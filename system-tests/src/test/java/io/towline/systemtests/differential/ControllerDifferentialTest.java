@@ -141,7 +141,7 @@ class ControllerDifferentialTest {
       // Towline's error is retriable while no broker can lead a new partition.
       actual =
           actual.replaceAll(
-              "errorCode=%d\\b".formatted(ErrorCode.REQUEST_TIMED_OUT.code()),
+              "errorCode=%d\\b".formatted(ErrorCode.NOT_ENOUGH_REPLICAS.code()),
               "errorCode=%d".formatted(ErrorCode.INVALID_REPLICATION_FACTOR.code()));
     }
     if (!actual.equals(expected)) {
