@@ -16,6 +16,7 @@
 - **Cost:** Such a partition is offline until that broker returns or is unregistered, or until an unclean election. `acks=1` has the latency of
   replication during a shutdown.
 - **Same kind:** A crash of that leader still elects from the ELR, which keeps `acks=all` records fetchable. A stock or 0.2.0 leader reports
-  no backlog. With a minimum of 3 or more, an ISR of two has no mark.
+  no backlog (expected to fail: `KnownMixedClusterBugsTest.shutdownOfALeaderThatReportsNoBacklogKeepsItsBacklog`). With a minimum of 3 or more,
+  an ISR of two has no mark.
 - **Open:** A stock or 0.2.0 controller ignores the report and the mark, and elects the lagging replica, as in an all-stock cluster. Only its
   removal from the ELR prevents that, which is the second regression. Expected to fail: `KnownElectionBugsTest.stockSuccessorKeepsABacklog`.
