@@ -203,6 +203,12 @@ class StockFollowerTest {
     cluster.electLeader(1, 1);
 
     assertThat(fetchAsFollower(2).divergingEpoch().endOffset()).isEqualTo(isCompacted ? 0 : -1);
+
+    if (isCompacted) {
+      // A rewritten filler keeps its flag.
+      leader.compactLog(Duration.ofDays(2));
+      assertThat(fetchAsFollower(2).divergingEpoch().endOffset()).isZero();
+    }
   }
 
   @Test

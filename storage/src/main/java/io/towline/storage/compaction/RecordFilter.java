@@ -194,8 +194,11 @@ public final class RecordFilter {
             && precedingCount >= 0
             && (batch.baseOffset() >= run.firstCachedOffset()
                 || batch.baseOffset() == lastEmptyOffsets.getOrDefault(batch.producerId(), -1L));
-    return keepsHeader || isNeeded
-        ? EmptyBatches.removeRecords(batch, Math.max(0, precedingCount))
-        : null;
+    // Without a producer, the count is a filler's flag.
+    int keptCount =
+        batch.producerId() < 0
+            ? (int) EmptyBatches.getPrecedingSequenceCount(batch)
+            : Math.max(0, precedingCount);
+    return keepsHeader || isNeeded ? EmptyBatches.removeRecords(batch, keptCount) : null;
   }
 }
