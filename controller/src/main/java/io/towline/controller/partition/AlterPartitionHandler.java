@@ -34,6 +34,7 @@ public final class AlterPartitionHandler
   private final ElectionRules rules;
   private final SuspectPartitions suspectPartitions;
   private final MinIsrChanges minIsrChanges;
+  private final RefusedExpansions refusedExpansions = new RefusedExpansions();
 
   public AlterPartitionHandler(
       ElectionRules rules, SuspectPartitions suspectPartitions, MinIsrChanges minIsrChanges) {
@@ -128,11 +129,17 @@ public final class AlterPartitionHandler
     Broker sender = requireNonNull(image.getBroker(senderId));
     if (error != ErrorCode.NONE) {
       if (leavesDelayedExpansionValid(sender, partition, isr, error)) {
-        new PartitionChange(rules, changes, topic, index, partition)
-            .setBumpsPartitionEpoch(true)
-            .append(Election.CLEAN);
+        refusedExpansions.recordRefusal(image, topicId, index, partition);
       }
       return createError(index, error);
+    }
+    if (!BrokerIds.containsAll(partition.isr(), isr)
+        && refusedExpansions.hasRefusal(topicId, index, partition)) {
+      // This may be the delayed copy. A leader that waits for it proposes again in the new epoch.
+      new PartitionChange(rules, changes, topic, index, partition)
+          .setBumpsPartitionEpoch(true)
+          .append(Election.CLEAN);
+      return createError(index, ErrorCode.INVALID_UPDATE_VERSION);
     }
     // A Towline leader proposes an unchanged ISR to invalidate its unanswered proposals.
     new PartitionChange(rules, changes, topic, index, partition)

@@ -190,7 +190,7 @@ class ControllerDifferentialTest {
     }
   }
 
-  /** Only Towline raises the partition epoch when it refuses an expansion. */
+  /** After a refused expansion, only Towline refuses the next one in that partition epoch. */
   private static void checkRefusedProposal(
       AlterPartitionRequest.Topic proposals, ControllerUnderTest stock, ControllerUnderTest towline)
       throws IOException {
@@ -200,7 +200,7 @@ class ControllerDifferentialTest {
     if (!BrokerIds.containsAll(expected.isr(), proposal.newIsr())) {
       Partition actual =
           towline.getImage().getTopic(topic.name()).requirePartition(proposal.partitionIndex());
-      assertThat(actual.partitionEpoch()).isEqualTo(expected.partitionEpoch() + 1);
+      assertThat(actual.partitionEpoch()).isEqualTo(expected.partitionEpoch());
       assertThat(actual.leaderEpoch()).isEqualTo(expected.leaderEpoch());
       assertThat(actual.isr()).isEqualTo(expected.isr());
       deleteTopics(List.of(topic.name()), stock, towline);
