@@ -78,7 +78,7 @@ spec:
                   app: towline-broker
       initContainers:
         - name: format
-          image: towline:0.2.0
+          image: towline:0.3.0
           args: [format, --config, /etc/towline/server.properties, --cluster-id, $(CLUSTER_ID), --ignore-formatted]
           securityContext: &security
             allowPrivilegeEscalation: false
@@ -111,7 +111,7 @@ spec:
               mountPath: /var/lib/towline/witness
       containers:
         - name: towline
-          image: towline:0.2.0
+          image: towline:0.3.0
           securityContext: *security
           env: *environment
           volumeMounts: *mounts

@@ -79,7 +79,7 @@ spec:
                   app: towline-controller
       initContainers:
         - name: format
-          image: towline:0.2.0
+          image: towline:0.3.0
           args: [format, --config, /etc/towline/server.properties, --cluster-id, $(CLUSTER_ID), --ignore-formatted]
           securityContext: &security
             allowPrivilegeEscalation: false
@@ -112,7 +112,7 @@ spec:
               mountPath: /var/lib/towline/witness
       containers:
         - name: towline
-          image: towline:0.2.0
+          image: towline:0.3.0
           securityContext: *security
           env: *environment
           volumeMounts: *mounts
