@@ -137,9 +137,10 @@ public final class BrokerServer implements Closeable {
     replicas.getDataPlane().setDirectoryFailureListener(lifecycle::triggerHeartbeat);
 
     quotas = new ClientQuotas(config, server, publisher::getImage);
-    replicas.registerApis(quotas);
+    var recorder = new ExemptionRecorder(quotas, replicas.getDataPlane().getReplicas().getBroker());
+    replicas.registerApis(recorder);
     admin.registerApis(quotas, server::getApiVersions);
-    groups = startCoordinators(config, network, quotas, publisher::getImage, forwarder);
+    groups = startCoordinators(config, network, recorder, publisher::getImage, forwarder);
     var controllerClock =
         new ControllerClock(
             replicas.getDataPlane().getReplicas().getBroker().getScheduler()::getNowMs);

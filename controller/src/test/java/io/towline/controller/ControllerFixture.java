@@ -28,6 +28,7 @@ import io.towline.network.Caller;
 import io.towline.network.Endpoint;
 import io.towline.network.SecurityProtocol;
 import io.towline.node.BrokerCondition;
+import io.towline.node.SuspicionExemption;
 import io.towline.protocol.Api;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Principal;
@@ -83,6 +84,9 @@ public final class ControllerFixture {
 
   /** What the heartbeats of {@link #beginHeartbeat} report, by broker id. */
   public final Map<Integer, BrokerCondition> conditions = new HashMap<>();
+
+  /** What each broker's heartbeats report besides its condition. */
+  public final Map<Integer, SuspicionExemption> exemptions = new HashMap<>();
 
   public ControllerFixture() {
     this(MetadataVersion.LATEST, Map.of());
@@ -285,8 +289,10 @@ public final class ControllerFixture {
   /** Starts a heartbeat of a broker that has applied the whole log. */
   public BrokerHeartbeatRequestBuilder beginHeartbeat(int brokerId) {
     BrokerCondition condition = conditions.get(brokerId);
+    SuspicionExemption exemption = exemptions.get(brokerId);
+    List<Uuid> directoryIds = exemption == null ? List.of() : exemption.appendTo(List.of());
     return new BrokerHeartbeatRequestBuilder()
-        .setOfflineLogDirs(condition == null ? List.of() : condition.appendTo(List.of()))
+        .setOfflineLogDirs(condition == null ? directoryIds : condition.appendTo(directoryIds))
         .setBrokerId(brokerId)
         .setBrokerEpoch(getBroker(brokerId).epoch())
         .setCurrentMetadataOffset(image.endOffset() - 1);

@@ -13,7 +13,8 @@ import java.util.List;
  * heartbeat, and {@code isCaughtUp} renews the lease for {@value #HEARTBEATS_PER_LEASE} such
  * delays. A controller that never suspects answers with a delay of 0, which counts as a long lease
  * of {@value #INTERVALS_PER_LONG_LEASE} heartbeat intervals. A heartbeat with a {@link
- * BrokerCondition} shows that the broker holds no long lease.
+ * BrokerCondition} shows that the broker holds no long lease. An odd delay means that some
+ * broker has a {@link SuspicionExemption}.
  */
 public final class LeadershipLease {
   private static final int HEARTBEATS_PER_LEASE = 5;
@@ -21,6 +22,13 @@ public final class LeadershipLease {
   /** With the default settings, a long lease ends 3 s before the broker's session. */
   private static final int INTERVALS_PER_LONG_LEASE = 3;
 
+  /** Twice the default {@code metadataMaxAge} of kafkajs. */
+  private static final long EXEMPTION_DURATION_MS = 600_000;
+
+  private static final long DEFAULT_SESSION_TIMEOUT_MS = 9_000;
+
+  private volatile long exemptionEndMs = Long.MIN_VALUE;
+  private volatile boolean isAnyBrokerExempt;
   private volatile long expiryMs = Long.MAX_VALUE;
   private volatile boolean hasSuspectingController;
   private volatile BrokerCondition condition = BrokerCondition.NORMAL;
@@ -28,8 +36,15 @@ public final class LeadershipLease {
   /** Returns {@code response} with a lease of {@code durationMs} at most, or with its refusal. */
   public static BrokerHeartbeatResponse encodeLease(
       BrokerHeartbeatResponse response, int durationMs, boolean isGranted) {
+    return encodeLease(response, durationMs, isGranted, false);
+  }
+
+  /** Also encodes whether some broker has a {@link SuspicionExemption}. */
+  public static BrokerHeartbeatResponse encodeLease(
+      BrokerHeartbeatResponse response, int durationMs, boolean isGranted, boolean isAnyBrokerExempt) {
+    int evenDelayMs = durationMs / HEARTBEATS_PER_LEASE / 2 * 2;
     return new BrokerHeartbeatResponse(
-        durationMs / HEARTBEATS_PER_LEASE,
+        isAnyBrokerExempt ? evenDelayMs - 1 : evenDelayMs,
         response.errorCode(),
         response.isFenced() ? response.isCaughtUp() : isGranted,
         response.isFenced(),
@@ -45,6 +60,7 @@ public final class LeadershipLease {
   public int applyResponse(BrokerHeartbeatResponse response, long sentMs, int intervalMs) {
     int delayMs = response.throttleTimeMs();
     hasSuspectingController = delayMs > 0;
+    isAnyBrokerExempt = delayMs % 2 == 1;
     if (!hasSuspectingController) {
       expiryMs = sentMs + (response.isFenced() ? 0 : (long) intervalMs * INTERVALS_PER_LONG_LEASE);
       return intervalMs;
@@ -65,6 +81,30 @@ public final class LeadershipLease {
 
   public void setCondition(BrokerCondition next) {
     condition = next;
+  }
+
+  /** Asks the controller not to suspect this broker for {@value #EXEMPTION_DURATION_MS} ms. */
+  public void renewExemption(long nowMs) {
+    exemptionEndMs = nowMs + EXEMPTION_DURATION_MS;
+  }
+
+  /** Whether this broker is exempt, and had a lease too recently to be fenced for its silence. */
+  public boolean isExemptWithinSession(long nowMs) {
+    return isExempt(nowMs) && expiryMs > nowMs - DEFAULT_SESSION_TIMEOUT_MS;
+  }
+
+  private boolean isExempt(long nowMs) {
+    return nowMs < exemptionEndMs;
+  }
+
+  /** Returns {@code offlineDirectoryIds} with the {@link SuspicionExemption} to report, if any. */
+  public List<Uuid> appendExemption(List<Uuid> offlineDirectoryIds, long nowMs) {
+    if (isExempt(nowMs)) {
+      return SuspicionExemption.SENDER.appendTo(offlineDirectoryIds);
+    }
+    return isAnyBrokerExempt
+        ? SuspicionExemption.ANY_BROKER.appendTo(offlineDirectoryIds)
+        : offlineDirectoryIds;
   }
 
   /** Returns the next heartbeat's {@code offlineLogDirs}. */

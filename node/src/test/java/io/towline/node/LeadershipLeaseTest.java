@@ -22,6 +22,23 @@ final class LeadershipLeaseTest {
   }
 
   @Test
+  void reportsAnExemptionForTenMinutes() {
+    lease.renewExemption(0);
+    assertThat(SuspicionExemption.SENDER.isReportedIn(lease.appendExemption(List.of(), 599_999)))
+        .isTrue();
+    assertThat(lease.appendExemption(List.of(), 600_000)).isEmpty();
+  }
+
+  @Test
+  void assumesNoFenceOfAnExemptBrokerForOneSessionAfterItsLease() {
+    lease.applyResponse(LeadershipLease.encodeLease(STOCK_RESPONSE, 600, true), 0, INTERVAL_MS);
+    assertThat(lease.isExemptWithinSession(1_000)).isFalse();
+    lease.renewExemption(0);
+    assertThat(lease.isExemptWithinSession(9_599)).isTrue();
+    assertThat(lease.isExemptWithinSession(9_600)).isFalse();
+  }
+
+  @Test
   void reportsAConditionOnlyWithoutALongLease() {
     lease.applyResponse(LeadershipLease.encodeLease(STOCK_RESPONSE, 600, true), 0, INTERVAL_MS);
     assertThat(BrokerCondition.findIn(lease.appendCondition(List.of())))

@@ -13,7 +13,6 @@ import io.towline.protocol.message.common.ApiVersionsRequest;
 import io.towline.protocol.message.group.OffsetCommitRequest;
 import java.util.Objects;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Describes a request's connection and client to a coordinator's {@link RequestOrder}.
@@ -102,14 +101,15 @@ public final class RequestOrigins {
         senderConnection,
         exchange.api(),
         exchange.correlationId(),
-        isRetried(exchange, handshake),
+        isRetried(exchange),
         handshake == null
             && (exchange.api() == ApiKey.OFFSET_COMMIT
                 || exchange.version() < NEGOTIATED_TRANSACTION_VERSION));
   }
 
   /** Returns false where kafkajs, kafka-python or librdkafka's admin client fails at a refusal. */
-  private static boolean isRetried(Exchange<?, ?> exchange, @Nullable Handshake handshake) {
+  public static boolean isRetried(Exchange<?, ?> exchange) {
+    Handshake handshake = exchange.connection().attributes().attr(HANDSHAKE).get();
     boolean mayBeKafkajs = mayBeKafkajs(exchange.connection());
     if (exchange.request() instanceof OffsetCommitRequest commit) {
       return (handshake != null && handshake.software == Software.LIBRDKAFKA)

@@ -158,9 +158,9 @@ public final class Heartbeats implements AutoCloseable {
             report.getMetadataOffset(),
             requested == Goal.FENCED,
             requested == Goal.SHUT_DOWN,
-            lease.appendCondition(
+            lease.appendExemption(lease.appendCondition(
                 Stream.concat(report.getOfflineDirectoryIds().stream(), backlogTopicIds.stream())
-                    .toList()),
+                    .toList()), link.getNowMs()),
             report.findCordonedDirectoryIds());
     long sentMs = link.getNowMs();
     Futures.handleResult(

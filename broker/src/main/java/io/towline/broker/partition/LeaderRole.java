@@ -342,7 +342,8 @@ public final class LeaderRole {
 
   /**
    * A producer refreshes its metadata for this error, but not for a timeout. A silent replica
-   * outside the ISR is no reason to refuse a write that can otherwise succeed.
+   * outside the ISR is no reason to refuse a write that can otherwise succeed. The error makes
+   * kafkajs lose records, so an exempt broker waits for its fence.
    */
   private void requireClusterContact(boolean waitsForReplicas) {
     leadership.hasServedProducer = true;
@@ -350,7 +351,7 @@ public final class LeaderRole {
         (waitsForReplicas && isBelowMinIsr())
             ? leadership.isUnconfirmed
             : leadership.isUnconfirmedByIsr;
-    if (isRefused && !hasLease()) {
+    if (isRefused && !hasLease() && !broker.getLease().isExemptWithinSession(broker.getScheduler().getNowMs())) {
       throw new ApiException(ErrorCode.NOT_LEADER_OR_FOLLOWER);
     }
   }

@@ -51,6 +51,9 @@ final class BrokerHealth {
   /** Whether the broker may hold a long lease from a controller that suspects no one. */
   boolean mayHoldLongLease;
 
+  /** Whether its last heartbeat asked not to be suspected, or null before the first one. */
+  @Nullable Boolean isExempt;
+
   /** Whether the broker has been fenced or has restarted since its last heartbeat. */
   boolean isFenced;
 

@@ -15,6 +15,7 @@ import io.towline.node.BrokerCondition;
 import io.towline.node.IncarnationIds;
 import io.towline.node.LeadershipLease;
 import io.towline.node.Responsiveness;
+import io.towline.node.SuspicionExemption;
 import io.towline.protocol.message.cluster.BrokerHeartbeatRequest;
 import io.towline.protocol.message.cluster.BrokerHeartbeatResponse;
 import java.util.ArrayList;
@@ -66,6 +67,11 @@ public final class FailureDetector implements Suspects {
   private ReplicaBursts bursts = new ReplicaBursts();
   private ClusterOverload overload = new ClusterOverload();
   private long nextScanMs;
+
+  /** Whether a heartbeat of this term has reported any {@link SuspicionExemption}. */
+  private boolean hasReportedExemption;
+
+  private boolean isAnyBrokerExempt;
   private volatile Map<Integer, Suspicion> suspicions = Map.of();
 
   public FailureDetector(
@@ -103,6 +109,8 @@ public final class FailureDetector implements Suspects {
     bursts = new ReplicaBursts();
     overload = new ClusterOverload();
     nextScanMs = nowMs;
+    hasReportedExemption = false;
+    isAnyBrokerExempt = false;
   }
 
   /** Records a heartbeat of {@code broker}, and returns {@code response} with its lease. */
@@ -117,6 +125,9 @@ public final class FailureDetector implements Suspects {
     long nowMs = changes.getMonotonicMs();
     BrokerHealth health = getOrCreateHealth(changes, broker);
     health.heartbeatMs = nowMs;
+    health.isExempt = SuspicionExemption.SENDER.isReportedIn(request.offlineLogDirs());
+    hasReportedExemption |=
+        health.isExempt || SuspicionExemption.ANY_BROKER.isReportedIn(request.offlineLogDirs());
     BrokerCondition condition = BrokerCondition.findIn(request.offlineLogDirs());
     if (condition != null) {
       health.condition = condition;
@@ -136,7 +147,7 @@ public final class FailureDetector implements Suspects {
     if (isGranted) {
       health.leaseEndMs = Math.max(health.leaseEndMs, nowMs + Math.min(timeoutMs, MAX_LEASE_MS));
     }
-    return LeadershipLease.encodeLease(response, Math.min(timeoutMs, MAX_LEASE_MS), isGranted);
+    return LeadershipLease.encodeLease(response, Math.min(timeoutMs, MAX_LEASE_MS), isGranted, isAnyBrokerExempt);
   }
 
   @Override
@@ -192,6 +203,7 @@ public final class FailureDetector implements Suspects {
     long nowMs = changes.getMonotonicMs();
     List<BrokerHealth> monitored = listMonitoredBrokers(changes);
     monitored.forEach(health -> health.expireEvidence(nowMs));
+    isAnyBrokerExempt = monitored.stream().anyMatch(this::isExempt);
     int minRemovalCount =
         Math.clamp(monitored.size() / BROKERS_PER_REMOVAL, MIN_REMOVAL_COUNT, MAX_REMOVAL_COUNT);
     long unresponsiveCount =
@@ -225,7 +237,8 @@ public final class FailureDetector implements Suspects {
     var current = new TreeMap<Integer, Suspicion>();
     for (BrokerHealth health : monitored) {
       Responsiveness previous = health.getResponsiveness();
-      if (!health.mayHoldLongLease) {
+      // A suspicion that precedes the exemption continues until the readmission.
+      if (!health.mayHoldLongLease && (health.findSuspicion() != null || !isExempt(health))) {
         updateSuspicion(health, isReliable, minRemovalCount, nowMs);
       }
       if (isScanDue
@@ -250,6 +263,11 @@ public final class FailureDetector implements Suspects {
       }
     }
     suspicions = current;
+  }
+
+  /** A broker without a heartbeat in this term may be the one whose exemption others report. */
+  private boolean isExempt(BrokerHealth health) {
+    return health.isExempt == null ? hasReportedExemption : health.isExempt;
   }
 
   private List<BrokerHealth> listMonitoredBrokers(ChangeSet changes) {

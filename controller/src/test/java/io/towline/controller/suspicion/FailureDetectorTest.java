@@ -10,6 +10,8 @@ import io.towline.metadata.PartitionCondition;
 import io.towline.metadata.feature.Feature;
 import io.towline.metadata.feature.MetadataVersion;
 import io.towline.node.BrokerCondition;
+import io.towline.node.LeadershipLease;
+import io.towline.node.SuspicionExemption;
 import io.towline.node.IncarnationIds;
 import io.towline.node.LeaderHandover;
 import io.towline.node.RegistrationOrder;
@@ -23,6 +25,7 @@ import io.towline.protocol.metadata.PartitionChangeRecordBuilder;
 import io.towline.protocol.metadata.RegisterControllerRecord;
 import io.towline.protocol.metadata.RegisterControllerRecordBuilder;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
@@ -97,6 +100,38 @@ class FailureDetectorTest {
     controller.runFor(1_000, ALL_IDS);
 
     assertPartition("led", 1, 1, 2, 3);
+  }
+
+  @Test
+  void suspectsNoBrokerUntilItsExemptionEnds() {
+    controller.exemptions.put(1, SuspicionExemption.SENDER);
+    controller.conditions.put(1, BrokerCondition.SLOW_DISK);
+    controller.runFor(1_000, ALL_IDS);
+    controller.runFor(5_000, OTHER_IDS);
+    assertThat(controller.takeRecords()).isEmpty();
+
+    controller.exemptions.put(1, SuspicionExemption.ANY_BROKER);
+    controller.runFor(1_000, ALL_IDS);
+    assertPartition("led", 2, 2, 3);
+  }
+
+  @Test
+  void learnsOfASilentBrokersExemptionFromOthersAfterEachFailover() {
+    controller.exemptions.put(1, SuspicionExemption.SENDER);
+    controller.runFor(200, ALL_IDS);
+    for (int failoverCount = 0; failoverCount < 2; failoverCount++) {
+      var lease = new LeadershipLease();
+      lease.applyResponse(controller.call(controller.beginHeartbeat(2).build()), 0, 2_000);
+      assertThat(SuspicionExemption.ANY_BROKER.isReportedIn(lease.appendExemption(List.of(), 0)))
+          .isTrue();
+      controller.exemptions.put(2, SuspicionExemption.ANY_BROKER);
+      controller.startNewEpoch(buildController(1000, IncarnationIds.generate(random)));
+      controller.runFor(3_000, OTHER_IDS);
+      assertPartition("led", 1, 1, 2, 3);
+    }
+
+    controller.runFor(SILENCE_MS, 3, 4, 5, 1);
+    assertThat(detector.getSuspicions()).containsOnlyKeys(2);
   }
 
   @Test
