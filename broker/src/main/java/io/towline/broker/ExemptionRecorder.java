@@ -8,8 +8,8 @@ import io.towline.network.Exchange;
 import io.towline.node.SuspicionExemption;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
-import io.towline.protocol.message.data.ProduceRequest;
 import io.towline.protocol.message.data.InitProducerIdRequest;
+import io.towline.protocol.message.data.ProduceRequest;
 import java.util.function.Consumer;
 
 /**
@@ -41,7 +41,7 @@ final class ExemptionRecorder implements ApiRegistry {
 
   private static boolean failsAtLeadershipMove(Exchange<?, ?> exchange) {
     if (exchange.request() instanceof ProduceRequest request) {
-      return RequestOrigins.mayBeKafkajs(exchange.connection())
+      return RequestOrigins.mayBeKafkajsProducer(exchange)
           && KafkajsRequest.tryCreate(request, exchange.version()) != null;
     }
     if (exchange.request() instanceof InitProducerIdRequest request) {

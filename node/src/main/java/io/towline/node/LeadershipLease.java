@@ -13,8 +13,8 @@ import java.util.List;
  * heartbeat, and {@code isCaughtUp} renews the lease for {@value #HEARTBEATS_PER_LEASE} such
  * delays. A controller that never suspects answers with a delay of 0, which counts as a long lease
  * of {@value #INTERVALS_PER_LONG_LEASE} heartbeat intervals. A heartbeat with a {@link
- * BrokerCondition} shows that the broker holds no long lease. An odd delay means that some
- * broker has a {@link SuspicionExemption}.
+ * BrokerCondition} shows that the broker holds no long lease. An odd delay means that some broker
+ * has a {@link SuspicionExemption}.
  */
 public final class LeadershipLease {
   private static final int HEARTBEATS_PER_LEASE = 5;
@@ -41,7 +41,10 @@ public final class LeadershipLease {
 
   /** Also encodes whether some broker has a {@link SuspicionExemption}. */
   public static BrokerHeartbeatResponse encodeLease(
-      BrokerHeartbeatResponse response, int durationMs, boolean isGranted, boolean isAnyBrokerExempt) {
+      BrokerHeartbeatResponse response,
+      int durationMs,
+      boolean isGranted,
+      boolean isAnyBrokerExempt) {
     int evenDelayMs = durationMs / HEARTBEATS_PER_LEASE / 2 * 2;
     return new BrokerHeartbeatResponse(
         isAnyBrokerExempt ? evenDelayMs - 1 : evenDelayMs,

@@ -158,9 +158,12 @@ public final class Heartbeats implements AutoCloseable {
             report.getMetadataOffset(),
             requested == Goal.FENCED,
             requested == Goal.SHUT_DOWN,
-            lease.appendExemption(lease.appendCondition(
-                Stream.concat(report.getOfflineDirectoryIds().stream(), backlogTopicIds.stream())
-                    .toList()), link.getNowMs()),
+            lease.appendExemption(
+                lease.appendCondition(
+                    Stream.concat(
+                            report.getOfflineDirectoryIds().stream(), backlogTopicIds.stream())
+                        .toList()),
+                link.getNowMs()),
             report.findCordonedDirectoryIds());
     long sentMs = link.getNowMs();
     Futures.handleResult(

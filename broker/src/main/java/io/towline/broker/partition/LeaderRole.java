@@ -351,7 +351,9 @@ public final class LeaderRole {
         (waitsForReplicas && isBelowMinIsr())
             ? leadership.isUnconfirmed
             : leadership.isUnconfirmedByIsr;
-    if (isRefused && !hasLease() && !broker.getLease().isExemptWithinSession(broker.getScheduler().getNowMs())) {
+    if (isRefused
+        && !hasLease()
+        && !broker.getLease().isExemptWithinSession(broker.getScheduler().getNowMs())) {
       throw new ApiException(ErrorCode.NOT_LEADER_OR_FOLLOWER);
     }
   }

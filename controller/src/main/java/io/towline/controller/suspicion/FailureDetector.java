@@ -147,7 +147,8 @@ public final class FailureDetector implements Suspects {
     if (isGranted) {
       health.leaseEndMs = Math.max(health.leaseEndMs, nowMs + Math.min(timeoutMs, MAX_LEASE_MS));
     }
-    return LeadershipLease.encodeLease(response, Math.min(timeoutMs, MAX_LEASE_MS), isGranted, isAnyBrokerExempt);
+    return LeadershipLease.encodeLease(
+        response, Math.min(timeoutMs, MAX_LEASE_MS), isGranted, isAnyBrokerExempt);
   }
 
   @Override

@@ -32,7 +32,8 @@ class KnownKafkaPythonBugsTest {
 
   @TempDir Path directory;
 
-  // journal/bug-T-35-kafka-python-after-pause.md
+  // journal/bug-T-35-kafka-python-after-pause.md. A pause no longer moves the coordinator of such
+  // a client, so a reassignment does.
   @Test
   @SuppressWarnings("removal") // The group has no consumer that could supply its metadata.
   void commitsOffsetsIfThePreferredCoordinatorReturnsAfterTheRequestTimeout() throws Exception {
