@@ -12,13 +12,17 @@ The `leads-*.md` files have the verdicts on the other suspicions.
 | | librdkafka's transactions hang after broker restarts | In one trace the client never sent TxnOffsetCommit; stock stalled once too |
 | | An unclean election leaves hanging transactions (W12); `LeaderCatchUp` accepts another cluster's answer | Not attempted |
 
-These tests changed with a fix, and nobody but the fix's author has compared their strictness yet.
+An independent review of the changed tests found these weaker.
 
-| Test | Change |
+| Test | What is lost |
 |---|---|
-| `ControllerDifferentialTest` | It expects the partition epoch of R-37, and deletes the topics that R-37 and R-38 make differ from stock's |
-| `PlantedClusterBugTest` | Its search continues after a seed that stalls |
-| `RecordedState`, `ScriptedReplica`, `QuorumCluster` | They release a stalled disk, answer the generation probe, and wait for the witness's sync |
-| `VoterChangeTest`, `ForwarderTest`, `BrokerLifecycleTest` | One case each follows the new behavior |
-| `RandomFaultTest` | Its runs with stock brokers have no transactions, because of T-36 |
+| `ControllerDifferentialTest` | It deletes topics before the comparison where R-37 and R-38 differ from stock, even unrelated leaderless ones. Forced progress reports hide lagging leaders. It does not require R-18's error |
+| `RecordedState` | It no longer detects a leader that waits for its own sync before it answers a Fetch |
+| `ScriptedReplica` | It answers the generation probe itself, so its tests do not cover that |
 | `DivergenceOperator` | It accepts R-8's wait also with intact disks |
+
+Nobody but their authors has reviewed the acceptance of NOT_ENOUGH_REPLICAS in the simulator's `AdminClients` and `ForwardingClients`, or the change of
+`LeaderElectionTest.shutdownOfTheLastInSyncReplicaKeepsItsBacklog`. `RandomFaultTest` runs no transactions with stock brokers, because of T-36.
+
+These open bugs have no expected-to-fail test: Q-27 under a stock leader, Q-12 after another voter's disk loss, U-7's delayed copy, the two remainders of M-9
+under a Towline leader, M-31 in older logs, T-16's refusal after a change just before an outage, and the fatal errors of kafkajs and librdkafka in T-33 and T-39.
