@@ -17,3 +17,4 @@ starts, as a conversion does. Giving the gap to the later epoch instead would re
 **Of the same kind:** A log that has already forgotten the start cannot tell: a stock follower's copy across such a gap, and a log that release
 0.1.0 compacted or 0.2.0 converted or copied. A follower that meets a gap after its end [copies the log again](bug-M-9-stock-follower-misses-tombstone.md),
 so there its uncommitted records must end exactly where the gap does, and no later record may be compacted.
+`KnownCompatibilityBugsTest.leaderThatLacksAnEpochsStartDetectsADivergenceInsideTheGap` is expected to fail.

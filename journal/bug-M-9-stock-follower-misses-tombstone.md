@@ -25,3 +25,6 @@ A follower that also lacks compacted records is still restarted, and then loses 
 **Still open, with a stock leader:** No Towline process takes part. The follower's files then equal those of a log in which the key was
 never deleted and other records were compacted, so its conversion cannot tell. Copying every compacted partition again at the swap would
 not help: the leader is as likely to be the replica that missed the tombstone. `KnownBugsTest`, case `stock-follower-keeps-deleted-key`.
+
+**Tests of the open cases with a Towline leader:** In `KnownCompatibilityBugsTest`, `stockFollowerThatLacksCompactedRecordsKeepsThoseThatItsLeaderLost`
+and `stockFollowerRestartsAtACompactionGapWhoseFillerHasNoFlag` are expected to fail.

@@ -13,4 +13,5 @@
   In both runs, and on stock 4.4.0, some aborts of librdkafka fail fatally with INVALID_TXN_STATE.
 - **Cost:** librdkafka treats that error as fatal, so the application must create a new producer. Appending the batch would also admit a
   delayed copy of the aborted one into the next transaction.
+  `KnownCompatibilityBugsTest.acceptsTheTransactionAfterAnAbortWithAnUnansweredBatch` is expected to fail.
 - **Of the same kind:** [T-1](bug-T-1-reused-sequences.md) and T-37.
