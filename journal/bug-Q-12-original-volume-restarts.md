@@ -27,3 +27,4 @@ An independent check of the fix found four gaps. `OutdatedWitnessTest` has a tes
 | A voter that was upgraded from 0.2.0 knew no generation | It stores those in the answers to its own check |
 
 A voter that recovers from a lost disk while the copy is down does not learn the copy's generation. That needs five voters and was not fixed.
+Expected to fail: `KnownQuorumBugsTest.voterThatRecoveredWhileTheCopyWasDownConfirmsNoSupersededDirectory`.

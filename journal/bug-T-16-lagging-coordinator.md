@@ -16,4 +16,5 @@
 - **Of the same kind:** the first fix asked for a commit only after 1 s without metadata, and took an unreachable quorum for an absent one.
   One case remains: neither a controller nor a relaying broker answers within 1 s, while the offsets partition can still commit and the
   quorum re-creates the topic. The coordinator then has the same inputs as in a quorum outage, during which commits must work.
-- **Expected to fail:** `KnownMetadataLagBugsTest.refusesACommitWhileALiveQuorumIsUnreachableThroughEveryBroker`.
+- **Expected to fail:** `KnownMetadataLagBugsTest.refusesACommitWhileALiveQuorumIsUnreachableThroughEveryBroker` and
+  `.servesDuringAnOutageThatBeganWithALagOfThreeRecords`.

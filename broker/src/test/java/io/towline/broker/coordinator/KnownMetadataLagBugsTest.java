@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.towline.broker.ScriptedEnvironment;
 import io.towline.broker.ScriptedLink;
 import io.towline.metadata.MetadataImage;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 /** Open bugs. The final assertion of each test is the correct behavior, and is expected to fail. */
@@ -24,5 +26,34 @@ class KnownMetadataLagBugsTest {
 
     boolean isAdmitted = admission.resultNow();
     assertThatThrownBy(() -> assertThat(isAdmitted).isFalse()).isInstanceOf(AssertionError.class);
+  }
+
+  // journal/bug-T-16-lagging-coordinator.md
+  @Test
+  void servesDuringAnOutageThatBeganWithALagOfThreeRecords() {
+    var link = new ScriptedLink();
+    var environment = new ScriptedEnvironment(link, MetadataImage.EMPTY.withEndOffset(5));
+    var isQuorumAvailable = new AtomicBoolean(true);
+    var lag =
+        new MetadataLag(
+            environment,
+            callback -> {
+              if (isQuorumAvailable.get()) {
+                callback.accept(8);
+              }
+            });
+    var admissionBeforeOutage = lag.waitUntilNoTopicIsReplaced();
+    link.advanceTime(100);
+    assertThat(admissionBeforeOutage).isNotDone();
+    isQuorumAvailable.set(false);
+    link.advanceTime(60_000);
+
+    var commit = lag.waitUntilNoTopicIsReplaced();
+    var fetch = lag.waitUntilCurrent();
+    link.advanceTime(5_000);
+
+    List<Boolean> admissions = List.of(commit.resultNow(), fetch.resultNow());
+    assertThatThrownBy(() -> assertThat(admissions).contains(true))
+        .isInstanceOf(AssertionError.class);
   }
 }

@@ -139,6 +139,43 @@ class KnownQuorumBugsTest {
         .hasMessageContaining("lacks the committed");
   }
 
+  // journal/bug-Q-12-original-volume-restarts.md
+  @Test
+  void voterThatRecoveredWhileTheCopyWasDownConfirmsNoSupersededDirectory() {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(5));
+    quorum.waitForConvergence();
+    List<QuorumNode> followers = quorum.getFollowers();
+    QuorumNode moved = followers.get(0);
+    QuorumNode reformatted = followers.get(1);
+    QuorumNode lagging = followers.get(2);
+    moved.kill();
+    MemoryDisk.Backup original = moved.createBackup(QuorumNode.METADATA_DIRECTORY);
+    MemoryDisk.Backup originalWitness = moved.createBackup(QuorumNode.WITNESS_DIRECTORY);
+
+    // The isolated voter does not learn the copy's generation.
+    quorum.isolate(lagging);
+    moved.deleteWitness();
+    moved.start();
+    quorum.waitUntil(() -> moved.getView().recoveryStatus() == null);
+    moved.kill();
+    quorum.network.heal();
+    reformatted.reformat(true);
+    reformatted.start();
+    quorum.waitUntil(() -> reformatted.getView().recoveryStatus() == null);
+
+    List.of(reformatted, lagging).forEach(QuorumNode::kill);
+    moved.start();
+    quorum.commitRecord();
+    quorum.cluster.getNodes().forEach(QuorumNode::kill);
+    moved.restore(original);
+    moved.restore(originalWitness);
+    List.of(moved, reformatted, lagging).forEach(QuorumNode::start);
+
+    assertThatThrownBy(() -> quorum.runFor(ABSTENTION_MS))
+        .isInstanceOf(SafetyViolation.class)
+        .hasMessageContaining("lacks the committed");
+  }
+
   // journal/bug-Q-3-broker-counts-as-voter.md
   @Test
   void stockBrokerOnTheDirectoryOfAVerifiedVoterCompletesNoMajority() {
