@@ -17,3 +17,5 @@ missed a stock leader that was deposed before its registration committed.
 
 **Of the same kind:** An unanswered copy is still judged by the registration. It runs twice only if the network
 [delays it and its connection's close](delayed-requests.md) until that unregistered stock process leads a second time.
+
+**Expected to fail:** `ForwarderTest.doesNotResendWhatASilentUnregisteredStockControllerMayStillReceive`, which shows the resend.

@@ -1,6 +1,7 @@
 package io.towline.broker.forward;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.broker.ScriptedLink;
 import io.towline.broker.ScriptedLink.Sent;
@@ -289,6 +290,22 @@ final class ForwarderTest {
     assertThat(link.takeRequests(Attempt.VERDICT_TIMEOUT_MS))
         .noneMatch(sent -> sent.request() instanceof EnvelopeRequest);
     assertTimedOut(response);
+  }
+
+  // Open bug, journal/bug-U-7-resend-after-rollback.md. The final assertion is expected to fail.
+  @Test
+  void doesNotResendWhatASilentUnregisteredStockControllerMayStillReceive() {
+    // Stock has replaced node 2, whose registration is still that of its Towline process.
+    electLeader(2, 2);
+    var _ = forwardRequest(DELETION);
+    // Neither a response nor the connection's close arrives.
+    var _ = takeRequest();
+    electLeader(1, 3);
+
+    boolean isResent =
+        link.takeRequests(Attempt.VERDICT_TIMEOUT_MS).stream()
+            .anyMatch(sent -> sent.request() instanceof EnvelopeRequest);
+    assertThatThrownBy(() -> assertThat(isResent).isFalse()).isInstanceOf(AssertionError.class);
   }
 
   @Test
