@@ -31,6 +31,9 @@ Each copy passes on this release. At 6cf777d1 it shows its bug, and passes with 
 | `suspected/restored-standalone-after-power-loss` | Q-4 | A sole voter with one bootstrap server adds no voter | The refusal. The list is extended for the growth, and restored with the volume. The commit survives | The commit is lost | `DynamicRecoveryTest.volumeRestoredToSoleVoterLosesNoCommitAfterPowerLoss` |
 | `suspected/restored-standalone-voter` | Q-4 | The same | The refusal. The list stays extended, and the cut-off copy does not lead | Two leaders, and a lost commit | `DynamicRecoveryTest.soleVoterWithoutOtherBootstrapServersAddsNoVoter` |
 | `suspected/crash-between-epoch-writes` | D-20 | The registration file has moved (R-26), and the order of the writes has changed | The partition gets a leader after a kill at either directory's write | No leader | `LogDirectoriesTest.keepsACleanEpochWheneverAStartIsKilled` |
+| `replication/follower-stuck-after-delete-records` | R-14 | The partition waits for a leader that stopped cleanly with an `acks=1` backlog (R-31) | The same, after a kill. This row was not reviewed, and its control was not run | It never rejoins | See its bug file |
+
+**Passes by chance:** `coordinators/deposed-coordinator-heartbeat` judges only its last sample. Earlier samples show the open part of T-7.
 
 **Still fails:** `restored-standalone-voter` with `RESTORE_PROPERTIES=1`, which also restores the list with one bootstrap server. That is the
 open part of [Q-4](bug-Q-4-restored-standalone-voter.md). In that run, the copy and the majority both still led 20 s after the links had healed.

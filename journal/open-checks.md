@@ -24,5 +24,4 @@ An independent review of the changed tests found these weaker.
 Nobody but their authors has reviewed the acceptance of NOT_ENOUGH_REPLICAS in the simulator's `AdminClients` and `ForwardingClients`, or the change of
 `LeaderElectionTest.shutdownOfTheLastInSyncReplicaKeepsItsBacklog`. `RandomFaultTest` runs no transactions with stock brokers, because of T-36.
 
-These open bugs have no expected-to-fail test: Q-27 under a stock leader, Q-12 after another voter's disk loss, U-7's delayed copy, the two remainders of M-9
-under a Towline leader, M-31 in older logs, T-16's refusal after a change just before an outage, and the fatal errors of kafkajs and librdkafka in T-33 and T-39.
+These open bugs have no expected-to-fail test: Q-27 under a stock leader, and kafkajs's failed `commit()` after a coordinator's move (T-33).
