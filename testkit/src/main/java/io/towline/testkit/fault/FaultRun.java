@@ -171,6 +171,10 @@ public record FaultRun(
       stockBrokerCount = BROKER_COUNT / 2;
       builder.setProperty("num.replica.fetchers", "3");
     }
+    if (stockBrokerCount > 0) {
+      // By default, stock runs no retention for 30 s after each start.
+      builder.setProperty("log.initial.task.delay.ms", "0");
+    }
     // Frequent snapshots and cleanup passes make restarts and catch-ups use them.
     return builder
         .addControllers(controllerCount - stockControllerCount, Distribution.TOWLINE)
