@@ -73,9 +73,15 @@ class RandomFaultTest {
   @ParameterizedTest
   @EnumSource(names = {"STOCK_BROKERS", "MIXED_BROKERS"})
   void keepsEveryGuaranteeWithStockBrokers(Variant brokers) throws Exception {
-    verifyReportWithoutTransactions(
+    Report report =
         createRun(3, 0, brokers, Variant.NO_TRANSACTIONS)
-            .injectFaults(CRASHES_AND_PARTITIONS, 1, 4));
+            .injectFaults(CRASHES_AND_PARTITIONS, 1, 4);
+
+    verifyCommonChecks(report);
+    // Stock leaders alone often delete no segment of the compacted topic within a run.
+    if (brokers == Variant.MIXED_BROKERS) {
+      requireCounts(report, "records removed by retention");
+    }
   }
 
   @Test
@@ -111,17 +117,20 @@ class RandomFaultTest {
   }
 
   private void verifyReport(Report report) {
-    verifyReportWithoutTransactions(report);
-    requireCounts(report, "fenced transactions", "transactional records removed by compaction");
+    verifyCommonChecks(report);
+    requireCounts(
+        report,
+        "records removed by retention",
+        "fenced transactions",
+        "transactional records removed by compaction");
   }
 
-  private void verifyReportWithoutTransactions(Report report) {
+  private void verifyCommonChecks(Report report) {
     assertThat(report.getViolatedRules()).as("%s%n%s", directory, report).isEmpty();
     requireCounts(
         report,
         "metadata batches compared between leaders",
         "records removed by compaction",
-        "records removed by retention",
         "offset writes",
         "replicas writes");
   }
