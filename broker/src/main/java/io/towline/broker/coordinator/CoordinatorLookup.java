@@ -1,5 +1,8 @@
 package io.towline.broker.coordinator;
 
+import io.towline.broker.partition.PartitionReplica;
+import io.towline.broker.partition.Replicas;
+import io.towline.broker.partition.PartitionId;
 import io.towline.broker.manager.EventLoopScheduler;
 import io.towline.config.Config;
 import io.towline.coordinator.GroupCoordinator;
@@ -42,14 +45,17 @@ public final class CoordinatorLookup {
 
   private final Config config;
   private final Supplier<MetadataImage> images;
+  private final Replicas replicas;
   private final Consumer<CreateTopicsRequest.Topic> topicCreator;
 
   public CoordinatorLookup(
       Config config,
       Supplier<MetadataImage> images,
+      Replicas replicas,
       Consumer<CreateTopicsRequest.Topic> topicCreator) {
     this.config = config;
     this.images = images;
+    this.replicas = replicas;
     this.topicCreator = topicCreator;
   }
 
@@ -86,9 +92,26 @@ public final class CoordinatorLookup {
         && found.stream()
             .anyMatch(entry -> entry.errorCode() == ErrorCode.COORDINATOR_NOT_AVAILABLE.code())) {
       waitForTopic(exchange, topic, MAX_CREATION_POLL_COUNT);
+    } else if (found.stream().anyMatch(entry -> namesIsolatedLeader(topic, entry))) {
+      // After any response, the Java client repeats the lookup on this connection, its idlest.
+      exchange.closeConnection();
     } else {
       sendCoordinators(exchange, found);
     }
+  }
+
+  /** Whether {@code entry} names this broker, which may have a successor that it does not know. */
+  private boolean namesIsolatedLeader(String topicName, Coordinator entry) {
+    Topic topic = images.get().getTopic(topicName);
+    if (topic == null || entry.nodeId() != replicas.getBroker().getId()) {
+      return false;
+    }
+    PartitionReplica replica =
+        replicas.find(
+            new PartitionId(
+                topic.id(),
+                GroupCoordinator.getPartitionIndex(entry.key(), topic.partitionCount())));
+    return replica != null && replica.isIsolatedLeader();
   }
 
   private void waitForTopic(

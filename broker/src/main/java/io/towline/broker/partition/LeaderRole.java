@@ -340,22 +340,27 @@ public final class LeaderRole {
         || (leadership.hasServedProducer && !hasLease());
   }
 
-  /**
-   * A producer refreshes its metadata for this error, but not for a timeout. A silent replica
-   * outside the ISR is no reason to refuse a write that can otherwise succeed. The error makes
-   * kafkajs lose records, so an exempt broker waits for its fence.
-   */
+  /** A producer refreshes its metadata for this error, but not for a timeout. */
   private void requireClusterContact(boolean waitsForReplicas) {
     leadership.hasServedProducer = true;
+    if (isIsolated(waitsForReplicas)) {
+      throw new ApiException(ErrorCode.NOT_LEADER_OR_FOLLOWER);
+    }
+  }
+
+  /**
+   * Whether clients must look for a successor. A silent replica outside the ISR is no reason to
+   * refuse a write that can otherwise succeed. A refusal makes kafkajs lose records, so an exempt
+   * broker waits for its fence.
+   */
+  boolean isIsolated(boolean waitsForReplicas) {
     boolean isRefused =
         (waitsForReplicas && isBelowMinIsr())
             ? leadership.isUnconfirmed
             : leadership.isUnconfirmedByIsr;
-    if (isRefused
+    return isRefused
         && !hasLease()
-        && !broker.getLease().isExemptWithinSession(broker.getScheduler().getNowMs())) {
-      throw new ApiException(ErrorCode.NOT_LEADER_OR_FOLLOWER);
-    }
+        && !broker.getLease().isExemptWithinSession(broker.getScheduler().getNowMs());
   }
 
   private boolean hasLease() {

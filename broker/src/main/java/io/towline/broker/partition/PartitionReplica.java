@@ -533,6 +533,11 @@ public final class PartitionReplica {
     }
   }
 
+  /** Whether this leader has no lease and failed its last confirmation. */
+  public synchronized boolean isIsolatedLeader() {
+    return leader != null && leader.isIsolated(/* waitsForReplicas= */ true);
+  }
+
   synchronized boolean isUnconfirmedLeader() {
     return leader != null && leader.getLeadership().isUnconfirmed;
   }

@@ -1,8 +1,7 @@
 package io.towline.systemtests.group;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.EOFException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.group.DescribeGroupsRequest;
 import io.towline.protocol.message.group.FindCoordinatorRequest;
@@ -17,13 +16,12 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Open bugs. The final assertion of each test is the correct behavior, and is expected to fail. */
-class KnownIsolationBugsTest {
+/** FindCoordinator on a coordinator that has lost other nodes, but not its clients. */
+class IsolatedCoordinatorTest {
   private static final String GROUP = "group";
 
-  // T-7
   @Test
-  void cutOffCoordinatorDoesNotNameItself(@TempDir Path directory) throws Exception {
+  void namesItselfOnlyWhileItsLeadershipIsConfirmed(@TempDir Path directory) throws Exception {
     try (Cluster cluster =
         new ClusterBuilder(directory)
             .addControllers(1, Distribution.TOWLINE)
@@ -37,13 +35,27 @@ class KnownIsolationBugsTest {
       cluster.waitUntil("a coordinator", () -> findCoordinatorId(first) >= 0);
       Node coordinator = cluster.getNode(findCoordinatorId(first));
       cluster.waitUntil("the group's state", () -> describeGroup(coordinator) == ErrorCode.NONE);
-      cluster.getNodes().stream().filter(node -> !node.equals(coordinator)).forEach(Node::pause);
+      List<Node> followers =
+          cluster.getBrokers().stream().filter(node -> !node.equals(coordinator)).toList();
+      cluster.getControllers().forEach(Node::pause);
+      followers.forEach(Node::pause);
       cluster.waitUntil("a refusal", () -> describeGroup(coordinator) == ErrorCode.NOT_COORDINATOR);
 
-      int namedId = findCoordinatorId(coordinator);
+      cluster.waitUntil("a closed connection", () -> closesLookup(coordinator));
 
-      assertThatThrownBy(() -> assertThat(namedId).isNotEqualTo(coordinator.getId()))
-          .isInstanceOf(AssertionError.class);
+      followers.forEach(Node::resume);
+      cluster.waitUntil(
+          "a lookup without a quorum",
+          () -> !closesLookup(coordinator) && findCoordinatorId(coordinator) == coordinator.getId());
+    }
+  }
+
+  private static boolean closesLookup(Node broker) throws IOException {
+    try {
+      findCoordinatorId(broker);
+      return false;
+    } catch (EOFException _) {
+      return true;
     }
   }
 
