@@ -33,7 +33,7 @@ Each copy passes on this release. At 6cf777d1 it shows its bug, and passes with 
 | `suspected/crash-between-epoch-writes` | D-20 | The registration file has moved (R-26), and the order of the writes has changed | The partition gets a leader after a kill at either directory's write | No leader | `LogDirectoriesTest.keepsACleanEpochWheneverAStartIsKilled` |
 | `replication/follower-stuck-after-delete-records` | R-14 | The partition waits for a leader that stopped cleanly with an `acks=1` backlog (R-31) | The same, after a kill. This row was not reviewed, and its control was not run | It never rejoins | See its bug file |
 
-**Passes by chance:** `coordinators/deposed-coordinator-heartbeat` judges only its last sample. Earlier samples show the open part of T-7.
+**Too weak:** `coordinators/deposed-coordinator-heartbeat` judges only its last sample, which hid a part of T-7. Read all of its samples.
 
 **Still fails:** `restored-standalone-voter` with `RESTORE_PROPERTIES=1`, which also restores the list with one bootstrap server. That is the
 open part of [Q-4](bug-Q-4-restored-standalone-voter.md). In that run, the copy and the majority both still led 20 s after the links had healed.

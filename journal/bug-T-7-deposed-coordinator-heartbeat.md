@@ -10,7 +10,15 @@
 - **Cost:** during a load of over 1 s, classic members look for their coordinator again.
 - **Of the same kind:** a current coordinator also confirmed expired members while it loaded, and the transaction coordinator kept its
   clients during an endless load. The same change fixes both.
-- **Open:** FindCoordinator on the cut-off broker still names that broker. In the original case, 2 to 6 of 12 Java groups had two owners from 50 s after
-  the cut, some for 40 s or more; the case often passes because it judges only its last sample. By inference, a refused member asks its idle connection,
-  which leads to the same broker, and keeps its assignment meanwhile. Untried: close the connection instead while the partition's leadership is unconfirmed.
-  `KnownIsolationBugsTest` is expected to fail.
+
+## The cut-off broker named itself
+
+- **Found by:** a rerun of the original case that judged every sample. 2 to 6 of 12 Java groups had two owners from 50 s after the cut.
+- **Cause:** the clients' logs show refused members rediscovering the cut-off broker for over 70 s. A Java consumer keeps its assignment until a
+  coordinator revokes it, and sends each lookup on a connection without a pending request. Once its fetches had left the cut-off broker, that
+  was the only such connection. On stock 4.4.0, 21 of 58 lookups named the old coordinator too, but every member had moved within 40 s.
+- **Fix:** FindCoordinator closes the connection if it would name this broker, which has no lease and failed its last confirmation of that
+  partition. That is the condition on which [Produce is refused](bug-R-19-producers-stay-on-deposed-leader.md). An error would leave the
+  connection idle. It covers transaction coordinators too.
+- **Test:** `IsolatedCoordinatorTest`. In runs of 80 s, Java 4.4.0 (both protocols) and 3.9.1, librdkafka (both) and kafka-python had no overlap.
+- **Cost:** during a quorum outage, a coordinator with a silent in-sync follower closes such connections too. It can serve nothing then.

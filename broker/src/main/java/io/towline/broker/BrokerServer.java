@@ -159,7 +159,9 @@ public final class BrokerServer implements Closeable {
       Supplier<MetadataImage> images,
       Forwarder forwarder) {
     DataPlane plane = replicas.getDataPlane();
-    var lookup = new CoordinatorLookup(config, images, plane.getReplicas(), admin.getTopicCreator()::createInternal);
+    var lookup =
+        new CoordinatorLookup(
+            config, images, plane.getReplicas(), admin.getTopicCreator()::createInternal);
     registry.register(FindCoordinatorRequest.class, lookup::handle);
 
     CoordinatorThread transactionThread =

@@ -1,9 +1,9 @@
 package io.towline.broker.coordinator;
 
+import io.towline.broker.manager.EventLoopScheduler;
+import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.Replicas;
-import io.towline.broker.partition.PartitionId;
-import io.towline.broker.manager.EventLoopScheduler;
 import io.towline.config.Config;
 import io.towline.coordinator.GroupCoordinator;
 import io.towline.coordinator.GroupSettings;

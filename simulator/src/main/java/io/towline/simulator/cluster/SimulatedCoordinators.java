@@ -67,7 +67,9 @@ final class SimulatedCoordinators implements ApiRegistry {
             config, environment, new MemoryPool(Long.MAX_VALUE), plane, clusterAccess);
     // The scenario creates the coordinators' topics.
     transactions.registerApis(
-        this, producerIds, new CoordinatorLookup(config, environment.images(), plane.getReplicas(), _ -> {}));
+        this,
+        producerIds,
+        new CoordinatorLookup(config, environment.images(), plane.getReplicas(), _ -> {}));
     new GroupApis(
             config,
             environment,

@@ -1,7 +1,5 @@
 package io.towline.systemtests.group;
 
-
-import java.io.EOFException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.group.DescribeGroupsRequest;
 import io.towline.protocol.message.group.FindCoordinatorRequest;
@@ -10,6 +8,7 @@ import io.towline.testkit.ClusterBuilder;
 import io.towline.testkit.Distribution;
 import io.towline.testkit.Node;
 import io.towline.testkit.WireConnection;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -46,7 +45,8 @@ class IsolatedCoordinatorTest {
       followers.forEach(Node::resume);
       cluster.waitUntil(
           "a lookup without a quorum",
-          () -> !closesLookup(coordinator) && findCoordinatorId(coordinator) == coordinator.getId());
+          () ->
+              !closesLookup(coordinator) && findCoordinatorId(coordinator) == coordinator.getId());
     }
   }
 
