@@ -23,13 +23,18 @@ keeps a stray too.
 
 In a compacted topic the leader should have the same records, compacted, and a permanent stray after every long outage would double the broker's
 disk use. There the stray stays until the new copy has passed its end without a filler, and in the same history (`DiscardedLog`); otherwise it
-stays for good, with an error. That costs one more write of the log. It is omitted, with an error, if such strays would take over half of the free
-space, since a full volume would take all its replicas offline. `TombstoneReplicationTest`: `keepsADiscardedLog*` and
-`copiesAgainOnAVolumeWithoutSpaceForAStray`.
+stays for good, with an error. That costs one more write of the log. While such strays would take over half of the free
+space, the follower logs an error and keeps its log, since a full volume would take all its replicas offline. The partition then lacks this replica until
+space is free. `TombstoneReplicationTest`: `keepsADiscardedLog*` and `keepsItsLogUntilTheVolumeHasSpaceForAStray`.
 
-That omission is open: if all other replicas lose their disks during the copy, records that this one had are gone. The volume cannot hold both logs, and
-keeping the former one would leave the partition without this replica until an operator acts
-(`KnownStorageBugsTest.newCopyOnANearlyFullVolumeKeepsTheFormerLogUntilItHasPassedIt`).
+A review of every removal of records found four more without a copy.
+
+| Removal | Fix | Test |
+|---|---|---|
+| The leader's compaction dropped the filler of a missing segment, so a new copy took the loss for compaction | Compaction keeps such fillers. Every later new copy of that partition keeps its stray | `keepsADiscardedLogIfItsLeaderHasCompactedSinceItLostASegment` |
+| A partial new copy with an unclean leader's records was restarted | It gets its own stray | `keepsAPartialCopyOfAnotherHistoryBeforeItCopiesAgain` |
+| A repair took a replica's filler for compaction, and replaced valid batches | The old segment becomes a stray | `SegmentRepairTest.keepsTheSegmentAsAStrayIfTheCopyHasLostItsRecords` |
+| A conversion after a crash cut a segment at a damaged batch below the high watermark | The tail becomes a stray | `StockConversionTest.keepsTheCommittedBatchesAfterAnInvalidOneAsAStray` |
 
 **Found by the test of this fix:** A reassignment deleted a log during its stray copy; the whole log now becomes a stray
 (`keepsAReplicaThatIsReassignedBeforeItsStrayCopyIsWritten`). A compacted topic also keeps a stray if the gap ends in the filler of a

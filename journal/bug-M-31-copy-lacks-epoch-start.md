@@ -14,6 +14,9 @@ starts, as a conversion does. Giving the gap to the later epoch instead would re
 
 **Cost:** One round trip for each such epoch, during which that leader's other partitions are not fetched.
 
+**Found by an independent test of operations:** Stock repeats any epoch below its first one, so the search counted down one epoch for each round trip: 32 million
+after `quorum recover`, while nothing else was fetched from that leader. It now ends when an offset repeats (`EpochStartSearchTest`).
+
 **Of the same kind:** A log that has already forgotten the start cannot tell: a stock follower's copy across such a gap, and a log that release
 0.1.0 compacted or 0.2.0 converted or copied. A follower that meets a gap after its end [copies the log again](bug-M-9-stock-follower-misses-tombstone.md),
 so there its uncommitted records must end exactly where the gap does, and no later record may be compacted.

@@ -17,14 +17,13 @@ The original scripts pass with 4.4.0 and 3.9.1.
 **Cost:** After an outage of over an hour, a stock follower copies its compacted partitions again, and a new leader epoch restarts that
 copy. Stock keeps no stray, and forgets the producers whose batches are gone.
 
-**Found by the test of this fix:** The filler of a lost segment also restarted the follower, which thus erased the only copy of those records. A conversion
-now flags the fillers of compaction gaps, and no other filler restarts a stock follower
-(`StockFollowerTest.restartsAFollowerAtAFillerOnlyIfStockHasCompactedItsRecords`). The fillers of release 0.2.0 have no flag, so a stock follower passes them.
-A follower that also lacks compacted records is still restarted, and then loses what the leader has lost.
+**Found by the tests of this fix:** A restart erased the only copy of records whose segment the leader had lost. And a stock follower passed the fillers
+of release 0.2.0, which do not say whether compaction or a loss left their gap. Now every gap of a compacted log requires a new copy, but first `LostRecordScan`
+reads the leader's log up to the follower's end. If it finds a filler that compaction does not explain, the leader logs an error and refuses the fetch.
+`StockFollowerTest`: `refusesAFollowerThatLacksCompactedRecordsAndHasLostOnes`, `passesNoFillerWithoutAFlag` and
+`restartsAFollowerAtAFillerOnlyIfStockHasCompactedItsRecords`. That costs one read of the log and one fetch backoff for each restart. A refused follower stays out of the ISR
+until an operator moves its directory away, even if it has only the filler: a Fetch does not show that.
 
 **Still open, with a stock leader:** No Towline process takes part. The follower's files then equal those of a log in which the key was
 never deleted and other records were compacted, so its conversion cannot tell. Copying every compacted partition again at the swap would
 not help: the leader is as likely to be the replica that missed the tombstone. `KnownBugsTest`, case `stock-follower-keeps-deleted-key`.
-
-**Tests of the open cases with a Towline leader:** In `KnownCompatibilityBugsTest`, `stockFollowerThatLacksCompactedRecordsKeepsThoseThatItsLeaderLost`
-and `stockFollowerRestartsAtACompactionGapWhoseFillerHasNoFlag` are expected to fail.

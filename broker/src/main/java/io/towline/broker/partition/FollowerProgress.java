@@ -2,6 +2,7 @@ package io.towline.broker.partition;
 
 import io.towline.broker.latency.LatencyProbe;
 import io.towline.protocol.message.fetch.FetchRequest;
+import org.jspecify.annotations.Nullable;
 
 /** What a leader knows about one follower in the current leader epoch. */
 final class FollowerProgress {
@@ -23,6 +24,7 @@ final class FollowerProgress {
   long caughtUpMs = NEVER_MS;
 
   final LogCopy copy = new LogCopy();
+  @Nullable LostRecordScan lostRecordScan;
 
   private long lastFetchMs = NEVER_MS;
   private long leaderEndAtLastFetch = Long.MAX_VALUE;

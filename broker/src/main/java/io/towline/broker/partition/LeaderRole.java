@@ -175,14 +175,11 @@ public final class LeaderRole {
     long offset = fetchOffset;
     for (ByteBuffer bytes : Batches.listBuffers(records)) {
       for (RecordBatch batch : RecordBatch.split(bytes)) {
-        // The follower may have the only copy of what a filler replaces.
-        boolean mayBeLost =
-            getLog().getPolicy().compacts()
-                ? FillerSegments.replacesLostRecords(batch)
-                : FillerSegments.isFiller(batch);
+        // Without compaction, the tombstones in a filler's gap have no effect.
         if (LogCopy.hasGap(offset, batch)
-            && !mayBeLost
+            && (getLog().getPolicy().compacts() || !FillerSegments.isFiller(batch))
             && !follower.copy.allowsGap(offset, leaderEpoch, getLog().getHighWatermark())) {
+          requireNoLostRecords(follower, fetchOffset);
           LOG.info(
               "Stock broker {} must copy {} again: records after offset {} are compacted, and may have included tombstones",
               followerId,
@@ -194,6 +191,20 @@ public final class LeaderRole {
       }
     }
     return false;
+  }
+
+  /** Throws unless {@code follower} is known to have no record that this log has lost. */
+  private void requireNoLostRecords(FollowerProgress follower, long fetchOffset) {
+    LostRecordScan scan = follower.lostRecordScan;
+    if (scan == null || !scan.isValidFor(getLog(), fetchOffset)) {
+      scan = new LostRecordScan(getLog(), follower.brokerId, fetchOffset, broker.getDiskExecutor());
+      follower.lostRecordScan = scan;
+      scan.start();
+    }
+    if (!scan.permitsNewCopy()) {
+      // Stock repeats its fetch after replica.fetch.backoff.ms.
+      throw new ApiException(ErrorCode.NOT_LEADER_OR_FOLLOWER);
+    }
   }
 
   /** See {@link PartitionReplica#startConsumerRead}. */

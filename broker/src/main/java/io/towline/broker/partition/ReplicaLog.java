@@ -48,6 +48,7 @@ public final class ReplicaLog {
   private @Nullable StrayCopy strayCopy;
   private @Nullable DiscardedState discarded;
   private @Nullable DiscardedLog discardedLog;
+  private boolean isWaitingForSpace;
 
   private final LogCopy logCopy = new LogCopy();
 
@@ -357,23 +358,35 @@ public final class ReplicaLog {
 
   /** Returns whether the log may be discarded because of the gap in or before {@code batch}. */
   private boolean saveLogBeforeNewCopy(RecordBatch batch, int leaderEpoch) {
-    // A filler, or any gap without compaction, shows that the leader may have lost segments.
-    if (FillerSegments.isFiller(batch) || !log.getPolicy().compacts()) {
+    // Such a filler, or any gap without compaction, shows that the leader may have lost segments.
+    if (FillerSegments.replacesLostRecords(batch) || !log.getPolicy().compacts()) {
       return saveCommittedRecords(log.getStartOffset(), "its leader has a gap");
     }
     resolveDiscardedLog(leaderEpoch);
+    if (discardedLog != null && !discardedLog.includesCopy(log)) {
+      keepDiscardedLog();
+    }
     if (discardedLog != null || !hasCommittedRecords(log.getStartOffset())) {
       return true;
     }
-    if (strayCopy == null || !strayCopy.includesOffset(log.getStartOffset())) {
+    boolean lacksSpace = strayCopy != null && strayCopy.lacksSpace();
+    if (lacksSpace && !isWaitingForSpace) {
+      isWaitingForSpace = true;
+      LOG.error(
+          "{} must be copied again, and is not replicated until a stray of its {} bytes fits in half of the free space. Free space, or stop the broker and move the directory out of log.dirs",
+          log.getDirectory(),
+          log.getSizeBytes());
+    }
+    if (lacksSpace || strayCopy == null || !strayCopy.includesOffset(log.getStartOffset())) {
       replaceStrayCopy(store.copyToTemporaryStray(log));
     }
     StrayCopy copy = Objects.requireNonNull(strayCopy);
     if (!copy.isDurable()) {
-      return copy.lacksSpace();
+      return false;
     }
+    isWaitingForSpace = false;
     if (copy.isTemporary()) {
-      discardedLog = new DiscardedLog(store, copy, log.getRevision(), leaderEpoch);
+      discardedLog = new DiscardedLog(store, copy, log.getRevision(), log.getEpochs(), leaderEpoch);
       strayCopy = null;
     }
     return true;

@@ -20,9 +20,15 @@ final class EpochStartSearch {
    *
    * @param previousEpoch the epoch before {@code startOffset}
    * @param nextEpoch an epoch that starts at or before {@code endOffset}
+   * @param reportedOffset the leader's previous answer for this gap, or the greatest offset
    */
   private record Gap(
-      long startOffset, long endOffset, int previousEpoch, int nextEpoch, long nextTimestamp) {}
+      long startOffset,
+      long endOffset,
+      int previousEpoch,
+      int nextEpoch,
+      long nextTimestamp,
+      long reportedOffset) {}
 
   private final List<RecordBatch> receivedBatches;
   private final List<RecordBatch> addedBatches = new ArrayList<>(0);
@@ -33,7 +39,13 @@ final class EpochStartSearch {
     long offset = position.fetchOffset();
     int epoch = position.lastFetchedEpoch();
     for (RecordBatch batch : batches) {
-      addGap(offset, batch.baseOffset(), epoch, batch.leaderEpoch(), batch.maxTimestamp());
+      addGap(
+          offset,
+          batch.baseOffset(),
+          epoch,
+          batch.leaderEpoch(),
+          batch.maxTimestamp(),
+          Long.MAX_VALUE);
       offset = batch.endOffset();
       epoch = batch.leaderEpoch();
     }
@@ -51,7 +63,10 @@ final class EpochStartSearch {
   /** Applies the leader's answer for {@link #getRequestedEpoch}, which is -1 if it has none. */
   void applyEpochEnd(EpochCache.EpochEnd end) {
     Gap gap = gaps.removeLast();
-    if (end.endOffset() < 0 || end.epoch() >= gap.nextEpoch) {
+    // Stock repeats any epoch below its first one, with the same offset.
+    if (end.endOffset() < 0
+        || end.endOffset() >= gap.reportedOffset
+        || end.epoch() >= gap.nextEpoch) {
       return;
     }
     long offset = Math.clamp(end.endOffset(), gap.startOffset, gap.endOffset);
@@ -62,7 +77,13 @@ final class EpochStartSearch {
       RecordBatch.wrap(header).setMaxTimestamp(Math.max(-1, gap.nextTimestamp - 1), false);
       addedBatches.add(RecordBatch.wrap(header));
     }
-    addGap(gap.startOffset, offset, gap.previousEpoch, end.epoch(), gap.nextTimestamp);
+    addGap(
+        gap.startOffset,
+        offset,
+        gap.previousEpoch,
+        end.epoch(),
+        gap.nextTimestamp,
+        end.endOffset());
   }
 
   List<RecordBatch> getBatches() {
@@ -73,10 +94,16 @@ final class EpochStartSearch {
   }
 
   private void addGap(
-      long startOffset, long endOffset, int previousEpoch, int nextEpoch, long nextTimestamp) {
+      long startOffset,
+      long endOffset,
+      int previousEpoch,
+      int nextEpoch,
+      long nextTimestamp,
+      long reportedOffset) {
     // No epoch precedes epoch 0.
     if (startOffset < endOffset && nextEpoch > Math.max(previousEpoch, 0)) {
-      gaps.add(new Gap(startOffset, endOffset, previousEpoch, nextEpoch, nextTimestamp));
+      gaps.add(
+          new Gap(startOffset, endOffset, previousEpoch, nextEpoch, nextTimestamp, reportedOffset));
     }
   }
 }

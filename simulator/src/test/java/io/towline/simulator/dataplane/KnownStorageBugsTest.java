@@ -107,55 +107,28 @@ class KnownStorageBugsTest {
         .isInstanceOf(AssertionError.class);
   }
 
-  // journal/bug-D-5-truncation-erases-records.md
-  @Test
-  void newCopyOnANearlyFullVolumeKeepsTheFormerLogUntilItHasPassedIt() throws IOException {
-    ScriptedBroker third = cluster.getBroker(3);
-    cluster.setTopicConfig("cleanup.policy", "compact");
-    for (int count = 0; count < 10; count++) {
-      writeRecord("key" + count, "v".repeat(200_000));
-    }
-    cluster.runFor(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
-    third.isIsolated = true;
-    cluster.electLeader(1, 1, 2);
-    writeRecord("later", "1");
-    writeRecord("later", "2");
-    first.compactLog(Duration.ofDays(2));
-    third.getReplica(0).getStore().checkpoint();
-    Path directory = third.paths.getFirst();
-    long usedBytes = Long.MAX_VALUE - third.disk.getUsableBytes(directory);
-    third.disk.setCapacityBytes(usedBytes + 1_500_000);
-    throttleThird();
-    third.isIsolated = false;
-    cluster.runFor(2 * ScriptedCluster.MAX_LAG_MS);
-    boolean hasRecords =
-        third.readLog().size() >= 10
-            || third.disk.list(directory).stream().anyMatch(DirectoryNames::isStray);
-
-    assertThatThrownBy(() -> assertThat(hasRecords).isTrue()).isInstanceOf(AssertionError.class);
-  }
-
   // journal/bug-D-31-false-stray-at-a-filler.md
   @Test
-  void followerKeepsNoStrayForAGapThatStockHasCompacted() throws IOException {
+  void followerThatHasRecordsInAGapThatStockHasCompactedKeepsNoStray() throws IOException {
     ScriptedBroker third = cluster.getBroker(3);
     cluster.setTopicConfig("cleanup.policy", "compact");
     PartitionLog log = first.getReplica(0).getLog();
     writeRecord("kept", "v");
+    log.roll();
+    writeRecord("key", "compacted");
     cluster.runFor(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
     third.isIsolated = true;
     cluster.electLeader(1, 1, 2);
-    for (String value : List.of("compacted", "latest")) {
-      log.roll();
-      writeRecord("key", value);
-    }
+    writeRecord("key", "compacted");
+    log.roll();
+    writeRecord("key", "latest");
     StockFiles.stopAsStock(first);
     for (String suffix : List.of(".log", ".index", ".timeindex")) {
       first.disk.delete(StockFiles.getPath(log.getDirectory(), 1, suffix));
     }
     first.disk.replace(
         first.paths.getFirst().resolve("cleaner-offset-checkpoint"),
-        "0\n1\n%s 0 3\n".formatted(ScriptedCluster.TOPIC).getBytes(UTF_8));
+        "0\n1\n%s 0 4\n".formatted(ScriptedCluster.TOPIC).getBytes(UTF_8));
     StockFiles.convertDirectory(first);
     cluster.start(1);
     cluster.electLeader(1, 1, 2);

@@ -17,10 +17,13 @@ import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchRequestBuilder;
 import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.metadata.RegisterBrokerRecordBuilder;
+import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordBatchBuilder;
+import io.towline.storage.batch.EmptyBatches;
 import io.towline.storage.log.PartitionLog;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -178,6 +181,55 @@ class StockFollowerTest {
   @ValueSource(booleans = {true, false})
   void restartsAFollowerAtAFillerOnlyIfStockHasCompactedItsRecords(boolean isCompacted)
       throws IOException {
+    convertWithoutSecondSegment(isCompacted);
+    startLeader();
+
+    assertThat(fetchAsFollower(2).divergingEpoch().endOffset()).isEqualTo(isCompacted ? 0 : -1);
+
+    if (isCompacted) {
+      // A rewritten filler keeps its flag.
+      leader.compactLog(Duration.ofDays(2));
+      assertThat(fetchAsFollower(2).divergingEpoch().endOffset()).isZero();
+    }
+  }
+
+  @Test
+  void refusesAFollowerThatLacksCompactedRecordsAndHasLostOnes() throws IOException {
+    convertWithoutSecondSegment(/* isCompacted= */ false);
+    startLeader();
+    assertThat(Batches.readValues(fetchAsFollower(3))).containsExactly("value");
+    for (int sequence = 4; sequence < 12; sequence++) {
+      cluster.writeAndCommit(Batches.createKeyedBatch("key", sequence, "value"));
+    }
+    leader.compactLog(Duration.ofDays(2));
+
+    assertRefused(fetchAsFollower(3));
+  }
+
+  /** The gap of release 0.2.0's filler may have held a tombstone, or lost records. */
+  @Test
+  void passesNoFillerWithoutAFlag() throws IOException {
+    Path segment = convertWithoutSecondSegment(/* isCompacted= */ true);
+    ByteBuffer filler =
+        EmptyBatches.removeRecords(
+            RecordBatch.wrap(ByteBuffer.wrap(leader.disk.readAll(segment))), 0);
+    leader.disk.replace(segment, filler.array());
+    startLeader();
+
+    assertRefused(fetchAsFollower(2));
+    assertThat(fetchAsFollower(1).divergingEpoch().endOffset()).isZero();
+  }
+
+  @Test
+  void neverRestartsAnElectableFollower() throws IOException {
+    expireTombstoneWithoutFollower(/* sharesBatch= */ false);
+    cluster.applyRecord(cluster.buildChange().setEligibleLeaderReplicas(new int[] {2}).build());
+
+    assertThat(Batches.readValues(fetchAsFollower(1))).containsExactly("later");
+  }
+
+  /** Returns the file of the filler, which replaces offsets 1 and 2. */
+  private Path convertWithoutSecondSegment(boolean isCompacted) throws IOException {
     isFetcherBlocked = true;
     cluster.setTopicConfig("cleanup.policy", "compact");
     cluster.setTopicConfig("min.insync.replicas", "1");
@@ -199,24 +251,17 @@ class StockFollowerTest {
           "0\n1\n%s 0 3\n".formatted(ScriptedCluster.TOPIC).getBytes(UTF_8));
     }
     StockFiles.convertDirectory(leader);
-    cluster.start(1);
-    cluster.electLeader(1, 1);
-
-    assertThat(fetchAsFollower(2).divergingEpoch().endOffset()).isEqualTo(isCompacted ? 0 : -1);
-
-    if (isCompacted) {
-      // A rewritten filler keeps its flag.
-      leader.compactLog(Duration.ofDays(2));
-      assertThat(fetchAsFollower(2).divergingEpoch().endOffset()).isZero();
-    }
+    return StockFiles.getPath(log.getDirectory(), 1, ".log");
   }
 
-  @Test
-  void neverRestartsAnElectableFollower() throws IOException {
-    expireTombstoneWithoutFollower(/* sharesBatch= */ false);
-    cluster.applyRecord(cluster.buildChange().setEligibleLeaderReplicas(new int[] {2}).build());
+  private void startLeader() throws IOException {
+    cluster.start(1);
+    cluster.electLeader(1, 1);
+  }
 
-    assertThat(Batches.readValues(fetchAsFollower(1))).containsExactly("later");
+  private static void assertRefused(FetchResponse.Partition response) {
+    assertThat(response.errorCode()).isEqualTo(ErrorCode.NOT_LEADER_OR_FOLLOWER.code());
+    assertThat(response.divergingEpoch()).isEqualTo(FetchResponse.DivergingEpoch.NONE);
   }
 
   private void expireTombstoneWithoutFollower(boolean sharesBatch) throws IOException {
@@ -240,7 +285,17 @@ class StockFollowerTest {
     leader.compactLog(Duration.ofDays(4));
   }
 
+  /** Repeats a refused fetch once, as stock does after its backoff. */
   private FetchResponse.Partition fetchAsFollower(long offset) {
+    FetchResponse.Partition response = sendFetch(offset);
+    if (response.errorCode() == ErrorCode.NONE.code()) {
+      return response;
+    }
+    cluster.runFor(1_000);
+    return sendFetch(offset);
+  }
+
+  private FetchResponse.Partition sendFetch(long offset) {
     FetchRequest.Partition position =
         new FetchRequestBuilder.Partition(Batches.createPosition(0, offset))
             .setCurrentLeaderEpoch(leader.getReplica(0).getLeaderEpoch())

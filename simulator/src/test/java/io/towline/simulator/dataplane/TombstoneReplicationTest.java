@@ -264,7 +264,7 @@ class TombstoneReplicationTest {
   }
 
   @Test
-  void copiesAgainOnAVolumeWithoutSpaceForAStray() throws IOException {
+  void keepsItsLogUntilTheVolumeHasSpaceForAStray() throws IOException {
     for (int count = 0; count < 10; count++) {
       writeBatch(count + "=" + LARGE_VALUE.repeat(10));
     }
@@ -277,10 +277,94 @@ class TombstoneReplicationTest {
     long usedBytes = Long.MAX_VALUE - third.disk.getUsableBytes(third.paths.getFirst());
     third.disk.setCapacityBytes(usedBytes + 1_500_000);
     third.isIsolated = false;
+    cluster.runFor(2 * ScriptedCluster.MAX_LAG_MS);
+    assertThat(readKeys(3)).hasSize(10).doesNotContain("later");
+    assertThat(cluster.getPartition().isr()).containsExactly(1, 2);
 
+    third.disk.setCapacityBytes(usedBytes + 10_000_000);
     waitUntilInSync();
 
     assertThat(readKeys(3)).hasSize(10).doesNotContain("0");
+  }
+
+  @Test
+  void keepsADiscardedLogIfItsLeaderHasCompactedSinceItLostASegment() throws IOException {
+    ScriptedBroker first = cluster.getBroker(1);
+    PartitionLog log = first.getReplica(0).getLog();
+    for (String key : List.of("kept", "lost", "deleted")) {
+      log.roll();
+      writeBatch(key + "=1");
+    }
+    cluster.runFor(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
+    third.isIsolated = true;
+    cluster.getBroker(2).losePower();
+    cluster.setTopicConfig("min.insync.replicas", "1");
+    cluster.electLeader(1, 1);
+    writeBatch("deleted");
+    writeBatch("later=1");
+    first.shutDown();
+    first.disk.delete(StockFiles.getPath(log.getDirectory(), 1, ".log"));
+    cluster.start(1);
+    cluster.electLeader(1, 1);
+    expireTombstones(1);
+    third.isIsolated = false;
+    cluster.runFor(2 * ScriptedCluster.MAX_LAG_MS);
+
+    assertThat(readKeys(3)).containsExactly("kept", "later");
+    assertThat(listStrays()).hasSize(1);
+  }
+
+  @Test
+  void keepsAPartialCopyOfAnotherHistoryBeforeItCopiesAgain() throws IOException {
+    restartCopyUnderThrottle();
+    ScriptedBroker second = cluster.getBroker(2);
+    cluster.setTopicConfig("min.insync.replicas", "1");
+    cluster.getBroker(1).losePower();
+    second.losePower();
+    cluster.electLeader(3, 3);
+    writeBatch("other=1");
+    second.disk.erase(second.paths.getFirst());
+    cluster.start(2);
+    cluster.runFor(2 * ScriptedCluster.MAX_LAG_MS);
+    third.isIsolated = true;
+    cluster.electLeader(2, 2);
+    writeBatch("later=1");
+    writeBatch("later=2");
+    expireTombstones(2);
+    third.isIsolated = false;
+    cluster.runFor(2 * ScriptedCluster.MAX_LAG_MS);
+
+    assertThat(readKeys(3)).doesNotContain("second");
+    assertThat(listStrays()).hasSize(2);
+  }
+
+  @Test
+  void keepsNoStrayForAGapAfterItsEndThatStockHasCompacted() throws IOException {
+    ScriptedBroker first = cluster.getBroker(1);
+    PartitionLog log = first.getReplica(0).getLog();
+    writeBatch("kept=1");
+    cluster.runFor(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
+    third.isIsolated = true;
+    cluster.electLeader(1, 1, 2);
+    for (String value : List.of("compacted", "latest")) {
+      log.roll();
+      writeBatch("key=" + value);
+    }
+    StockFiles.stopAsStock(first);
+    for (String suffix : List.of(".log", ".index", ".timeindex")) {
+      first.disk.delete(StockFiles.getPath(log.getDirectory(), 1, suffix));
+    }
+    first.disk.replace(
+        first.paths.getFirst().resolve("cleaner-offset-checkpoint"),
+        "0\n1\n%s 0 3\n".formatted(ScriptedCluster.TOPIC).getBytes(StandardCharsets.UTF_8));
+    StockFiles.convertDirectory(first);
+    cluster.start(1);
+    cluster.electLeader(1, 1, 2);
+    third.isIsolated = false;
+    waitUntilInSync();
+
+    assertThat(third.readLog()).containsExactly("1", "latest");
+    assertThat(listStrays()).isEmpty();
   }
 
   @Test

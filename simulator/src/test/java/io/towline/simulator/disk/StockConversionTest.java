@@ -90,6 +90,21 @@ class StockConversionTest {
   }
 
   @Test
+  void keepsTheCommittedBatchesAfterAnInvalidOneAsAStray() throws IOException {
+    createDirectory(0);
+    writeText(DATA.resolve("replication-offset-checkpoint"), "0\n1\nevents 0 3\n");
+    writeSegment(0, ".log", 0, 1, 2);
+    int batchBytes = createBatch(0).remaining();
+    disk.flipBit(getPath(0, ".log"), 8L * (2L * batchBytes - 1));
+    try (LogStore store = openStore()) {
+      assertThat(readOffsets(store.getLogs().getFirst())).containsExactly(0L);
+      assertThat(disk.list(DATA)).contains(DATA.resolve("events-0.1-stray"));
+      assertThat(disk.readAll(DATA.resolve("events-0.1-stray/00000000000000000001.tail.log")))
+          .hasSize(2 * batchBytes);
+    }
+  }
+
+  @Test
   void cutsALogAtAGapThatAPowerLossMayHaveCaused() throws IOException {
     createDirectory(1);
     writeSegment(0, ".log", 0, 1);

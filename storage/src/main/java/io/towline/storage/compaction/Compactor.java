@@ -12,6 +12,7 @@ import io.towline.storage.log.LogPolicy;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.log.SegmentRewrite;
 import io.towline.storage.log.TransactionOutcomes;
+import io.towline.storage.segment.FillerSegments;
 import io.towline.storage.segment.Segment;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -244,7 +245,11 @@ public final class Compactor {
       // follower's divergence.
       boolean startsEpoch =
           log.getEpochs().getEpochAt(batch.baseOffset() - 1) != batch.leaderEpoch();
-      boolean keepsHeader = startsEpoch || batch.endOffset() == endOffset;
+      // Without its filler, a replica that has a missing segment would take it for compacted.
+      boolean keepsHeader =
+          startsEpoch
+              || batch.endOffset() == endOffset
+              || FillerSegments.replacesMissingSegment(batch);
       ByteBuffer kept =
           batch.isControl()
               ? markers.filterBatch(batch, keepsHeader)

@@ -9,6 +9,7 @@ import io.towline.storage.batch.Batches;
 import io.towline.storage.batch.EmptyBatches;
 import io.towline.storage.batch.SequenceRun;
 import io.towline.storage.log.BatchCursor;
+import io.towline.storage.segment.FillerSegments;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.io.IOException;
@@ -197,7 +198,7 @@ public final class RecordFilter {
     // Without a producer, the count is a filler's flag.
     int keptCount =
         batch.producerId() < 0
-            ? (int) EmptyBatches.getPrecedingSequenceCount(batch)
+            ? FillerSegments.getCompactedFlag(batch)
             : Math.max(0, precedingCount);
     return keepsHeader || isNeeded ? EmptyBatches.removeRecords(batch, keptCount) : null;
   }

@@ -6,6 +6,7 @@ import io.towline.storage.batch.AbortedTransactions;
 import io.towline.storage.batch.EmptyBatches;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.log.TransactionOutcomes;
+import io.towline.storage.segment.FillerSegments;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -68,7 +69,8 @@ final class CopiedTransactions {
       return batch;
     }
     if (batch.baseOffset() >= obsoleteOffsets.getOrDefault(batch.producerId(), Long.MAX_VALUE)) {
-      return RecordBatch.wrap(EmptyBatches.create(batch.lastOffset(), batch.leaderEpoch()));
+      return RecordBatch.wrap(
+          FillerSegments.createCompactedBatch(batch.lastOffset(), batch.leaderEpoch()));
     }
     return aborted.contains(batch) && !local.aborted().contains(batch)
         ? RecordBatch.wrap(EmptyBatches.removeRecords(batch, 0))

@@ -1,5 +1,6 @@
 package io.towline.storage.recovery;
 
+import io.towline.storage.disk.Disk;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.segment.Segment;
 import java.io.IOException;
@@ -16,11 +17,13 @@ public final class RepairQueue {
   private static final Logger LOG = LoggerFactory.getLogger(RepairQueue.class);
 
   private final Map<Segment, SegmentRepair> repairs = new ConcurrentHashMap<>();
+  private final Disk disk;
   private final Runnable additionListener;
   private final BooleanSupplier isCanceled;
   private volatile Function<PartitionLog, List<RemoteCopy>> copyFinder = _ -> List.of();
 
-  public RepairQueue(Runnable additionListener, BooleanSupplier isCanceled) {
+  public RepairQueue(Disk disk, Runnable additionListener, BooleanSupplier isCanceled) {
+    this.disk = disk;
     this.isCanceled = isCanceled;
     this.additionListener = additionListener;
   }
@@ -30,7 +33,8 @@ public final class RepairQueue {
   }
 
   public void addSegment(PartitionLog log, Segment segment, long offset, IOException failure) {
-    if (repairs.putIfAbsent(segment, new SegmentRepair(log, segment, offset, isCanceled)) == null) {
+    if (repairs.putIfAbsent(segment, new SegmentRepair(disk, log, segment, offset, isCanceled))
+        == null) {
       LOG.warn(
           "Repairing {}: the read at offset={} failed: {}",
           segment.getPath(),

@@ -18,7 +18,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Collects what a recovery cannot use in a stray directory, which it creates at the first file. */
-final class Salvage {
+public final class Salvage {
   private static final Logger LOG = LoggerFactory.getLogger(Salvage.class);
 
   private final Disk disk;
@@ -26,7 +26,7 @@ final class Salvage {
   private @Nullable Path stray;
 
   /** Names the stray directory after {@code source}. */
-  Salvage(Disk disk, Path source) {
+  public Salvage(Disk disk, Path source) {
     this.disk = disk;
     this.source = source;
   }
@@ -44,9 +44,17 @@ final class Salvage {
         disk.rename(path, target);
         disk.syncDirectory(Disk.getParent(target));
       } else {
-        copyFile(path, segment.getSizeBytes(), "%020d.tail.log".formatted(segment.getEndOffset()));
+        saveTail(segment);
       }
     }
+  }
+
+  /** Saves the bytes of the file of {@code segment} that follow its valid batches. */
+  public void saveTail(Segment segment) throws IOException {
+    copyFile(
+        segment.getPath(),
+        segment.getSizeBytes(),
+        "%020d.tail.log".formatted(segment.getEndOffset()));
   }
 
   /** Saves batches from the write-ahead log in the format of a segment. */
@@ -85,7 +93,7 @@ final class Salvage {
   private Path createPath(String name) throws IOException {
     if (stray == null) {
       stray = DirectoryNames.createStray(disk, source);
-      LOG.warn("Keeping the part of {} that cannot be recovered in {}", source, stray);
+      LOG.error("Keeping the part of {} that cannot be recovered in {}", source, stray);
     }
     return stray.resolve(name);
   }

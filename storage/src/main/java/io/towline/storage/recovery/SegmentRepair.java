@@ -4,15 +4,17 @@ import static java.util.Objects.requireNonNull;
 
 import io.towline.protocol.MalformedInputException;
 import io.towline.protocol.record.RecordBatch;
-import io.towline.storage.batch.EmptyBatches;
 import io.towline.storage.compaction.RecordFilter;
+import io.towline.storage.disk.Disk;
 import io.towline.storage.log.CompactionProgress;
 import io.towline.storage.log.Log;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.log.SegmentRewrite;
+import io.towline.storage.segment.FillerSegments;
 import io.towline.storage.segment.Segment;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,6 +34,7 @@ import org.slf4j.LoggerFactory;
 final class SegmentRepair {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentRepair.class);
 
+  private final Disk disk;
   private final PartitionLog log;
   private final Segment segment;
   private final BooleanSupplier isCanceled;
@@ -48,10 +51,19 @@ final class SegmentRepair {
 
   private boolean hasLoggedFailure;
 
+  /** Whether the running attempt has read the filler of lost records. */
+  private boolean hasReadFiller;
+
   /** Consecutive batches that {@code source} has supplied. */
   private record CopiedRange(RemoteCopy source, List<RecordBatch> batches) {}
 
-  SegmentRepair(PartitionLog log, Segment segment, long damagedOffset, BooleanSupplier isCanceled) {
+  SegmentRepair(
+      Disk disk,
+      PartitionLog log,
+      Segment segment,
+      long damagedOffset,
+      BooleanSupplier isCanceled) {
+    this.disk = disk;
     this.isCanceled = isCanceled;
     this.log = log;
     this.segment = segment;
@@ -85,7 +97,7 @@ final class SegmentRepair {
       log.setCompaction(CompactionProgress.NONE);
     }
     for (Segment earlier : segments.subList(0, segments.indexOf(segment) + 1)) {
-      var repair = new SegmentRepair(log, earlier, earlier.getBaseOffset(), isCanceled);
+      var repair = new SegmentRepair(disk, log, earlier, earlier.getBaseOffset(), isCanceled);
       repair.compactedCopy = source;
       if (!repair.rewriteSegment(List.of(source))) {
         return false;
@@ -106,6 +118,7 @@ final class SegmentRepair {
     log.flushSegments();
     readOffset = segment.getBaseOffset();
     batches.clear();
+    hasReadFiller = false;
     boolean isRepaired =
         rewrite.replaceSegments(() -> isCanceled.getAsBoolean() ? null : readNextBatch(copies));
     if (isRepaired) {
@@ -123,9 +136,14 @@ final class SegmentRepair {
     return readLocal(damagedOffset) == null;
   }
 
-  private @Nullable ByteBuffer readNextBatch(List<RemoteCopy> copies) {
+  private @Nullable ByteBuffer readNextBatch(List<RemoteCopy> copies) throws IOException {
     long endOffset = getSegmentEndOffset();
     if (readOffset >= endOffset) {
+      if (hasReadFiller) {
+        // The old file may have the only copy of the records that the filler replaces.
+        Path path = segment.getPath();
+        new Salvage(disk, log.getDirectory()).copyFile(path, 0, path.getFileName().toString());
+      }
       return null;
     }
     if (batches.isEmpty()) {
@@ -141,10 +159,12 @@ final class SegmentRepair {
     if (batch == null || batch.baseOffset() < readOffset) {
       return null;
     }
+    hasReadFiller |= FillerSegments.replacesLostRecords(batch);
     if (batch.baseOffset() >= endOffset) {
       // The copy's compaction has removed the rest, but a segment must end where the next begins.
       readOffset = endOffset;
-      return EmptyBatches.create(endOffset - 1, log.getEpochs().getEpochAt(endOffset - 1));
+      return FillerSegments.createCompactedBatch(
+          endOffset - 1, log.getEpochs().getEpochAt(endOffset - 1));
     }
     readOffset = batch.endOffset();
     return batch.toBuffer();

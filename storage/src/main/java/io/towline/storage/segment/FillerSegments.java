@@ -28,6 +28,12 @@ public final class FillerSegments {
   /** Like {@link #NO_MARKERS_FLAG}, for offsets that stock's compaction has emptied. */
   private static final int COMPACTED_FLAG = 2;
 
+  /**
+   * Marks a missing segment whose markers are unknown. Release 0.2.0 wrote no flag, whatever had
+   * caused the gap.
+   */
+  private static final int UNKNOWN_MARKERS_FLAG = 3;
+
   private FillerSegments() {}
 
   /** Like {@link #writeFiller}, for a gap that stock's compaction has left. */
@@ -37,19 +43,36 @@ public final class FillerSegments {
     return writeSegment(disk, previous, createCompactedBatch(endOffset - 1, epoch));
   }
 
-  static ByteBuffer createCompactedBatch(long offset, int epoch) {
-    return EmptyBatches.removeRecords(
-        RecordBatch.wrap(EmptyBatches.create(offset, epoch)), COMPACTED_FLAG);
+  public static ByteBuffer createCompactedBatch(long offset, int epoch) {
+    return createBatch(offset, epoch, COMPACTED_FLAG);
+  }
+
+  private static ByteBuffer createBatch(long offset, int epoch, int flag) {
+    return EmptyBatches.removeRecords(RecordBatch.wrap(EmptyBatches.create(offset, epoch)), flag);
+  }
+
+  /** Returns the flag of {@code batch}, which has no producer, once compaction has emptied it. */
+  public static int getCompactedFlag(RecordBatch batch) {
+    return batch.recordCount() > 0 && batch.maxTimestamp() < 0
+        ? COMPACTED_FLAG
+        : (int) EmptyBatches.getPrecedingSequenceCount(batch);
   }
 
   /** Returns whether {@code batch} was added to a log in place of records that the log lacks. */
   public static boolean isFiller(RecordBatch batch) {
-    return batch.maxTimestamp() < 0 && (batch.recordCount() == 0 || batch.isControl());
+    return batch.maxTimestamp() < 0
+        && (batch.isControl() || (batch.recordCount() == 0 && batch.producerId() < 0));
   }
 
   /** Returns whether {@code batch} is a filler for which no compaction is known as the cause. */
   public static boolean replacesLostRecords(RecordBatch batch) {
     return isFiller(batch) && EmptyBatches.getPrecedingSequenceCount(batch) != COMPACTED_FLAG;
+  }
+
+  /** Returns whether {@code batch} is a filler whose cause is known to be a missing segment. */
+  public static boolean replacesMissingSegment(RecordBatch batch) {
+    return replacesLostRecords(batch)
+        && (batch.isControl() || EmptyBatches.getPrecedingSequenceCount(batch) > 0);
   }
 
   /**
@@ -68,11 +91,8 @@ public final class FillerSegments {
     LongToIntFunction validEpochs = offset -> Math.max(0, epochs.applyAsInt(offset));
     var writer = new WireWriter();
     if (markers == null || markers.isEmpty()) {
-      ByteBuffer batch = EmptyBatches.create(endOffset - 1, validEpochs.applyAsInt(endOffset - 1));
-      writer.writeRaw(
-          markers == null
-              ? batch
-              : EmptyBatches.removeRecords(RecordBatch.wrap(batch), NO_MARKERS_FLAG));
+      int flag = markers == null ? UNKNOWN_MARKERS_FLAG : NO_MARKERS_FLAG;
+      writer.writeRaw(createBatch(endOffset - 1, validEpochs.applyAsInt(endOffset - 1), flag));
     } else {
       assignOffsets(markers, previous.getEndOffset(), endOffset, validEpochs)
           .forEach(marker -> writer.writeRaw(marker.toBuffer()));
@@ -94,7 +114,8 @@ public final class FillerSegments {
 
   /** Returns whether {@code batch}, the only one of its filler, may replace unknown markers. */
   public static boolean mayLackMarkers(RecordBatch batch) {
-    return EmptyBatches.getPrecedingSequenceCount(batch) == 0;
+    long flag = EmptyBatches.getPrecedingSequenceCount(batch);
+    return flag == 0 || flag == UNKNOWN_MARKERS_FLAG;
   }
 
   /**

@@ -155,7 +155,8 @@ public final class StockDirectory {
         partition.scanSegments(
             startOffset,
             wasShutDown ? Long.MAX_VALUE : recoveryPoints.getOrDefault(name, 0L),
-            compactedOffsets.getOrDefault(name, 0L));
+            compactedOffsets.getOrDefault(name, 0L),
+            highWatermarks.getOrDefault(name, 0L));
     if (trustsDerivedFiles && partition.convertProducers(extent)) {
       snapshotCount.increment();
     }

@@ -9,6 +9,7 @@ import io.towline.storage.log.Log;
 import io.towline.storage.log.StateFile;
 import io.towline.storage.log.StateSnapshot;
 import io.towline.storage.recovery.MissingSegments;
+import io.towline.storage.recovery.Salvage;
 import io.towline.storage.segment.DirectoryNames;
 import io.towline.storage.segment.EpochStarts;
 import io.towline.storage.segment.FillerSegments;
@@ -172,7 +173,8 @@ record StockPartition(Disk disk, Path directory) {
    * @param recoveryPoint the offset below which stock has synced the log
    * @param compactedOffset stock has compacted the segments that start below this offset
    */
-  Revision scanSegments(long checkpointedStartOffset, long recoveryPoint, long compactedOffset)
+  Revision scanSegments(
+      long checkpointedStartOffset, long recoveryPoint, long compactedOffset, long highWatermark)
       throws IOException {
     NavigableMap<Long, Path> replaced = listFiles(".log.deleted");
     var loader = new LogLoader(disk, directory, true, 0);
@@ -220,7 +222,11 @@ record StockPartition(Disk disk, Path directory) {
       isRewritten |= EpochStarts.insertBatches(disk, segment, epochs);
     }
     if (isRewritten) {
-      return scanSegments(checkpointedStartOffset, recoveryPoint, compactedOffset);
+      return scanSegments(checkpointedStartOffset, recoveryPoint, compactedOffset, highWatermark);
+    }
+    if (isCut && last.getEndOffset() < highWatermark) {
+      // Valid, committed batches can follow the invalid one.
+      new Salvage(disk, directory).saveTail(last);
     }
     if (isCut) {
       moveToStray(listFiles(".log").tailMap(last.getBaseOffset(), false));
@@ -285,7 +291,7 @@ record StockPartition(Disk disk, Path directory) {
   private void moveToStray(NavigableMap<Long, Path> segments) throws IOException {
     if (!segments.isEmpty()) {
       Path stray = DirectoryNames.createStray(disk, directory);
-      LOG.warn(
+      LOG.error(
           "Moving the segments from offset={} to {}: a crash has removed records before them",
           segments.firstKey(),
           stray);

@@ -118,7 +118,7 @@ public final class LogStore implements Closeable {
     damage = List.copyOf(recovery.getDamage());
     recoveredBrokerEpoch = recovery.getBrokerEpoch();
     workers = new StoreWorkers(this, config);
-    repairs = new RepairQueue(workers::signalRepairer, workers::isStopping);
+    repairs = new RepairQueue(files.getDisk(), workers::signalRepairer, workers::isStopping);
     var walStart = new WalPosition(new SecureRandom().nextLong(), recovery.getNextSequence(), 0);
     wal =
         new WriteAheadLog(

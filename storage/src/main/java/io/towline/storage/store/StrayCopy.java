@@ -66,7 +66,7 @@ public final class StrayCopy {
     return reason == null;
   }
 
-  /** Whether this temporary copy was omitted, because it could have filled the volume. */
+  /** Whether this temporary copy was not written, because it could have filled the volume. */
   public boolean lacksSpace() {
     return lacksSpace;
   }
@@ -99,11 +99,6 @@ public final class StrayCopy {
     long usableBytes = disk.getUsableBytes(Disk.getParent(log.getDirectory()));
     // Half of the free space stays for the other logs.
     if (isTemporary() && reservedBytes + sizeBytes > usableBytes / 2) {
-      LOG.error(
-          "{} is copied again without a stray of its {} bytes: its volume has only {} bytes free",
-          log.getDirectory(),
-          sizeBytes,
-          usableBytes);
       lacksSpace = true;
       return;
     }

@@ -7,6 +7,7 @@ import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordBatchBuilder;
 import io.towline.protocol.record.TransactionMarker;
 import io.towline.storage.batch.AbortedTransactions;
+import io.towline.storage.batch.EmptyBatches;
 import io.towline.storage.log.LogPolicy;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.log.TestLogs;
@@ -197,6 +198,20 @@ class SegmentRepairTest {
     store.repairSegments();
     assertThat(TestLogs.readRecords(log)).isEqualTo(compacted).hasSize(3).contains("0:a=committed");
     assertThat(TestLogs.readBatches(log)).noneMatch(RecordBatch::isTransactional);
+  }
+
+  @Test
+  void keepsTheSegmentAsAStrayIfTheCopyHasLostItsRecords() throws IOException {
+    peer.restartAt(0);
+    peer.append(EmptyBatches.create(2 * BATCH_COUNT - 1, EPOCH));
+    reopenWithDamage(100 * batchBytes + 500);
+    byte[] damaged = Files.readAllBytes(getSegmentPath());
+    assertReadFails(200);
+    store.setCopyFinder(_ -> List.of(createCopy(peer)));
+    store.repairSegments();
+
+    assertThat(root.resolve("data/events-0.1-stray/00000000000000000000.log"))
+        .hasBinaryContent(damaged);
   }
 
   private static PartitionLog writeLog(LogStore owner, String topic, int epoch) {
