@@ -5,14 +5,15 @@
   was then elected from the ELR, and the record was truncated.
 - **Cause:** Stock applies partitions before configs. The guard of [R-2](bug-R-2-raised-minimum-isr.md) covered only AlterPartition, not
   the changes that the controller makes itself.
-- **Fix:** `PartitionChange.isCommitBlocked` decides for every change whether a replica outside the ISR may be eligible or complete. None
-  may if the resulting leader is stock, and no heartbeat of it has passed the last change of that topic's minimum, or the activation.
-- **Test:** `MinIsrChangeTest.stockLeaderWithAnEarlierMinimumLeavesNoOtherReplicaElectable` and `...Complete`
-- **Cost:** For one heartbeat interval after such a change or a controller failover, a replica that leaves a stock leader's ISR does not
-  become eligible. If that leader fails too, the partition waits for it.
+- **First fix:** No replica outside the ISR was eligible or complete if the resulting leader was stock, and no heartbeat of it had passed the
+  last change of that topic's minimum, or the activation (`PartitionChange.isCommitBlocked`).
+- **Regression:** An independent check found that a stock successor then elects that leader even with an empty disk.
+- **Fix:** Such a broker does not lead beside eligible replicas. Another member is elected, or none until its next heartbeat, so nothing
+  commits and the ELR keeps its members. The first fix remains for topics that allow unclean elections.
+- **Test:** `MinIsrChangeTest.stockBrokerLeadsBelowTheMinimumOnlyOnceItHasAppliedIt`, `.followerThatLeavesAStockLeaderJustAfterAFailoverStaysEligible`,
+  `.eligibleStockBrokerIsElectedOnlyOnceItHasAppliedTheMinimum`, `.minimumOfAnotherTopicKeepsAStockLeadersFollowerEligible`
+- **Cost:** A stock broker's partition that falls below its minimum within a heartbeat interval of such a change or a controller failover has
+  no leader until that heartbeat. If a stock controller takes over in between, it elects at its next unfencing or periodic election.
+- **Rejected:** Keeping the fenced follower in the ISR until that heartbeat. If the leader then failed, a stock controller would wait for
+  the follower, although the leader is eligible.
 - **Same kind:** A stock broker that is newly elected has the same gap, and the same rule covers it. Release 0.2.0 applies configs first.
-- **Regression:** An independent check found that a change for any topic had this cost, and that a stock successor then elects the leader even
-  with an empty disk. Changes now count for each topic (`.minimumOfAnotherTopicKeepsAStockLeadersFollowerEligible`).
-- **Open:** That loss remains if the follower leaves within one heartbeat interval of a failover, or of a change of the topic's or the default
-  minimum. The controller cannot tell whether the leader then commits alone, and an eligible follower would lose such records without any disk
-  failure. Expected to fail: `KnownElectionBugsTest.followerThatLeavesAStockLeaderJustAfterAFailoverStaysEligible`.

@@ -28,6 +28,7 @@ import io.towline.controller.partition.LeaderElections;
 import io.towline.controller.partition.ListReassignmentsHandler;
 import io.towline.controller.partition.MinIsrChanges;
 import io.towline.controller.partition.PartitionSettings;
+import io.towline.controller.partition.RefusedExpansions;
 import io.towline.controller.suspicion.FailureDetector;
 import io.towline.controller.topic.CreatePartitionsHandler;
 import io.towline.controller.topic.CreateTopicsHandler;
@@ -62,6 +63,7 @@ public final class ControllerCore {
   private final LeaderElections elections;
   private final LogComparisons comparisons;
   private final AutomaticMinIsr automaticMinIsr;
+  private final RefusedExpansions refusedExpansions = new RefusedExpansions();
   private final List<RequestHandler<?, ?>> handlers;
 
   public ControllerCore(
@@ -110,7 +112,7 @@ public final class ControllerCore {
             new CreatePartitionsHandler(quotas),
             new DeleteTopicsHandler(config, quotas),
             new AlterPartitionHandler(
-                electionRules, failureDetector.getPartitions(), minIsrChanges),
+                electionRules, failureDetector.getPartitions(), minIsrChanges, refusedExpansions),
             new AlterReassignmentsHandler(electionRules, automaticMinIsr),
             new ListReassignmentsHandler(),
             new ElectLeadersHandler(electionRules),
@@ -203,6 +205,7 @@ public final class ControllerCore {
             sessions.activate(changes.getImage(), time.monotonicMs());
             fencing.activate(time.monotonicMs());
             minIsrChanges.activate(changes.getImage());
+            refusedExpansions.activate(changes.getImage());
             failureDetector.resetState(time.monotonicMs());
           });
       // The predecessor may have committed an unfencing without the elections that follow it.

@@ -34,10 +34,11 @@ public final class AlterPartitionHandler
   private final ElectionRules rules;
   private final SuspectPartitions suspectPartitions;
   private final MinIsrChanges minIsrChanges;
-  private final RefusedExpansions refusedExpansions = new RefusedExpansions();
+  private final RefusedExpansions refusedExpansions;
 
   public AlterPartitionHandler(
-      ElectionRules rules, SuspectPartitions suspectPartitions, MinIsrChanges minIsrChanges) {
+      ElectionRules rules, SuspectPartitions suspectPartitions, MinIsrChanges minIsrChanges, RefusedExpansions refusedExpansions) {
+    this.refusedExpansions = refusedExpansions;
     this.minIsrChanges = minIsrChanges;
     this.suspectPartitions = suspectPartitions;
     this.rules = rules;
@@ -129,16 +130,18 @@ public final class AlterPartitionHandler
     Broker sender = requireNonNull(image.getBroker(senderId));
     if (error != ErrorCode.NONE) {
       if (leavesDelayedExpansionValid(sender, partition, isr, error)) {
-        refusedExpansions.recordRefusal(image, topicId, index, partition);
+        if (RefusedExpansions.isEnforcedByAllControllers(image)) {
+          refusedExpansions.recordRefusal(image, topicId, index, partition);
+        } else {
+          bumpPartitionEpoch(changes, topic, index, partition);
+        }
       }
       return createError(index, error);
     }
     if (!BrokerIds.containsAll(partition.isr(), isr)
         && refusedExpansions.hasRefusal(topicId, index, partition)) {
       // This may be the delayed copy. A leader that waits for it proposes again in the new epoch.
-      new PartitionChange(rules, changes, topic, index, partition)
-          .setBumpsPartitionEpoch(true)
-          .append(Election.CLEAN);
+      bumpPartitionEpoch(changes, topic, index, partition);
       return createError(index, ErrorCode.INVALID_UPDATE_VERSION);
     }
     // A Towline leader proposes an unchanged ISR to invalidate its unanswered proposals.
@@ -161,6 +164,12 @@ public final class AlterPartitionHandler
         result.isr(),
         result.leaderRecoveryState(),
         result.partitionEpoch());
+  }
+
+  private void bumpPartitionEpoch(ChangeSet changes, Topic topic, int index, Partition partition) {
+    new PartitionChange(rules, changes, topic, index, partition)
+        .setBumpsPartitionEpoch(true)
+        .append(Election.CLEAN);
   }
 
   /** Returns the reason to refuse a valid proposal of {@code isr} for now, or NONE. */

@@ -27,6 +27,7 @@ public final class ElectionRules {
   private final UnverifiedReplicas unverifiedReplicas = new UnverifiedReplicas();
   private final IsrDepartures departures = new IsrDepartures();
   private final Set<Integer> silentBrokerIds = new HashSet<>();
+  private final Set<Integer> deferredLeaderIds = new HashSet<>();
   private ToIntBiFunction<PartitionKey, MetadataView> latestLogFinder =
       (_, _) -> Partition.NO_LEADER;
   private IntFunction<Responsiveness> responsiveness = _ -> Responsiveness.NORMAL;
@@ -97,6 +98,14 @@ public final class ElectionRules {
    */
   Set<Integer> getSilentBrokerIds() {
     return silentBrokerIds;
+  }
+
+  /**
+   * Returns the modifiable set of brokers that an election has skipped because of {@link
+   * #mayUseEarlierMinIsr}.
+   */
+  Set<Integer> getDeferredLeaderIds() {
+    return deferredLeaderIds;
   }
 
   IsrDepartures getDepartures() {

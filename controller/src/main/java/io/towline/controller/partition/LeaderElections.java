@@ -141,7 +141,8 @@ public final class LeaderElections {
 
   /** Runs the elections that have waited for a heartbeat of {@code brokerId}. */
   public void recordHeartbeat(ChangeSet changes, int brokerId) {
-    if (rules.getSilentBrokerIds().remove(brokerId)) {
+    boolean isDeferred = rules.getDeferredLeaderIds().remove(brokerId);
+    if (rules.getSilentBrokerIds().remove(brokerId) || isDeferred) {
       electAfterUnfencing(changes, brokerId);
     }
   }
@@ -193,6 +194,7 @@ public final class LeaderElections {
     rules.getUnverifiedReplicas().clear();
     rules.getDepartures().removeTopics(_ -> true);
     rules.getSilentBrokerIds().clear();
+    rules.getDeferredLeaderIds().clear();
   }
 
   /** Returns a task that elects for the partitions that are leaderless at its first step. */

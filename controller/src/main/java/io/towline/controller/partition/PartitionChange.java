@@ -239,6 +239,10 @@ final class PartitionChange {
     if (!isElrEnabled || !isBelowMinIsr()) {
       return false;
     }
+    return appliesCurrentMinIsr(leader);
+  }
+
+  private boolean appliesCurrentMinIsr(int leader) {
     // A change of the minimum clears both lists, so a member shows that its leader is blocked.
     return !rules.mayUseEarlierMinIsr(image, topic, leader)
         || (leader == current.leader()
@@ -387,6 +391,9 @@ final class PartitionChange {
           ReplicaLists.filter(
               candidates, brokerId -> !silentIds.contains(brokerId) || keepsLeadership(brokerId));
     }
+    if (elr.length > 0 && !allowsAnyReplica(election)) {
+      candidates = deferUnconfirmedCandidates(candidates);
+    }
     int leader;
     int preferredId = preferredLeaderId == NO_BROKER ? replicas[0] : preferredLeaderId;
     if (election == Election.PREFERRED
@@ -406,6 +413,21 @@ final class PartitionChange {
       rules.countElrElection();
     }
     return leader;
+  }
+
+  /**
+   * Returns {@code candidates} without the brokers that might commit under an earlier minimum ISR,
+   * which would end the eligibility of the ELR. Their next heartbeat repeats the election.
+   */
+  private int[] deferUnconfirmedCandidates(int[] candidates) {
+    if (isr.length == 0 && (elr.length == 1 || getMinIsr(replicas, adding) == 1)) {
+      return candidates;
+    }
+    int[] deferredIds =
+        ReplicaLists.filter(
+            candidates, id -> isElectable(id, candidates) && !appliesCurrentMinIsr(id));
+    Arrays.stream(deferredIds).forEach(rules.getDeferredLeaderIds()::add);
+    return ReplicaLists.subtract(candidates, deferredIds);
   }
 
   /** A silent leader may still hold its lease, so it is deposed only if the whole ISR is silent. */

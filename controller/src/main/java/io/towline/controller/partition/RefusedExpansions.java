@@ -1,20 +1,49 @@
 package io.towline.controller.partition;
 
+import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataView;
 import io.towline.metadata.Partition;
+import io.towline.metadata.PartitionEntry;
+import io.towline.node.BuildId;
+import io.towline.node.IncarnationIds;
+import io.towline.node.LeaderHandover;
 import io.towline.protocol.Uuid;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 
 /**
- * The partition epochs in which this process has refused an ISR expansion to a leader that takes
- * the refusal as final. That leader commits without the replica, so a delayed copy of its request
- * must not add it. The entries outlast a term, as the connection of such a copy does.
+ * The partition epochs in which a controller may have refused an ISR expansion to a leader that
+ * takes the refusal as final. That leader commits without the replica, so a delayed copy of its
+ * request must not add it.
  */
-final class RefusedExpansions {
+public final class RefusedExpansions {
   private record Key(Uuid topicId, int index) {}
 
   private final Map<Key, Integer> partitionEpochs = new HashMap<>();
+
+  /** Begins a term as the active controller. A predecessor's refusal has left no record. */
+  public void activate(MetadataView image) {
+    partitionEpochs.clear();
+    for (Broker broker : image.getBrokers()) {
+      if (LeaderHandover.isSupportedBy(broker)) {
+        continue;
+      }
+      for (PartitionEntry entry : image.getPartitionsOfBroker(broker.id())) {
+        Partition partition = entry.partition();
+        if (partition.leader() == broker.id()
+            && partition.isr().length < partition.replicas().length) {
+          recordRefusal(image, entry.topic().id(), entry.index(), partition);
+        }
+      }
+    }
+  }
+
+  /** Returns whether every controller that can succeed this one is known to run {@link #activate}. */
+  static boolean isEnforcedByAllControllers(MetadataView image) {
+    return IncarnationIds.hasOnlyControllersMatching(
+        image.cluster(), id -> IncarnationIds.findBuild(id).equals(Optional.of(BuildId.CURRENT)));
+  }
 
   void recordRefusal(MetadataView image, Uuid topicId, int index, Partition partition) {
     if (partitionEpochs.size() > 2 * image.partitionCount()) {

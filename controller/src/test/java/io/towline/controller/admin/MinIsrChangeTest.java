@@ -10,6 +10,7 @@ import io.towline.node.IncarnationIds;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.admin.IncrementalAlterConfigsRequest;
 import io.towline.protocol.message.admin.UpdateFeaturesRequest;
+import io.towline.protocol.metadata.ConfigRecord;
 import io.towline.protocol.metadata.FeatureLevelRecord;
 import io.towline.protocol.metadata.PartitionChangeRecordBuilder;
 import java.util.List;
@@ -63,8 +64,7 @@ class MinIsrChangeTest {
 
   @ParameterizedTest
   @CsvSource({"2,false", "2,true", "1,false", "1,true"})
-  void stockLeaderWithAnEarlierMinimumLeavesNoOtherReplicaElectable(
-      int fencedId, boolean hasFailover) {
+  void stockBrokerLeadsBelowTheMinimumOnlyOnceItHasAppliedIt(int fencedId, boolean hasFailover) {
     int leaderId = 3 - fencedId;
     setMinIsr(TOPIC, 1);
     controller.killBrokers(3);
@@ -75,22 +75,65 @@ class MinIsrChangeTest {
     }
     controller.call(outdatedHeartbeat);
     controller.killBrokers(fencedId);
-    assertThat(controller.getPartition("a").leader()).isEqualTo(leaderId);
-
-    controller.killBrokers(leaderId);
-    controller.restartBrokerCleanly(fencedId);
+    controller.call(outdatedHeartbeat);
     assertThat(controller.getPartition("a").hasLeader()).isFalse();
-    assertThat(controller.getPartition("a").elr()).containsExactly(leaderId);
+    assertThat(controller.getPartition("a").elr()).containsExactly(fencedId);
+
+    controller.call(controller.beginHeartbeat(leaderId).build());
+    assertThat(controller.getPartition("a").leader()).isEqualTo(leaderId);
+    assertThat(controller.getPartition("a").elr()).containsExactly(fencedId);
   }
 
   @Test
-  void stockLeaderWithAnEarlierMinimumLeavesNoOtherReplicaComplete() {
-    setMinIsr(TOPIC, 3);
-    controller.killBrokers(2, 3);
-    startUnverified(2, 3);
-    controller.killBrokers(1);
+  void followerThatLeavesAStockLeaderJustAfterAFailoverStaysEligible() {
+    controller.killBrokers(3);
+    controller.startNewEpoch();
+    controller.call(controller.beginHeartbeat(1).setCurrentMetadataOffset(0).build());
+    controller.killBrokers(2, 1);
+    controller.startBrokers(1);
 
-    assertThat(controller.compareLogs("a")).isEqualTo(-1);
+    assertThat(controller.getPartition("a").elr()).containsExactly(2);
+  }
+
+  @Test
+  void eligibleStockBrokerIsElectedOnlyOnceItHasAppliedTheMinimum() {
+    controller.killBrokers(3, 2, 1);
+    controller.call(
+        controller
+            .beginRegistration(2)
+            .setPreviousBrokerEpoch(controller.getBroker(2).epoch())
+            .build());
+    var outdatedHeartbeat = controller.beginHeartbeat(2).build();
+    controller.startNewEpoch();
+    assertThat(controller.call(outdatedHeartbeat).isFenced()).isFalse();
+    assertThat(controller.getPartition("a").hasLeader()).isFalse();
+
+    controller.startNewEpoch();
+    controller.call(controller.beginHeartbeat(2).build());
+    assertThat(controller.getPartition("a").leader()).isEqualTo(2);
+    assertThat(controller.getPartition("a").elr()).containsExactly(1);
+  }
+
+  @Test
+  void stockLeaderWithAnEarlierMinimumLeavesNoOtherReplicaElectableIfElectionsMayBeUnclean() {
+    controller.commitRecords(
+        new ConfigRecord(ConfigResource.TOPIC, "a", "unclean.leader.election.enable", "true"));
+    setMinIsr(TOPIC, 3);
+    controller.killBrokers(3);
+
+    assertThat(controller.getPartition("a").leader()).isOne();
+    assertThat(controller.getPartition("a").elr()).isEmpty();
+  }
+
+  @Test
+  void stockLeaderWithAnEarlierMinimumCommitsNothingThatTheCompleteReplicasLack() {
+    setMinIsr(TOPIC, 3);
+    controller.killBrokers(2);
+    assertThat(controller.getPartition("a").hasLeader()).isFalse();
+    controller.killBrokers(3, 1);
+    startUnverified(2, 3);
+
+    assertThat(controller.compareLogs("a")).isEqualTo(2);
   }
 
   @Test

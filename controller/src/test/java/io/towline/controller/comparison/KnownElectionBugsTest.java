@@ -112,19 +112,4 @@ class KnownElectionBugsTest {
     assertThatThrownBy(() -> assertThat(eligibleIds).doesNotContain(2))
         .isInstanceOf(AssertionError.class);
   }
-
-  // journal/bug-R-35-fencing-after-raised-minimum.md
-  @Test
-  void followerThatLeavesAStockLeaderJustAfterAFailoverStaysEligible() {
-    ControllerFixture fixture = new ControllerFixture().startBrokers(1, 2);
-    fixture.createTopic("pair", 1, 2);
-    fixture.startNewEpoch();
-    fixture.call(fixture.beginHeartbeat(1).setCurrentMetadataOffset(0).build());
-    fixture.killBrokers(2);
-    assertThat(fixture.getPartition("pair").isr()).containsExactly(1);
-
-    int[] eligibleIds = fixture.getPartition("pair").elr();
-    assertThatThrownBy(() -> assertThat(eligibleIds).containsExactly(2))
-        .isInstanceOf(AssertionError.class);
-  }
 }

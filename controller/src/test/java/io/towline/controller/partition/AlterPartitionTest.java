@@ -5,14 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.towline.controller.ControllerFixture;
 import io.towline.node.IncarnationIds;
 import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Uuid;
 import io.towline.protocol.message.cluster.AlterPartitionRequest;
 import io.towline.protocol.message.cluster.AlterPartitionRequestBuilder;
 import io.towline.protocol.message.cluster.AlterPartitionResponse;
+import io.towline.protocol.metadata.RegisterControllerRecordBuilder;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AlterPartitionTest {
   private final ControllerFixture controller = new ControllerFixture().startBrokers(1, 2, 3, 4);
@@ -92,16 +96,39 @@ class AlterPartitionTest {
     assertThat(controller.alterIsr(expansion)).isEqualTo(ErrorCode.FENCED_LEADER_EPOCH);
   }
 
-  @Test
-  void refusedExpansionOfAStockLeaderInvalidatesItsDelayedCopy() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusedExpansionOfAStockLeaderInvalidatesItsDelayedCopy(boolean hasOnlyThisBuild) {
+    var random = new SplittableRandom(1);
+    controller.commitRecords(
+        new RegisterControllerRecordBuilder()
+            .setControllerId(1001)
+            .setIncarnationId(
+                hasOnlyThisBuild ? IncarnationIds.generate(random) : Uuid.generate(random))
+            .build());
     controller.alterIsr(controller.buildIsrChange("a", 1, 2));
     AlterPartitionRequest expansion = controller.buildIsrChange("a", 1, 2, 3);
     controller.call(controller.beginHeartbeat(3).setWantFence(true).build());
     assertThat(controller.alterIsr(expansion)).isEqualTo(ErrorCode.INELIGIBLE_REPLICA);
+    // A stock successor accepts the copy unless the partition epoch has risen.
+    assertThat(controller.getPartition("a").partitionEpoch()).isEqualTo(hasOnlyThisBuild ? 1 : 2);
 
-    controller.startNewEpoch();
     controller.call(controller.beginHeartbeat(3).build());
     assertThat(controller.alterIsr(expansion)).isEqualTo(ErrorCode.INVALID_UPDATE_VERSION);
+    assertThat(controller.alterIsr(controller.buildIsrChange("a", 1, 2, 3)))
+        .isEqualTo(ErrorCode.NONE);
+  }
+
+  @Test
+  void refusesADelayedExpansionWhoseRetryAnotherControllerHasRefused() {
+    controller.alterIsr(controller.buildIsrChange("a", 1, 2));
+    AlterPartitionRequest delayed = controller.buildIsrChange("a", 1, 2, 3);
+    controller.call(controller.beginHeartbeat(3).setWantFence(true).build());
+    // Another controller leads meanwhile and refuses the retry, which leaves no record.
+    controller.startNewEpoch();
+    controller.call(controller.beginHeartbeat(3).build());
+
+    assertThat(controller.alterIsr(delayed)).isEqualTo(ErrorCode.INVALID_UPDATE_VERSION);
     assertThat(controller.alterIsr(controller.buildIsrChange("a", 1, 2, 3)))
         .isEqualTo(ErrorCode.NONE);
   }
