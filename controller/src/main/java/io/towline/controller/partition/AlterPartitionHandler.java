@@ -37,7 +37,10 @@ public final class AlterPartitionHandler
   private final RefusedExpansions refusedExpansions;
 
   public AlterPartitionHandler(
-      ElectionRules rules, SuspectPartitions suspectPartitions, MinIsrChanges minIsrChanges, RefusedExpansions refusedExpansions) {
+      ElectionRules rules,
+      SuspectPartitions suspectPartitions,
+      MinIsrChanges minIsrChanges,
+      RefusedExpansions refusedExpansions) {
     this.refusedExpansions = refusedExpansions;
     this.minIsrChanges = minIsrChanges;
     this.suspectPartitions = suspectPartitions;

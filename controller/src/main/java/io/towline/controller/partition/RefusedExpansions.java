@@ -39,7 +39,9 @@ public final class RefusedExpansions {
     }
   }
 
-  /** Returns whether every controller that can succeed this one is known to run {@link #activate}. */
+  /**
+   * Returns whether every controller that can succeed this one is known to run {@link #activate}.
+   */
   static boolean isEnforcedByAllControllers(MetadataView image) {
     return IncarnationIds.hasOnlyControllersMatching(
         image.cluster(), id -> IncarnationIds.findBuild(id).equals(Optional.of(BuildId.CURRENT)));

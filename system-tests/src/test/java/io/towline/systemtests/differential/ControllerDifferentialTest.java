@@ -2,7 +2,6 @@ package io.towline.systemtests.differential;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.towline.controller.partition.ReplicaTargets;
 import io.towline.metadata.Broker;
 import io.towline.metadata.BrokerIds;
 import io.towline.metadata.MetadataChanges;
@@ -13,13 +12,9 @@ import io.towline.metadata.PartitionEntry;
 import io.towline.metadata.Topic;
 import io.towline.metadata.feature.MetadataVersion;
 import io.towline.metadata.log.RecordFraming;
-import io.towline.protocol.ErrorCode;
-import io.towline.protocol.message.admin.AlterConfigsRequest;
+import io.towline.protocol.Response;
 import io.towline.protocol.message.admin.DescribeConfigsRequest;
-import io.towline.protocol.message.admin.IncrementalAlterConfigsRequest;
 import io.towline.protocol.message.cluster.AlterPartitionRequest;
-import io.towline.protocol.message.topic.CreatePartitionsRequest;
-import io.towline.protocol.message.topic.CreateTopicsRequest;
 import io.towline.protocol.message.topic.DeleteTopicsRequest;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.testkit.Distribution;
@@ -42,8 +37,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * After each random request, both controllers have given the same response and hold the same
- * metadata. Stock then replays Towline's files to the same state. {@code -Ddifferential.seed} and
- * {@code -Ddifferential.steps} select other and longer runs.
+ * metadata, except for the intended differences, which are asserted. Stock then replays Towline's
+ * files to the same state. {@code -Ddifferential.seed} and {@code -Ddifferential.steps} select
+ * other and longer runs.
  */
 class ControllerDifferentialTest {
   private static final long SEED = Long.getLong("differential.seed", 1);
@@ -78,6 +74,9 @@ class ControllerDifferentialTest {
   }
 
   private final List<String> responseDifferences = new ArrayList<>();
+  private final AppliedMinIsrs appliedMinIsrs = new AppliedMinIsrs();
+  private final ProposalDifferences proposalDifferences = new ProposalDifferences(appliedMinIsrs);
+  private final MinIsrDifferences minIsrDifferences = new MinIsrDifferences(appliedMinIsrs);
 
   @ParameterizedTest
   @ValueSource(ints = {7, 14, 21, 33})
@@ -114,16 +113,6 @@ class ControllerDifferentialTest {
       ControllerUnderTest towline)
       throws IOException {
     Call call = generator.apply(new RequestChoices(seed, stock));
-    if (call.request() instanceof AlterPartitionRequest proposal
-        && ReplicaTargets.isActive(stock.getImage(), proposal.brokerId())) {
-      // Towline shrinks an ISR below its minimum only for a leader that has applied that minimum.
-      compareStep(
-          step,
-          choices -> BrokerRequests.reportProgress(choices, proposal.brokerId()),
-          seed,
-          stock,
-          towline);
-    }
     MetadataImage before = stock.getImage();
     if (call.request() instanceof DescribeConfigsRequest) {
       stock.waitUntilPublished();
@@ -132,41 +121,36 @@ class ControllerDifferentialTest {
     String description =
         "step %d, version %d, user %s: %s"
             .formatted(step, call.version(), call.user(), stock.formatValue(call.request()));
-    String expected = stock.execute(call);
-    String actual = towline.execute(generator.apply(new RequestChoices(seed, towline)));
-    if ((call.request() instanceof CreateTopicsRequest
-            || call.request() instanceof CreatePartitionsRequest)
-        && before.getBrokers().stream()
-            .noneMatch(broker -> broker.isActive() && !ReplicaTargets.isFullyCordoned(broker))) {
-      // Towline's error is retriable while no broker can lead a new partition.
-      actual =
-          actual.replaceAll(
-              "errorCode=%d\\b".formatted(ErrorCode.NOT_ENOUGH_REPLICAS.code()),
-              "errorCode=%d".formatted(ErrorCode.INVALID_REPLICATION_FACTOR.code()));
+    if (call.request() instanceof AlterPartitionRequest) {
+      // The registered controllers decide whether a refusal raises the partition epoch.
+      towline.waitUntilRegistered();
     }
+    Response stockResponse = stock.execute(call);
+    String actual =
+        towline.formatValue(towline.execute(generator.apply(new RequestChoices(seed, towline))));
+    var compared =
+        new ComparedStep(call, before, stock.getImage(), towline.getImage(), stockResponse);
+    appliedMinIsrs.recordStep(compared);
+    PlacementDifferences.checkStep(compared);
+    proposalDifferences.checkStep(compared);
+    minIsrDifferences.checkStep(compared);
+    String expected = stock.formatValue(compared.expectedResponse);
     if (!actual.equals(expected)) {
       responseDifferences.add(
-          "%n%s%n  stock:   %s%n  Towline: %s".formatted(description, expected, actual));
+          "%n%s%n  expected: %s%n  Towline:  %s".formatted(description, expected, actual));
     }
-    if (call.request() instanceof IncrementalAlterConfigsRequest
-        || call.request() instanceof AlterConfigsRequest) {
-      for (Call clearing : MinIsrDifferences.listElrClearingCalls(before, stock.getImage())) {
-        assertThat(towline.execute(clearing)).isEqualTo(stock.execute(clearing));
-      }
-      deleteTopics(MinIsrDifferences.listRestoredTopics(before, stock.getImage()), stock, towline);
-    }
-    if (call.request() instanceof AlterPartitionRequest request
-        && expected.contains("errorCode=" + ErrorCode.INELIGIBLE_REPLICA.code())) {
-      checkRefusedProposal(request.topics().getFirst(), stock, towline);
-    }
-    assertThat(towline.printState())
+    List<String> stockState = stock.printState(compared::hasDifference);
+    List<String> towlineState = towline.printState(compared::hasDifference);
+    assertThat(towlineState)
         .withFailMessage(() ->
             "%s%nafter %s%nwith %s"
                 .formatted(
-                    describeDifference(stock.printState(), towline.printState()),
-                    description,
-                    responseDifferences))
-        .isEqualTo(stock.printState());
+                    describeDifference(stockState, towlineState), description, responseDifferences))
+        .isEqualTo(stockState);
+    if (!compared.listDifferingTopics().isEmpty()) {
+      // No request aligns the partition epochs again.
+      compareStep(step, _ -> createDeletion(compared.listDifferingTopics()), 0, stock, towline);
+    }
     // Stock forgets a broker's reported offset at every record about it, which delays shutdowns.
     for (int brokerId : new MetadataChanges(before, stock.getImage()).getChangedBrokerIds()) {
       Broker broker = stock.getImage().getBroker(brokerId);
@@ -179,10 +163,6 @@ class ControllerDifferentialTest {
             towline);
       }
     }
-    if (!before.configs().equals(stock.getImage().configs())
-        || !before.features().equals(stock.getImage().features())) {
-      reportAllProgress(step, stock, towline);
-    }
     if (!before.acls().equals(stock.getImage().acls())
         || !before.credentials().equals(stock.getImage().credentials())) {
       stock.waitUntilPublished();
@@ -190,49 +170,8 @@ class ControllerDifferentialTest {
     }
   }
 
-  /** After a refused expansion, only Towline refuses the next one in that partition epoch. */
-  private static void checkRefusedProposal(
-      AlterPartitionRequest.Topic proposals, ControllerUnderTest stock, ControllerUnderTest towline)
-      throws IOException {
-    AlterPartitionRequest.Partition proposal = proposals.partitions().getFirst();
-    Topic topic = stock.getImage().getTopic(proposals.topicId());
-    Partition expected = topic.requirePartition(proposal.partitionIndex());
-    if (!BrokerIds.containsAll(expected.isr(), proposal.newIsr())) {
-      Partition actual =
-          towline.getImage().getTopic(topic.name()).requirePartition(proposal.partitionIndex());
-      assertThat(actual.partitionEpoch()).isEqualTo(expected.partitionEpoch());
-      assertThat(actual.leaderEpoch()).isEqualTo(expected.leaderEpoch());
-      assertThat(actual.isr()).isEqualTo(expected.isr());
-      deleteTopics(List.of(topic.name()), stock, towline);
-    }
-  }
-
-  private static void deleteTopics(
-      List<String> names, ControllerUnderTest stock, ControllerUnderTest towline)
-      throws IOException {
-    for (String name : names) {
-      Call deletion = createDeletion(name);
-      assertThat(towline.execute(deletion)).isEqualTo(stock.execute(deletion));
-    }
-  }
-
-  private static Call createDeletion(String topicName) {
-    return new Call(new DeleteTopicsRequest(List.of(), List.of(topicName), 60_000), 5, null);
-  }
-
-  /** Towline adds to the ELR only under a leader that has applied the current minimum ISRs. */
-  private void reportAllProgress(int step, ControllerUnderTest stock, ControllerUnderTest towline)
-      throws IOException {
-    for (Broker broker : stock.getImage().getBrokers()) {
-      if (broker.isActive() && stock.getImage().features().isElrEnabled()) {
-        compareStep(
-            step,
-            choices -> BrokerRequests.reportProgress(choices, broker.id()),
-            0,
-            stock,
-            towline);
-      }
-    }
+  private static Call createDeletion(List<String> topicNames) {
+    return new Call(new DeleteTopicsRequest(List.of(), topicNames, 60_000), 5, null);
   }
 
   /**
@@ -246,11 +185,8 @@ class ControllerDifferentialTest {
       if (topic
           .partitions()
           .streamValues()
-          .anyMatch(partition ->
-              leadsToDocumentedDifference(partition)
-                  || MinIsrDifferences.hasDifferentCap(
-                      stock.getImage(), topic.name(), partition))) {
-        compareStep(step, _ -> createDeletion(topic.name()), 0, stock, towline);
+          .anyMatch(ControllerDifferentialTest::leadsToDocumentedDifference)) {
+        compareStep(step, _ -> createDeletion(List.of(topic.name())), 0, stock, towline);
       }
     }
     var changes = new MetadataChanges(before, stock.getImage());
@@ -289,7 +225,8 @@ class ControllerDifferentialTest {
     }
     stock.restart(Distribution.STOCK_4_4);
     towline.restart(Distribution.TOWLINE);
-    reportAllProgress(step, stock, towline);
+    appliedMinIsrs.recordFailover(stock.getImage());
+    proposalDifferences.recordFailover(stock.getImage());
     for (int count = 0; count < 2 * RequestChoices.BROKER_COUNT; count++) {
       compareStep(step, BrokerRequests::register, random.nextLong(), stock, towline);
     }

@@ -25,6 +25,7 @@ import io.towline.protocol.message.cluster.BrokerHeartbeatRequest;
 import io.towline.protocol.message.cluster.BrokerHeartbeatResponse;
 import io.towline.protocol.message.common.EnvelopeResponse;
 import io.towline.protocol.metadata.MetadataRecord;
+import io.towline.protocol.metadata.PartitionRecord;
 import io.towline.protocol.metadata.RegisterControllerRecord;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.testkit.Cluster;
@@ -44,6 +45,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 
 /** A quorum of one controller, a connection to it, and the replay of its log file. */
 final class ControllerUnderTest implements AutoCloseable {
@@ -111,8 +113,8 @@ final class ControllerUnderTest implements AutoCloseable {
     return shutDownBrokerIds.contains(brokerId);
   }
 
-  /** Sends {@code call}, catches up with the log, and returns the response as canonical text. */
-  String execute(Call call) throws IOException {
+  /** Sends {@code call}, catches up with the log, and returns the response. */
+  Response execute(Call call) throws IOException {
     Response response =
         call.user() == null
             ? connection.send(call.request(), call.version())
@@ -124,20 +126,38 @@ final class ControllerUnderTest implements AutoCloseable {
       shutDownBrokerIds.add(((BrokerHeartbeatRequest) call.request()).brokerId());
     }
     readLog();
-    return formatValue(response);
+    return response;
   }
 
   String formatValue(Object value) {
     return CanonicalText.createMasking(topicNames).print(value);
   }
 
-  /** Returns the state without this controller's registration, which holds its own port. */
-  List<String> printState() {
+  /**
+   * Returns the state without this controller's registration, which holds its own port.
+   *
+   * @param isOmitted selects further partitions to omit, by topic name and index
+   */
+  List<String> printState(BiPredicate<String, Integer> isOmitted) {
     List<MetadataRecord> records = new ArrayList<>(ImageRecords.list(image));
     records.removeIf(record ->
         record instanceof RegisterControllerRecord controller
             && controller.controllerId() == node.getId());
+    records.removeIf(record ->
+        record instanceof PartitionRecord partition
+            && isOmitted.test(topicNames.get(partition.topicId()), partition.partitionId()));
     return CanonicalText.createMasking(topicNames).printEach(records);
+  }
+
+  /** Waits for this controller's registration, if the metadata version has such records. */
+  void waitUntilRegistered() {
+    cluster.waitUntil(
+        "the controller's registration",
+        () -> {
+          readLog();
+          return !image.metadataVersion().supportsControllerRegistration()
+              || image.cluster().controllers().get(node.getId()) != null;
+        });
   }
 
   /**

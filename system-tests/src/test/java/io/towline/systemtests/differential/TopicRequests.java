@@ -113,9 +113,6 @@ final class TopicRequests {
     Partition current = choices.image.getPartition(choices.getTopicId(name), index);
     // A new target during a reassignment is a documented difference, so only cancellation follows.
     boolean cancels = (current != null && current.isReassigning()) || choices.isOneIn(10);
-    if (current != null && MinIsrDifferences.lacksOriginalCopies(choices.image, name, current)) {
-      return listReassignments(choices);
-    }
     var partition =
         new AlterPartitionReassignmentsRequest.Partition(
             index, cancels ? null : choices.pickReplicas(choices.pick(1, 2, 3, 3, 4)));
