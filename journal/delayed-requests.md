@@ -70,5 +70,5 @@ any reset. The broker's inputs are equal for as long as the network likes, and t
 execution needs the commit applied within the client's timeout: after a refusal kafkajs drops the seek, and a repetition would arrive on a
 connection that looks the same. The second needs it dropped. A longer hold only moves the bound, and delays every live client by as much.
 
-Expected to fail: `KnownCoordinatorBugsTest.discardsAHeldCommitWhoseFinIsLate`. The simulator's producers use `transaction.version` 2 and a
-connection for each request, so no seed exercises these rules.
+Expected to fail: `KnownCoordinatorBugsTest.discardsAHeldCommitWhoseFinIsLate`. The simulator's scenario `shared-epochs` exercises
+the refusals of producers' requests and of markers, but no hold.

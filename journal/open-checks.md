@@ -6,7 +6,6 @@ The `leads-*.md` files have the verdicts on the other suspicions.
 |---|---|---|
 | U-13 | A live quorum leader was replaced once at 1.2 million partitions, and cold brokers left ISRs for up to 49 s | Not attempted |
 | C-2 | The ["Nul character"](cluster-simulation.md) failure, and one failure of `./build verify` on 2 cores | Not reproduced |
-| C-8 | No simulator seed has delayed requests on a shared connection | Not attempted |
 | | Consumer groups stall for 30 to 70 s under repeated broker restarts, also at 58f03511 | Seen by two independent tests of clients; not compared with stock |
 | | Static KIP-848 members got UNRELEASED_INSTANCE_ID after a broker's pause | Seen once |
 | | librdkafka's transactions hang after broker restarts | In one trace the client never sent TxnOffsetCommit; stock stalled once too |

@@ -33,13 +33,15 @@ public final class SimulatorCommand implements Callable<Integer> {
               new ClusterScenario(),
               "compaction",
               ClusterScenario.createWithCompaction(),
+              "shared-epochs",
+              ClusterScenario.createWithSharedEpochs(),
               "transactions",
               ClusterScenario.createWithTransactions()));
   private static final double MS_PER_HOUR = 3_600_000;
 
   @Option(
       names = "--scenario",
-      description = "What to simulate: quorum, disk-loss, cluster, compaction or transactions.")
+      description = "What to simulate: quorum, disk-loss, cluster, compaction, transactions or shared-epochs.")
   private String scenarioName = "quorum";
 
   @Option(names = "--first-seed", description = "The first seed.")

@@ -38,19 +38,31 @@ import java.util.random.RandomGenerator;
 public final class ClusterScenario implements Scenario {
   private static final int PROGRESS_TIMEOUT_MS = 120_000;
 
+  /** Outlasts the other faults, so that requests are also delayed in a healthy cluster. */
+  private static final int DELAY_PERIOD_MS = 15_000;
+
   /** Enough that records which were in flight when the faults stopped do not count as recovery. */
   private static final int MIN_RECOVERY_RECORD_COUNT = 5;
 
+  private enum Variant {
+    PLAIN,
+    TRANSACTIONS,
+    SHARED_EPOCHS,
+    COMPACTION
+  }
+
   private final boolean hasTransactions;
+  private final boolean sharesEpochs;
   private final boolean hasCompaction;
 
   public ClusterScenario() {
-    this(false, false);
+    this(Variant.PLAIN);
   }
 
-  private ClusterScenario(boolean hasTransactions, boolean hasCompaction) {
-    this.hasCompaction = hasCompaction;
-    this.hasTransactions = hasTransactions;
+  private ClusterScenario(Variant variant) {
+    hasCompaction = variant == Variant.COMPACTION;
+    sharesEpochs = variant == Variant.SHARED_EPOCHS;
+    hasTransactions = sharesEpochs || variant == Variant.TRANSACTIONS;
   }
 
   /**
@@ -58,12 +70,20 @@ public final class ClusterScenario implements Scenario {
    * all end.
    */
   public static ClusterScenario createWithTransactions() {
-    return new ClusterScenario(true, false);
+    return new ClusterScenario(Variant.TRANSACTIONS);
+  }
+
+  /**
+   * As {@link #createWithTransactions}, but each producer keeps its connections and its epoch, and
+   * its requests are delayed beyond their retries.
+   */
+  public static ClusterScenario createWithSharedEpochs() {
+    return new ClusterScenario(Variant.SHARED_EPOCHS);
   }
 
   /** Adds a compacted topic, a second log directory and slow moves to it, and loses no disks. */
   public static ClusterScenario createWithCompaction() {
-    return new ClusterScenario(false, true);
+    return new ClusterScenario(Variant.COMPACTION);
   }
 
   @Override
@@ -134,7 +154,7 @@ public final class ClusterScenario implements Scenario {
     waitUntil(cluster, "every compacted replica is in sync", table::isReplicated);
   }
 
-  private static TransactionClients startTransactions(SimulatedCluster cluster) {
+  private TransactionClients startTransactions(SimulatedCluster cluster) {
     List<CreateTopicsRequest.Topic> topics =
         TransactionClients.TOPIC_NAMES.stream()
             .map(name ->
@@ -150,8 +170,11 @@ public final class ClusterScenario implements Scenario {
         "the topics of transactions exist",
         () ->
             cluster.getHistory().getLatestImage().getTopic(TransactionClients.TOPIC_NAME) != null);
-    var transactions = new TransactionClients(cluster);
+    var transactions = new TransactionClients(cluster, sharesEpochs);
     transactions.start();
+    if (sharesEpochs) {
+      TransactionDelays.start(cluster, cluster.getScheduler().getNowMs() + DELAY_PERIOD_MS);
+    }
     return transactions;
   }
 

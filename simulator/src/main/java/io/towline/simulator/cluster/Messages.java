@@ -18,16 +18,22 @@ final class Messages {
   private Messages() {}
 
   static <R extends Response> Request<R> copyRequest(Request<R> request) {
+    return copyRequest(request, Api.forRequest(request).maxVersion());
+  }
+
+  static <R extends Response> Request<R> copyRequest(Request<R> request, short version) {
     Api<Request<R>, R> api = Api.forRequest(request);
-    return api.requestCodec()
-        .decode(api.requestCodec().encode(request, api.maxVersion()), api.maxVersion());
+    return api.requestCodec().decode(api.requestCodec().encode(request, version), version);
+  }
+
+  static <R extends Response> R copyResponse(Request<R> request, Response response) {
+    return copyResponse(request, response, Api.forRequest(request).maxVersion());
   }
 
   @SuppressWarnings("unchecked") // A server answers a request with its response type.
-  static <R extends Response> R copyResponse(Request<R> request, Response response) {
+  static <R extends Response> R copyResponse(Request<R> request, Response response, short version) {
     Api<Request<R>, R> api = Api.forRequest(request);
-    return api.responseCodec()
-        .decode(api.responseCodec().encode((R) response, api.maxVersion()), api.maxVersion());
+    return api.responseCodec().decode(api.responseCodec().encode((R) response, version), version);
   }
 
   static <R extends Response> ByteBuffer encodeRequestFrame(Request<R> request) {

@@ -1,5 +1,6 @@
 package io.towline.simulator.cluster;
 
+import io.towline.simulator.engine.Connection;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.broker.partition.PartitionId;
@@ -41,8 +42,9 @@ final class SimulatedCluster {
   /** Short, because the simulated network loses messages that TCP would retransmit. */
   static final int ATTEMPT_TIMEOUT_MS = 700;
 
+  static final int CLIENT_TIMEOUT_MS = 1_200;
+
   private static final int CLIENT_MACHINE_ID = 1_000;
-  private static final int CLIENT_TIMEOUT_MS = 1_200;
 
   private final Scheduler scheduler;
   private final UncaughtFailures failures;
@@ -181,11 +183,13 @@ final class SimulatedCluster {
 
   <R extends Response> void sendRequest(
       QuorumNode node, Request<R> request, int timeoutMs, Consumer<@Nullable R> responseListener) {
-    var sender =
-        new SimulatedSender(
-            quorum.getNetwork().connect(client, node.getMachine().getHostName()), Runnable::run);
+    var sender = new SimulatedSender(connectClient(node), Runnable::run);
     Futures.handleResult(
         sender.send(request, timeoutMs), (response, _) -> responseListener.accept(response));
+  }
+
+  Connection connectClient(QuorumNode node) {
+    return quorum.getNetwork().connect(client, node.getMachine().getHostName());
   }
 
   /** Runs until {@code condition} holds, and checks each leader's log after every step. */

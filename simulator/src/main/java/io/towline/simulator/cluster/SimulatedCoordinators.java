@@ -1,5 +1,6 @@
 package io.towline.simulator.cluster;
 
+import io.towline.protocol.message.transaction.AddOffsetsToTxnRequest;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.util.DefaultAttributeMap;
@@ -35,6 +36,7 @@ import java.util.function.Consumer;
 final class SimulatedCoordinators implements ApiRegistry {
   private final ProcessThread thread;
   private final Map<Class<?>, Consumer<Call>> handlers = new HashMap<>();
+  private final Map<Object, SocketConnection> connectionsBySocket = new HashMap<>();
 
   /** Requests wait on {@code thread}, whose first task must call {@link #startCoordinators}. */
   SimulatedCoordinators(ReplicaHost host, ProcessThread thread) {
@@ -43,6 +45,7 @@ final class SimulatedCoordinators implements ApiRegistry {
         List.of(
             InitProducerIdRequest.class,
             AddPartitionsToTxnRequest.class,
+            AddOffsetsToTxnRequest.class,
             EndTxnRequest.class,
             WriteTxnMarkersRequest.class,
             TxnOffsetCommitRequest.class,
@@ -94,6 +97,6 @@ final class SimulatedCoordinators implements ApiRegistry {
                 new SimulatedExchange<>(
                     requestType.cast(call.getRequest()),
                     call,
-                    new SingleRequestConnection(thread.getNowMs(), new DefaultAttributeMap()))));
+                    connectionsBySocket.computeIfAbsent(call.getSocket(), _ -> new SocketConnection(call.getOpenTimeMs(), new DefaultAttributeMap())))));
   }
 }

@@ -29,7 +29,7 @@ record SimulatedExchange<Q extends Request<R>, R extends Response>(
 
   @Override
   public int correlationId() {
-    return 0;
+    return call.getCorrelationId();
   }
 
   @Override

@@ -1,5 +1,8 @@
 package io.towline.simulator.cluster;
 
+import io.towline.simulator.quorum.QuorumNode;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.broker.partition.PartitionId;
@@ -32,6 +35,12 @@ import java.util.stream.IntStream;
 
 /** Transactional producers, and readers of their committed records and stable offsets. */
 final class TransactionClients {
+  /** Sends one client's requests. The response is null after a connection failure. */
+  interface Transport {
+    <R extends Response> void sendRequest(
+        QuorumNode node, Request<R> request, Consumer<@Nullable R> responseListener);
+  }
+
   static final String TOPIC_NAME = "ledger";
   static final List<String> TOPIC_NAMES =
       List.of(TOPIC_NAME, TransactionCoordinator.TOPIC, GroupCoordinator.TOPIC);
@@ -47,6 +56,7 @@ final class TransactionClients {
   private final Scheduler scheduler;
   private final TransactionHistory history = new TransactionHistory();
   private final Uuid topicId;
+  private final boolean sharesEpochs;
 
   /** The results of the readers that have finished after the last producer. */
   private final Map<String, Long> finalOffsets = new TreeMap<>();
@@ -55,7 +65,9 @@ final class TransactionClients {
   private int runningProducerCount;
   private boolean isStopped;
 
-  TransactionClients(SimulatedCluster cluster) {
+  /** With {@code sharesEpochs}, the producers use the protocol of {@code transaction.version} 1. */
+  TransactionClients(SimulatedCluster cluster, boolean sharesEpochs) {
+    this.sharesEpochs = sharesEpochs;
     this.cluster = cluster;
     scheduler = cluster.getScheduler();
     topicId = requireNonNull(cluster.getHistory().getLatestImage().getTopic(TOPIC_NAME)).id();
@@ -96,13 +108,18 @@ final class TransactionClients {
     return topicId;
   }
 
+  boolean sharesEpochs() {
+    return sharesEpochs;
+  }
+
   void countEvent(String name) {
     scheduler.countEvent(name);
   }
 
   TransactionalProducer startProducer(String transactionalId) {
     runningProducerCount++;
-    var producer = new TransactionalProducer(this, transactionalId, scheduler.getRandom());
+    Transport transport = sharesEpochs ? new SharedEpochConnections(cluster) : cluster::sendRequest;
+    var producer = new TransactionalProducer(this, transport, transactionalId, scheduler.getRandom());
     producer.start();
     return producer;
   }
@@ -112,12 +129,14 @@ final class TransactionClients {
   }
 
   <R extends Response> void callCoordinator(
+      Transport transport,
       String topicName,
       String key,
       Request<R> request,
       Function<R, Short> errorReader,
       BiConsumer<R, ErrorCode> callback) {
     callLeader(
+        transport,
         topicName,
         Coordinator.getPartitionIndex(key, PARTITION_COUNT),
         request,
@@ -127,6 +146,7 @@ final class TransactionClients {
 
   /** Repeats {@code request} until its error is not retriable. */
   <R extends Response> void callLeader(
+      Transport transport,
       String topicName,
       int index,
       Request<R> request,
@@ -138,7 +158,7 @@ final class TransactionClients {
     scheduler.scheduleMs(
         scheduler.getRandom().nextInt(MAX_STEP_DELAY_MS),
         () ->
-            cluster.sendRequest(
+            transport.sendRequest(
                 cluster.pickLeader(id),
                 request,
                 response -> {
@@ -148,7 +168,7 @@ final class TransactionClients {
                           : ErrorCode.forCode(errorReader.apply(response));
                   scheduler.trace(() -> "%s: %s".formatted(request, response));
                   if (error.isRetriable()) {
-                    callLeader(topicName, index, request, errorReader, callback);
+                    callLeader(transport, topicName, index, request, errorReader, callback);
                   } else {
                     callback.accept(requireNonNull(response), error);
                   }
@@ -169,6 +189,7 @@ final class TransactionClients {
             .setTopics(List.of(new FetchRequest.Topic("", topicId, List.of(position))))
             .build();
     callLeader(
+        cluster::sendRequest,
         TOPIC_NAME,
         index,
         request,
@@ -210,6 +231,7 @@ final class TransactionClients {
             TOPIC_NAME,
             List.of(new ListOffsetsRequest.Partition(index, -1, ListOffsetsRequest.LATEST)));
     callLeader(
+        cluster::sendRequest,
         TOPIC_NAME,
         index,
         new ListOffsetsRequest(-1, (byte) 0, List.of(topic), 0),
@@ -230,6 +252,7 @@ final class TransactionClients {
         new OffsetFetchRequest.Group(
             groupId, null, -1, List.of(new OffsetFetchRequest.Topic("", topicId, new int[] {0})));
     callCoordinator(
+        cluster::sendRequest,
         GroupCoordinator.TOPIC,
         groupId,
         new OffsetFetchRequestBuilder().setGroups(List.of(group)).setRequireStable(true).build(),

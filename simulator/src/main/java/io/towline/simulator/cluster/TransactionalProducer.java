@@ -1,5 +1,9 @@
 package io.towline.simulator.cluster;
 
+import io.towline.protocol.message.transaction.AddOffsetsToTxnRequest;
+import io.towline.protocol.message.transaction.AddOffsetsToTxnResponse;
+import io.towline.protocol.message.transaction.AddPartitionsToTxnRequest;
+import java.util.Arrays;
 import io.towline.coordinator.GroupCoordinator;
 import io.towline.coordinator.transaction.TransactionCoordinator;
 import io.towline.protocol.ErrorCode;
@@ -28,14 +32,17 @@ final class TransactionalProducer {
   private static final int PRODUCE_TIMEOUT_MS = 800;
 
   private final TransactionClients clients;
+  private final TransactionClients.Transport transport;
   private final String transactionalId;
   private final RandomGenerator random;
+  private final int[] nextSequences = new int[TransactionClients.PARTITION_COUNT];
   private long producerId = -1;
   private short epoch;
   private @Nullable TransactionalProducer successor;
 
   TransactionalProducer(
-      TransactionClients clients, String transactionalId, RandomGenerator random) {
+      TransactionClients clients, TransactionClients.Transport transport, String transactionalId, RandomGenerator random) {
+    this.transport = transport;
     this.clients = clients;
     this.transactionalId = transactionalId;
     this.random = random;
@@ -43,6 +50,7 @@ final class TransactionalProducer {
 
   void start() {
     clients.callCoordinator(
+        transport,
         TransactionCoordinator.TOPIC,
         transactionalId,
         new InitProducerIdRequest(transactionalId, random.nextInt(500, 8_000), -1, (short) -1),
@@ -82,14 +90,48 @@ final class TransactionalProducer {
       startSuccessor();
     }
     if (writtenCount == transaction.partitions.size()) {
-      commitOffset(transaction);
+      addOffsets(() -> commitOffset(transaction));
       return;
     }
     int index = transaction.partitions.get(writtenCount);
+    addPartition(
+        index, () -> sendBatch(transaction, index, () -> writeRecord(transaction, writtenCount + 1)));
+  }
+
+  private void addPartition(int index, Runnable nextStep) {
+    if (!clients.sharesEpochs()) {
+      nextStep.run();
+      return;
+    }
+    var topic = new AddPartitionsToTxnRequest.Topic(TransactionClients.TOPIC_NAME, new int[] {index});
+    clients.callCoordinator(
+        transport,
+        TransactionCoordinator.TOPIC,
+        transactionalId,
+        new AddPartitionsToTxnRequest(List.of(), transactionalId, producerId, epoch, List.of(topic)),
+        response -> response.resultsByTopicV3AndBelow().getFirst().resultsByPartition().getFirst().partitionErrorCode(),
+        continueWith(_ -> nextStep.run()));
+  }
+
+  private void addOffsets(Runnable nextStep) {
+    if (!clients.sharesEpochs()) {
+      nextStep.run();
+      return;
+    }
+    clients.callCoordinator(
+        transport,
+        TransactionCoordinator.TOPIC,
+        transactionalId,
+        new AddOffsetsToTxnRequest(transactionalId, producerId, epoch, transactionalId),
+        AddOffsetsToTxnResponse::errorCode,
+        continueWith(_ -> nextStep.run()));
+  }
+
+  private void sendBatch(Transaction transaction, int index, Runnable nextStep) {
     ByteBuffer batch =
         new RecordBatchBuilder()
             .setTransactional(true)
-            .setProducer(producerId, epoch, 0)
+            .setProducer(producerId, epoch, nextSequences[index]++)
             .append(
                 DataClients.RECORD_TIMESTAMP_MS,
                 null,
@@ -97,24 +139,26 @@ final class TransactionalProducer {
             .build(0, -1);
     var topic =
         new ProduceRequest.Topic(
-            "",
+            TransactionClients.TOPIC_NAME,
             clients.getTopicId(),
             List.of(new ProduceRequest.Partition(index, new Records.Memory(batch))));
     clients.callLeader(
+        transport,
         TransactionClients.TOPIC_NAME,
         index,
         new ProduceRequest(transactionalId, (short) -1, PRODUCE_TIMEOUT_MS, List.of(topic)),
         response -> response.responses().getFirst().partitionResponses().getFirst().errorCode(),
-        continueWith(_ -> writeRecord(transaction, writtenCount + 1)));
+        continueWith(_ -> nextStep.run()));
   }
 
   private void commitOffset(Transaction transaction) {
     var topic =
         new TxnOffsetCommitRequest.Topic(
-            "",
+            TransactionClients.TOPIC_NAME,
             clients.getTopicId(),
             List.of(new TxnOffsetCommitRequest.Partition(0, transaction.number, -1, null)));
     clients.callCoordinator(
+        transport,
         GroupCoordinator.TOPIC,
         transactionalId,
         new TxnOffsetCommitRequest(
@@ -127,6 +171,7 @@ final class TransactionalProducer {
     transaction.isCommitRequested = random.nextInt(4) > 0;
     transaction.isFenced = successor != null && successor.producerId >= 0;
     clients.callCoordinator(
+        transport,
         TransactionCoordinator.TOPIC,
         transactionalId,
         new EndTxnRequest(transactionalId, producerId, epoch, transaction.isCommitRequested),
@@ -138,8 +183,11 @@ final class TransactionalProducer {
           if (transaction.isCommitAcknowledged) {
             clients.getHistory().checkVisible(transaction.number);
           }
-          producerId = response.producerId();
-          epoch = response.producerEpoch();
+          if (!clients.sharesEpochs()) {
+            producerId = response.producerId();
+            epoch = response.producerEpoch();
+            Arrays.fill(nextSequences, 0);
+          }
           beginTransaction();
         }));
   }

@@ -17,6 +17,8 @@ public final class Call {
   final Consumer<OutboundRequest.Failure> onFailure;
   short version;
   int closeCount;
+  int correlationId;
+  long openTimeMs;
   private boolean isAnswered;
   private final CompletableFuture<Void> nextRequest = new CompletableFuture<>();
 
@@ -43,6 +45,16 @@ public final class Call {
 
   public short getVersion() {
     return version;
+  }
+
+  /** Returns the position of this call among all calls of its sender. */
+  public int getCorrelationId() {
+    return correlationId;
+  }
+
+  /** Returns when the server accepted the socket of this call. */
+  public long getOpenTimeMs() {
+    return openTimeMs;
   }
 
   /** Runs {@code listener} if another request arrives before this one is answered. */

@@ -1,5 +1,6 @@
 package io.towline.simulator.engine;
 
+import java.util.function.ToIntFunction;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
 import io.towline.protocol.message.fetch.FetchRequest;
@@ -23,6 +24,8 @@ public final class Connection {
   private boolean isTimerSet;
   @Nullable String clientId;
   private int closeCount;
+  private long openTimeMs;
+  private ToIntFunction<Request<?>> versionLimit = _ -> Short.MAX_VALUE;
 
   Connection(SimulatedNetwork network, SimulatedProcess client, Machine destination) {
     this.network = network;
@@ -32,6 +35,11 @@ public final class Connection {
 
   public void setClientId(String clientId) {
     this.clientId = clientId;
+  }
+
+  /** Sets the client's highest version of each request. */
+  public void setVersionLimit(ToIntFunction<Request<?>> versionLimit) {
+    this.versionLimit = versionLimit;
   }
 
   /** Sends {@code request}. Exactly one callback runs in the client, if that is still alive. */
@@ -84,6 +92,8 @@ public final class Connection {
     if (call != null && client.isAlive()) {
       SimulatedProcess connected = server;
       call.closeCount = closeCount;
+      call.correlationId = client.nextCorrelationId++;
+      call.openTimeMs = openTimeMs;
       network.transmit(
           client.getMachine(), destination, call.getRequest(), () -> receive(call, connected));
       startTimer(call);
@@ -108,9 +118,11 @@ public final class Connection {
     }
     if (connected == null) {
       server = process;
+      openTimeMs = getScheduler().getNowMs();
+      call.openTimeMs = openTimeMs;
       process.getInboundConnections().add(this);
     }
-    call.version = handler.negotiateVersion(call.getRequest());
+    call.version = (short) Math.min(handler.negotiateVersion(call.getRequest()), versionLimit.applyAsInt(call.getRequest()));
     if (call.version < 0) {
       Runnable fail = () -> call.onFailure.accept(OutboundRequest.Failure.UNSUPPORTED_VERSION);
       replyFromKernel(call, () -> complete(call, fail));

@@ -24,6 +24,7 @@ public final class SimulatedProcess {
   private @Nullable Server server;
   private boolean isAlive = true;
   private boolean isPaused;
+  int nextCorrelationId;
 
   SimulatedProcess(Machine machine) {
     this.machine = machine;

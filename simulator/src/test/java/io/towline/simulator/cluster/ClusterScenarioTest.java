@@ -58,6 +58,22 @@ class ClusterScenarioTest {
   }
 
   @Test
+  void keepsTransactionsOfOneEpochAtomicUnderDelayedRequests() {
+    SeedRunner.Report report =
+        SeedRunner.run(ClusterScenario.createWithSharedEpochs(), 0, 60, 4, 1);
+    assertThat(report.failures())
+        .map(failure -> SimulatorCommand.describeFailure("shared-epochs", failure))
+        .isEmpty();
+    assertThat(report.counters())
+        .containsKeys(
+            "transaction committed",
+            "transaction aborted",
+            "EndTxnRequest delayed",
+            "TxnOffsetCommitRequest delayed",
+            "WriteTxnMarkersRequest delayed");
+  }
+
+  @Test
   void keepsDeletedKeysDeletedUnderCompactionMovesAndRandomFaults() {
     SeedRunner.Report report = SeedRunner.run(ClusterScenario.createWithCompaction(), 0, 60, 4, 1);
     assertThat(report.failures())

@@ -1,5 +1,6 @@
 package io.towline.simulator.mutation;
 
+import io.towline.coordinator.shard.RequestOrder;
 import io.towline.coordinator.record.LatestRecords;
 import io.towline.coordinator.transaction.TransactionShard;
 import io.towline.simulator.Scenario;
@@ -41,6 +42,39 @@ class PlantedTransactionBugTest {
           };
       return PlantedBug.findFailure("transactions", scenario, 1_000);
     }
+  }
+
+  /** Searches the seeds whose requests arrive after their retries. */
+  public static final class DelaySearch implements Supplier<String> {
+    @Override
+    public String get() {
+      return PlantedBug.findFailure(
+          "shared-epochs", ClusterScenario.createWithSharedEpochs(), 1_000);
+    }
+  }
+
+  @Test
+  void catchesEveryPlantedBugInTheOrderOfRequests(@TempDir Path directory) throws Exception {
+    List<PlantedBug> bugs =
+        List.of(
+            new PlantedBug(
+                "admit a request from an abandoned connection",
+                "Aborted read:|Atomicity:",
+                new Mutation(
+                    RequestOrder.class, "latestMs != null && minSendTimeMs < latestMs", "false")),
+            new PlantedBug(
+                "admit a request from before the coordinator's election",
+                "Aborted read:|Atomicity:",
+                new Mutation(
+                    RequestOrder.class, "origin.getMinSendTimeMs() < electionTimeMs", "false")),
+            new PlantedBug(
+                "admit every marker",
+                "Aborted read:|Atomicity:",
+                new Mutation(
+                    "io.towline.broker.produce.MarkerHandler",
+                    "arrival == null || marker.endsEarlierEpoch()",
+                    "true")));
+    PlantedBug.assertCaught(bugs, DelaySearch.class, directory);
   }
 
   @Test

@@ -5,11 +5,10 @@ import io.netty.util.AttributeMap;
 import io.towline.network.Connection;
 
 /**
- * The connection of a {@link SimulatedExchange}. It opens when its request arrives, so the
- * coordinators admit every delayed request, and only the producers' epochs protect the
- * transactions.
+ * The server's view of a simulated socket. It always appears open, as if the FIN of a client that
+ * has timed out were delayed too.
  */
-record SingleRequestConnection(long openTimeMs, AttributeMap attributes) implements Connection {
+record SocketConnection(long openTimeMs, AttributeMap attributes) implements Connection {
   @Override
   public long getOpenTimeMs() {
     return openTimeMs;
@@ -52,7 +51,7 @@ record SingleRequestConnection(long openTimeMs, AttributeMap attributes) impleme
 
   @Override
   public void close() {
-    // The only request has already arrived, so there is no later one to discard.
+    throw createSocketError();
   }
 
   private static IllegalStateException createSocketError() {
