@@ -23,6 +23,7 @@ public final class WireConnection implements AutoCloseable {
   private final Socket socket;
   private final DataInputStream input;
   private int correlationId;
+  private String clientId = "testkit";
 
   public WireConnection(Node node) throws IOException {
     this(node.getSocketAddress(), Waits.TIMEOUT, Optional.empty());
@@ -51,11 +52,15 @@ public final class WireConnection implements AutoCloseable {
     }
   }
 
+  public void setClientId(String clientId) {
+    this.clientId = clientId;
+  }
+
   /** Sends {@code request} in {@code version} and returns the response. */
   public <R extends Response> R send(Request<R> request, int version) throws IOException {
     Api<Request<R>, R> api = Api.forRequest(request);
     var writer = new WireWriter();
-    api.writeRequest(writer, (short) version, ++correlationId, "testkit", request);
+    api.writeRequest(writer, (short) version, ++correlationId, clientId, request);
     writeFrame(writer.toBuffer());
     var reader = new WireReader(readFrame());
     ResponseHeader header = api.readResponseHeader(reader, (short) version);

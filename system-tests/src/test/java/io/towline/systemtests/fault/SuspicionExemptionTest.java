@@ -34,7 +34,13 @@ class SuspicionExemptionTest {
             .setProperty("broker.session.timeout.ms", "3600000")
             .start()) {
       try (var kafkajs = new WireConnection(cluster.getNode(101));
-          var kafkaPython = new WireConnection(cluster.getNode(102))) {
+          var kafkaPython = new WireConnection(cluster.getNode(102));
+          var lookalike = new WireConnection(cluster.getNode(103))) {
+        // These producers can send the bytes of kafkajs, but survive a leadership move.
+        for (String clientId : List.of("sarama", "kafka-python-producer-1")) {
+          lookalike.setClientId(clientId);
+          lookalike.send(createKafkajsRequest(), KAFKAJS_PRODUCE_VERSION);
+        }
         kafkajs.send(createKafkajsRequest(), KAFKAJS_PRODUCE_VERSION);
         kafkaPython.send(
             new TxnOffsetCommitRequest("billing", "billing", 1, (short) 0, -1, "", null, List.of()),
