@@ -293,7 +293,7 @@ In CI, `RandomFaultTest` runs one round of the first three commands and divides 
 | One for each broker, without retries | Create and delete its own topics, with one replica and with one on every broker | `TopicCheck` as above. `PlacementCheck` requires the second creation to succeed whenever the first does |
 | One observer for each controller | Fetch the metadata log whenever that controller claims to lead | `QuorumLogCheck` compares leaders, epochs and batch checksums |
 | Stock admin client; one reader for each broker | Create numbered quotas in order; list them | `BrokerViewCheck` requires growing, committed prefixes |
-| Four stock producers, a live and a final consumer | Write and read records and tombstones, with skewed partitions and keys, on a plain topic, a compacted one, and a compacted one with 30 s of retention | `RecordCheck` requires one log for each partition. `CleanupCheck` allows only superseded and expired records to be missing, and no deleted value to return |
+| Four stock producers, a live and a final consumer | Write and read records and tombstones, with skewed partitions and keys, on a plain topic, a compacted one, one with 30 s of retention, and one with both | `RecordCheck` requires one log for each partition. `CleanupCheck` allows only superseded and expired records to be missing, and no deleted value to return |
 | One for each broker, without retries | Ask for every partition's end offset; fetch its latest acknowledged offset | `EndOffsetCheck` requires one leader in each epoch, and offsets that never decrease in the order of the epochs. `StaleReadCheck` allows no end offset below one that a client had seen, and no OFFSET_OUT_OF_RANGE |
 | One idempotent producer for each topic | Send each batch to random brokers, also after its acknowledgement | `RetryCheck` allows no sequence error and no second offset |
 | A classic and a KIP-848 group; one offset reader for each broker; a stock admin client | Commit and fetch offsets; reassign the partitions under load | `RegisterCheck` requires the latest acknowledged value. Each group must read to the end |

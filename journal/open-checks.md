@@ -22,7 +22,5 @@ An independent review of the changed tests found these weaker.
 
 Nobody but their authors has reviewed the acceptance of NOT_ENOUGH_REPLICAS in the simulator's `AdminClients` and `ForwardingClients`, or the change of
 `LeaderElectionTest.shutdownOfTheLastInSyncReplicaKeepsItsBacklog`. `RandomFaultTest` runs no transactions with stock brokers, because of T-36.
-Its run with only stock brokers requires no deletion by retention: three of four runs had none, probably because stock's cleaner merges old
-segments with new ones. A topic without compaction would restore that coverage.
 
 These open bugs have no expected-to-fail test: Q-27 under a stock leader, and kafkajs's failed `commit()` after a coordinator's move (T-33).

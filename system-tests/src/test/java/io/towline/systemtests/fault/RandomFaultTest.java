@@ -73,15 +73,9 @@ class RandomFaultTest {
   @ParameterizedTest
   @EnumSource(names = {"STOCK_BROKERS", "MIXED_BROKERS"})
   void keepsEveryGuaranteeWithStockBrokers(Variant brokers) throws Exception {
-    Report report =
+    verifyReportWithoutTransactions(
         createRun(3, 0, brokers, Variant.NO_TRANSACTIONS)
-            .injectFaults(CRASHES_AND_PARTITIONS, 1, 4);
-
-    verifyCommonChecks(report);
-    // Stock leaders alone often delete no segment of the compacted topic within a run.
-    if (brokers == Variant.MIXED_BROKERS) {
-      requireCounts(report, "records removed by retention");
-    }
+            .injectFaults(CRASHES_AND_PARTITIONS, 1, 4));
   }
 
   @Test
@@ -117,20 +111,17 @@ class RandomFaultTest {
   }
 
   private void verifyReport(Report report) {
-    verifyCommonChecks(report);
-    requireCounts(
-        report,
-        "records removed by retention",
-        "fenced transactions",
-        "transactional records removed by compaction");
+    verifyReportWithoutTransactions(report);
+    requireCounts(report, "fenced transactions", "transactional records removed by compaction");
   }
 
-  private void verifyCommonChecks(Report report) {
+  private void verifyReportWithoutTransactions(Report report) {
     assertThat(report.getViolatedRules()).as("%s%n%s", directory, report).isEmpty();
     requireCounts(
         report,
         "metadata batches compared between leaders",
         "records removed by compaction",
+        "records removed by retention",
         "offset writes",
         "replicas writes");
   }

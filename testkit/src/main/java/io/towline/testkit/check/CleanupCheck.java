@@ -63,6 +63,9 @@ final class CleanupCheck {
     if (isBelowLogStart(offset)) {
       return Optional.of("retention");
     }
+    if (!topic.isCompacted()) {
+      return Optional.empty();
+    }
     if (last != null && last.offset() > offset) {
       return Optional.of("compaction");
     }
@@ -113,7 +116,7 @@ final class CleanupCheck {
 
   /** Compaction can remove a recent record first, and leave a segment of only expired ones. */
   private boolean isSuperseded(Produced record, long offset, long timeMicros) {
-    return produced.stream()
+    return topic.isCompacted() && produced.stream()
         .filter(other -> other.key().equals(record.key()) && other.startMicros() < timeMicros)
         .anyMatch(other -> offsetsByRecord.getOrDefault(new RecordId(other), -1L) > offset);
   }

@@ -10,7 +10,9 @@ public enum DataTopic {
   /** Drops superseded records, and tombstones after {@link #TOMBSTONE_RETENTION}. */
   COMPACTED,
   /** Is compacted, and also drops the segments that are older than {@link #RETENTION}. */
-  EXPIRING;
+  EXPIRING,
+  /** Drops only the segments that are older than {@link #RETENTION}. */
+  RETENTION_ONLY;
 
   public static final Duration RETENTION = Duration.ofSeconds(30);
 
@@ -20,6 +22,14 @@ public enum DataTopic {
   /** Returns the topic of a partition that is named {@code TOPIC-INDEX}. */
   public static DataTopic forPartition(String partition) {
     return valueOf(partition.substring(0, partition.indexOf('-')).toUpperCase(Locale.ROOT));
+  }
+
+  public boolean isCompacted() {
+    return this == COMPACTED || this == EXPIRING;
+  }
+
+  public boolean hasRetention() {
+    return this == EXPIRING || this == RETENTION_ONLY;
   }
 
   public String getTopicName() {

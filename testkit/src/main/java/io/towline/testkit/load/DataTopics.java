@@ -28,6 +28,11 @@ final class DataTopics {
       Stream.of(DataTopic.values()).map(DataTopic::getTopicName).toList();
   static final List<TopicPartition> PARTITIONS =
       Stream.of(DataTopic.values()).flatMap(topic -> listPartitions(topic).stream()).toList();
+  static final List<TopicPartition> EXPIRING_PARTITIONS =
+      Stream.of(DataTopic.values())
+          .filter(DataTopic::hasRetention)
+          .flatMap(topic -> listPartitions(topic).stream())
+          .toList();
 
   private static final String ID_HEADER = "id";
 
@@ -88,7 +93,9 @@ final class DataTopics {
       return Map.of("segment.ms", "20000");
     }
     var configs = new HashMap<String, String>();
-    configs.put("cleanup.policy", topic == DataTopic.EXPIRING ? "compact,delete" : "compact");
+    if (topic.isCompacted()) {
+      configs.put("cleanup.policy", topic.hasRetention() ? "compact,delete" : "compact");
+    }
     configs.put("segment.ms", "3000");
     configs.put("min.cleanable.dirty.ratio", "0.01");
     configs.put("delete.retention.ms", Long.toString(DataTopic.TOMBSTONE_RETENTION.toMillis()));

@@ -1,7 +1,6 @@
 package io.towline.testkit.load;
 
 import io.towline.testkit.Waits;
-import io.towline.testkit.history.DataTopic;
 import io.towline.testkit.history.Event.LogStart;
 import io.towline.testkit.history.HistoryWriter;
 import java.time.Duration;
@@ -15,7 +14,7 @@ import org.apache.kafka.common.TopicPartition;
 final class LogStartReader implements Client {
   private static final Duration INTERVAL = Duration.ofMillis(500);
   private static final Map<TopicPartition, OffsetSpec> QUERY =
-      DataTopics.listPartitions(DataTopic.EXPIRING).stream()
+      DataTopics.EXPIRING_PARTITIONS.stream()
           .collect(Collectors.toMap(partition -> partition, _ -> OffsetSpec.earliest()));
 
   private final HistoryWriter history;

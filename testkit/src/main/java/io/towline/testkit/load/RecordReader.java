@@ -1,7 +1,6 @@
 package io.towline.testkit.load;
 
 import io.towline.testkit.Waits;
-import io.towline.testkit.history.DataTopic;
 import io.towline.testkit.history.HistoryWriter;
 import java.time.Duration;
 import java.util.Map;
@@ -36,7 +35,7 @@ final class RecordReader implements Client {
       DataTopics.recordPoll(name, consumer.poll(POLL_TIMEOUT), history);
     } catch (OffsetOutOfRangeException e) {
       if (e instanceof LogTruncationException
-          || !DataTopics.listPartitions(DataTopic.EXPIRING).containsAll(e.partitions())) {
+          || !DataTopics.EXPIRING_PARTITIONS.containsAll(e.partitions())) {
         throw e;
       }
       // If the position was past the end instead, the check sees records repeat.

@@ -489,6 +489,23 @@ class ReportTest {
   }
 
   @Test
+  void allowsNoCompactionOnATopicWithOnlyRetention() {
+    String partition = "retention_only-0";
+    Produced record = createProduced(partition, 0, 0);
+    Produced successor = createProduced(partition, 1, 1);
+    Consumed read = createConsumed(FINAL, partition, 1, 1);
+    assertValid(record, successor, read, new LogStart(partition, 1, 30 * SECOND));
+    assertThat(findViolations(VALID_EVENTS, record, successor, read))
+        .contains("acknowledged record survives");
+    assertViolation(
+        "retention removes only expired records",
+        record,
+        successor,
+        read,
+        new LogStart(partition, 1, 20 * SECOND));
+  }
+
+  @Test
   void rejectsSecondCopyOfRecordThatWasRetriedAfterItsRetention() {
     Consumed first = createConsumed("tail", EXPIRING, 0, 0);
     Consumed second = createConsumed(FINAL, EXPIRING, 0, 1);
