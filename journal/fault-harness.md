@@ -303,7 +303,9 @@ In CI, `RandomFaultTest` runs one round of the first three commands and divides 
 Any error that is not retriable is a violation, and so are a record whose value has changed and a check that had no events.
 A stock broker may resend a change. It also gives outdated offsets and sequence errors and stores late retries twice, and a stock
 controller may refuse a placement. The report counts such answers without failing, as it does for a node that is not yet upgraded.
-The history must show that a stock node gave the answer or appended the second copy. Lost data always fails. `ReportTest`, `TransactionCheckTest` and `ClientChecksTest` show
+The history must show that a stock node gave the answer, appended the second copy, or refused a sequence while it held the unanswered first copy.
+The last case comes from stock's log: after a restart it knows only each producer's last batch, and the producer resends the others in a new epoch,
+possibly to a Towline leader. Lost data always fails. `ReportTest`, `TransactionCheckTest` and `ClientChecksTest` show
 that each rule fails on a bad history. The load is about 1,000 records and 40 topic operations a second, so this tests correctness, not
 capacity. It changes no clock and flips no bit; the [simulator](../docs/simulator.md) does.
 

@@ -41,7 +41,8 @@ public final class SimulatorCommand implements Callable<Integer> {
 
   @Option(
       names = "--scenario",
-      description = "What to simulate: quorum, disk-loss, cluster, compaction, transactions or shared-epochs.")
+      description =
+          "What to simulate: quorum, disk-loss, cluster, compaction, transactions or shared-epochs.")
   private String scenarioName = "quorum";
 
   @Option(names = "--first-seed", description = "The first seed.")

@@ -224,10 +224,15 @@ public final class Node {
     return getProcess().readOutput();
   }
 
+  /** Returns the output of each stock process of this node. */
+  public Stream<String> readStockLogs() {
+    return stockProcesses.stream().map(ChildProcess::readOutput);
+  }
+
   /** Returns the lines in which any stock process of this node has reported a fault. */
   public List<String> findStockFaults() {
-    return stockProcesses.stream()
-        .flatMap(stock -> stock.readOutput().lines())
+    return readStockLogs()
+        .flatMap(String::lines)
         .filter(STOCK_FAULT.asPredicate())
         .map(line -> "node " + id + ": " + line)
         .toList();

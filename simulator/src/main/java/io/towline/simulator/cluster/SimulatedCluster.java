@@ -1,6 +1,5 @@
 package io.towline.simulator.cluster;
 
-import io.towline.simulator.engine.Connection;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.broker.partition.PartitionId;
@@ -17,6 +16,7 @@ import io.towline.protocol.Request;
 import io.towline.protocol.Response;
 import io.towline.protocol.Uuid;
 import io.towline.raft.RaftListener;
+import io.towline.simulator.engine.Connection;
 import io.towline.simulator.engine.Scheduler;
 import io.towline.simulator.engine.SimulatedProcess;
 import io.towline.simulator.quorum.ClusterSpec;

@@ -1,6 +1,5 @@
 package io.towline.simulator.cluster;
 
-import io.towline.protocol.message.transaction.AddOffsetsToTxnRequest;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.util.DefaultAttributeMap;
@@ -21,6 +20,7 @@ import io.towline.protocol.Request;
 import io.towline.protocol.Response;
 import io.towline.protocol.message.data.InitProducerIdRequest;
 import io.towline.protocol.message.group.OffsetFetchRequest;
+import io.towline.protocol.message.transaction.AddOffsetsToTxnRequest;
 import io.towline.protocol.message.transaction.AddPartitionsToTxnRequest;
 import io.towline.protocol.message.transaction.EndTxnRequest;
 import io.towline.protocol.message.transaction.TxnOffsetCommitRequest;
@@ -97,6 +97,10 @@ final class SimulatedCoordinators implements ApiRegistry {
                 new SimulatedExchange<>(
                     requestType.cast(call.getRequest()),
                     call,
-                    connectionsBySocket.computeIfAbsent(call.getSocket(), _ -> new SocketConnection(call.getOpenTimeMs(), new DefaultAttributeMap())))));
+                    connectionsBySocket.computeIfAbsent(
+                        call.getSocket(),
+                        _ ->
+                            new SocketConnection(
+                                call.getOpenTimeMs(), new DefaultAttributeMap())))));
   }
 }

@@ -1,8 +1,5 @@
 package io.towline.simulator.cluster;
 
-import io.towline.simulator.quorum.QuorumNode;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.broker.partition.PartitionId;
@@ -23,15 +20,18 @@ import io.towline.protocol.message.group.OffsetFetchResponse;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.simulator.check.SafetyViolation;
 import io.towline.simulator.engine.Scheduler;
+import io.towline.simulator.quorum.QuorumNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Transactional producers, and readers of their committed records and stable offsets. */
 final class TransactionClients {
@@ -119,7 +119,8 @@ final class TransactionClients {
   TransactionalProducer startProducer(String transactionalId) {
     runningProducerCount++;
     Transport transport = sharesEpochs ? new SharedEpochConnections(cluster) : cluster::sendRequest;
-    var producer = new TransactionalProducer(this, transport, transactionalId, scheduler.getRandom());
+    var producer =
+        new TransactionalProducer(this, transport, transactionalId, scheduler.getRandom());
     producer.start();
     return producer;
   }

@@ -1,9 +1,5 @@
 package io.towline.simulator.cluster;
 
-import io.towline.protocol.message.transaction.AddOffsetsToTxnRequest;
-import io.towline.protocol.message.transaction.AddOffsetsToTxnResponse;
-import io.towline.protocol.message.transaction.AddPartitionsToTxnRequest;
-import java.util.Arrays;
 import io.towline.coordinator.GroupCoordinator;
 import io.towline.coordinator.transaction.TransactionCoordinator;
 import io.towline.protocol.ErrorCode;
@@ -11,12 +7,16 @@ import io.towline.protocol.Records;
 import io.towline.protocol.message.data.InitProducerIdRequest;
 import io.towline.protocol.message.data.InitProducerIdResponse;
 import io.towline.protocol.message.data.ProduceRequest;
+import io.towline.protocol.message.transaction.AddOffsetsToTxnRequest;
+import io.towline.protocol.message.transaction.AddOffsetsToTxnResponse;
+import io.towline.protocol.message.transaction.AddPartitionsToTxnRequest;
 import io.towline.protocol.message.transaction.EndTxnRequest;
 import io.towline.protocol.message.transaction.EndTxnResponse;
 import io.towline.protocol.message.transaction.TxnOffsetCommitRequest;
 import io.towline.protocol.record.RecordBatchBuilder;
 import io.towline.simulator.cluster.TransactionHistory.Transaction;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -41,7 +41,10 @@ final class TransactionalProducer {
   private @Nullable TransactionalProducer successor;
 
   TransactionalProducer(
-      TransactionClients clients, TransactionClients.Transport transport, String transactionalId, RandomGenerator random) {
+      TransactionClients clients,
+      TransactionClients.Transport transport,
+      String transactionalId,
+      RandomGenerator random) {
     this.transport = transport;
     this.clients = clients;
     this.transactionalId = transactionalId;
@@ -95,7 +98,8 @@ final class TransactionalProducer {
     }
     int index = transaction.partitions.get(writtenCount);
     addPartition(
-        index, () -> sendBatch(transaction, index, () -> writeRecord(transaction, writtenCount + 1)));
+        index,
+        () -> sendBatch(transaction, index, () -> writeRecord(transaction, writtenCount + 1)));
   }
 
   private void addPartition(int index, Runnable nextStep) {
@@ -103,13 +107,21 @@ final class TransactionalProducer {
       nextStep.run();
       return;
     }
-    var topic = new AddPartitionsToTxnRequest.Topic(TransactionClients.TOPIC_NAME, new int[] {index});
+    var topic =
+        new AddPartitionsToTxnRequest.Topic(TransactionClients.TOPIC_NAME, new int[] {index});
     clients.callCoordinator(
         transport,
         TransactionCoordinator.TOPIC,
         transactionalId,
-        new AddPartitionsToTxnRequest(List.of(), transactionalId, producerId, epoch, List.of(topic)),
-        response -> response.resultsByTopicV3AndBelow().getFirst().resultsByPartition().getFirst().partitionErrorCode(),
+        new AddPartitionsToTxnRequest(
+            List.of(), transactionalId, producerId, epoch, List.of(topic)),
+        response ->
+            response
+                .resultsByTopicV3AndBelow()
+                .getFirst()
+                .resultsByPartition()
+                .getFirst()
+                .partitionErrorCode(),
         continueWith(_ -> nextStep.run()));
   }
 

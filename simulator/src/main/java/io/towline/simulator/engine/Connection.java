@@ -1,6 +1,5 @@
 package io.towline.simulator.engine;
 
-import java.util.function.ToIntFunction;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
 import io.towline.protocol.message.fetch.FetchRequest;
@@ -9,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -122,7 +122,11 @@ public final class Connection {
       call.openTimeMs = openTimeMs;
       process.getInboundConnections().add(this);
     }
-    call.version = (short) Math.min(handler.negotiateVersion(call.getRequest()), versionLimit.applyAsInt(call.getRequest()));
+    call.version =
+        (short)
+            Math.min(
+                handler.negotiateVersion(call.getRequest()),
+                versionLimit.applyAsInt(call.getRequest()));
     if (call.version < 0) {
       Runnable fail = () -> call.onFailure.accept(OutboundRequest.Failure.UNSUPPORTED_VERSION);
       replyFromKernel(call, () -> complete(call, fail));

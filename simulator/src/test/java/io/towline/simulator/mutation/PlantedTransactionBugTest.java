@@ -1,7 +1,7 @@
 package io.towline.simulator.mutation;
 
-import io.towline.coordinator.shard.RequestOrder;
 import io.towline.coordinator.record.LatestRecords;
+import io.towline.coordinator.shard.RequestOrder;
 import io.towline.coordinator.transaction.TransactionShard;
 import io.towline.simulator.Scenario;
 import io.towline.simulator.check.SafetyViolation;

@@ -116,9 +116,10 @@ final class CleanupCheck {
 
   /** Compaction can remove a recent record first, and leave a segment of only expired ones. */
   private boolean isSuperseded(Produced record, long offset, long timeMicros) {
-    return topic.isCompacted() && produced.stream()
-        .filter(other -> other.key().equals(record.key()) && other.startMicros() < timeMicros)
-        .anyMatch(other -> offsetsByRecord.getOrDefault(new RecordId(other), -1L) > offset);
+    return topic.isCompacted()
+        && produced.stream()
+            .filter(other -> other.key().equals(record.key()) && other.startMicros() < timeMicros)
+            .anyMatch(other -> offsetsByRecord.getOrDefault(new RecordId(other), -1L) > offset);
   }
 
   private boolean isBelowLogStart(long offset) {

@@ -25,6 +25,7 @@ final class RecordCheck {
   private final NavigableMap<Long, RecordId> recordsByOffset = new TreeMap<>();
   private final Map<RecordId, Long> offsetsByRecord = new HashMap<>();
   private final Map<RecordId, Long> firstOffsetsByRecord = new HashMap<>();
+  private final Map<RecordId, Produced> sentRecords = new HashMap<>();
   private final Set<RecordId> confirmedRecords = new HashSet<>();
 
   /** A stock broker forgets a batch after five later ones, or when retention deletes it. */
@@ -67,10 +68,9 @@ final class RecordCheck {
   }
 
   private void locateRecords() {
-    var sentRecords = new HashSet<RecordId>();
     for (Produced record : partition.produced()) {
       var id = new RecordId(record);
-      sentRecords.add(id);
+      sentRecords.put(id, record);
       if (record.acknowledged()) {
         confirmedRecords.add(id);
       }
@@ -81,7 +81,7 @@ final class RecordCheck {
     }
     for (Consumed record : partition.consumed()) {
       var id = new RecordId(record);
-      if (!sentRecords.contains(id)) {
+      if (!sentRecords.containsKey(id)) {
         report.addViolation("only sent records are read", record);
       }
       // A consumer gets only committed records, so a read confirms as an acknowledgement does.
@@ -107,7 +107,7 @@ final class RecordCheck {
       long firstOffset = firstOffsetsByRecord.getOrDefault(id, offset);
       if (firstOffset < offset) {
         boolean isCausedByStock =
-            origins.isAppendedByStock(partition.name(), offset)
+            isCausedByStock(id, offset)
                 || (resentSequence != null && resentSequence < id.sequence());
         if (isCausedByStock) {
           resentSequencesByProducer.put(id.producerId(), id.sequence());
@@ -119,6 +119,15 @@ final class RecordCheck {
             "also at offset " + firstOffset);
       }
     });
+  }
+
+  private boolean isCausedByStock(RecordId id, long offset) {
+    Produced record = sentRecords.get(id);
+    long firstOffset = firstOffsetsByRecord.getOrDefault(id, offset);
+    return origins.isAppendedByStock(partition.name(), offset)
+        || (record != null
+            && firstOffset < offset
+            && origins.isResentBecauseOfStock(record, firstOffset));
   }
 
   private void checkAbsentRecord(RecordId id, CleanupCheck cleanup) {
@@ -136,7 +145,7 @@ final class RecordCheck {
       Long lastSequence = lastSequences.put(id.producerId(), id.sequence());
       if (lastSequence != null && lastSequence > id.sequence()) {
         report.addWrongAnswer(
-            !origins.isAppendedByStock(partition.name(), offset),
+            !isCausedByStock(id, offset),
             "producer order",
             formatLocation(id, offset),
             "after " + lastSequence);

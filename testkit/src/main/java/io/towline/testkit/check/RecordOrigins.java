@@ -2,10 +2,13 @@ package io.towline.testkit.check;
 
 import io.towline.testkit.history.Event.Consumed;
 import io.towline.testkit.history.Event.EndOffset;
+import io.towline.testkit.history.Event.Produced;
 import io.towline.testkit.history.Event.Setup;
+import io.towline.testkit.history.Event.StockRefusal;
 import io.towline.testkit.history.History;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -22,8 +25,10 @@ final class RecordOrigins {
   private final boolean areAllBrokersStock;
   private final Set<PartitionEpoch> stockEpochs = new HashSet<>();
   private final Map<String, NavigableMap<Long, Integer>> epochsByPartition = new HashMap<>();
+  private final Map<String, List<StockRefusal>> refusalsByPartition;
 
   RecordOrigins(History history) {
+    refusalsByPartition = history.groupEvents(StockRefusal.class, StockRefusal::partition);
     Setup setup = history.getSetup();
     areAllBrokersStock = setup.stockBrokerIds().containsAll(setup.brokerIds());
     for (EndOffset reply : history.selectEvents(EndOffset.class)) {
@@ -47,6 +52,18 @@ final class RecordOrigins {
             && previous.getValue() <= next.getValue()
             && IntStream.rangeClosed(previous.getValue(), next.getValue())
                 .allMatch(epoch -> stockEpochs.contains(new PartitionEpoch(partition, epoch))));
+  }
+
+  /**
+   * Returns whether a stock leader that held {@code record} at {@code offset} refused a sequence
+   * while that record was unanswered. The producer then resends it in a new epoch, to any leader.
+   */
+  boolean isResentBecauseOfStock(Produced record, long offset) {
+    return refusalsByPartition.getOrDefault(record.partition(), List.of()).stream()
+        .anyMatch(refusal ->
+            offset < refusal.endOffset()
+                && record.startMicros() < refusal.timeMicros()
+                && refusal.timeMicros() < record.endMicros());
   }
 
   private NavigableMap<Long, Integer> getOrCreateEpochsByOffset(String partition) {

@@ -118,6 +118,7 @@ public record FaultRun(
               .forEach(task -> executor.execute(() -> runTask(task, history)));
         }
         recorder.finishRecording();
+        cluster.getBrokers().forEach(broker -> StockRefusals.recordRefusals(broker, history));
         cluster.findStockFaults().forEach(line -> history.appendFailure("stock node", line));
       }
       cluster.requireNoCrash();

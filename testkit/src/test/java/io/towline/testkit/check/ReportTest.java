@@ -28,6 +28,7 @@ import io.towline.testkit.history.Event.RegisterWrite;
 import io.towline.testkit.history.Event.SequenceView;
 import io.towline.testkit.history.Event.SequenceWrite;
 import io.towline.testkit.history.Event.Setup;
+import io.towline.testkit.history.Event.StockRefusal;
 import io.towline.testkit.history.Event.TopicAction;
 import io.towline.testkit.history.Event.TopicOperation;
 import io.towline.testkit.history.Event.Upgrade;
@@ -237,6 +238,25 @@ class ReportTest {
                 createFinalRecord(0, 2, 4),
                 createLeaderReply(105, 4)))
         .containsExactly(rule);
+  }
+
+  @Test
+  void attributesDuplicateToAStockRefusalOnlyWhileItsStoredRecordWasUnanswered() {
+    var events = new ArrayList<>(VALID_EVENTS);
+    events.addAll(
+        List.of(
+            new Produced(PLAIN, 0, 1, "key", false, true, 2, 10, 30),
+            createFinalRecord(1, 1, 3),
+            createFinalRecord(1, 2, 4)));
+    assertThat(findViolations(events, new StockRefusal(PLAIN, 2, 20))).isEmpty();
+    assertThat(
+            List.of(
+                new StockRefusal(PLAIN, 1, 20),
+                new StockRefusal(PLAIN, 2, 5),
+                new StockRefusal(PLAIN, 2, 35),
+                new StockRefusal(COMPACTED, 2, 20)))
+        .allSatisfy(refusal ->
+            assertThat(findViolations(events, refusal)).containsExactly("one offset per record"));
   }
 
   @Test
