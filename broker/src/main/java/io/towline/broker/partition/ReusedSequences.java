@@ -1,8 +1,10 @@
 package io.towline.broker.partition;
 
-import io.towline.protocol.MalformedInputException;
+import java.util.Arrays;
+import io.towline.protocol.record.RecordDigests;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.ApiException;
 import io.towline.protocol.record.RecordBatch;
-import io.towline.protocol.record.RecordCursor;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 
@@ -14,9 +16,6 @@ public final class ReusedSequences {
   /** The offset that stands for no batch. */
   public static final long NO_OFFSET = -1;
 
-  /** Bounds the memory of a comparison. Batches that expand to more count as equal. */
-  private static final int MAX_DECOMPRESSED_BYTES = 4 << 20;
-
   private ReusedSequences() {}
 
   /** Returns the offset of the producer's last batch if {@code batch} starts at its sequence. */
@@ -27,24 +26,38 @@ public final class ReusedSequences {
     });
   }
 
-  /** Whether {@code batch} is a later one than that at {@code offset}. It may read the disk. */
+  /**
+   * Whether {@code batch} is a later one than that at {@code offset}, and not its retry. It may read
+   * the disk.
+   *
+   * @throws ApiException if a confirmation could lose its records, and an append duplicate them
+   */
   public static boolean hasNewRecords(PartitionReplica replica, long offset, RecordBatch batch)
       throws IOException {
     ByteBuffer bytes = replica.getLog().read(offset, Long.MAX_VALUE, 1, true);
-    if (!bytes.hasRemaining()) {
-      return false;
+    RecordBatch stored = bytes.hasRemaining() ? RecordBatch.wrap(bytes) : null;
+    if (stored == null
+        || stored.baseOffset() != offset
+        || stored.recordCount() != stored.lastOffsetDelta() + 1) {
+      throw createRefusal(batch, offset, "has been deleted or compacted");
     }
-    try {
-      RecordBatch stored = RecordBatch.wrap(bytes);
-      // Compaction can remove records, and an earlier timestamp indicates a delayed request.
-      return stored.baseOffset() == offset
-          && stored.recordCount() == stored.lastOffsetDelta() + 1
-          && !stored.hasDeleteHorizon()
-          && stored.baseTimestamp() <= batch.baseTimestamp()
-          && (followsTransaction(replica, stored, batch) || !haveEqualPrefix(stored, batch));
-    } catch (MalformedInputException _) {
-      return false;
+    // A delete horizon replaces the base timestamp.
+    boolean isLater = !stored.hasDeleteHorizon() && stored.baseTimestamp() <= batch.baseTimestamp();
+    if (haveEqualPrefix(stored, batch)) {
+      return isLater && followsTransaction(replica, stored, batch);
     }
+    if (!isLater) {
+      // A delayed request has an earlier timestamp, but so can an application's new records.
+      throw createRefusal(batch, offset, "has other records and may be later");
+    }
+    return true;
+  }
+
+  private static ApiException createRefusal(RecordBatch batch, long offset, String reason) {
+    return new ApiException(
+        ErrorCode.UNKNOWN_SERVER_ERROR,
+        "The batch may already be stored: producer %d has written sequence %d at offset %d, and that batch %s"
+            .formatted(batch.producerId(), batch.baseSequence(), offset, reason));
   }
 
   /**
@@ -68,14 +81,9 @@ public final class ReusedSequences {
    * Sarama retries with more or fewer records.
    */
   private static boolean haveEqualPrefix(RecordBatch first, RecordBatch second) {
-    RecordCursor firstCursor = first.openCursor(MAX_DECOMPRESSED_BYTES);
-    RecordCursor secondCursor = second.openCursor(MAX_DECOMPRESSED_BYTES);
-    while (firstCursor.next() && secondCursor.next()) {
-      if (firstCursor.keySize() != secondCursor.keySize()
-          || !firstCursor.sliceContent().equals(secondCursor.sliceContent())) {
-        return false;
-      }
-    }
-    return true;
+    int recordCount = Math.min(first.recordCount(), second.recordCount());
+    return Arrays.equals(
+        RecordDigests.computeDigest(first, recordCount),
+        RecordDigests.computeDigest(second, recordCount));
   }
 }

@@ -1,5 +1,6 @@
 package io.towline.broker.produce;
 
+import io.towline.protocol.MalformedInputException;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.broker.partition.AppendRequest;
@@ -245,7 +246,7 @@ public final class ProduceHandler {
         }
       }
 
-      /** Confirming other records as a retry would lose them, and refusing them stops kafkajs. */
+      /** Confirming other records as a retry would lose them, and refusing them can stop kafkajs. */
       void startOnceCompared() {
         PartitionReplica replica = target;
         RecordBatch batch = validBatch;
@@ -269,7 +270,10 @@ public final class ProduceHandler {
                 if (ReusedSequences.hasNewRecords(replica, offset, batch)) {
                   reusedBatchOffset = offset;
                 }
-              } catch (IOException _) {
+              } catch (ApiException e) {
+                executor.execute(() -> refuse(e));
+                return;
+              } catch (IOException | MalformedInputException _) {
                 validationFailure = new ApiException(ErrorCode.KAFKA_STORAGE_ERROR);
               }
               // After a new election, the comparison may describe another log.

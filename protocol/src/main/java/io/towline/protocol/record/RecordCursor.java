@@ -135,12 +135,6 @@ public final class RecordCursor {
     return value;
   }
 
-  /** Returns the record's bytes after its key size: the key, the value and the headers. */
-  public ByteBuffer sliceContent() {
-    int index = keyIndex + Math.min(0, keySize);
-    return Objects.requireNonNull(sliceField(index, (int) getPosition() - index));
-  }
-
   /** Returns the decompressed size of the records up to and including the current one. */
   public long getPosition() {
     return loadedBytes - reader.remaining();

@@ -1,8 +1,11 @@
 package io.towline.simulator.dataplane;
 
+import org.junit.jupiter.params.provider.EnumSource;
+import java.util.function.IntFunction;
+import io.towline.protocol.record.RecordBatch;
+import io.towline.protocol.record.Compression;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.record.RecordBatchBuilder;
@@ -87,23 +90,37 @@ class RestartedSequenceTest {
     cluster.getBroker(2).isClientKafkajs = true;
     assertThat(cluster.writeAndCommit(createBatch(1, 2, "other"))).isEqualTo(2);
     assertThat(cluster.writeAndCommit(createBatch(1, 3, "other"))).as("its retry").isEqualTo(2);
-    cluster.writeAndCommit(createBatch(1, 1, "delayed"));
+    assertThat(produce(createBatch(1, 1, "delayed or new")))
+        .isEqualTo(ErrorCode.UNKNOWN_SERVER_ERROR);
     cluster.writeAndCommit(createBatch(2, 4, "next"));
     assertThat(cluster.getBroker(3).readLog())
         .containsExactly("first", "unanswered", "other", "next");
   }
 
-  /** Expected to fail: journal/bug-T-37-kafkajs-reused-sequence.md. */
   @Test
-  void storesOtherRecordsOfKafkajsAfterADeletedBatch() throws IOException {
+  void refusesTheSequenceOfADeletedBatchOfKafkajs() {
     cluster.getBroker(1).isClientKafkajs = true;
     cluster.writeAndCommit(createBatch(0, 0, "first"));
     cluster.writeAndCommit(createBatch(1, 1, "unanswered"));
     cluster.getBroker(1).getReplica(0).deleteRecords(2);
     cluster.runFor(ScriptedCluster.EXCHANGE_MS);
-    long offset = cluster.writeAndCommit(createBatch(1, 2, "other"));
+    assertThat(produce(createBatch(1, 2, "other"))).isEqualTo(ErrorCode.UNKNOWN_SERVER_ERROR);
+  }
 
-    assertThatThrownBy(() -> assertThat(offset).isEqualTo(2)).isInstanceOf(AssertionError.class);
+  @ParameterizedTest
+  @EnumSource(Compression.class)
+  void comparesLargeBatchesOfKafkajs(Compression compression) {
+    cluster.setTopicConfig("max.message.bytes", "10000000");
+    cluster.getBroker(1).isClientKafkajs = true;
+    String prefix = "v".repeat(compression == Compression.NONE ? 20_000 : 5 << 20);
+    IntFunction<ByteBuffer> batches =
+        index ->
+            RecordBatch.wrap(createBatch(0, index, prefix + index / 2))
+                .recompress(compression, Integer.MAX_VALUE)
+                .toBuffer();
+    cluster.writeAndCommit(batches.apply(0));
+    assertThat(cluster.writeAndCommit(batches.apply(1))).as("its retry").isZero();
+    assertThat(cluster.writeAndCommit(batches.apply(2))).as("other records").isOne();
   }
 
   /** Sarama can pass for kafkajs, and rebuilds its batches for a retry. */
