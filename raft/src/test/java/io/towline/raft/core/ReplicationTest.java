@@ -389,10 +389,10 @@ class ReplicationTest {
         List.of(createBatch(0, 1), createBatch(1, 1)),
         0,
         List.of(),
-        List.of());
+        List.of()).answerGenerationProbes();
   }
 
-  private static RaftConfig createConfig(int nodeId, boolean isStrict) {
+  static RaftConfig createConfig(int nodeId, boolean isStrict) {
     List<Voter> voters =
         IntStream.rangeClosed(1, 3)
             .mapToObj(id -> Voter.createStatic(id, createEndpoint(id)))

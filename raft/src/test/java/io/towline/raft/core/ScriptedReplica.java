@@ -65,7 +65,10 @@ public final class ScriptedReplica implements RaftEffects, RaftListener {
   private boolean isReceivingResponse;
   private long wallClockMs;
 
-  /** Starts a node whose witness is current and whose peers refuse the start-up check. */
+  /**
+   * Starts a node whose witness is current and whose peers refuse the start-up check. Its generation
+   * probes are unanswered.
+   */
   public ScriptedReplica(
       RaftConfig config,
       ElectionState election,
@@ -105,7 +108,6 @@ public final class ScriptedReplica implements RaftEffects, RaftListener {
     for (OutboundRequest request : takeRequests(DescribeQuorumRequest.class)) {
       core.handleFailure(request, OutboundRequest.Failure.REFUSED);
     }
-    answerGenerationCheck();
   }
 
   public RaftCore getCore() {
@@ -192,6 +194,32 @@ public final class ScriptedReplica implements RaftEffects, RaftListener {
     poll();
   }
 
+  /** Removes and returns the unanswered generation probes. */
+  public List<OutboundRequest> takeGenerationProbes() {
+    List<OutboundRequest> taken =
+        sentRequests.stream()
+            .filter(sent ->
+                sent.request() instanceof FetchRequest fetch
+                    && GenerationReport.read(fetch) != null)
+            .toList();
+    sentRequests.removeAll(taken);
+    return taken;
+  }
+
+  /** Answers the generation probes as stock voters without a leader do, and returns this node. */
+  public ScriptedReplica answerGenerationProbes() {
+    FetchResponse.Partition partition =
+        new FetchResponseBuilder.Partition()
+            .setHighWatermark(-1)
+            .setCurrentLeader(new FetchResponse.CurrentLeader(-1, 0))
+            .build();
+    var topic = new FetchResponse.Topic("", Uuid.METADATA_TOPIC_ID, List.of(partition));
+    for (OutboundRequest probe : takeGenerationProbes()) {
+      core.handleResponse(probe, new FetchResponse(0, (short) 0, 0, List.of(topic), List.of()));
+    }
+    return this;
+  }
+
   /** Answers the node's Fetch as its leader would. */
   public void answerFetch(UnaryOperator<FetchResponseBuilder.Partition> content) {
     OutboundRequest request = waitForRequests(FetchRequest.class).getLast();
@@ -266,22 +294,6 @@ public final class ScriptedReplica implements RaftEffects, RaftListener {
 
   @Override
   public void handleLeaderChange(int leaderId, int epoch) {}
-
-  /** Answers as stock voters without a leader do. */
-  private void answerGenerationCheck() {
-    FetchResponse.Partition partition =
-        new FetchResponseBuilder.Partition()
-            .setHighWatermark(-1)
-            .setCurrentLeader(new FetchResponse.CurrentLeader(-1, 0))
-            .build();
-    var topic = new FetchResponse.Topic("", Uuid.METADATA_TOPIC_ID, List.of(partition));
-    for (OutboundRequest sent : List.copyOf(sentRequests)) {
-      if (sent.request() instanceof FetchRequest fetch && GenerationReport.read(fetch) != null) {
-        sentRequests.remove(sent);
-        core.handleResponse(sent, new FetchResponse(0, (short) 0, 0, List.of(topic), List.of()));
-      }
-    }
-  }
 
   private boolean completeDiskTasks() {
     boolean hasCompleted = false;
