@@ -1,12 +1,12 @@
 package io.towline.broker.partition;
 
-import java.util.Arrays;
-import io.towline.protocol.record.RecordDigests;
-import io.towline.protocol.ErrorCode;
 import io.towline.protocol.ApiException;
+import io.towline.protocol.ErrorCode;
 import io.towline.protocol.record.RecordBatch;
+import io.towline.protocol.record.RecordDigests;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /**
  * Tells a retry of a producer's last batch from other records with its sequence. kafkajs rolls its
@@ -27,8 +27,8 @@ public final class ReusedSequences {
   }
 
   /**
-   * Whether {@code batch} is a later one than that at {@code offset}, and not its retry. It may read
-   * the disk.
+   * Whether {@code batch} is a later one than that at {@code offset}, and not its retry. It may
+   * read the disk.
    *
    * @throws ApiException if a confirmation could lose its records, and an append duplicate them
    */

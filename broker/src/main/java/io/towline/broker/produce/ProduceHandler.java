@@ -1,6 +1,5 @@
 package io.towline.broker.produce;
 
-import io.towline.protocol.MalformedInputException;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.broker.partition.AppendRequest;
@@ -18,6 +17,7 @@ import io.towline.metadata.Topic;
 import io.towline.metadata.TopicNames;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
+import io.towline.protocol.MalformedInputException;
 import io.towline.protocol.Records;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.acl.AclOperation;
@@ -246,7 +246,9 @@ public final class ProduceHandler {
         }
       }
 
-      /** Confirming other records as a retry would lose them, and refusing them can stop kafkajs. */
+      /**
+       * Confirming other records as a retry would lose them, and refusing them can stop kafkajs.
+       */
       void startOnceCompared() {
         PartitionReplica replica = target;
         RecordBatch batch = validBatch;

@@ -384,12 +384,13 @@ class ReplicationTest {
 
   private static ScriptedReplica start(ElectionState election, boolean isStrict) {
     return new ScriptedReplica(
-        createConfig(1, isStrict),
-        election,
-        List.of(createBatch(0, 1), createBatch(1, 1)),
-        0,
-        List.of(),
-        List.of()).answerGenerationProbes();
+            createConfig(1, isStrict),
+            election,
+            List.of(createBatch(0, 1), createBatch(1, 1)),
+            0,
+            List.of(),
+            List.of())
+        .answerGenerationProbes();
   }
 
   static RaftConfig createConfig(int nodeId, boolean isStrict) {

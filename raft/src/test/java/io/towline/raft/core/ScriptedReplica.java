@@ -66,8 +66,8 @@ public final class ScriptedReplica implements RaftEffects, RaftListener {
   private long wallClockMs;
 
   /**
-   * Starts a node whose witness is current and whose peers refuse the start-up check. Its generation
-   * probes are unanswered.
+   * Starts a node whose witness is current and whose peers refuse the start-up check. Its
+   * generation probes are unanswered.
    */
   public ScriptedReplica(
       RaftConfig config,

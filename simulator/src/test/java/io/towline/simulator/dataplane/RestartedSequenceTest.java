@@ -1,19 +1,19 @@
 package io.towline.simulator.dataplane;
 
-import org.junit.jupiter.params.provider.EnumSource;
-import java.util.function.IntFunction;
-import io.towline.protocol.record.RecordBatch;
-import io.towline.protocol.record.Compression;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.protocol.ErrorCode;
+import io.towline.protocol.record.Compression;
+import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordBatchBuilder;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A producer reuses sequences of its epoch for new records, as franz-go does after a purge. */

@@ -160,6 +160,21 @@ class StockConversionTest {
     }
   }
 
+  /** Retention has renamed offsets 0 and 1, so a start at offset 2 shows a missing segment. */
+  @ParameterizedTest
+  @CsvSource({"0, ADOPTED", "1, ADOPTED", "2, MISSING_SEGMENTS"})
+  void acceptsARetentionPassDuringStocksShutdown(long epochStartOffset, LogOrigin origin)
+      throws IOException {
+    createDirectory(6);
+    writeText(PARTITION.resolve("leader-epoch-checkpoint"), "0\n1\n3 " + epochStartOffset + "\n");
+    writeSegment(0, ".log.deleted", 0, 1);
+    writeSegment(4, ".log", 4, 5);
+    writeText(CLEAN_SHUTDOWN, "{\"version\":0,\"brokerEpoch\":9}");
+    try (LogStore store = openStore()) {
+      assertThat(store.getLogs().getFirst().getOrigin()).isEqualTo(origin);
+    }
+  }
+
   @Test
   void detectsAMissingCompactedSegmentByItsIndex() throws IOException {
     writeCleanLog();

@@ -133,13 +133,34 @@ record StockPartition(Disk disk, Path directory) {
       return;
     }
     List<EpochCache.Entry> epochs = readEpochs().entries();
+    long startOffset =
+        epochs.isEmpty()
+            ? Long.MAX_VALUE
+            : Math.max(checkpointedStartOffset, epochs.getFirst().startOffset());
     boolean lacksFirst =
-        !epochs.isEmpty()
-            && Math.max(checkpointedStartOffset, epochs.getFirst().startOffset())
-                < segments.firstKey();
+        startOffset < segments.firstKey() && !hasDeletedSegment(startOffset, segments.firstKey());
     if (lacksFirst || (wasShutDown && hasOrphanIndex(0, segments.lastKey()))) {
       LOG.error("{} lacks a segment that its leader epochs or indexes describe", directory);
       new MissingSegments(disk, directory).writeMarker();
+    }
+  }
+
+  /**
+   * Returns whether stock has deleted a segment in a range of offsets. A retention pass during its
+   * shutdown renames the files, but no longer writes the leader epochs.
+   */
+  private boolean hasDeletedSegment(long startOffset, long endOffset) throws IOException {
+    var last = listFiles(".log.deleted").lowerEntry(endOffset);
+    return last != null
+        && (last.getKey() >= startOffset
+            || readEndOffset(last.getKey(), last.getValue()) > startOffset);
+  }
+
+  private long readEndOffset(long baseOffset, Path path) throws IOException {
+    try (DiskFile file = disk.openForRead(path)) {
+      return new SegmentScanner(
+              file, path, new Boundary(baseOffset, 0), file.getSize(), Log.SCAN_BYTES)
+          .skipToEnd();
     }
   }
 
@@ -302,13 +323,7 @@ record StockPartition(Disk disk, Path directory) {
   }
 
   private void replaceSegments(long baseOffset, Path swap) throws IOException {
-    long endOffset;
-    try (DiskFile file = disk.openForRead(swap)) {
-      endOffset =
-          new SegmentScanner(
-                  file, swap, new Boundary(baseOffset, 0), file.getSize(), Log.SCAN_BYTES)
-              .skipToEnd();
-    }
+    long endOffset = readEndOffset(baseOffset, swap);
     NavigableMap<Long, Path> segments = listFiles(".log");
     for (Path input :
         segments.subMap(baseOffset, true, Math.max(endOffset, baseOffset + 1), false).values()) {
