@@ -22,3 +22,6 @@
   connection idle. It covers transaction coordinators too.
 - **Test:** `IsolatedCoordinatorTest`. In runs of 80 s, Java 4.4.0 (both protocols) and 3.9.1, librdkafka (both) and kafka-python had no overlap.
 - **Cost:** during a quorum outage, a coordinator with a silent in-sync follower closes such connections too. It can serve nothing then.
+- **Of the same kind:** a JoinGroup that waited on the cut-off broker got no answer until the other members expired there. By then the successor had
+  expired its sender, as a run with kafkajs showed. While an operation waits for others, the coordinator now confirms its leadership every 3 s, and
+  otherwise fails it with NOT_COORDINATOR (`ClassicGroupTest.refusesAWaitingJoinOnceDeposed`).

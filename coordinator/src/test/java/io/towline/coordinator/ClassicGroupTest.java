@@ -55,6 +55,21 @@ class ClassicGroupTest {
   }
 
   @Test
+  void refusesAWaitingJoinOnceDeposed() {
+    String first = stabilizeFirstMember(null);
+    var second = join("", null, "range");
+    harness.advance(4000);
+    assertThat(second).isNotDone();
+
+    harness.isDeposed = true;
+    harness.advance(3000);
+    assertThat(getError(second)).isEqualTo(ErrorCode.NOT_COORDINATOR);
+
+    harness.isDeposed = false;
+    assertThat(join(first, null, "range").resultNow().members()).hasSize(2);
+  }
+
+  @Test
   void gathersTheFirstMembersInOneGeneration() {
     harness = new CoordinatorHarness("group.initial.rebalance.delay.ms=3000");
     var first = join("", null, "range");

@@ -1,5 +1,7 @@
 package io.towline.coordinator.shard;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
 import io.towline.config.Config;
 import io.towline.coordinator.record.LatestRecords;
 import io.towline.protocol.ApiException;
@@ -42,6 +44,9 @@ final class ShardRuntime<S extends Shard> implements ShardHost {
 
   private static final long READ_ONLY_POLL_MS = 500;
 
+  /** How often the leadership is confirmed while an operation, such as a join, waits for others. */
+  private static final long CONFIRMATION_INTERVAL_MS = 3_000;
+
   private static final long NO_REQUEST = -1;
 
   private record HeldResponse(long requestId, Runnable completion) {}
@@ -67,6 +72,11 @@ final class ShardRuntime<S extends Shard> implements ShardHost {
   private final S shard;
   private final Map<Long, CompletableFuture<?>> unanswered = new LinkedHashMap<>();
   private long requestCount;
+
+  /** The responses of the operations that have no result yet. */
+  private final Set<CompletableFuture<?>> waitingResponses = new LinkedHashSet<>();
+
+  private boolean isConfirmationScheduled;
 
   private final Deque<Flush> flushes = new ArrayDeque<>();
   private List<HeldResponse> awaitingBatch = new ArrayList<>();
@@ -128,10 +138,15 @@ final class ShardRuntime<S extends Shard> implements ShardHost {
     long requestId = requestCount++;
     unanswered.put(requestId, response);
     try {
+      CompletableFuture<T> result = operation.apply(shard);
+      if (!result.isDone()) {
+        waitingResponses.add(response);
+        scheduleConfirmation();
+      }
       var _ =
-          operation
-              .apply(shard)
+          result
               .whenComplete((value, failure) -> {
+                waitingResponses.remove(response);
                 if (failure == null) {
                   deferResponse(requestId, () -> response.complete(value));
                 } else {
@@ -210,6 +225,30 @@ final class ShardRuntime<S extends Shard> implements ShardHost {
             "A coordinator operation failed in leaderEpoch=" + log.leaderEpoch(), failure);
       });
     }
+  }
+
+  /** A member whose join waits here sends nothing else, while a successor expires its session. */
+  private void scheduleConfirmation() {
+    if (!isConfirmationScheduled && !waitingResponses.isEmpty()) {
+      isConfirmationScheduled = true;
+      environment.schedule(CONFIRMATION_INTERVAL_MS, this::confirmForWaitingOperations);
+    }
+  }
+
+  private void confirmForWaitingOperations() {
+    if (isClosed || waitingResponses.isEmpty()) {
+      isConfirmationScheduled = false;
+      return;
+    }
+    log.confirmLeadership(isConfirmed -> {
+      isConfirmationScheduled = false;
+      if (!isConfirmed) {
+        waitingResponses.forEach(
+            response -> response.completeExceptionally(new ApiException(ErrorCode.NOT_COORDINATOR)));
+        waitingResponses.clear();
+      }
+      scheduleConfirmation();
+    });
   }
 
   private void scheduleFlush() {
