@@ -153,6 +153,25 @@ class ConsumerGroupTest {
   }
 
   @Test
+  void refusesAReplacementRetriablyUntilTheStaticMemberReachesTheNewCoordinator() {
+    Member old = new Member("old");
+    Member replacement = new Member("replacement");
+    old.instanceId = "instance";
+    replacement.instanceId = "instance";
+    old.sendHeartbeat();
+    harness.failOver();
+    assertThat(getError(replacement.send())).isEqualTo(ErrorCode.COORDINATOR_LOAD_IN_PROGRESS);
+    old.sendHeartbeat();
+    assertThat(getError(replacement.send())).isEqualTo(ErrorCode.UNRELEASED_INSTANCE_ID);
+
+    harness.failOver();
+    harness.advance(44_000);
+    assertThat(getError(replacement.send())).isEqualTo(ErrorCode.COORDINATOR_LOAD_IN_PROGRESS);
+    harness.advance(1_000);
+    assertThat(replacement.sendHeartbeat().getPartitions()).hasSize(PARTITION_COUNT);
+  }
+
+  @Test
   void matchesOnlyTopicsThatTheMemberMayDescribe() {
     harness.createTopic("events-secret", new Uuid(2, 2), 1);
     Member member = new Member("member");

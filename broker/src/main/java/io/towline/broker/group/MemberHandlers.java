@@ -1,5 +1,6 @@
 package io.towline.broker.group;
 
+import io.towline.broker.manager.EventLoopScheduler;
 import static io.towline.broker.coordinator.Responses.respond;
 import static io.towline.broker.group.GroupRequests.describeClient;
 import static io.towline.protocol.acl.AclOperation.READ;
@@ -39,6 +40,9 @@ import java.util.function.Supplier;
 record MemberHandlers(GroupRequests requests, Supplier<MetadataImage> images) {
   private static final int BATCHED_LEAVE_VERSION = 3;
   private static final int NAMED_PROTOCOL_SYNC_VERSION = 5;
+
+  /** The Java client repeats a refused KIP-848 join without a backoff. */
+  private static final long JOIN_REFUSAL_DELAY_MS = 250;
 
   void registerApis(ApiRegistry registry) {
     registry.register(JoinGroupRequest.class, this::handleJoin);
@@ -126,8 +130,7 @@ record MemberHandlers(GroupRequests requests, Supplier<MetadataImage> images) {
     }
     RequestOrder.Origin origin =
         RequestOrigins.createOrigin(exchange, request.memberId().hashCode());
-    respond(
-        exchange,
+    CompletableFuture<ConsumerGroupHeartbeatResponse> response =
         Responses.recover(
             requests
                 .coordinator()
@@ -141,7 +144,21 @@ record MemberHandlers(GroupRequests requests, Supplier<MetadataImage> images) {
                                 ? shard.handleHeartbeatInOrder(request, client, origin)
                                 : createRefusal(
                                     new ApiException(ErrorCode.TOPIC_AUTHORIZATION_FAILED)))),
-            MemberHandlers::createRefusal));
+            MemberHandlers::createRefusal);
+    respond(
+        exchange,
+        response.thenCompose(value ->
+            request.memberEpoch() == ConsumerGroupHeartbeatRequest.JOIN_EPOCH
+                    && value.errorCode() == ErrorCode.COORDINATOR_LOAD_IN_PROGRESS.code()
+                ? delayRefusal(exchange, value)
+                : CompletableFuture.completedFuture(value)));
+  }
+
+  private static <R> CompletableFuture<R> delayRefusal(Exchange<?, ?> exchange, R refusal) {
+    var delayed = new CompletableFuture<R>();
+    new EventLoopScheduler(exchange.eventLoop())
+        .schedule(() -> delayed.complete(refusal), JOIN_REFUSAL_DELAY_MS);
+    return delayed;
   }
 
   private <R extends Response> void respondFromShard(

@@ -98,6 +98,7 @@ public final class ConsumerHeartbeats {
           "MemberEpoch=%d, expected %d. Give up all partitions and rejoin."
               .formatted(request.memberEpoch(), member.assignment.getEpoch()));
     }
+    member.hasSentHeartbeat = true;
     MemberValue description = mergeDescription(member.description, request, client);
     // A join has reserved its memory before the group or the member was created.
     if (request.memberEpoch() != JOIN_EPOCH && !description.equals(member.description)) {
@@ -152,8 +153,10 @@ public final class ConsumerHeartbeats {
         && !holder.id.equals(request.memberId())
         && !holder.isClassic()
         && holder.assignment.getEpoch() != STATIC_LEAVE_EPOCH) {
+      // A client sends its leave once, and may have sent it to a previous coordinator. The fatal
+      // error needs proof that the holder lives; without it, the client retries until its expiry.
       throw new ApiException(
-          ErrorCode.UNRELEASED_INSTANCE_ID,
+          holder.hasSentHeartbeat ? ErrorCode.UNRELEASED_INSTANCE_ID : ErrorCode.COORDINATOR_LOAD_IN_PROGRESS,
           "Member %s still uses InstanceId=%s".formatted(holder.id, request.instanceId()));
     }
     return group.admitMember(

@@ -31,6 +31,9 @@ final class ConsumerMember implements MemberIndex.Member {
   /** Whether a classic member was told to rejoin and has not done so yet. */
   boolean isRejoinRequested;
 
+  /** Whether this load has served a ConsumerGroupHeartbeat of the member. */
+  boolean hasSentHeartbeat;
+
   /** The latest heartbeat that this load has served was sent after this time. */
   long minSendTimeMs = Long.MIN_VALUE;
 
