@@ -48,6 +48,16 @@ public interface Connection {
    */
   default void readAhead(Runnable listener) {}
 
+  /** Returns the position of the current request on the connection. Call it from a handler. */
+  default long getRequestIndex() {
+    return 0;
+  }
+
+  /** Returns the number of requests received behind the current one. Call it from a handler. */
+  default int getWaitingRequestCount() {
+    return 0;
+  }
+
   /** Stops reading requests for {@code durationMs}, to enforce a quota. Thread-safe. */
   void throttle(int durationMs);
 

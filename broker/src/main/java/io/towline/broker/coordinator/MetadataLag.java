@@ -1,5 +1,7 @@
 package io.towline.broker.coordinator;
 
+import io.netty.util.AttributeKey;
+import io.towline.network.Connection;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.coordinator.GroupCoordinator;
@@ -27,6 +29,12 @@ public final class MetadataLag {
    * learns the high watermark only from its next Fetch response.
    */
   private static final int SAFE_LAG_RECORD_COUNT = 2;
+
+  /** The first and last index of a connection's requests that an earlier one's check covers. */
+  private record CheckedRequests(long firstIndex, long lastIndex) {}
+
+  private static final AttributeKey<CheckedRequests> CHECKED_REQUESTS =
+      AttributeKey.valueOf(MetadataLag.class, "checkedRequests");
 
   private record Caller(int maxLagRecordCount, CompletableFuture<Boolean> result) {}
 
@@ -70,6 +78,26 @@ public final class MetadataLag {
   /** Like {@link #waitUntilCurrent}, but accepts a lag that cannot hold a topic's re-creation. */
   public CompletableFuture<Boolean> waitUntilNoTopicIsReplaced() {
     return waitForLag(SAFE_LAG_RECORD_COUNT);
+  }
+
+  /**
+   * Checks the current request of {@code connection} together with those that have arrived behind
+   * it, so that the query interval does not limit the rate of pipelined commits. Call it from a
+   * handler.
+   */
+  public CompletableFuture<Boolean> waitUntilNoTopicIsReplaced(Connection connection) {
+    var attribute = connection.attributes().attr(CHECKED_REQUESTS);
+    CheckedRequests checked = attribute.get();
+    long index = connection.getRequestIndex();
+    if (checked != null && checked.firstIndex() <= index && index <= checked.lastIndex()) {
+      return CompletableFuture.completedFuture(true);
+    }
+    var waiting = new CheckedRequests(index + 1, index + connection.getWaitingRequestCount());
+    return waitUntilNoTopicIsReplaced()
+        .thenApply(isCurrent -> {
+          attribute.set(isCurrent ? waiting : null);
+          return isCurrent;
+        });
   }
 
   private CompletableFuture<Boolean> waitForLag(int maxLagRecordCount) {

@@ -80,9 +80,11 @@ record GroupRequests(GroupCoordinator coordinator, MetadataLag lag) {
     }
     // A fetch must not return a deleted topic's offset, whereas the deletion may follow a commit.
     CompletableFuture<Boolean> admission =
-        exchange.api() == ApiKey.OFFSET_FETCH
-            ? lag.waitUntilCurrent()
-            : lag.waitUntilNoTopicIsReplaced();
+        switch (exchange.api()) {
+          case OFFSET_FETCH -> lag.waitUntilCurrent();
+          case OFFSET_COMMIT -> lag.waitUntilNoTopicIsReplaced(exchange.connection());
+          default -> lag.waitUntilNoTopicIsReplaced();
+        };
     // The shard refuses with NOT_COORDINATOR instead if this broker has been deposed.
     return admission.thenCompose(isCurrent ->
         isCurrent

@@ -1,5 +1,10 @@
 package io.towline.broker.coordinator;
 
+import io.netty.util.AttributeMap;
+import io.netty.util.DefaultAttributeMap;
+import io.towline.network.Connection;
+import java.lang.reflect.Proxy;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.broker.ScriptedEnvironment;
@@ -135,6 +140,36 @@ class MetadataLagTest {
 
     assertThat(admittedIndexes).hasSize(1_000).isSorted();
     assertThat(queryCount).isEqualTo(21);
+  }
+
+  @Test
+  void sharesASuccessfulCheckOnlyWithTheRequestsThatHadArrived() {
+    var attributes = new DefaultAttributeMap();
+    assertThat(checkRequest(attributes, 0, 3)).isFalse();
+    assertThat(checkRequest(attributes, 1, 2)).isFalse();
+    environment.setImage(MetadataImage.EMPTY.withEndOffset(quorumOffset));
+    assertThat(checkRequest(attributes, 2, 2)).isTrue();
+    quorumOffset = 11;
+    queryCount = 0;
+
+    assertThat(checkRequest(attributes, 3, 5)).isTrue();
+    assertThat(checkRequest(attributes, 4, 4)).isTrue();
+    assertThat(queryCount).isZero();
+    assertThat(checkRequest(attributes, 5, 3)).isFalse();
+  }
+
+  private boolean checkRequest(AttributeMap attributes, long index, int waitingCount) {
+    Map<String, Object> results =
+        Map.of("attributes", attributes, "getRequestIndex", index, "getWaitingRequestCount", waitingCount);
+    var connection =
+        (Connection)
+            Proxy.newProxyInstance(
+                Connection.class.getClassLoader(),
+                new Class<?>[] {Connection.class},
+                (_, method, _) -> results.get(method.getName()));
+    CompletableFuture<Boolean> admission = lag.waitUntilNoTopicIsReplaced(connection);
+    link.advanceTime(5_000);
+    return admission.resultNow();
   }
 
   private CompletableFuture<Boolean> checkImage(long durationMs) {

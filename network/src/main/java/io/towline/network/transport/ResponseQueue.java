@@ -56,6 +56,15 @@ final class ResponseQueue {
         && !memory.isBacklogged();
   }
 
+  /**
+   * Whether a LeaveGroup may be handled while the earlier request is unanswered. A consumer closes
+   * its connection before a long rebalance ends, and the group would then wait for its session.
+   */
+  boolean canPipelineLeave() {
+    ApiKey api = unanswered.getLast().api();
+    return api == ApiKey.JOIN_GROUP || api == ApiKey.SYNC_GROUP;
+  }
+
   void addRequest(DirectExchange<?, ?> exchange) {
     unanswered.add(exchange);
     unansweredBytes += exchange.getFrameBytes();

@@ -90,6 +90,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
   private boolean isDispatching;
   private boolean isFlushScheduled;
   private volatile boolean isInputClosed;
+  private long receivedFrameCount;
   private int turnRequestCount;
   private long turnStartNanos;
 
@@ -172,6 +173,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
         ByteBuffer frame = input.readFrame(bytes, identity.getMaxFrameBytes());
         if (frame != null && (!isInputClosed || OneWayRequests.isOneWayFrame(frame))) {
           waitingFrames.add(frame);
+          receivedFrameCount++;
           dispatchWaiting();
         }
       }
@@ -251,6 +253,16 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
   @Override
   public void readAhead(Runnable overflowListener) {
     backlogListener = overflowListener;
+  }
+
+  @Override
+  public long getRequestIndex() {
+    return receivedFrameCount - waitingFrames.size() - 1;
+  }
+
+  @Override
+  public int getWaitingRequestCount() {
+    return waitingFrames.size();
   }
 
   @Override
@@ -423,12 +435,17 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
     if (pauseCount > 0 || loops.isMoving() || !channel.isWritable()) {
       return false;
     }
+    if (!hasUnansweredRequests()) {
+      return true;
+    }
+    if (frame.limit() < Short.BYTES || loops.hasPendingMove()) {
+      return false;
+    }
     // Any other request may depend on the effect of the one before it.
-    return !hasUnansweredRequests()
-        || (frame.limit() >= Short.BYTES
-            && frame.getShort(0) == ApiKey.PRODUCE.id()
-            && !loops.hasPendingMove()
-            && responses.canPipelineProduce(listener.options().maxPipelinedRequests()));
+    short apiId = frame.getShort(0);
+    return apiId == ApiKey.PRODUCE.id()
+        ? responses.canPipelineProduce(listener.options().maxPipelinedRequests())
+        : apiId == ApiKey.LEAVE_GROUP.id() && responses.canPipelineLeave();
   }
 
   /** Returns false, and resumes after the next poll, if this connection's time slice has ended. */

@@ -1,5 +1,12 @@
 package io.towline.network.transport;
 
+import java.util.concurrent.Callable;
+import io.towline.protocol.message.group.JoinGroupRequest;
+import io.towline.protocol.message.group.JoinGroupResponse;
+import io.towline.protocol.message.group.LeaveGroupRequest;
+import io.towline.protocol.message.group.LeaveGroupResponse;
+import io.towline.protocol.ErrorCode;
+import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -69,6 +76,51 @@ final class ServerTest {
                     client.readFrame().getInt(),
                     client.readFrame().getInt()))
             .containsExactly(1, 3, 4);
+      }
+    }
+  }
+
+  @Test
+  void handlesALeaveWhileItsJoinWaits() throws Exception {
+    try (var node = new TestNode(Map.of())) {
+      var joins = node.collectExchanges(JoinGroupRequest.class);
+      var leaves = node.collectExchanges(LeaveGroupRequest.class);
+      try (var client = new RawClient(node.start().port)) {
+        client.write(
+            RawClient.encode(new JoinGroupRequest("group", 1, 1, "member", null, "consumer", List.of(), null), 5, 1),
+            RawClient.encode(new LeaveGroupRequest("group", "member", List.of()), 1, 2));
+        var join = joins.take();
+        var leave = leaves.poll(30, TimeUnit.SECONDS);
+        assertThat(leave).isNotNull();
+        leave.sendResponse(new LeaveGroupResponse(0, ErrorCode.NONE.code(), List.of()));
+        join.sendResponse(JoinGroupResponse.ofError(ErrorCode.UNKNOWN_MEMBER_ID, "member"));
+        assertThat(List.of(client.readFrame().getInt(), client.readFrame().getInt()))
+            .containsExactly(1, 2);
+      }
+    }
+  }
+
+  @Test
+  void countsTheRequestsBeforeAndBehindTheCurrentOne() throws Exception {
+    try (var node = new TestNode(Map.of())) {
+      var leaves = node.collectExchanges(LeaveGroupRequest.class);
+      var request = new LeaveGroupRequest("group", "member", List.of());
+      try (var client = new RawClient(node.start().port)) {
+        client.write(RawClient.encode(request, 1, 1));
+        var first = leaves.take();
+        var connection = first.connection();
+        Callable<List<Long>> query =
+            () -> List.of(connection.getRequestIndex(), (long) connection.getWaitingRequestCount());
+        assertThat(first.eventLoop().submit(query).get()).containsExactly(0L, 0L);
+
+        client.write(RawClient.encode(request, 1, 2));
+        while (first.eventLoop().submit(query).get().getLast() == 0) {
+          Thread.sleep(1);
+        }
+        assertThat(first.eventLoop().submit(query).get()).containsExactly(0L, 1L);
+
+        first.sendResponse(new LeaveGroupResponse(0, ErrorCode.NONE.code(), List.of()));
+        assertThat(leaves.take().eventLoop().submit(query).get()).containsExactly(1L, 0L);
       }
     }
   }
