@@ -1,5 +1,9 @@
 package io.towline.broker.transaction;
 
+import io.towline.broker.coordinator.MetadataLag;
+import io.towline.coordinator.transaction.NamedPartition;
+import io.towline.metadata.MetadataImage;
+import io.towline.node.IncarnationIds;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.broker.coordinator.CoordinatorThread;
@@ -29,7 +33,12 @@ public final class BrokerClusterAccess implements ClusterAccess {
    */
   private static final int MARKER_TIMEOUT_MS = 30_000;
 
+  /** From this {@code transaction.version}, every leader adds its partition to the transaction. */
+  private static final int IMPLICIT_ADDITION_VERSION = 2;
+
   private final DataPlane plane;
+  private final Supplier<MetadataImage> images;
+  private final MetadataLag lag;
   private final Scheduler scheduler;
   private final ProducerIdAllocator producerIds;
   private final RelayedOffsetQuery offsetQuery;
@@ -46,6 +55,11 @@ public final class BrokerClusterAccess implements ClusterAccess {
     offsetQuery =
         new RelayedOffsetQuery(
             plane.getReplicas().getBroker().getId(), plane.getPeers(), thread, metadataOffsetQuery);
+    images = thread.images();
+    lag =
+        new MetadataLag(
+            thread,
+            this::queryMetadataOffset);
     scheduler = thread.scheduler();
     channel =
         new BatchingChannel<>(
@@ -69,6 +83,41 @@ public final class BrokerClusterAccess implements ClusterAccess {
 
   @Override
   public void sendMarker(
+      int brokerId,
+      WriteTxnMarkersRequest.Marker marker,
+      BooleanSupplier isCancelled,
+      Consumer<List<WriteTxnMarkersResponse.Topic>> callback) {
+    if (marker.transactionVersion() >= IMPLICIT_ADDITION_VERSION || !hasStockBroker()) {
+      writeMarker(brokerId, marker, isCancelled, callback);
+      return;
+    }
+    // A stock leader may accept records without a verification, in a re-created topic that the
+    // image does not have yet. The marker would then go to the deleted topic of that name.
+    Futures.handleResult(
+        lag.waitUntilNoTopicIsReplaced(),
+        (isCurrent, _) -> {
+          if (requireNonNull(isCurrent) && !isCancelled.getAsBoolean() && leadsAll(brokerId, marker)) {
+            writeMarker(brokerId, marker, isCancelled, callback);
+          } else {
+            callback.accept(List.of());
+          }
+        });
+  }
+
+  private boolean hasStockBroker() {
+    return images.get().getBrokers().stream()
+        .anyMatch(broker -> !IncarnationIds.isFromTowline(broker.incarnationId()));
+  }
+
+  private boolean leadsAll(int brokerId, WriteTxnMarkersRequest.Marker marker) {
+    MetadataImage image = images.get();
+    return marker.topics().stream()
+        .flatMap(topic -> NamedPartition.streamPartitions(topic.name(), topic.partitionIndexes()))
+        .map(partition -> partition.findState(image))
+        .allMatch(state -> state != null && state.leader() == brokerId);
+  }
+
+  private void writeMarker(
       int brokerId,
       WriteTxnMarkersRequest.Marker marker,
       BooleanSupplier isCancelled,

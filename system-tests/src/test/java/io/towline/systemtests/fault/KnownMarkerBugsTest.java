@@ -17,21 +17,11 @@ class KnownMarkerBugsTest {
   // journal/bug-T-15-marker-to-deleted-topic.md
   @Test
   void commitsInTheRecreatedTopicUnderALaggingStockCoordinator() throws Exception {
-    checkCommit(Distribution.STOCK_4_4, Distribution.TOWLINE, /* isVerifying= */ true);
-  }
-
-  // journal/bug-T-15-marker-to-deleted-topic.md
-  @Test
-  void commitsInTheRecreatedTopicOfAStockLeaderWithoutVerification() throws Exception {
-    checkCommit(Distribution.TOWLINE, Distribution.STOCK_4_4, /* isVerifying= */ false);
-  }
-
-  private void checkCommit(Distribution coordinator, Distribution leader, boolean isVerifying)
-      throws Exception {
-    try (var topic = new RecreatedTopicFixture(directory, coordinator, leader, isVerifying)) {
+    try (var topic = new RecreatedTopicFixture(directory, Distribution.STOCK_4_4, Distribution.TOWLINE, true)) {
       topic.recreateOnOtherBroker();
       topic.cluster.waitUntil("the record", () -> topic.writeRecord() == ErrorCode.NONE);
       topic.commitTransaction();
+      topic.waitForMarkers();
 
       boolean isOpen = topic.hasOpenTransaction();
 

@@ -37,4 +37,23 @@ class LaggingCoordinatorTest {
       topic.cluster.waitUntil("the commit", () -> topic.commitOffset(15) == ErrorCode.NONE);
     }
   }
+
+  @Test
+  void commitsInTheRecreatedTopicOfAStockLeaderWithoutVerification() throws Exception {
+    try (var topic =
+        new RecreatedTopicFixture(directory, Distribution.TOWLINE, Distribution.STOCK_4_4, false)) {
+      topic.recreateOnOtherBroker();
+      topic.cluster.waitUntil("the record", () -> topic.writeRecord() == ErrorCode.NONE);
+      // A busy machine can delay a relayed query beyond its timeout (KnownMetadataLagBugsTest).
+      topic.cluster.waitUntil("a refused commit", () -> topic.commitOffset(15).isRetriable());
+
+      topic.commitTransaction();
+      // This refusal takes 1 s, in which a marker would reach the deleted topic.
+      assertThat(topic.commitOffset(15).isRetriable()).isTrue();
+      topic.reconnectCoordinator();
+      topic.waitForMarkers();
+
+      assertThat(topic.hasOpenTransaction()).isFalse();
+    }
+  }
 }

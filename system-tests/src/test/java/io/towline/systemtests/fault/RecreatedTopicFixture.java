@@ -107,10 +107,12 @@ final class RecreatedTopicFixture implements AutoCloseable {
                 .orElseThrow());
   }
 
-  /** Returns once the coordinator has written all markers. */
   void commitTransaction() throws IOException {
     var commit = new EndTxnRequest(NAME, producer.producerId(), producer.producerEpoch(), true);
     assertThat(coordinator.send(commit, VERSION).errorCode()).isZero();
+  }
+
+  void waitForMarkers() {
     initializeProducer(coordinator);
   }
 
