@@ -12,7 +12,13 @@
 - **Cost:** other clients get duplicates for 60 s after an unfencing too. Two new state filters between brokers, which 0.2.0 ignores.
 - **Of the same kind:** librdkafka opens new connections with an outdated broker list, so another client's listing with the same id made it miss
   entries. The former coordinator now spares no duplicates within 4 s of a listing with that id on another connection.
+- **A stock successor** that had not applied its election listed nothing and no error, as a check of client histories found. The former coordinator now first
+  describes a key of each partition there, and fails retriably at a refusal (`CoordinatorProbe`; `LaggingSuccessorTest`). A broker principal without Describe on
+  that key gets no such protection.
 - **Open:** no request names its listing. Let client X ask only the former coordinator, while Y, with the same id, asks the successor and its
   other request is late or absent. Both brokers see the same as when one client asks both. Supplying the entries gives that one client
   duplicates, and omitting them fails X. The same holds for the duplicates of a client whose broker list has no known age.
+- **The promise of 0.2.0** was no duplicate after an unfencing without a restart, and no omission. That release kept the first half only, and the two cases above
+  show that no rule at the former coordinator keeps both. Duplicates are the lesser error. The new coordinator could instead leave its partitions to the
+  former one for each client id that keeps listing; that is a new protocol between brokers, which was not built.
 - **Expected to fail:** `KnownListingBugsTest`, for that omission and for the duplicates.

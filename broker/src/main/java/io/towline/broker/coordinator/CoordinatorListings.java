@@ -205,11 +205,28 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
                                   .thenApply(entries ->
                                       filterEntries(entries, entryKey, entry.getValue()));
                       return selectors.get().isEmpty()
-                          ? peerQuery.get()
+                          ? requireLoaded(entry.getKey(), entry.getValue())
+                              .thenComposeAsync(_ -> peerQuery.get(), scheduler)
                           : repeatQueryUnlessEmpty(peerQuery);
                     })
                 .thenApply(shares -> shares.stream().flatMap(List::stream).toList()),
         scheduler);
+  }
+
+  /** Fails unless a successor that knows no selectors coordinates the partitions {@code indexes}. */
+  private CompletableFuture<Boolean> requireLoaded(int successorId, List<Integer> indexes) {
+    RequestSender sender = findSender(successorId);
+    Topic topic = broker.getImage().getTopic(coordinator.getTopicName());
+    CompletableFuture<Boolean> probe =
+        sender == null || topic == null
+            ? CompletableFuture.completedFuture(false)
+            : CoordinatorProbe.checkPartitions(sender, topic, indexes, PEER_TIMEOUT_MS);
+    return probe.handle((isLoaded, failure) -> {
+      if (failure != null || !requireNonNull(isLoaded)) {
+        throw new ApiException(ErrorCode.COORDINATOR_NOT_AVAILABLE);
+      }
+      return true;
+    });
   }
 
   /** The delay lets the client's own request reach the successor. */
