@@ -14,7 +14,10 @@
   a lag of two records, since a re-creation takes three; so does a fetch during an outage. Under those controllers, a fetch still waits up
   to 500 ms, as does a commit after a larger batch. If the quorum fails within that time after such a batch, both are refused until it returns.
 - **Of the same kind:** the first fix asked for a commit only after 1 s without metadata, and took an unreachable quorum for an absent one.
-  One case remains: neither a controller nor a relaying broker answers within 1 s, while the offsets partition can still commit and the
-  quorum re-creates the topic. The coordinator then has the same inputs as in a quorum outage, during which commits must work.
+- **Open:** neither a controller nor a relaying broker answers within 1 s, while the offsets partition can still commit and the quorum re-creates
+  the topic. No fix exists that keeps groups working in a quorum outage. Cut the coordinator's whole ISR off from the rest: its brokers get the same messages
+  as in an outage, so they acknowledge the commit. Nor can they repair it later. A consumer of the old topic and one of the new topic send the same bytes, and
+  nothing orders the commit against the deletion without synchronized clocks. Keeping the offset would make the first one's group skip records;
+  deleting it makes the second one's group follow `auto.offset.reset`. Likewise, a known lag of three records may be a re-creation, and only the quorum can tell.
 - **Expected to fail:** `KnownMetadataLagBugsTest.refusesACommitWhileALiveQuorumIsUnreachableThroughEveryBroker` and
   `.servesDuringAnOutageThatBeganWithALagOfThreeRecords`.

@@ -19,4 +19,6 @@
   six modes (idempotent, `acks=all` and `acks=1`; keyed or not), and Towline 1 to 5.
   A suspicion still moves a broker that falls silent before its first heartbeat with the exemption (120 ms), or under a 0.2.0 controller. A client that starts during a suspicion
   sees the leaderships return.
-- **Tests.** `SuspicionExemptionTest`, `FailureDetectorTest`, `LeadershipLeaseTest`. The open part: `KnownBugsTest`, case `kafkajs-killed-broker`.
+- **Open: `commit()`.** kafkajs sends EndTxn once, and stays in its committing state after any error or disconnect. If the coordinator dies meanwhile, no
+  broker has the request. With 24 producers and one killed broker, 7 commits failed on Towline and 4 on stock 4.4.0.
+- **Tests.** `SuspicionExemptionTest`, `FailureDetectorTest`, `LeadershipLeaseTest`. The open part: `KnownBugsTest`, cases `kafkajs-killed-broker` and `kafkajs-failed-commit`.

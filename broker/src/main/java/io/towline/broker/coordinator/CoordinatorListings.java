@@ -213,7 +213,9 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
         scheduler);
   }
 
-  /** Fails unless a successor that knows no selectors coordinates the partitions {@code indexes}. */
+  /**
+   * Fails unless a successor that knows no selectors coordinates the partitions {@code indexes}.
+   */
   private CompletableFuture<Boolean> requireLoaded(int successorId, List<Integer> indexes) {
     RequestSender sender = findSender(successorId);
     Topic topic = broker.getImage().getTopic(coordinator.getTopicName());

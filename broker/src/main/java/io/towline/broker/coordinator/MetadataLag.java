@@ -1,14 +1,14 @@
 package io.towline.broker.coordinator;
 
-import io.netty.util.AttributeKey;
-import io.towline.network.Connection;
 import static java.util.Objects.requireNonNull;
 
+import io.netty.util.AttributeKey;
 import io.towline.coordinator.GroupCoordinator;
 import io.towline.coordinator.shard.CoordinatorEnvironment;
 import io.towline.coordinator.shard.MetadataCatchUp;
 import io.towline.metadata.MetadataView;
 import io.towline.metadata.Topic;
+import io.towline.network.Connection;
 import io.towline.network.Futures;
 import java.util.ArrayList;
 import java.util.List;

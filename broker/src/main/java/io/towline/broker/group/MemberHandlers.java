@@ -1,12 +1,12 @@
 package io.towline.broker.group;
 
-import io.towline.broker.manager.EventLoopScheduler;
 import static io.towline.broker.coordinator.Responses.respond;
 import static io.towline.broker.group.GroupRequests.describeClient;
 import static io.towline.protocol.acl.AclOperation.READ;
 
 import io.towline.broker.coordinator.RequestOrigins;
 import io.towline.broker.coordinator.Responses;
+import io.towline.broker.manager.EventLoopScheduler;
 import io.towline.coordinator.GroupShard;
 import io.towline.coordinator.shard.Client;
 import io.towline.coordinator.shard.RequestOrder;

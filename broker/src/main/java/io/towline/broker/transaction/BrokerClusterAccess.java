@@ -1,18 +1,18 @@
 package io.towline.broker.transaction;
 
-import io.towline.broker.coordinator.MetadataLag;
-import io.towline.coordinator.transaction.NamedPartition;
-import io.towline.metadata.MetadataImage;
-import io.towline.node.IncarnationIds;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.broker.coordinator.CoordinatorThread;
+import io.towline.broker.coordinator.MetadataLag;
 import io.towline.broker.manager.DataPlane;
 import io.towline.broker.partition.Scheduler;
 import io.towline.broker.produce.ProducerIdAllocator;
 import io.towline.coordinator.transaction.ClusterAccess;
+import io.towline.coordinator.transaction.NamedPartition;
+import io.towline.metadata.MetadataImage;
 import io.towline.network.Futures;
 import io.towline.network.VersionRange;
+import io.towline.node.IncarnationIds;
 import io.towline.protocol.message.transaction.WriteTxnMarkersRequest;
 import io.towline.protocol.message.transaction.WriteTxnMarkersResponse;
 import java.util.List;
@@ -56,10 +56,7 @@ public final class BrokerClusterAccess implements ClusterAccess {
         new RelayedOffsetQuery(
             plane.getReplicas().getBroker().getId(), plane.getPeers(), thread, metadataOffsetQuery);
     images = thread.images();
-    lag =
-        new MetadataLag(
-            thread,
-            this::queryMetadataOffset);
+    lag = new MetadataLag(thread, this::queryMetadataOffset);
     scheduler = thread.scheduler();
     channel =
         new BatchingChannel<>(
@@ -96,7 +93,9 @@ public final class BrokerClusterAccess implements ClusterAccess {
     Futures.handleResult(
         lag.waitUntilNoTopicIsReplaced(),
         (isCurrent, _) -> {
-          if (requireNonNull(isCurrent) && !isCancelled.getAsBoolean() && leadsAll(brokerId, marker)) {
+          if (requireNonNull(isCurrent)
+              && !isCancelled.getAsBoolean()
+              && leadsAll(brokerId, marker)) {
             writeMarker(brokerId, marker, isCancelled, callback);
           } else {
             callback.accept(List.of());

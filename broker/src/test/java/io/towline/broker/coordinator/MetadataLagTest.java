@@ -1,23 +1,23 @@
 package io.towline.broker.coordinator;
 
-import io.netty.util.AttributeMap;
-import io.netty.util.DefaultAttributeMap;
-import io.towline.network.Connection;
-import java.lang.reflect.Proxy;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.util.AttributeMap;
+import io.netty.util.DefaultAttributeMap;
 import io.towline.broker.ScriptedEnvironment;
 import io.towline.broker.ScriptedLink;
 import io.towline.coordinator.GroupCoordinator;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.MetadataImageBuilder;
+import io.towline.network.Connection;
 import io.towline.network.Futures;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.metadata.PartitionRecordBuilder;
 import io.towline.protocol.metadata.RegisterBrokerRecordBuilder;
 import io.towline.protocol.metadata.TopicRecord;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -160,7 +160,13 @@ class MetadataLagTest {
 
   private boolean checkRequest(AttributeMap attributes, long index, int waitingCount) {
     Map<String, Object> results =
-        Map.of("attributes", attributes, "getRequestIndex", index, "getWaitingRequestCount", waitingCount);
+        Map.of(
+            "attributes",
+            attributes,
+            "getRequestIndex",
+            index,
+            "getWaitingRequestCount",
+            waitingCount);
     var connection =
         (Connection)
             Proxy.newProxyInstance(

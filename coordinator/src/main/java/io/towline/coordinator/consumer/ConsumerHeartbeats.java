@@ -156,7 +156,9 @@ public final class ConsumerHeartbeats {
       // A client sends its leave once, and may have sent it to a previous coordinator. The fatal
       // error needs proof that the holder lives; without it, the client retries until its expiry.
       throw new ApiException(
-          holder.hasSentHeartbeat ? ErrorCode.UNRELEASED_INSTANCE_ID : ErrorCode.COORDINATOR_LOAD_IN_PROGRESS,
+          holder.hasSentHeartbeat
+              ? ErrorCode.UNRELEASED_INSTANCE_ID
+              : ErrorCode.COORDINATOR_LOAD_IN_PROGRESS,
           "Member %s still uses InstanceId=%s".formatted(holder.id, request.instanceId()));
     }
     return group.admitMember(

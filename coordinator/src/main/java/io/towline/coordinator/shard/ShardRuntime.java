@@ -1,7 +1,5 @@
 package io.towline.coordinator.shard;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
 import io.towline.config.Config;
 import io.towline.coordinator.record.LatestRecords;
 import io.towline.protocol.ApiException;
@@ -13,9 +11,11 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiFunction;
@@ -144,15 +144,14 @@ final class ShardRuntime<S extends Shard> implements ShardHost {
         scheduleConfirmation();
       }
       var _ =
-          result
-              .whenComplete((value, failure) -> {
-                waitingResponses.remove(response);
-                if (failure == null) {
-                  deferResponse(requestId, () -> response.complete(value));
-                } else {
-                  deferFailure(requestId, response, failure);
-                }
-              });
+          result.whenComplete((value, failure) -> {
+            waitingResponses.remove(response);
+            if (failure == null) {
+              deferResponse(requestId, () -> response.complete(value));
+            } else {
+              deferFailure(requestId, response, failure);
+            }
+          });
     } catch (ApiException e) {
       deferFailure(requestId, response, e);
     }
@@ -243,8 +242,8 @@ final class ShardRuntime<S extends Shard> implements ShardHost {
     log.confirmLeadership(isConfirmed -> {
       isConfirmationScheduled = false;
       if (!isConfirmed) {
-        waitingResponses.forEach(
-            response -> response.completeExceptionally(new ApiException(ErrorCode.NOT_COORDINATOR)));
+        waitingResponses.forEach(response ->
+            response.completeExceptionally(new ApiException(ErrorCode.NOT_COORDINATOR)));
         waitingResponses.clear();
       }
       scheduleConfirmation();

@@ -1,12 +1,5 @@
 package io.towline.network.transport;
 
-import java.util.concurrent.Callable;
-import io.towline.protocol.message.group.JoinGroupRequest;
-import io.towline.protocol.message.group.JoinGroupResponse;
-import io.towline.protocol.message.group.LeaveGroupRequest;
-import io.towline.protocol.message.group.LeaveGroupResponse;
-import io.towline.protocol.ErrorCode;
-import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,6 +11,7 @@ import io.towline.network.ConnectionException.Reason;
 import io.towline.network.Exchange;
 import io.towline.network.RequestSender;
 import io.towline.protocol.ApiKey;
+import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Records;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.client.DescribeClusterRequest;
@@ -30,15 +24,21 @@ import io.towline.protocol.message.data.ProduceRequest;
 import io.towline.protocol.message.data.ProduceRequestBuilder;
 import io.towline.protocol.message.data.ProduceResponse;
 import io.towline.protocol.message.data.ProduceResponseBuilder;
+import io.towline.protocol.message.group.JoinGroupRequest;
+import io.towline.protocol.message.group.JoinGroupResponse;
+import io.towline.protocol.message.group.LeaveGroupRequest;
+import io.towline.protocol.message.group.LeaveGroupResponse;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -87,7 +87,10 @@ final class ServerTest {
       var leaves = node.collectExchanges(LeaveGroupRequest.class);
       try (var client = new RawClient(node.start().port)) {
         client.write(
-            RawClient.encode(new JoinGroupRequest("group", 1, 1, "member", null, "consumer", List.of(), null), 5, 1),
+            RawClient.encode(
+                new JoinGroupRequest("group", 1, 1, "member", null, "consumer", List.of(), null),
+                5,
+                1),
             RawClient.encode(new LeaveGroupRequest("group", "member", List.of()), 1, 2));
         var join = joins.take();
         var leave = leaves.poll(30, TimeUnit.SECONDS);

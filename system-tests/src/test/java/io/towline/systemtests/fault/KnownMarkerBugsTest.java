@@ -17,7 +17,8 @@ class KnownMarkerBugsTest {
   // journal/bug-T-15-marker-to-deleted-topic.md
   @Test
   void commitsInTheRecreatedTopicUnderALaggingStockCoordinator() throws Exception {
-    try (var topic = new RecreatedTopicFixture(directory, Distribution.STOCK_4_4, Distribution.TOWLINE, true)) {
+    try (var topic =
+        new RecreatedTopicFixture(directory, Distribution.STOCK_4_4, Distribution.TOWLINE, true)) {
       topic.recreateOnOtherBroker();
       topic.cluster.waitUntil("the record", () -> topic.writeRecord() == ErrorCode.NONE);
       topic.commitTransaction();

@@ -2,20 +2,20 @@ package io.towline.systemtests.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.towline.protocol.message.topic.ElectLeadersRequest;
-import io.towline.testkit.AdminOperations;
-import io.towline.testkit.fault.ProxyNetwork;
 import io.towline.coordinator.GroupCoordinator;
 import io.towline.coordinator.transaction.TransactionCoordinator;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.group.FindCoordinatorRequest;
 import io.towline.protocol.message.group.ListGroupsRequest;
+import io.towline.protocol.message.topic.ElectLeadersRequest;
 import io.towline.protocol.message.transaction.ListTransactionsRequestBuilder;
+import io.towline.testkit.AdminOperations;
 import io.towline.testkit.Cluster;
 import io.towline.testkit.ClusterBuilder;
 import io.towline.testkit.Distribution;
 import io.towline.testkit.Node;
 import io.towline.testkit.WireConnection;
+import io.towline.testkit.fault.ProxyNetwork;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
