@@ -23,6 +23,7 @@
 | Static KIP-848 members get UNRELEASED_INSTANCE_ID | Tests of clients | Fixed in [T-41](bug-T-41-unreleased-instance.md) | The log of the member's predecessor shows its refused leave |
 | Groups stall for 30 to 70 s under repeated restarts | Tests of clients | One cause fixed in [T-40](bug-T-40-leave-behind-join.md) | See below |
 | An unclean election leaves a hanging transaction (W12) | Known limits | Reproduced, also on stock 4.4.0; no correct fix exists | The marker is among the records that the operator chose to lose. The coordinator keeps only an id's latest decision, so after a later transaction a lost commit and a lost abort leave the same state. Only the operator can decide |
+| A cut-off broker names another former coordinator, which also gives a partition two owners | Review of T-7 | Not reproduced | In three runs, the coordinator moved 15 s after the cut. Java consumers were misdirected for up to 25 s (15 s on stock 4.4.0), and no session expired. Nothing bounds that time; the broker could close every lookup while it confirms none of its partitions |
 | 40 groups with costly patterns are assigned slowly | A check of T-38 | Slow, but no other client waits | With 3,000 topics on a loaded machine, they got their partitions after 34 to 50 s and lost no session. A short pattern took 2.1 s meanwhile, as on the idle broker |
 
 ## Stalls under repeated restarts

@@ -56,7 +56,7 @@ public final class BrokerClusterAccess implements ClusterAccess {
         new RelayedOffsetQuery(
             plane.getReplicas().getBroker().getId(), plane.getPeers(), thread, metadataOffsetQuery);
     images = thread.images();
-    lag = new MetadataLag(thread, this::queryMetadataOffset);
+    lag = new MetadataLag(thread, this);
     scheduler = thread.scheduler();
     channel =
         new BatchingChannel<>(

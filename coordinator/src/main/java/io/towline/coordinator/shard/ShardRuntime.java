@@ -11,11 +11,9 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiFunction;
@@ -73,8 +71,8 @@ final class ShardRuntime<S extends Shard> implements ShardHost {
   private final Map<Long, CompletableFuture<?>> unanswered = new LinkedHashMap<>();
   private long requestCount;
 
-  /** The responses of the operations that have no result yet. */
-  private final Set<CompletableFuture<?>> waitingResponses = new LinkedHashSet<>();
+  /** By request id, the responses of the operations that have no result yet. */
+  private final Map<Long, CompletableFuture<?>> waitingResponses = new LinkedHashMap<>();
 
   private boolean isConfirmationScheduled;
 
@@ -140,12 +138,12 @@ final class ShardRuntime<S extends Shard> implements ShardHost {
     try {
       CompletableFuture<T> result = operation.apply(shard);
       if (!result.isDone()) {
-        waitingResponses.add(response);
+        waitingResponses.put(requestId, response);
         scheduleConfirmation();
       }
       var _ =
           result.whenComplete((value, failure) -> {
-            waitingResponses.remove(response);
+            waitingResponses.remove(requestId);
             if (failure == null) {
               deferResponse(requestId, () -> response.complete(value));
             } else {
@@ -242,8 +240,10 @@ final class ShardRuntime<S extends Shard> implements ShardHost {
     log.confirmLeadership(isConfirmed -> {
       isConfirmationScheduled = false;
       if (!isConfirmed) {
-        waitingResponses.forEach(response ->
-            response.completeExceptionally(new ApiException(ErrorCode.NOT_COORDINATOR)));
+        waitingResponses
+            .values()
+            .forEach(response ->
+                response.completeExceptionally(new ApiException(ErrorCode.NOT_COORDINATOR)));
         waitingResponses.clear();
       }
       scheduleConfirmation();
