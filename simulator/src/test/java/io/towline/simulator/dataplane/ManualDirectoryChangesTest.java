@@ -177,6 +177,30 @@ class ManualDirectoryChangesTest {
     assertThat(broker.readLog()).containsExactly("b", "c", "d");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void letsALaggingFollowerKeepAFirstSegmentThatItsLeaderLacks(boolean isStock) throws IOException {
+    ScriptedBroker second = cluster.getBroker(2);
+    cluster.setTopicConfig("min.insync.replicas", "1");
+    reassignPartition(1, 2);
+    cluster.runFor(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
+    second.isIsolated = true;
+    cluster.electLeader(1, 1);
+    cluster.writeAndCommit("e");
+    if (isStock) {
+      StockFiles.stopAsStock(broker);
+    } else {
+      stopBroker(true);
+    }
+    disk.delete(FIRST.resolve(FIRST_SEGMENT));
+    StockFiles.convertDirectory(broker);
+    startBroker();
+    second.isIsolated = false;
+    cluster.runFor(2 * ScriptedCluster.MAX_LAG_MS);
+    assertThat(broker.readLog()).containsExactly("b", "c", "d", "e");
+    assertThat(second.readLog()).containsExactly("a", "b", "c", "d", "e");
+  }
+
   @Test
   void fetchesAMissingFirstSegmentFromAnotherReplica() throws IOException {
     reassignPartition(1, 2);

@@ -120,18 +120,14 @@ final class LogReplay {
       startOffset = strayStartOffset.getAsLong();
       startStates.clear();
     }
-    var loader = new LogLoader(files.getDisk(), directory, true, 0);
     var missingSegments = new MissingSegments(files.getDisk(), directory);
-    // Beyond the recovery point, a power loss can leave a gap between unsynced segments.
-    loader.setGapFiller((previous, endOffset) ->
-        flushed == null
-                || isUnchangedSinceClose()
-                || (endOffset > startOffset && endOffset < keptEndOffset)
-            ? missingSegments.fillGap(
-                previous, endOffset, /* markers= */ null, _ -> loader.getEpochs().getLastEpoch())
-            : null);
-    if (files.getDisk().isDirectory(directory)) {
-      loader.load(startOffset);
+    LogLoader loader = loadSegments(missingSegments);
+    if (lacksFirstSegment(loader)) {
+      missingSegments.fillStart(
+          startOffset,
+          loader.getSegments().getFirst(),
+          loader.getEpochs().entries().getFirst().epoch());
+      loader = loadSegments(missingSegments);
     }
     var log = new PartitionLog(files, directory, identity, loader, null);
     log.truncate(loader.getSuspectOffset());
@@ -172,6 +168,30 @@ final class LogReplay {
     checkpoint = log.getRecoveryFiles().beginCheckpoint();
     log.setRewriting(false);
     return log;
+  }
+
+  private LogLoader loadSegments(MissingSegments missingSegments) throws IOException {
+    var loader = new LogLoader(missingSegments.disk(), missingSegments.directory(), true, 0);
+    // Beyond the recovery point, a power loss can leave a gap between unsynced segments.
+    loader.setGapFiller((previous, endOffset) ->
+        flushed == null
+                || isUnchangedSinceClose()
+                || (endOffset > startOffset && endOffset < keptEndOffset)
+            ? missingSegments.fillGap(
+                previous, endOffset, /* markers= */ null, _ -> loader.getEpochs().getLastEpoch())
+            : null);
+    if (missingSegments.disk().isDirectory(missingSegments.directory())) {
+      loader.load(startOffset);
+    }
+    return loader;
+  }
+
+  private boolean lacksFirstSegment(LogLoader loader) {
+    if (flushed == null || loader.getEpochs().entries().isEmpty()) {
+      return false;
+    }
+    long baseOffset = loader.getSegments().getFirst().getBaseOffset();
+    return startOffset < baseOffset && baseOffset < keptEndOffset;
   }
 
   /** Completes the log that {@link #recover} returned, once the volume is synced. */

@@ -27,13 +27,22 @@ public record MissingSegments(Disk disk, Path directory) {
       @Nullable List<RecordBatch> markers,
       LongToIntFunction epochs)
       throws IOException {
-    LOG.error(
-        "{} has no segment for offsets {} to {}",
-        directory,
-        previous.getEndOffset(),
-        endOffset - 1);
-    writeMarker();
+    recordLoss(previous.getEndOffset(), endOffset);
     return FillerSegments.writeFiller(disk, previous, endOffset, markers, epochs);
+  }
+
+  /**
+   * Closes the gap before {@code first}. Followers would take a higher start offset for retention,
+   * and delete what may be the only copy of its records.
+   */
+  public void fillStart(long startOffset, Segment first, int epoch) throws IOException {
+    recordLoss(startOffset, first.getBaseOffset());
+    FillerSegments.writeFirstFiller(disk, startOffset, first, epoch);
+  }
+
+  private void recordLoss(long startOffset, long endOffset) throws IOException {
+    LOG.error("{} has no segment for offsets {} to {}", directory, startOffset, endOffset - 1);
+    writeMarker();
   }
 
   /** Makes the next recovery report that the log lacks segments. */

@@ -40,7 +40,7 @@ public final class FillerSegments {
   public static Segment writeCompactedFiller(
       Disk disk, Segment previous, long endOffset, LongToIntFunction epochs) throws IOException {
     int epoch = Math.max(0, epochs.applyAsInt(endOffset - 1));
-    return writeSegment(disk, previous, createCompactedBatch(endOffset - 1, epoch));
+    return writeSegment(disk, previous.getEndOffset(), previous, createCompactedBatch(endOffset - 1, epoch));
   }
 
   public static ByteBuffer createCompactedBatch(long offset, int epoch) {
@@ -97,15 +97,22 @@ public final class FillerSegments {
       assignOffsets(markers, previous.getEndOffset(), endOffset, validEpochs)
           .forEach(marker -> writer.writeRaw(marker.toBuffer()));
     }
-    return writeSegment(disk, previous, writer.toBuffer());
+    return writeSegment(disk, previous.getEndOffset(), previous, writer.toBuffer());
   }
 
-  private static Segment writeSegment(Disk disk, Segment previous, ByteBuffer batches)
+  /** Atomically writes a segment from {@code startOffset} to {@code first}, which has {@code epoch}. */
+  public static void writeFirstFiller(Disk disk, long startOffset, Segment first, int epoch)
       throws IOException {
-    var filler = new Segment(Disk.getParent(previous.getPath()), previous.getEndOffset());
+    ByteBuffer batch = createBatch(first.getBaseOffset() - 1, epoch, NO_MARKERS_FLAG);
+    writeSegment(disk, startOffset, first, batch);
+  }
+
+  private static Segment writeSegment(Disk disk, long baseOffset, Segment neighbor, ByteBuffer batches)
+      throws IOException {
+    var filler = new Segment(Disk.getParent(neighbor.getPath()), baseOffset);
     var content = new byte[batches.remaining()];
     batches.get(content);
-    long modifiedTimeMs = disk.getModifiedTimeMs(previous.getPath());
+    long modifiedTimeMs = disk.getModifiedTimeMs(neighbor.getPath());
     disk.replace(filler.getPath(), content);
     // A segment without timestamps expires by this time.
     disk.setModifiedTimeMs(filler.getPath(), modifiedTimeMs);

@@ -139,8 +139,14 @@ record StockPartition(Disk disk, Path directory) {
             : Math.max(checkpointedStartOffset, epochs.getFirst().startOffset());
     boolean lacksFirst =
         startOffset < segments.firstKey() && !hasDeletedSegment(startOffset, segments.firstKey());
-    if (lacksFirst || (wasShutDown && hasOrphanIndex(0, segments.lastKey()))) {
-      LOG.error("{} lacks a segment that its leader epochs or indexes describe", directory);
+    if (lacksFirst) {
+      new MissingSegments(disk, directory)
+          .fillStart(
+              startOffset,
+              new Segment(directory, segments.firstKey()),
+              readEpochs().getEpochAt(segments.firstKey() - 1));
+    } else if (wasShutDown && hasOrphanIndex(0, segments.lastKey())) {
+      LOG.error("{} lacks a segment that its indexes describe", directory);
       new MissingSegments(disk, directory).writeMarker();
     }
   }
