@@ -14,7 +14,8 @@
 **Cost:** Smaller segments for topics with a small index.
 
 **Of the same kind, and open:** Segments from before this fix, or from before the value was lowered, can still overflow. Raise `segment.index.bytes`
-before the rollback. Stock exits and loses nothing. A fix would have to split those segments, and has not been built
+before the rollback. Stock exits and loses nothing. Stock does the same to its own segments after a crash. A fix would have to split those segments at every clean
+shutdown, since a broker cannot know that a rollback follows, and `checkpoint` has no topic settings. That rewrite of committed records has not been built
 (`KnownSwapBugsTest.stockLoadsASegmentFromBeforeItsIndexSizeWasLowered`).
 
 An independent test of this fix found that the lowered segment size also refused larger batches. Only `segment.bytes` bounds them again

@@ -13,7 +13,6 @@ know, and compaction removed other producers' records. Success would then lose i
 stop a producer with an unlimited `delivery.timeout.ms`, as in Connect and Streams, against the promise of availability. Any other error makes
 the client write the later batches again.
 
-**Of the same kind:** A stock leader sends no producer state for records below its start offset, so a new copy accepts their retry. The first
-copy of those records is deleted by then.
+**Of the same kind:** [M-33](bug-M-33-retry-after-copy-from-stock.md), for deleted records.
 
 **Test:** `KnownStorageBugsTest.newCopyOfALogThatStockHasCompactedConfirmsARetry`.

@@ -20,5 +20,10 @@ was not built: stock adds a follower to the ISR as soon as it reaches that tail,
 still keep a deleted key. No response shows when a pass began, so no limit on the copy's duration is safe; this needs the second pass too.
 `KnownStorageBugsTest.copyThatStartsDuringAPassOfStocksCleanerKeepsAKeyDeleted`.
 
+**An attempt that failed:** Instead of the time limit, the follower copied the log again until two consecutive copies lacked the same number of records. Stock removes a value
+before its tombstone, so equal copies have missed none. In the simulator both tests above then passed, but two histories that are right today failed. With one pass of the cleaner in
+each copy, a copy of 10 s had not ended after 500 s. And a follower that crashed after the last gap of its first copy kept the deleted key, since nothing stored says that a copy is
+unconfirmed. A fix needs that stored state, and a second pass that removes records in place instead of restarting.
+
 **Found by the test of this fix:** With `delete.retention.ms=0`, even a small copy restarted 100 times a second. A copy now has at least 1
 s. If stock runs both of its passes within that second, a tombstone can still be missed.

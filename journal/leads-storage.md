@@ -14,6 +14,7 @@ Suspicions from the reports of independent tests and from a design review, which
 | A failed `stat` hides the start state or the gap marker | Tests of others' bug reports | Fixed | [D-6](bug-D-6-failed-stat.md): `Disk.exists` throws |
 | A copy trusts a stock leader to keep its tombstones | Tests of mixed clusters | Fixed, with an open hang | [M-8](bug-M-8-slow-copy-from-stock.md) |
 | A copy that begins during a pass of stock's cleaner has less than `delete.retention.ms` | M-8 | Reproduced in the simulator; open | No response shows when a pass began. The copy must last to within one pass of that limit |
+| Other paths delete committed records without a copy | A review of every removal | Reproduced and fixed: six | [D-5](bug-D-5-truncation-erases-records.md), [D-33](bug-D-33-missing-first-segment-spreads.md). A quorum member refuses such a truncation, and keeps damaged segments |
 | A truncation erases committed records | Design review, 2 | Fixed | [D-5](bug-D-5-truncation-erases-records.md), now also for a compacted copy |
 | A running broker deletes a reassigned replica unconditionally | Design review, 2 | Fixed | D-5: both paths use `removeReassignedLog` |
 | Canceling a switched move deletes the source before the target is durable | Design review, 3 | Fixed | [D-10](bug-D-10-move-to-full-directory.md): `cancel` keeps it, and `close` syncs the target first |

@@ -1,5 +1,7 @@
 package io.towline.simulator.dataplane;
 
+import io.towline.protocol.message.fetch.FetchResponseBuilder;
+import io.towline.protocol.Records;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -161,6 +163,24 @@ class KnownStorageBugsTest {
 
     assertThatThrownBy(() -> assertThat(error).isNotEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER))
         .isInstanceOf(AssertionError.class);
+  }
+
+  // journal/bug-M-33-retry-after-copy-from-stock.md
+  @Test
+  void newCopyOfALogThatStockHasTrimmedConfirmsARetry() {
+    ScriptedBroker third = cluster.getBroker(3);
+    third.isIsolated = true;
+    cluster.electLeader(1, 1, 2);
+    cluster.writeAndCommit(Batches.createKeyedBatch("key", 0, "v"));
+    first.getReplica(0).deleteRecords(1);
+    // Stock sends no producer state with OFFSET_OUT_OF_RANGE.
+    third.responseEditor =
+        response -> new FetchResponseBuilder.Partition(response).setRecords(Records.EMPTY).build();
+    third.isIsolated = false;
+    cluster.electLeaderOnceInSync(3);
+    long offset = cluster.writeAndCommit(Batches.createKeyedBatch("key", 0, "v"));
+
+    assertThatThrownBy(() -> assertThat(offset).isZero()).isInstanceOf(AssertionError.class);
   }
 
   // journal/bug-U-2-damaged-offset-in-gap.md
