@@ -20,3 +20,7 @@ does once another broker leads, or after a start without an offline directory.
 so it offered an empty log to the comparison, and an acknowledged record became a stray.
 After an operator's move, recovery also left an empty log in the source. While a directory is offline, such a log now counts as absent
 (`ReplicaMovesTest.offersNoEmptyLogIfItsDirectoryMayHaveBeenMovedToAnOfflineOne`).
+
+An independent test of operations then found that a log comparison waited for such a replica for ever, and that an unclean election chose it. Outside the ISR and the eligible
+replicas, the broker now reports its directory as lost, so it counts as absent. If the broker restarts before another leads, the replica stays offline until the directory is repaired
+or removed. `ReplicaMovesTest.reportsAnUnavailableLogAsLostUntilAnotherBrokerLeads`.

@@ -1,5 +1,8 @@
 package io.towline.broker.directory;
 
+import io.towline.metadata.Broker;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
 import io.towline.broker.partition.LocalBroker;
 import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.PartitionReplica;
@@ -33,6 +36,10 @@ public final class DirectoryReports {
   private final LogDirectories directories;
   private final ControllerChannel controller;
   private final LinkedHashMap<PartitionId, Uuid> queue = new LinkedHashMap<>();
+
+  /** The partitions for which {@link #reportUnavailableLog} has reported a lost directory. */
+  private final Set<PartitionId> unavailableIds = ConcurrentHashMap.newKeySet();
+
   private boolean isSending;
 
   public DirectoryReports(
@@ -54,6 +61,34 @@ public final class DirectoryReports {
         && !mustStayOffline(state)) {
       submit(replica.getId(), directoryId);
     }
+  }
+
+  /**
+   * Reports a log that may be in an offline directory as lost, so that no log comparison waits for
+   * it and no unclean election chooses it. A replica that the controller prefers to the others stays
+   * as it is, since a stock controller elects it only when its broker is unfenced. Thread-safe.
+   */
+  public void reportUnavailableLog(PartitionId id, Partition state) {
+    MetadataImage image = broker.getImage();
+    Broker registration = image.getBroker(broker.getId());
+    if (image.metadataVersion().supportsDirectoryAssignment()
+        && registration != null
+        && registration.isDirectoryOnline(state.getDirectory(broker.getId()))
+        && state.replicas().length > 1
+        && !state.isInIsr(broker.getId())
+        && !BrokerIds.contains(state.elr(), broker.getId())
+        && !BrokerIds.contains(state.lastKnownElr(), broker.getId())) {
+      unavailableIds.add(id);
+      submit(id, DirectoryIds.LOST);
+    }
+  }
+
+  /** Returns the directory in which to open a replica that is no longer unavailable. Thread-safe. */
+  public Uuid resolveDirectory(PartitionId id, Partition state) {
+    Uuid assignedId = state.getDirectory(broker.getId());
+    return unavailableIds.contains(id) && assignedId.equals(DirectoryIds.LOST)
+        ? DirectoryIds.UNASSIGNED
+        : assignedId;
   }
 
   /**

@@ -253,11 +253,12 @@ final class ReplicaRoles {
 
   private @Nullable PartitionReplica openReplica(PartitionId id, String topic, Partition state) {
     if (directories.isLogUnavailable(id, state, broker.getId())) {
+      directoryReports.reportUnavailableLog(id, state);
       return null;
     }
     ReplicaLog log =
         directories.openLog(
-            id, topic, state.getDirectory(broker.getId()), broker.getCordonedDirectoryIds());
+            id, topic, directoryReports.resolveDirectory(id, state), broker.getCordonedDirectoryIds());
     if (log == null) {
       return null;
     }

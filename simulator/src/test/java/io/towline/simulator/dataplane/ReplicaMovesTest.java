@@ -1,5 +1,6 @@
 package io.towline.simulator.dataplane;
 
+import io.towline.metadata.DirectoryIds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -154,6 +155,26 @@ class ReplicaMovesTest {
     cluster.start(1);
     cluster.electLeader(2, 2, 3);
     cluster.electLeaderOnceInSync(1);
+    assertThat(broker.readLog()).containsExactly("a", "b");
+  }
+
+  @Test
+  void reportsAnUnavailableLogAsLostUntilAnotherBrokerLeads() throws IOException {
+    Path directory = broker.getReplica(0).getLog().getDirectory();
+    broker.shutDown();
+    cluster.electLeader(Partition.NO_LEADER, 2, 3);
+    broker.disk.deleteDirectory(directory);
+    broker.isMetadataDelayed = true;
+    cluster.start(1);
+    broker.getDirectories().markOffline(broker.getDirectories().getAll().get(1));
+    broker.isMetadataDelayed = false;
+    cluster.publishImage();
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+    assertThat(cluster.getPartition().getDirectory(1)).isEqualTo(DirectoryIds.LOST);
+
+    cluster.electLeader(2, 2, 3);
+    cluster.runFor(2 * ScriptedCluster.MAX_LAG_MS);
+    assertThat(cluster.getPartition().getDirectory(1)).isEqualTo(broker.getDirectoryId(0));
     assertThat(broker.readLog()).containsExactly("a", "b");
   }
 
