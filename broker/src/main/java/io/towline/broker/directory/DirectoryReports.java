@@ -1,11 +1,9 @@
 package io.towline.broker.directory;
 
-import io.towline.metadata.Broker;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
 import io.towline.broker.partition.LocalBroker;
 import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.PartitionReplica;
+import io.towline.metadata.Broker;
 import io.towline.metadata.BrokerIds;
 import io.towline.metadata.DirectoryIds;
 import io.towline.metadata.MetadataImage;
@@ -21,6 +19,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,8 +65,9 @@ public final class DirectoryReports {
 
   /**
    * Reports a log that may be in an offline directory as lost, so that no log comparison waits for
-   * it and no unclean election chooses it. A replica that the controller prefers to the others stays
-   * as it is, since a stock controller elects it only when its broker is unfenced. Thread-safe.
+   * it and no unclean election chooses it. A replica that the controller prefers to the others
+   * stays as it is, since a stock controller elects it only when its broker is unfenced.
+   * Thread-safe.
    */
   public void reportUnavailableLog(PartitionId id, Partition state) {
     MetadataImage image = broker.getImage();
@@ -83,7 +84,9 @@ public final class DirectoryReports {
     }
   }
 
-  /** Returns the directory in which to open a replica that is no longer unavailable. Thread-safe. */
+  /**
+   * Returns the directory in which to open a replica that is no longer unavailable. Thread-safe.
+   */
   public Uuid resolveDirectory(PartitionId id, Partition state) {
     Uuid assignedId = state.getDirectory(broker.getId());
     return unavailableIds.contains(id) && assignedId.equals(DirectoryIds.LOST)

@@ -258,7 +258,10 @@ final class ReplicaRoles {
     }
     ReplicaLog log =
         directories.openLog(
-            id, topic, directoryReports.resolveDirectory(id, state), broker.getCordonedDirectoryIds());
+            id,
+            topic,
+            directoryReports.resolveDirectory(id, state),
+            broker.getCordonedDirectoryIds());
     if (log == null) {
       return null;
     }

@@ -1,13 +1,13 @@
 package io.towline.simulator.dataplane;
 
-import io.towline.protocol.message.fetch.FetchResponseBuilder;
-import io.towline.protocol.Records;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.metadata.ConfigResource;
 import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Records;
+import io.towline.protocol.message.fetch.FetchResponseBuilder;
 import io.towline.protocol.metadata.ConfigRecord;
 import io.towline.protocol.metadata.RegisterBrokerRecordBuilder;
 import io.towline.protocol.record.RecordBatch;

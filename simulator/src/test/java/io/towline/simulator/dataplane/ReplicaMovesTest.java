@@ -1,11 +1,11 @@
 package io.towline.simulator.dataplane;
 
-import io.towline.metadata.DirectoryIds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.broker.partition.PartitionId;
+import io.towline.metadata.DirectoryIds;
 import io.towline.metadata.Partition;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.metadata.RemoveTopicRecord;

@@ -40,7 +40,8 @@ public final class FillerSegments {
   public static Segment writeCompactedFiller(
       Disk disk, Segment previous, long endOffset, LongToIntFunction epochs) throws IOException {
     int epoch = Math.max(0, epochs.applyAsInt(endOffset - 1));
-    return writeSegment(disk, previous.getEndOffset(), previous, createCompactedBatch(endOffset - 1, epoch));
+    return writeSegment(
+        disk, previous.getEndOffset(), previous, createCompactedBatch(endOffset - 1, epoch));
   }
 
   public static ByteBuffer createCompactedBatch(long offset, int epoch) {
@@ -100,15 +101,17 @@ public final class FillerSegments {
     return writeSegment(disk, previous.getEndOffset(), previous, writer.toBuffer());
   }
 
-  /** Atomically writes a segment from {@code startOffset} to {@code first}, which has {@code epoch}. */
+  /**
+   * Atomically writes a segment from {@code startOffset} to {@code first}, which has {@code epoch}.
+   */
   public static void writeFirstFiller(Disk disk, long startOffset, Segment first, int epoch)
       throws IOException {
     ByteBuffer batch = createBatch(first.getBaseOffset() - 1, epoch, NO_MARKERS_FLAG);
     writeSegment(disk, startOffset, first, batch);
   }
 
-  private static Segment writeSegment(Disk disk, long baseOffset, Segment neighbor, ByteBuffer batches)
-      throws IOException {
+  private static Segment writeSegment(
+      Disk disk, long baseOffset, Segment neighbor, ByteBuffer batches) throws IOException {
     var filler = new Segment(Disk.getParent(neighbor.getPath()), baseOffset);
     var content = new byte[batches.remaining()];
     batches.get(content);
