@@ -7,7 +7,10 @@
 - **Second fix:** A member of the ELR is elected without a comparison. DeleteRecords now succeeds only once every electable replica has
   synced the new start offset: the ISR, and below the minimum ISR all replicas. A follower joins the ISR only with that offset. A leader that
   adopted its followers' start offsets instead would spread the local retention of stock and 0.2.0 followers.
-- **Test:** `LogComparisonTest.higherStartOffsetWinsAmongEqualLogs`, `ElectableReplicaTest.deletionWaitsForAFencedReplicaThatIsEligible`,
+- **Third fix:** A later test found that a former leader with an uncommitted tail won the comparison with its lower start offset. If the latest
+  log is not complete and a complete one starts later, two complete Towline replicas now decide alone. Stock replicas do not, since one power
+  loss can take a committed tail from both. With fewer than two, that tail may be committed, so keeping records comes before deleting them.
+- **Test:** `LogComparisonTest.uncommittedTailOfAFormerLeaderDoesNotUndoADeletion`, `LogComparisonTest.higherStartOffsetWinsAmongEqualLogs`, `ElectableReplicaTest.deletionWaitsForAFencedReplicaThatIsEligible`,
   `.followerJoinsOnlyWithTheLeadersStartOffset`, `.deletionWaitsUntilTheStartOffsetIsDurable`
 - **Cost:** Below the minimum ISR, DeleteRecords gets REQUEST_TIMED_OUT, although the leader deletes the records. A follower's fetch waits for
   one sync after its start offset has risen.

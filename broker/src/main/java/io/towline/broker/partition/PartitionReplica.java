@@ -56,7 +56,10 @@ public final class PartitionReplica {
   private volatile boolean isAtMinIsr;
   private DurableStartOffset durableStart;
 
-  /** The end of this process's latest {@code acks=1} acknowledgement, in any leader epoch. */
+  /**
+   * The end of this process's latest {@code acks=1} acknowledgement, in any leader epoch. It starts at
+   * the end of the log, any of which an earlier process may have acknowledged.
+   */
   private long backlogEndOffset;
 
   private int minIsrCap;
@@ -81,6 +84,7 @@ public final class PartitionReplica {
     waiters = new ReplicaWaiters(this, broker);
     follower = new FollowerRole(this, broker);
     id = new PartitionId(log.get().getTopicId(), log.get().getPartition());
+    backlogEndOffset = log.get().getEndOffset();
     attachLog();
   }
 
@@ -133,7 +137,7 @@ public final class PartitionReplica {
     return leader != null && leader.isBelowMinIsr();
   }
 
-  /** Whether this process has acknowledged {@code acks=1} records that are not committed. */
+  /** Whether this replica may have acknowledged {@code acks=1} records that are not committed. */
   synchronized boolean hasBacklog() {
     return Math.min(backlogEndOffset, getLog().getEndOffset()) > getLog().getHighWatermark();
   }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.towline.controller.partition.PartitionKey;
 import io.towline.metadata.Broker;
+import io.towline.node.IncarnationIds;
 import io.towline.raft.LogPosition;
 import java.util.HashMap;
 import java.util.Map;
@@ -29,6 +30,9 @@ final class LogProbe {
   final int leaderEpoch;
   final int brokerId;
   final long brokerEpoch;
+
+  /** Whether the broker syncs what it replicates, which stock does not. */
+  final boolean isDurable;
 
   /** Whether a {@link BrokerQueue} holds this probe or has sent it. */
   boolean isQueued;
@@ -59,6 +63,7 @@ final class LogProbe {
     this.leaderEpoch = leaderEpoch;
     brokerId = broker.id();
     brokerEpoch = broker.epoch();
+    isDurable = IncarnationIds.isFromTowline(broker.incarnationId());
     maxEpoch = Math.max(0, leaderEpoch - 1);
   }
 

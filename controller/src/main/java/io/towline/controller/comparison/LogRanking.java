@@ -48,6 +48,11 @@ final class LogRanking {
    */
   int findLatestLog() {
     LogProbe latest = findLatestProbe(probes);
+    List<LogProbe> complete =
+        probes.stream().filter(probe -> isComplete(probe) && probe.isDurable).toList();
+    if (latest != null && hasDeletedRecords(latest, complete)) {
+      latest = findLatestProbe(complete);
+    }
     if (latest != null && latest.lacksSegments) {
       List<LogProbe> substitutes = listSubstitutes(latest);
       if (!substitutes.isEmpty()) {
@@ -55,6 +60,19 @@ final class LogRanking {
       }
     }
     return latest == null ? Partition.NO_LEADER : latest.brokerId;
+  }
+
+  /**
+   * Returns whether {@code latest} may have missed a DeleteRecords, and {@code complete} includes a
+   * log with every committed record that can replace it.
+   */
+  private boolean hasDeletedRecords(LogProbe latest, List<LogProbe> complete) {
+    return !isComplete(latest)
+        && complete.size() >= MIN_COMPLETE_REPLICA_COUNT
+        && complete.stream()
+            .anyMatch(probe ->
+                probe.startOffset > latest.startOffset
+                    && probe.getEnd().endOffset() >= latest.getHighWatermark());
   }
 
   /** Returns the logs that have all their segments, and the committed records of {@code latest}. */

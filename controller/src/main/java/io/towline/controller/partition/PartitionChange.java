@@ -174,7 +174,10 @@ final class PartitionChange {
     }
     updateElr();
     int backlogBrokerId = findBacklogBroker();
-    int leader = electLeader(awaitsLeader ? Election.CLEAN : election, backlogBrokerId);
+    int leader =
+        electLeader(
+            awaitsLeader ? Election.CLEAN : election,
+            hasLeaderFailed() ? NO_BROKER : backlogBrokerId);
     updateBacklogMark(backlogBrokerId, leader);
     boolean isCommitBlocked = isCommitBlocked(leader);
     int[] eligibleIds = isCommitBlocked ? elr : BrokerIds.NONE;
@@ -356,6 +359,14 @@ final class PartitionChange {
     return Backlogs.findBroker(key, current, rules.getUnverifiedReplicas());
   }
 
+  /** Whether the leader leaves the ISR without a controlled shutdown, so that it may not return. */
+  private boolean hasLeaderFailed() {
+    Broker leader = image.getBroker(current.leader());
+    return leader != null
+        && !BrokerIds.contains(isr, leader.id())
+        && !leader.isInControlledShutdown();
+  }
+
   private void updateBacklogMark(int backlogBrokerId, int leader) {
     if (backlogBrokerId == NO_BROKER || isUncleanElection) {
       return;
@@ -369,7 +380,7 @@ final class PartitionChange {
     }
     boolean isRetained =
         leader == backlogBrokerId
-            || (leader == Partition.NO_LEADER && BrokerIds.contains(elr, backlogBrokerId));
+            || (leader == Partition.NO_LEADER && BrokerIds.contains(elr, backlogBrokerId) && !hasLeaderFailed());
     if (!isRetained) {
       recoveryState = Partition.RECOVERED;
     } else if (hasBacklog) {
@@ -529,7 +540,9 @@ final class PartitionChange {
             lastLeader,
             brokerId -> current.hasReplica(brokerId) && BrokerIds.contains(replicas, brokerId));
     if (!allowsLastLeader() && IncarnationIds.hasOnlyTowlineControllers(image.cluster())) {
-      return ReplicaLists.union(brokerIds, unverifiedIds);
+      // After a ClearElrRecord, the first eligible replica is the last leader.
+      boolean isCleared = brokerIds.length == 0 && unverifiedIds.length > 0 && elr.length > 0;
+      return ReplicaLists.union(isCleared ? new int[] {elr[0]} : brokerIds, unverifiedIds);
     }
     return brokerIds.length > 1 ? new int[] {brokerIds[0]} : brokerIds;
   }

@@ -13,6 +13,7 @@ import io.towline.protocol.message.admin.UpdateFeaturesRequest;
 import io.towline.protocol.metadata.ConfigRecord;
 import io.towline.protocol.metadata.FeatureLevelRecord;
 import io.towline.protocol.metadata.PartitionChangeRecordBuilder;
+import io.towline.protocol.metadata.RegisterControllerRecordBuilder;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -198,6 +199,30 @@ class MinIsrChangeTest {
 
     startUnverified(2);
     assertThat(controller.compareLogs("a")).isEqualTo(-1);
+  }
+
+  @Test
+  void loweredAndRestoredMinimumKeepsTheBacklogOfTheLastLeader() {
+    controller.commitRecords(
+        new RegisterControllerRecordBuilder()
+            .setControllerId(ControllerFixture.NODE_ID)
+            .setIncarnationId(IncarnationIds.generate(new SplittableRandom(1)))
+            .build());
+    controller.killBrokers(3, 2);
+    controller.call(
+        controller
+            .beginHeartbeat(1)
+            .setWantShutDown(true)
+            .setOfflineLogDirs(List.of(controller.getTopic("a").id()))
+            .build());
+    controller.killBrokers(1);
+    setMinIsr(TOPIC, 1);
+    setMinIsr(TOPIC, 2);
+
+    controller.restartBrokerCleanly(2);
+    assertThat(controller.getPartition("a").hasLeader()).isFalse();
+    controller.restartBrokerCleanly(1);
+    assertThat(controller.getPartition("a").leader()).isOne();
   }
 
   @Test

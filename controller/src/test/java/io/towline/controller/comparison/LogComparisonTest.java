@@ -161,6 +161,24 @@ class LogComparisonTest {
     assertThat(compareLogs()).isEqualTo(2);
   }
 
+  @Test
+  void uncommittedTailOfAFormerLeaderDoesNotUndoADeletion() {
+    controller.killBrokers(1, 3, 2);
+    startBroker(1, 3, 7, 7, 7, 7);
+    var random = new SplittableRandom(1);
+    for (int brokerId : new int[] {2, 3}) {
+      controller.brokerLogs.setLog(brokerId, 2, 3, 7);
+      controller.startBroker(
+          controller
+              .beginRegistration(brokerId)
+              .setIncarnationId(isStock ? Uuid.generate(random) : IncarnationIds.generate(random))
+              .build());
+    }
+
+    // Both stock replicas may have lost a committed tail in one power loss.
+    assertThat(compareLogs()).isEqualTo(isStock ? 1 : 2);
+  }
+
   @ParameterizedTest
   @CsvSource({"false, 1", "false, 2", "false, 3", "true, 1", "true, 2", "true, 3"})
   void electsAfterAPowerLossWithOneBrokerAbsentIfALeaderMayCommitAlone(

@@ -82,6 +82,19 @@ class LeaderElectionTest {
   }
 
   @Test
+  void crashOfALeaderThatHasReturnedWithItsBacklogElectsAnEligibleReplica() {
+    controller.killBrokers(3, 2);
+    stopWithBacklog(1);
+    controller.killBrokers(1);
+    controller.restartBrokerCleanly(1);
+
+    controller.killBrokers(1);
+    controller.restartBrokerCleanly(2);
+
+    assertThat(describePartition()).isEqualTo("leader=2 isr=[2] elr=[1] last=[] recovery=0");
+  }
+
+  @Test
   void backlogKeepsTheOthersEligibleForTheLossOfItsDisk() {
     controller.killBrokers(3, 2);
     stopWithBacklog(1);

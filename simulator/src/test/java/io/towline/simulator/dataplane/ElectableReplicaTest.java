@@ -263,6 +263,26 @@ class ElectableReplicaTest {
     assertThat(leader.getPlane().getReplicas().beginShutdown()).hasSize(acks == 1 ? 1 : 0);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restartedLeaderReportsTheBacklogOfItsPreviousProcess(boolean hasBacklog) throws IOException {
+    cluster.writeAndCommit("a");
+    stopBroker(3);
+    stopBroker(2);
+    setIsr(1);
+    if (hasBacklog) {
+      var _ = leader.produce(1, Batches.createBatch("b"));
+      cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+      leader.losePower();
+    } else {
+      leader.shutDown();
+    }
+    cluster.start(1);
+    cluster.electLeader(1, 1);
+
+    assertThat(leader.getPlane().getReplicas().beginShutdown()).hasSize(hasBacklog ? 1 : 0);
+  }
+
   @Test
   void deletionThatNeedsAFencedReplicaFailsBeforeItsTimeout() throws IOException {
     cluster.writeAndCommit("deleted");

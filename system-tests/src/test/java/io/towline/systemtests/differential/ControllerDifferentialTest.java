@@ -128,6 +128,12 @@ class ControllerDifferentialTest {
     Response stockResponse = stock.execute(call);
     String actual =
         towline.formatValue(towline.execute(generator.apply(new RequestChoices(seed, towline))));
+    if (!before.configs().equals(stock.getImage().configs())
+        && before.countPartitions(PartitionCondition.LEADERLESS) > 0) {
+      // Towline restores the ELRs of leaderless partitions after its response.
+      stock.waitUntilPublished();
+      towline.waitUntilPublished();
+    }
     var compared =
         new ComparedStep(call, before, stock.getImage(), towline.getImage(), stockResponse);
     appliedMinIsrs.recordStep(compared);
