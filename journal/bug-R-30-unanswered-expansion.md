@@ -7,5 +7,6 @@
 - **Fix:** After such an answer, the leader assigns its replica to the UNASSIGNED directory, which raises the epoch, and then reports the
   real directory again.
 - **Test:** `ElectableReplicaTest.unansweredExpansionOfASingleMemberEndsUnderAStockController`
-- **Cost:** Two metadata records. Below `metadata.version` 3.7, which has no directories, the wait remains.
+- **Cost:** Two metadata records. Below `metadata.version` 3.7, which has no directories, the wait remains: no other request of a
+  broker raises that epoch, and the delayed copy becomes valid again when the follower is unfenced.
 - **Expected to fail:** `KnownReplicationBugsTest.unansweredExpansionEndsUnderAStockControllerWithoutDirectories`.

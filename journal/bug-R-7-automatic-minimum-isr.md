@@ -14,4 +14,5 @@
   `TwoReplicaRestartTest`
 - **Cost:** A two-replica topic refuses `acks=all` while either broker is down, and so does a single replica on a stock leader while it is
   moved, unless the operator sets a minimum of 1.
-- **Open:** `KnownMixedClusterBugsTest.thirdReplicaDeletesTheMinimumIsrOfARuleThatWasDisabledBeforeTheUpgrade` is expected to fail.
+- **Open:** No fix is possible. A snapshot then has the same records as one in which the operator chose the value 1, and deleting such a value
+  was this bug's second symptom. `KnownMixedClusterBugsTest.thirdReplicaDeletesTheMinimumIsrOfARuleThatWasDisabledBeforeTheUpgrade` is expected to fail.

@@ -11,7 +11,9 @@
 - **Third fix:** A reassignment that added no replica, a new target or a cancellation removed the leader before it knew. The controller now
   waits for that leader's AlterPartition, which it sends once its ISR has every acknowledged record. A broker announces this by the
   feature `towline.leader.handover` in its registration, because 0.2.0 would never send that request.
-- **Test:** `ReassignmentTest.removesALeaderOnlyAtItsProposal`, `.cancellationRemovesAnAddedLeaderOnlyAtItsProposal`,
+- **Fourth fix:** A test of client histories found that SIGTERM moved the leadership to an ISR member that had stalled for 2 s. A stopping
+  broker now waits up to 5 s until its partitions that have their minimum ISR have committed its `acks=1` records.
+- **Test:** `ControlledShutdownTest`, `ReassignmentTest.removesALeaderOnlyAtItsProposal`, `.cancellationRemovesAnAddedLeaderOnlyAtItsProposal`,
   `ElectableReplicaTest.leaderApprovesItsRemovalOnceItsIsrHasItsBacklog`,
   `ElectableReplicaTest.leaderThatIsBeingRemovedAcknowledgesOnlyWhatItsIsrHas`,
   `ElectableReplicaTest.followerJoinsBelowTheMinimumIsrOnlyWithEveryAcknowledgedRecord`
@@ -23,4 +25,9 @@
 - **Same kind:** Any other election among members of the ISR loses the `acks=1` records that the new leader has not fetched.
   A stock or 0.2.0 controller removes a leader at once, and a
   stock leader admits followers by its own rule. For a shutdown, see [R-31](bug-R-31-shutdown-elects-eligible-replica.md).
-- **Open:** `KnownMixedClusterBugsTest.removalOfALeaderWithoutTheHandoverFeatureKeepsItsBacklog` is expected to fail.
+- **Open:** A stock or 0.2.0 leader acknowledges `acks=1` until it applies the record that deposes it, and then serves no follower. No request
+  makes it stop earlier, so no controller can find a moment at which a successor has every record.
+  `KnownMixedClusterBugsTest.removalOfALeaderWithoutTheHandoverFeatureKeepsItsBacklog` is expected to fail.
+- **Open:** If an original replica fails before the handover, a repeated cancellation cancels the leader's removal, and the partition keeps that
+  replica too. Its metadata equals that of a requested removal of the leader, whose cancellation must succeed. No record is lost.
+  `ReassignmentTest.repeatedCancellationAfterAnOriginalReplicaHasFailedKeepsTheFirst` is expected to fail.

@@ -2,7 +2,7 @@
 
 | Lead | Source | Verdict | Evidence |
 |---|---|---|---|
-| A lease outlasts a successor's suspicion | U-1 | Real; fixed for unequal timeouts, open otherwise | [U-1](bug-U-1-lease-of-predecessor.md) |
+| A lease outlasts a successor's suspicion | U-1 | Real; fixed unless the predecessor does not announce its timeout of 0 | [U-1](bug-U-1-lease-of-predecessor.md) |
 | A deposed stock controller confirms a leader | U-6 | Real; fixed | [U-6](bug-U-6-deposed-stock-controller.md) |
 | A dead broker stays unfenced while elections are under 9 s apart | U-11 | By reading, a delay that ends with the faults | Exit probes and suspicions restart at each election. No answer depends on fencing |
 | A delayed registration displaces a live broker beside stock | U-11, W13 | Real; no fix on Towline's side | A stock controller decides, or a stock broker's request has previous epoch -1, like that of a real restart. It needs a successor without a lease; a displaced Towline broker [exits](bug-R-5-replaced-process-acts.md). `KnownMixedClusterBugsTest.delayedRegistrationOfAStockBrokerDoesNotReplaceALaterOne` is expected to fail |

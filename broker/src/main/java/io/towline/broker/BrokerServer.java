@@ -293,6 +293,11 @@ public final class BrokerServer implements Closeable {
     }
 
     @Override
+    public boolean hasCommittableBacklog() {
+      return replicas.getDataPlane().getReplicas().hasCommittableBacklog();
+    }
+
+    @Override
     public long getPreviousEpoch() {
       return replicas.getPreviousBrokerEpoch();
     }

@@ -204,6 +204,7 @@ public final class ControllerCore {
             Activation.appendRecords(changes, quorum.bootstrapBatches(), config);
             sessions.activate(changes.getImage(), time.monotonicMs());
             fencing.activate(time.monotonicMs());
+            elections.activate(changes.getImage());
             minIsrChanges.activate(changes.getImage());
             refusedExpansions.activate(changes.getImage());
             failureDetector.resetState(time.monotonicMs());

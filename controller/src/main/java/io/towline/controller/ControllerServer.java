@@ -157,6 +157,7 @@ public final class ControllerServer implements AutoCloseable {
             identity.nodeId(),
             IncarnationIds.generate(random),
             network.listeners().getAdvertised(NodeSettings.Role.CONTROLLER),
+            config,
             link,
             registrationChannel));
   }

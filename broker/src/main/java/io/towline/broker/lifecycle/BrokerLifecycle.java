@@ -37,6 +37,8 @@ import org.slf4j.LoggerFactory;
 public final class BrokerLifecycle {
   private static final Logger LOG = LoggerFactory.getLogger(BrokerLifecycle.class);
   private static final int FINAL_METADATA_TIMEOUT_MS = 500;
+  private static final int BACKLOG_TIMEOUT_MS = 5_000;
+  private static final int BACKLOG_CHECK_INTERVAL_MS = 20;
 
   /** The phases of a broker process, with the codes of stock's {@code BrokerState} metric. */
   public enum State {
@@ -94,6 +96,9 @@ public final class BrokerLifecycle {
      * has acknowledged {@code acks=1} records that are not committed.
      */
     List<Uuid> beginShutdown();
+
+    /** Returns whether such records remain in a partition that has its minimum ISR. */
+    boolean hasCommittableBacklog();
   }
 
   private final Config config;
@@ -252,9 +257,12 @@ public final class BrokerLifecycle {
 
   private CompletableFuture<Void> requestShutdown(Heartbeats started) {
     state = State.PENDING_CONTROLLED_SHUTDOWN;
-    return started
-        .requestRelease(
-            member.beginShutdown(), config.get(LifecycleSettings.CONTROLLED_SHUTDOWN_TIMEOUT_MS))
+    int timeoutMs = config.get(LifecycleSettings.CONTROLLED_SHUTDOWN_TIMEOUT_MS);
+    var drain = new CompletableFuture<Void>();
+    var _ = member.beginShutdown();
+    checkBacklog(drain, link.getNowMs() + Math.min(timeoutMs, BACKLOG_TIMEOUT_MS));
+    return drain
+        .thenCompose(_ -> started.requestRelease(member.beginShutdown(), timeoutMs))
         .thenCompose(isReleased -> {
           if (!isReleased) {
             LOG.warn(
@@ -268,6 +276,15 @@ public final class BrokerLifecycle {
           return fencing.thenRun(
               () -> LOG.info("Completed the controlled shutdown of broker {}", brokerId));
         });
+  }
+
+  /** Completes {@code drain} once a successor would have the {@code acks=1} records, or at the deadline. */
+  private void checkBacklog(CompletableFuture<Void> drain, long deadlineMs) {
+    if (link.getNowMs() < deadlineMs && member.hasCommittableBacklog()) {
+      link.schedule(() -> checkBacklog(drain, deadlineMs), BACKLOG_CHECK_INTERVAL_MS);
+    } else {
+      drain.complete(null);
+    }
   }
 
   private CompletableFuture<Void> waitUntilCaughtUp() {

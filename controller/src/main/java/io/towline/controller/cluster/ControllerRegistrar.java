@@ -1,6 +1,7 @@
 package io.towline.controller.cluster;
 
-import io.towline.metadata.feature.Feature;
+import io.towline.config.Config;
+import io.towline.node.LongLeases;
 import io.towline.network.Endpoint;
 import io.towline.node.ControllerChannel;
 import io.towline.node.QuorumLink;
@@ -33,6 +34,7 @@ public final class ControllerRegistrar implements MetadataListener {
       int nodeId,
       Uuid incarnationId,
       List<Endpoint> endpoints,
+      Config config,
       QuorumLink link,
       ControllerChannel channel) {
     this.link = link;
@@ -43,7 +45,7 @@ public final class ControllerRegistrar implements MetadataListener {
             incarnationId,
             false,
             endpoints.stream().map(Endpoint::toRegistered).toList(),
-            Feature.getSupportedRanges());
+            LongLeases.listControllerFeatures(config.get(ClusterSettings.SUSPICION_TIMEOUT_MS)));
   }
 
   /** Registers whenever the log shows no incarnation, or another. The next update is the retry. */

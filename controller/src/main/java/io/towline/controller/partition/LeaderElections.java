@@ -70,9 +70,8 @@ public final class LeaderElections {
    * record, so that all of them stay eligible. Removing them one by one would keep only the last
    * {@code min.insync.replicas}, and a broker that does not return is always among those.
    *
-   * <p>Without the ELR feature, or with a minimum of 1, a leader may commit alone. The partition
-   * then stays leaderless until a member sends a heartbeat, so that all of them count in a log
-   * comparison.
+   * <p>The partition stays leaderless until a member sends a heartbeat, so that all of them count
+   * in a log comparison. A leader may commit alone, and clears the {@code lastKnownElr}.
    */
   public void moveSilentIsrsToElrs(
       ChangeSet changes, int brokerId, int[] departingIds, IntPredicate isSilent) {
@@ -92,17 +91,12 @@ public final class LeaderElections {
           || ReplicaLists.filter(isr, id -> Arrays.binarySearch(silentIds, id) < 0).length > 0) {
         continue;
       }
+      Arrays.stream(ReplicaLists.remove(isr, brokerId)).forEach(rules.getSilentBrokerIds()::add);
       if (image.features().isElrEnabled() && rules.getMinIsr(image, entry.topic()) > 1) {
-        // Electing one of these would cost the others their eligibility.
-        Arrays.stream(ReplicaLists.remove(isr, brokerId))
-            .filter(id -> rules.mayUseEarlierMinIsr(image, entry.topic(), id))
-            .forEach(rules.getSilentBrokerIds()::add);
         new PartitionChange(rules, changes, entry)
             .setIsr(BrokerIds.NONE)
             .setDepartingBrokers(departingIds)
             .append(Election.CONFIGURED);
-      } else {
-        Arrays.stream(ReplicaLists.remove(isr, brokerId)).forEach(rules.getSilentBrokerIds()::add);
       }
     }
   }
@@ -187,6 +181,23 @@ public final class LeaderElections {
     new PartitionChange(rules, changes, topic, key.index(), topic.requirePartition(key.index()))
         .setComparedLeader(brokerId)
         .append(Election.CLEAN);
+  }
+
+  /** Begins a term as the active controller, in which no absent broker's election may clear a list of complete replicas. */
+  public void activate(MetadataView image) {
+    for (PartitionEntry entry : image.getPartitions(PartitionCondition.LEADERLESS)) {
+      if (entry.partition().lastKnownElr().length < 2) {
+        continue;
+      }
+      for (int brokerId : entry.partition().elr()) {
+        Broker broker = image.getBroker(brokerId);
+        if (broker != null
+            && entry.partition().hasReplica(brokerId)
+            && broker.canLeadReplica(entry.partition().getDirectory(brokerId))) {
+          rules.getSilentBrokerIds().add(brokerId);
+        }
+      }
+    }
   }
 
   /** Drops the state that describes uncommitted records. */

@@ -14,6 +14,7 @@ import io.towline.metadata.MetadataView;
 import io.towline.node.BrokerCondition;
 import io.towline.node.IncarnationIds;
 import io.towline.node.LeadershipLease;
+import io.towline.node.LongLeases;
 import io.towline.node.Responsiveness;
 import io.towline.node.SuspicionExemption;
 import io.towline.protocol.message.cluster.BrokerHeartbeatRequest;
@@ -197,7 +198,7 @@ public final class FailureDetector implements Suspects {
 
   private static boolean areAllControllersSuspecting(MetadataView image) {
     return IncarnationIds.hasOnlyControllersMatching(
-        image.cluster(), id -> IncarnationIds.findBuild(id).isPresent());
+        image.cluster(), id -> IncarnationIds.findBuild(id).isPresent()) && !LongLeases.isRegisteredIn(image.cluster());
   }
 
   private void checkBrokers(ChangeSet changes) {

@@ -76,6 +76,25 @@ class LogComparisonTest {
   }
 
   @Test
+  void absentBrokerIsNotElectedAfterAPowerLossSoThatFailoversKeepTheCompleteReplicas() {
+    var random = new SplittableRandom(1);
+    registerController(IncarnationIds.generate(random));
+    controller.startBroker(
+        controller.beginRegistration(4).setIncarnationId(IncarnationIds.generate(random)).build());
+    controller.createTopic("b", 1, 2, 4);
+    controller.startNewEpoch();
+    controller.killBrokers(1, 2);
+    startBroker(1, 1, 0);
+    startBroker(2, 1, 0, 0);
+
+    controller.startNewEpoch();
+    controller.startNewEpoch();
+    controller.runFor(10_000, 1, 2);
+
+    assertThat(controller.compareLogs("b")).isEqualTo(2);
+  }
+
+  @Test
   void electsAfterEveryLeaseHasEndedWithOneBrokerAbsent() {
     controller.runFor(900, 2, 3);
     controller.runFor(900, 3);

@@ -2,6 +2,7 @@ package io.towline.controller.partition;
 
 import static io.towline.controller.ControllerFixture.getDirectoryId;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.controller.ControllerFixture;
 import io.towline.metadata.ConfigResource;
@@ -261,6 +262,23 @@ class ReassignmentTest {
 
     controller.alterIsr(controller.buildIsrChange("a", 1, 2, 3, 4));
     assertThat(describePartition()).isEqualTo("replicas=[3, 1, 2] adding=[] removing=[] leader=3");
+  }
+
+  // Expected to fail: journal/bug-R-9-acks-one-backlog.md
+  @Test
+  void repeatedCancellationAfterAnOriginalReplicaHasFailedKeepsTheFirst() {
+    registerHandover(4);
+    reassign(4, 5, 3);
+    controller.alterIsr(controller.buildIsrChange("a", 1, 2, 3, 4));
+    controller.electLeader(0, "a");
+    assertThat(send(true, null)).isEqualTo(ErrorCode.NONE);
+    controller.killBrokers(1);
+
+    send(true, null);
+    int[] removingIds = controller.getPartition("a").removingReplicas();
+
+    assertThatThrownBy(() -> assertThat(removingIds).containsExactly(4))
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test

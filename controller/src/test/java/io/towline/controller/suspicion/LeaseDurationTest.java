@@ -1,12 +1,18 @@
 package io.towline.controller.suspicion;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.controller.ControllerFixture;
 import io.towline.metadata.feature.MetadataVersion;
 import io.towline.node.IncarnationIds;
 import io.towline.node.LeadershipLease;
+import io.towline.node.LongLeases;
 import io.towline.protocol.metadata.RegisterControllerRecordBuilder;
+import io.towline.metadata.feature.Feature;
+import io.towline.protocol.metadata.SupportedFeature;
+import org.junit.jupiter.api.Test;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -15,22 +21,37 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** A controller moves no leadership during a lease from a predecessor with another timeout. */
 class LeaseDurationTest {
   @ParameterizedTest
-  @CsvSource({"5000, 600", "600, 250"})
+  @CsvSource({"5000, 600", "600, 250", "0, 600"})
   void successorOutwaitsItsPredecessorsLease(int previousTimeoutMs, int timeoutMs) {
-    assertThat(hasLeaseWhenReplaced(previousTimeoutMs, timeoutMs)).isFalse();
+    List<SupportedFeature> features = LongLeases.listControllerFeatures(previousTimeoutMs);
+
+    assertThat(hasLeaseWhenReplaced(previousTimeoutMs, features, timeoutMs)).isFalse();
+  }
+
+  // Expected to fail: journal/bug-U-1-lease-of-predecessor.md
+  @Test
+  void successorOutwaitsTheLongLeaseOfAControllerThatDoesNotAnnounceIt() {
+    boolean hasLease = hasLeaseWhenReplaced(0, Feature.getSupportedRanges(), 600);
+
+    assertThatThrownBy(() -> assertThat(hasLease).isFalse()).isInstanceOf(AssertionError.class);
   }
 
   /**
    * Returns whether broker 1, silent since a failover, still has its lease as its leadership moves.
    */
-  static boolean hasLeaseWhenReplaced(int previousTimeoutMs, int timeoutMs) {
+  private static boolean hasLeaseWhenReplaced(int previousTimeoutMs, List<SupportedFeature> previousFeatures, int timeoutMs) {
     ControllerFixture predecessor = createController(previousTimeoutMs);
     var lease = new LeadershipLease();
     lease.applyResponse(predecessor.call(predecessor.beginHeartbeat(1).build()), 0, 2_000);
     assertThat(lease.isValid(0)).isTrue();
 
     ControllerFixture successor = createController(timeoutMs);
-    successor.startNewEpoch();
+    successor.startNewEpoch(
+        new RegisterControllerRecordBuilder()
+            .setControllerId(ControllerFixture.NODE_ID + 1)
+            .setIncarnationId(IncarnationIds.generate(new SplittableRandom(2)))
+            .setFeatures(previousFeatures)
+            .build());
     int elapsedMs = 0;
     for (; successor.getPartition("a").leader() == 1; elapsedMs += 100) {
       successor.runFor(100, 2, 3);

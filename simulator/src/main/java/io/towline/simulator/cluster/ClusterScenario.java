@@ -221,7 +221,7 @@ public final class ClusterScenario implements Scenario {
         "2");
   }
 
-  private static void startCluster(SimulatedCluster cluster) {
+  static void startCluster(SimulatedCluster cluster) {
     Scheduler scheduler = cluster.getScheduler();
     QuorumCluster quorum = cluster.getQuorum();
     quorum.getNetwork().setLatencyUs(scheduler.drawLogUniform(100, 20_000));

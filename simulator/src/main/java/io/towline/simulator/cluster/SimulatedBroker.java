@@ -399,6 +399,11 @@ final class SimulatedBroker implements MetadataListener, Peers {
     }
 
     @Override
+    public boolean hasCommittableBacklog() {
+      return requireNonNull(plane).getReplicas().hasCommittableBacklog();
+    }
+
+    @Override
     public long getPreviousEpoch() {
       return directories.getPreviousBrokerEpoch();
     }

@@ -96,6 +96,7 @@ final class SimulatedController implements MetadataListener, BrokerChannel {
                     host.getNode().getMachine().getHostName(),
                     9093,
                     SecurityProtocol.PLAINTEXT)),
+            cluster.createConfig(host.getNode()),
             link,
             new ActiveControllerChannel(link, "controller", SimulatedCluster.ATTEMPT_TIMEOUT_MS));
   }
