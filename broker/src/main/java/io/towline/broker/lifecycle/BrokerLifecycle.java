@@ -278,7 +278,10 @@ public final class BrokerLifecycle {
         });
   }
 
-  /** Completes {@code drain} once a successor would have the {@code acks=1} records, or at the deadline. */
+  /**
+   * Completes {@code drain} once a successor would have the {@code acks=1} records, or at the
+   * deadline.
+   */
   private void checkBacklog(CompletableFuture<Void> drain, long deadlineMs) {
     if (link.getNowMs() < deadlineMs && member.hasCommittableBacklog()) {
       link.schedule(() -> checkBacklog(drain, deadlineMs), BACKLOG_CHECK_INTERVAL_MS);

@@ -57,8 +57,8 @@ public final class PartitionReplica {
   private DurableStartOffset durableStart;
 
   /**
-   * The end of this process's latest {@code acks=1} acknowledgement, in any leader epoch. It starts at
-   * the end of the log, any of which an earlier process may have acknowledged.
+   * The end of this process's latest {@code acks=1} acknowledgement, in any leader epoch. It starts
+   * at the end of the log, any of which an earlier process may have acknowledged.
    */
   private long backlogEndOffset;
 

@@ -93,7 +93,8 @@ public final class Replicas {
   /** Whether a led partition has an {@code acks=1} backlog, and the ISR that can commit it. */
   public boolean hasCommittableBacklog() {
     return replicas.values().stream()
-        .anyMatch(replica -> replica.isLeader() && replica.hasBacklog() && !replica.isBelowMinIsr());
+        .anyMatch(
+            replica -> replica.isLeader() && replica.hasBacklog() && !replica.isBelowMinIsr());
   }
 
   public LocalBroker getBroker() {

@@ -1,9 +1,9 @@
 package io.towline.controller.cluster;
 
 import io.towline.config.Config;
-import io.towline.node.LongLeases;
 import io.towline.network.Endpoint;
 import io.towline.node.ControllerChannel;
+import io.towline.node.LongLeases;
 import io.towline.node.QuorumLink;
 import io.towline.node.follower.MetadataListener;
 import io.towline.node.follower.MetadataUpdate;

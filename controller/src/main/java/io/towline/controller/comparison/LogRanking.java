@@ -111,6 +111,9 @@ final class LogRanking {
     if (later.getHighWatermark() >= earlierEndOffset) {
       return Verdict.SUPERSEDES;
     }
+    if (earlier.getEnd().epoch() == LogProbe.NO_EPOCH && !earlier.lacksSegments) {
+      return compareWithEmptiedLog(later, earlier);
+    }
     long commonEndOffset = findCommonEnd(later, earlier);
     if (commonEndOffset == UNKNOWN_OFFSET) {
       return Verdict.UNKNOWN;
@@ -136,6 +139,38 @@ final class LogRanking {
       return Verdict.UNKNOWN;
     }
     return isComplete(earlier) && !isComplete(later) ? Verdict.LACKS_RECORDS : Verdict.SUPERSEDES;
+  }
+
+  /**
+   * Compares {@code log} with one whose deleted records reach beyond its high watermark. Those have
+   * no epoch, so {@code log} may have diverged from them.
+   */
+  private Verdict compareWithEmptiedLog(LogProbe log, LogProbe emptied) {
+    long endOffset = emptied.getEnd().endOffset();
+    if (log.getEnd().endOffset() <= endOffset) {
+      return Verdict.LACKS_RECORDS;
+    }
+    if (log.getEnd().epoch() == log.leaderEpoch - 1 || isCommittedPrefix(log, endOffset)) {
+      return Verdict.SUPERSEDES;
+    }
+    if (isUncommitted(log, endOffset)) {
+      return Verdict.LACKS_RECORDS;
+    }
+    if (isComplete(log) && (isUnclean || !isComplete(emptied))) {
+      return Verdict.SUPERSEDES;
+    }
+    return isUnclean ? Verdict.LACKS_RECORDS : Verdict.UNKNOWN;
+  }
+
+  /**
+   * Returns whether another log of the same last epoch has a high watermark of at least {@code
+   * endOffset}.
+   */
+  private boolean isCommittedPrefix(LogProbe log, long endOffset) {
+    return probes.stream()
+        .anyMatch(other ->
+            other.getEnd().epoch() == log.getEnd().epoch()
+                && other.getHighWatermark() >= endOffset);
   }
 
   /**

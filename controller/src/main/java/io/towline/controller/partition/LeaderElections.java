@@ -183,7 +183,10 @@ public final class LeaderElections {
         .append(Election.CLEAN);
   }
 
-  /** Begins a term as the active controller, in which no absent broker's election may clear a list of complete replicas. */
+  /**
+   * Begins a term as the active controller, in which no absent broker's election may clear a list
+   * of complete replicas.
+   */
   public void activate(MetadataView image) {
     for (PartitionEntry entry : image.getPartitions(PartitionCondition.LEADERLESS)) {
       if (entry.partition().lastKnownElr().length < 2) {

@@ -380,7 +380,9 @@ final class PartitionChange {
     }
     boolean isRetained =
         leader == backlogBrokerId
-            || (leader == Partition.NO_LEADER && BrokerIds.contains(elr, backlogBrokerId) && !hasLeaderFailed());
+            || (leader == Partition.NO_LEADER
+                && BrokerIds.contains(elr, backlogBrokerId)
+                && !hasLeaderFailed());
     if (!isRetained) {
       recoveryState = Partition.RECOVERED;
     } else if (hasBacklog) {

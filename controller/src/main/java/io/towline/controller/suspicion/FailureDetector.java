@@ -198,7 +198,8 @@ public final class FailureDetector implements Suspects {
 
   private static boolean areAllControllersSuspecting(MetadataView image) {
     return IncarnationIds.hasOnlyControllersMatching(
-        image.cluster(), id -> IncarnationIds.findBuild(id).isPresent()) && !LongLeases.isRegisteredIn(image.cluster());
+            image.cluster(), id -> IncarnationIds.findBuild(id).isPresent())
+        && !LongLeases.isRegisteredIn(image.cluster());
   }
 
   private void checkBrokers(ChangeSet changes) {

@@ -279,6 +279,35 @@ class LogComparisonTest {
     assertThat(compareLogs()).isEqualTo(2);
   }
 
+  @ParameterizedTest
+  @CsvSource({"3, false, 2", "4, false, 2", "3, true, 2", "4, true, -1"})
+  void divergedTailDoesNotWinOverLogsThatRetentionHasEmptied(
+      int recordCount, boolean hasFailover, int expectedLeaderId) {
+    controller.killBrokers(1, 3, 2);
+    startBroker(1, 1, Collections.nCopies(recordCount, 7).toArray(Integer[]::new));
+    controller.brokerLogs.setLog(2, 3, 3);
+    controller.brokerLogs.setLog(3, 3, 3);
+    controller.startBrokers(3);
+    if (hasFailover) {
+      // Broker 3 is no longer known to be complete, so offset 3 of broker 1 may be committed.
+      controller.startNewEpoch();
+    }
+    controller.startBrokers(2);
+
+    assertThat(compareLogs()).isEqualTo(expectedLeaderId);
+  }
+
+  @Test
+  void completeLogWithAStaleHighWatermarkWinsOverTheEmptyLogOfANewReplica() {
+    controller.killBrokers(3, 2, 1);
+    controller.brokerLogs.setLog(3, 2, 2);
+    controller.startBrokers(3);
+    startBroker(1, 1, 7, 7, 7);
+    startBroker(2, 1, 7, 7, 7, 7);
+
+    assertThat(compareLogs()).isEqualTo(2);
+  }
+
   @Test
   void electsForAnEmptyPartitionWhoseOnlyInSyncReplicaWasWiped() {
     controller.killBrokers(3, 2);

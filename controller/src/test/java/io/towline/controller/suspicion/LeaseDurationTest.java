@@ -4,17 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.controller.ControllerFixture;
+import io.towline.metadata.feature.Feature;
 import io.towline.metadata.feature.MetadataVersion;
 import io.towline.node.IncarnationIds;
 import io.towline.node.LeadershipLease;
 import io.towline.node.LongLeases;
 import io.towline.protocol.metadata.RegisterControllerRecordBuilder;
-import io.towline.metadata.feature.Feature;
 import io.towline.protocol.metadata.SupportedFeature;
-import org.junit.jupiter.api.Test;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -39,7 +39,8 @@ class LeaseDurationTest {
   /**
    * Returns whether broker 1, silent since a failover, still has its lease as its leadership moves.
    */
-  private static boolean hasLeaseWhenReplaced(int previousTimeoutMs, List<SupportedFeature> previousFeatures, int timeoutMs) {
+  private static boolean hasLeaseWhenReplaced(
+      int previousTimeoutMs, List<SupportedFeature> previousFeatures, int timeoutMs) {
     ControllerFixture predecessor = createController(previousTimeoutMs);
     var lease = new LeadershipLease();
     lease.applyResponse(predecessor.call(predecessor.beginHeartbeat(1).build()), 0, 2_000);

@@ -4,14 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.metadata.feature.MetadataVersion;
 import io.towline.protocol.Records;
-import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.data.ProduceRequest;
 import io.towline.protocol.message.data.ProduceResponse;
+import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.record.RecordBatchBuilder;
 import io.towline.simulator.engine.Scheduler;
+import io.towline.simulator.engine.SimulatedNetwork;
 import io.towline.simulator.quorum.ClusterSpec;
 import io.towline.simulator.quorum.Implementation;
-import io.towline.simulator.engine.SimulatedNetwork;
 import io.towline.storage.StorageSettings;
 import java.nio.ByteBuffer;
 import java.util.Collections;
@@ -45,9 +45,8 @@ class ControlledShutdownTest {
       int leaderId = cluster.getPartition(tracker).leader();
       SimulatedNetwork network = cluster.getQuorum().getNetwork();
       SimulatedNetwork.BlockRule rule =
-          network.block(
-              message ->
-                  message.body() instanceof FetchRequest && message.destinationId() == leaderId);
+          network.block(message ->
+              message.body() instanceof FetchRequest && message.destinationId() == leaderId);
       for (int count = 0; count < RECORD_COUNT; count++) {
         produceWithAcksOne(cluster, tracker, leaderId);
       }
