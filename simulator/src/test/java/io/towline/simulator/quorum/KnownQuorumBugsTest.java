@@ -175,26 +175,4 @@ class KnownQuorumBugsTest {
         .isInstanceOf(SafetyViolation.class)
         .hasMessageContaining("lacks the committed");
   }
-
-  // journal/bug-Q-3-broker-counts-as-voter.md
-  @Test
-  void stockBrokerOnTheDirectoryOfAVerifiedVoterCompletesNoMajority() {
-    var quorum = new ScriptedQuorum(ClusterSpec.create(3));
-    quorum.waitForConvergence();
-    quorum.runFor(100);
-    QuorumNode leader = quorum.getLeader();
-    QuorumNode voter = quorum.getFollowers().getFirst();
-    quorum.getFollowers().forEach(QuorumNode::kill);
-    quorum.appendRecord(leader);
-    quorum.runFor(100);
-
-    FetchRequest fetch =
-        new QuorumRequests(quorum.cluster.createRaftConfig(voter))
-            .buildFetch(voter.getKey(), quorum.getEpoch(), leader.getView().log().end(), -1);
-    quorum.cluster.sendRequest(leader, fetch, _ -> {});
-
-    assertThatThrownBy(() -> quorum.runFor(1_000))
-        .isInstanceOf(SafetyViolation.class)
-        .hasMessageContaining("which 1 of 3 voters have synced");
-  }
 }

@@ -102,6 +102,45 @@ class VoterAddressTest {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stockBrokerOnTheDirectoryOfAVerifiedVoterCompletesNoMajority(boolean isLeaderReelected) {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(3));
+    quorum.waitForConvergence();
+    quorum.runFor(100);
+    QuorumNode leader = quorum.getLeader();
+    QuorumNode voter = quorum.getFollowers().getFirst();
+    QuorumNode other = quorum.getFollowers().getLast();
+    voter.kill();
+    if (isLeaderReelected) {
+      for (QuorumNode successor : List.of(other, leader)) {
+        quorum.call(
+            quorum.getLeader(),
+            AdminRequests.buildTransfer(quorum.getEpoch(), successor.getId()),
+            EndQuorumEpochResponse.class);
+        quorum.runFor(1000);
+        assertThat(quorum.getLeader()).isEqualTo(successor);
+      }
+    }
+    other.kill();
+    long commitOffset = quorum.getCommitOffset();
+    quorum.appendRecord(leader);
+    quorum.runFor(100);
+
+    // A broker that started under another leader has learned a high watermark from it.
+    long highWatermark = isLeaderReelected ? commitOffset : -1;
+    FetchRequest fetch =
+        new QuorumRequests(quorum.cluster.createRaftConfig(voter))
+            .buildFetch(
+                voter.getKey(), quorum.getEpoch(), leader.getView().log().end(), highWatermark);
+    quorum.cluster.sendRequest(leader, fetch, _ -> {});
+    quorum.runFor(1000);
+
+    assertThat(quorum.getCommitOffset()).isEqualTo(commitOffset);
+    voter.start();
+    quorum.commitRecord();
+  }
+
+  @ParameterizedTest
   @CsvSource({"1, true", "1, false", "3, true", "3, false"})
   void resumesAfterPowerLossWithOneNewAddress(int movedId, boolean hasBootstrapServers) {
     ScriptedQuorum quorum = cutPowerOfDynamicQuorum();

@@ -63,6 +63,11 @@ public record FetchCall(
     return replicaKey.nodeId() >= 0 && epoch == 0 && maxWaitMs == 0;
   }
 
+  /** Returns whether the sender states that it knows a high watermark. Earlier versions cannot. */
+  boolean reportsHighWatermark() {
+    return version >= HIGH_WATERMARK_VERSION && highWatermark >= 0;
+  }
+
   /** Returns whether the sender states that it knows no high watermark. Earlier versions cannot. */
   boolean reportsNoHighWatermark() {
     return version >= HIGH_WATERMARK_VERSION && highWatermark < 0;

@@ -83,6 +83,13 @@ public final class FetchServer {
               () -> answerReport(inbound, call, report));
       return;
     }
+    if (call.epoch() == replica.getEpoch() && fetchPolicy.isAddressed(call)) {
+      keyCheck.recordFetch(call, inbound.connection());
+    }
+    processFetch(inbound, request, call);
+  }
+
+  private void processFetch(InboundRequest inbound, FetchRequest request, FetchCall call) {
     QuorumView view = replica.getView();
     FetchDecision decision = fetchPolicy.decideResponse(view, call, Long.MAX_VALUE, true);
     int waitMs = call.maxWaitMs();
@@ -128,7 +135,7 @@ public final class FetchServer {
           && findVerifiedVoter(fetch.call.replicaKey()) != null
           && fetch.inbound.request() instanceof FetchRequest request) {
         parked.remove(index);
-        handleFetch(fetch.inbound, request);
+        processFetch(fetch.inbound, request, fetch.call);
       }
     }
   }
@@ -266,7 +273,7 @@ public final class FetchServer {
   private @Nullable VoterProgress findVerifiedVoter(ReplicaKey sender) {
     VoterProgress voter =
         replica.getRole() instanceof Leader leader ? leader.findVoter(sender) : null;
-    return voter != null && keyCheck.verifySender(voter.getKey(), sender) ? voter : null;
+    return voter != null && keyCheck.verifySender(voter, sender) ? voter : null;
   }
 
   private @Nullable VoterProgress recordVoterContact(ReplicaKey key) {

@@ -11,11 +11,14 @@ import io.towline.raft.core.runtime.RequestTracker;
 import io.towline.raft.core.runtime.WarningTimer;
 import io.towline.raft.core.state.Leader;
 import io.towline.raft.core.state.Replica;
+import io.towline.raft.core.state.VoterProgress;
 import io.towline.raft.core.state.ReplicaContext;
 import io.towline.raft.core.wire.LeaderHint;
 import io.towline.raft.core.wire.MetadataPartition;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * Verifies that a Fetch under a static voter's id comes from that voter. A stock broker with the
  * same id sends an equal Fetch, except for its directory id, and does not sync its log. The leader
  * therefore names that directory id in a BeginQuorumEpoch to the voter's address, which answers
- * INVALID_VOTER_KEY unless the directory is its own.
+ * INVALID_VOTER_KEY unless the directory is its own. The result lasts until the epoch ends or the sender restarts.
  */
 final class VoterKeyCheck {
   private static final Logger LOG = LoggerFactory.getLogger(VoterKeyCheck.class);
@@ -34,11 +37,11 @@ final class VoterKeyCheck {
   private final Replica replica;
   private final WarningTimer warningTimer = new WarningTimer();
 
-  /** By voter id, the directory id that its address has confirmed last. */
-  private final Map<Integer, Uuid> verifiedDirectoryIds = new HashMap<>();
-
   /** Each key has its own tracker, so that a broker's key cannot delay the voter's. */
   private final Map<ReplicaKey, RequestTracker> requestsByKey = new HashMap<>();
+
+  /** By key, the connection of its last Fetch. */
+  private final Map<ReplicaKey, @Nullable Object> connectionsByKey = new HashMap<>();
 
   VoterKeyCheck(ReplicaContext context, Replica replica) {
     this.context = context;
@@ -46,20 +49,35 @@ final class VoterKeyCheck {
   }
 
   /**
-   * Returns whether {@code sender}, which matches {@code voterKey}, is known to be that voter.
+   * Revokes the verification of a sender that may have restarted, because it may now be a broker on
+   * the voter's directory. A new process uses a new connection, and has no high watermark.
+   */
+  void recordFetch(FetchCall call, @Nullable Object connection) {
+    ReplicaKey sender = call.replicaKey();
+    VoterProgress voter =
+        replica.getRole() instanceof Leader leader ? leader.findVoter(sender) : null;
+    if (voter == null || voter.getKey().equals(sender)) {
+      return;
+    }
+    if (connectionsByKey.size() >= MAX_UNVERIFIED_KEY_COUNT) {
+      connectionsByKey.clear();
+    }
+    Object previous = connectionsByKey.put(sender, connection);
+    if (!Objects.equals(previous, connection) && !call.reportsHighWatermark()) {
+      voter.revokeVerification(sender);
+      RequestTracker requests = requestsByKey.remove(sender);
+      if (requests != null) {
+        requests.cancel();
+      }
+    }
+  }
+
+  /**
+   * Returns whether {@code sender}, which matches {@code voter}, is known to be that voter.
    * Otherwise asks the voter's address, if a request is due. Only the leader may call it.
    */
-  boolean verifySender(ReplicaKey voterKey, ReplicaKey sender) {
-    // Only a controller sends UpdateRaftVoter, and it may have moved to an unknown address.
-    Voter reported =
-        replica.getRole() instanceof Leader leader
-            ? leader.getReportedVoters().get(sender.nodeId())
-            : null;
-    if (reported != null && reported.key().equals(sender)) {
-      verifiedDirectoryIds.put(sender.nodeId(), sender.directoryId());
-    }
-    if (voterKey.equals(sender)
-        || sender.directoryId().equals(verifiedDirectoryIds.get(sender.nodeId()))) {
+  boolean verifySender(VoterProgress voter, ReplicaKey sender) {
+    if (voter.isVerified(sender)) {
       return true;
     }
     if (requestsByKey.size() >= MAX_UNVERIFIED_KEY_COUNT) {
@@ -75,13 +93,14 @@ final class VoterKeyCheck {
           endpoint,
           context.requests().buildBeginEpoch(sender, replica.getEpoch()),
           BeginQuorumEpochResponse.class,
-          response -> handleResponse(sender, endpoint, requests, response),
+          response -> handleResponse(voter, sender, endpoint, requests, response),
           failure -> warnUnverified(sender, endpoint, failure.name()));
     }
     return false;
   }
 
   private void handleResponse(
+      VoterProgress voter,
       ReplicaKey sender,
       Endpoint endpoint,
       RequestTracker requests,
@@ -90,7 +109,7 @@ final class VoterKeyCheck {
         MetadataPartition.findOnly(response.topics(), BeginQuorumEpochResponse.Topic::partitions);
     ErrorCode error = ErrorCode.forCode(answer == null ? response.errorCode() : answer.errorCode());
     if (answer != null && error == ErrorCode.NONE) {
-      verifiedDirectoryIds.put(sender.nodeId(), sender.directoryId());
+      voter.setVerifiedKey(sender);
       requestsByKey.remove(sender);
     } else if (error == ErrorCode.FENCED_LEADER_EPOCH) {
       requests.backOff(sender.nodeId());

@@ -14,6 +14,7 @@ public final class VoterProgress {
   private long nextFetchDueMs = Long.MAX_VALUE;
   private long lastLateFetchMs = -Long.MAX_VALUE;
   private @Nullable ReplicaKey senderKey;
+  private @Nullable ReplicaKey verifiedKey;
   private long nextIdleResponseMs;
 
   VoterProgress(ReplicaKey key, long nowMs) {
@@ -49,6 +50,22 @@ public final class VoterProgress {
   /** Returns whether the voter's last request came from the directory {@code key}. */
   public boolean isLastSender(ReplicaKey key) {
     return key.equals(senderKey);
+  }
+
+  /** Returns whether a request under {@code key} comes from this voter, and not from a broker. */
+  public boolean isVerified(ReplicaKey key) {
+    return key.equals(getKey()) || key.equals(verifiedKey);
+  }
+
+  /** Records that a controller runs on the directory {@code key} of this static voter. */
+  public void setVerifiedKey(ReplicaKey key) {
+    verifiedKey = key;
+  }
+
+  public void revokeVerification(ReplicaKey key) {
+    if (key.equals(verifiedKey)) {
+      verifiedKey = null;
+    }
   }
 
   public void recordContact(ReplicaKey senderKey, long nowMs, long nextAnnouncementMs) {
