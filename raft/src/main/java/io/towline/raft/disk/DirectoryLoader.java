@@ -61,6 +61,7 @@ final class DirectoryLoader {
     // A killed process may have renamed a file without syncing the directory.
     disk.syncDirectory(partitionDirectory);
     disk.syncDirectory(config.metadataDirectory());
+    ensureNoFork();
     QuorumStateFile.Content quorumState = QuorumStateFile.read(disk, partitionDirectory);
     Witness witness = witnesses == null ? null : witnesses.read();
     // A run that the witness has missed may have replaced the records below witness.logEnd().
@@ -117,6 +118,15 @@ final class DirectoryLoader {
             witness);
     advanceWitness(witness, stored.log().end());
     return new MetadataDirectory(disk, config, log, snapshots, witnesses, lastEpochFile, stored);
+  }
+
+  private void ensureNoFork() throws IOException {
+    Path path = LogMarkFiles.getPath(partitionDirectory, LogMark.FORK);
+    if (disk.exists(path)) {
+      throw new ConfigException(
+          "The log is a second history: %s records that this node led as the only voter while the cluster had another leader. Treat its disk as replaced. See docs/recovery.md."
+              .formatted(path));
+    }
   }
 
   /**

@@ -49,11 +49,12 @@ final class LogMarkFiles {
     disk.replace(getPath(partitionDirectory, mark), line.getBytes(StandardCharsets.US_ASCII));
   }
 
-  private static Path getPath(Path partitionDirectory, LogMark mark) {
+  static Path getPath(Path partitionDirectory, LogMark mark) {
     return partitionDirectory.resolve(
         switch (mark) {
           case COMMIT_POINT -> "towline-commit-point";
           case OWN_ADDITION -> "towline-own-addition";
+          case FORK -> "towline-fork";
         });
   }
 }

@@ -14,6 +14,7 @@ import io.towline.raft.core.io.WitnessCheck;
 import io.towline.raft.core.model.ElectionState;
 import io.towline.raft.core.model.Endpoint;
 import io.towline.raft.core.model.LogView;
+import io.towline.raft.core.model.LogMark;
 import io.towline.raft.core.model.RaftConfig;
 import io.towline.raft.core.model.ReplicaKey;
 import io.towline.raft.core.model.SnapshotFile;
@@ -69,6 +70,15 @@ class MetadataDirectoryTest {
     }
     assertThat(getPartitionFile("quorum-state"))
         .hasBinaryContent((stockState + "\n").getBytes(StandardCharsets.UTF_8));
+  }
+
+  @Test
+  void refusesALogThatIsMarkedAsAFork() throws IOException {
+    try (MetadataDirectory directory = openDirectory()) {
+      directory.writeMark(LogMark.FORK, LogPosition.ORIGIN);
+    }
+
+    assertThatThrownBy(this::loadState).hasMessageContaining("towline-fork");
   }
 
   @ParameterizedTest

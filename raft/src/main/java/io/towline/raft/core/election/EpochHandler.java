@@ -33,12 +33,14 @@ public final class EpochHandler {
   private final RaftConfig config;
   private final Replica replica;
   private final Leadership leadership;
+  private final ForkCheck forkCheck;
 
   public EpochHandler(ReplicaContext context, Replica replica, Leadership leadership) {
     this.context = context;
     this.replica = replica;
     this.leadership = leadership;
     config = context.config();
+    forkCheck = new ForkCheck(context, replica);
   }
 
   public BeginQuorumEpochResponse handleBegin(
@@ -52,6 +54,12 @@ public final class EpochHandler {
     ErrorCode error = RequestChecks.checkAddress(config, request.clusterId(), isAddressed);
     if (begin == null || error != ErrorCode.NONE) {
       return new BeginQuorumEpochResponse(error.code(), List.of(), List.of());
+    }
+    if (config.localKey().equals(new ReplicaKey(request.voterId(), begin.voterDirectoryId()))
+        && !forkCheck.checkLeader(begin.leaderId(), begin.leaderEpoch())) {
+      // This error has no epoch, so the sender keeps its leadership.
+      return new BeginQuorumEpochResponse(
+          ErrorCode.BROKER_NOT_AVAILABLE.code(), List.of(), List.of());
     }
     error = adoptLeader(begin.leaderEpoch(), begin.leaderId(), request.leaderEndpoints());
     if (error == ErrorCode.NONE) {

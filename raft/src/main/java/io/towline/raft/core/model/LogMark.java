@@ -6,5 +6,8 @@ public enum LogMark {
   COMMIT_POINT,
 
   /** The end of a voter's addition to an even number, which this node appended as the leader. */
-  OWN_ADDITION
+  OWN_ADDITION,
+
+  /** The end of a log that this node led as the only voter while the cluster had another leader. */
+  FORK
 }
