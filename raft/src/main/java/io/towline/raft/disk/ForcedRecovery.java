@@ -11,6 +11,7 @@ import io.towline.raft.core.io.StoredState;
 import io.towline.raft.core.log.ForcedRecord;
 import io.towline.raft.core.log.VoterRecords;
 import io.towline.raft.core.model.ElectionState;
+import io.towline.raft.core.model.LogView;
 import io.towline.raft.core.model.RaftConfig;
 import io.towline.raft.core.model.VoterSet;
 import io.towline.raft.core.model.Witness;
@@ -18,8 +19,10 @@ import io.towline.storage.disk.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Makes one stopped voter's log the history of its quorum, at an operator's request. */
@@ -90,6 +93,42 @@ public final class ForcedRecovery {
       tasks.add(new DiskTask.WriteGenerations(generations));
       tasks.add(new DiskTask.SetWitnessStatus(Witness.Status.CURRENT));
       new DiskWorker(directory, stored, /* canVote= */ true).execute(tasks);
+    }
+  }
+
+  /**
+   * Writes a snapshot just after the record that opens {@code epoch}. A formatted voter copies it
+   * instead of the earlier log, so as the leader it replaces the log and snapshots of every node
+   * from before the recovery. Stock would otherwise keep its snapshot of discarded records.
+   *
+   * @param kept the directory before {@link #apply}, which must have appended data batches
+   * @param stateBatches supplies the data batches of the state at the end of {@code kept}
+   */
+  public static void writeSnapshots(
+      Disk disk,
+      DirectoryConfig directoryConfig,
+      RaftConfig config,
+      int epoch,
+      DirectorySummary kept,
+      Supplier<Iterator<ByteBuffer>> stateBatches,
+      long wallClockMs)
+      throws IOException {
+    LogPosition keptEnd = kept.log().end();
+    var id = new LogPosition(keptEnd.endOffset() + 1, epoch);
+    try (var directory = MetadataDirectory.open(disk, directoryConfig, config)) {
+      LogView log = directory.storedState().log();
+      // Opening the directory for apply can have cut the bytes of a failed write.
+      if (log.endOffset() <= id.endOffset()
+          || !log.getPositionAt(id.endOffset()).equals(id)
+          || !log.getPositionAt(keptEnd.endOffset()).equals(keptEnd)) {
+        return;
+      }
+      // A leader serves its log to no node whose last epoch is below that of its first snapshot.
+      for (LogPosition each : log.snapshots().isEmpty() ? List.of(keptEnd, id) : List.of(id)) {
+        directory
+            .getSnapshotStore()
+            .write(each, wallClockMs, kept.voterHistory(), stateBatches.get(), _ -> {});
+      }
     }
   }
 }

@@ -6,6 +6,7 @@ import io.towline.config.Config;
 import io.towline.config.ConfigException;
 import io.towline.config.ConfigFile;
 import io.towline.metadata.MetadataImage;
+import io.towline.metadata.log.SnapshotBatches;
 import io.towline.raft.QuorumSettings;
 import io.towline.raft.core.model.Endpoint;
 import io.towline.raft.core.model.RaftConfig;
@@ -121,10 +122,12 @@ public final class RecoverCommand implements Callable<Integer> {
           "Nothing was changed: node %d has no records, so keeping its log would erase all metadata. Recover from the controller with the latest log, or add --accept-loss."
               .formatted(config.localId()));
     }
-    var records = new RecoveryRecords(replayCopy(copies.getFirst()), Instant.now());
+    MetadataImage image = replayCopy(copies.getFirst());
+    var records = new RecoveryRecords(image, Instant.now());
     for (RecoveryPlan.Copy other : copies.subList(1, copies.size())) {
       records.raiseCountersAbove(replayCopy(other));
     }
+    long nowMs = System.currentTimeMillis();
     ForcedRecovery.apply(
         LocalDisk.INSTANCE,
         directoryConfig,
@@ -132,7 +135,17 @@ public final class RecoverCommand implements Callable<Integer> {
         plan.chooseEpoch(),
         dynamicVoters,
         records.buildBatches(),
-        System.currentTimeMillis());
+        nowMs);
+    if (image.features().isBootstrapped() && !image.isInTransaction()) {
+      ForcedRecovery.writeSnapshots(
+          LocalDisk.INSTANCE,
+          directoryConfig,
+          config,
+          plan.chooseEpoch(),
+          copies.getFirst().summary(),
+          () -> new SnapshotBatches(image, nowMs),
+          nowMs);
+    }
     System.out.println(
         "Done. Start this controller with towline server, even if it ran stock. Then start the other voters.");
   }

@@ -12,7 +12,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -20,6 +22,23 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** The whole quorum is restored from a backup that is older than the brokers' logs. */
 class RestoredMetadataTest {
   @TempDir Path directory;
+
+  @Test
+  void stockBrokerDropsLostMetadataUnderAFormattedStockLeader() throws Exception {
+    Set<String> topics =
+        StaleStockBroker.listTopicsAfterRestore(
+            directory,
+            1,
+            cluster ->
+                StaleStockBroker.runTool(
+                    cluster,
+                    "transfer",
+                    "2",
+                    "--bootstrap-controller",
+                    cluster.getBootstrapControllers()));
+
+    assertThat(topics).containsExactly("acknowledged");
+  }
 
   @ParameterizedTest
   @EnumSource(names = {"TOWLINE", "STOCK_4_4", "STOCK_3_9"})

@@ -1,0 +1,26 @@
+package io.towline.systemtests.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.towline.testkit.Distribution;
+import java.nio.file.Path;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Open bugs. The final assertion of each test is the correct behavior, and is expected to fail. */
+class KnownRestoreBugsTest {
+  @TempDir Path directory;
+
+  // journal/bug-Q-27-stock-broker-after-restore.md
+  @Test
+  void stockBrokerDropsLostMetadataAfterTheRestoredControllerIsRolledBack() throws Exception {
+    Set<String> topics =
+        StaleStockBroker.listTopicsAfterRestore(
+            directory, 0, cluster -> cluster.getNode(1).swap(Distribution.STOCK_4_4));
+
+    assertThatThrownBy(() -> assertThat(topics).containsExactly("acknowledged"))
+        .isInstanceOf(AssertionError.class);
+  }
+}
