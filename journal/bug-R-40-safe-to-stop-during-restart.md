@@ -4,8 +4,9 @@
 - **Symptom:** It said "Safe" while another replica's broker waited for its registration, and `acks=all` then failed.
 - **Cause:** Since [R-17](bug-R-17-safe-to-stop-with-hung-replica.md), a metadata fetch proved that a broker works. A new process fetches under the same id while its
   predecessor is still in the ISR.
-- **Fix:** The broker must also answer ApiVersions or a TLS ClientHello on a registered listener, which stock and Towline open only once they
-  are unfenced. The ISRs are read after that probe. An independent check showed that an accepted connection is not enough behind a router.
+- **Fix:** The broker must also answer ApiVersions, or request a client certificate, on a registered listener, which stock and Towline open only once they
+  are unfenced. The ISRs are read after that probe. An independent check showed that an accepted connection is not enough behind a router,
+  nor is a TLS handshake behind a proxy that terminates it.
 - **Test:** `SafeToStopTest`, `ListenerProbeTest`
 - **Cost:** The command needs a route to one advertised listener of each other replica. It reads the metadata twice, and waits 3 s for a
-  listener that does not respond. A proxy that terminates TLS still counts as its broker.
+  listener that does not respond. A proxy that itself requests a client certificate still counts as its broker.

@@ -9,14 +9,12 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
-import java.security.NoSuchAlgorithmException;
+import java.security.GeneralSecurityException;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLEngine;
 
 /**
  * Tells a serving broker from its restarted process, which fetches metadata under the same id but
@@ -24,7 +22,6 @@ import javax.net.ssl.SSLEngine;
  */
 final class ListenerProbe {
   private static final int TIMEOUT_MS = 3_000;
-  private static final int TLS_HANDSHAKE_CONTENT_TYPE = 22;
 
   private ListenerProbe() {}
 
@@ -45,32 +42,23 @@ final class ListenerProbe {
     return brokerIds;
   }
 
-  /** A proxy accepts connections also without its broker, so only a response counts. */
+  /** A proxy accepts connections and TLS handshakes also without its broker, so only a response counts. So does a request for a client certificate, without which no response can follow. */
   private static boolean isListening(RegisteredEndpoint endpoint) {
     boolean usesTls =
         Arrays.stream(SecurityProtocol.values())
             .anyMatch(
                 protocol -> protocol.id() == endpoint.securityProtocol() && protocol.usesTls());
+    var tlsClient = new AnonymousTlsClient();
     try (var socket = new Socket()) {
-      ByteBuffer request = usesTls ? createClientHello(endpoint) : createApiVersionsRequest();
       socket.connect(new InetSocketAddress(endpoint.host(), endpoint.port()), TIMEOUT_MS);
       socket.setSoTimeout(TIMEOUT_MS);
-      Channels.newChannel(socket.getOutputStream()).write(request.flip());
+      Socket transport = usesTls ? tlsClient.wrapSocket(socket, endpoint.host()) : socket;
+      Channels.newChannel(transport.getOutputStream()).write(createApiVersionsRequest().flip());
       // The size of an ApiVersions response starts with a zero byte.
-      return socket.getInputStream().read() == (usesTls ? TLS_HANDSHAKE_CONTENT_TYPE : 0);
-    } catch (IOException | NoSuchAlgorithmException _) {
-      return false;
+      return transport.getInputStream().read() == 0 || tlsClient.isCertificateRequested();
+    } catch (IOException | GeneralSecurityException _) {
+      return tlsClient.isCertificateRequested();
     }
-  }
-
-  /** Includes the host name, by which an SNI router selects the broker. */
-  private static ByteBuffer createClientHello(RegisteredEndpoint endpoint)
-      throws IOException, NoSuchAlgorithmException {
-    SSLEngine engine = SSLContext.getDefault().createSSLEngine(endpoint.host(), endpoint.port());
-    engine.setUseClientMode(true);
-    ByteBuffer buffer = ByteBuffer.allocate(engine.getSession().getPacketBufferSize());
-    engine.wrap(ByteBuffer.allocate(0), buffer);
-    return buffer;
   }
 
   /** Version 0 has an empty body, and precedes SASL authentication. */
