@@ -4,5 +4,5 @@
 - **Symptom:** From reading only. Under a stock leader, the node at the target's address would adopt a foreign epoch.
 - **Cause:** The tool knows no cluster id, and sent EndQuorumEpoch to that address unchecked.
 - **Fix:** The target must first name the same leader and epoch.
-- **Test:** None for the refusal. `OperatorCommandsTest` covers the transfer.
+- **Test:** `OperatorCommandsTest.transferFromAStockLeaderSparesAnotherClusterAtTheTargetsAddress`.
 - **Cost:** One more request.

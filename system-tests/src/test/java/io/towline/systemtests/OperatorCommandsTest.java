@@ -54,6 +54,42 @@ class OperatorCommandsTest {
     }
   }
 
+  @Test
+  void transferFromAStockLeaderSparesAnotherClusterAtTheTargetsAddress() throws Exception {
+    try (Cluster own =
+            new ClusterBuilder(Files.createDirectory(directory.resolve("own")))
+                .addControllers(2, Distribution.STOCK_4_4)
+                .addControllers(1, Distribution.TOWLINE)
+                .start();
+        Cluster other =
+            new ClusterBuilder(Files.createDirectory(directory.resolve("other")))
+                .addControllers(1, Distribution.TOWLINE)
+                .format()) {
+      cluster = own;
+      for (String targetId : List.of("3", "2")) {
+        own.waitUntilCaughtUp();
+        runAsNode("quorum", "transfer", targetId).requireSuccess();
+      }
+      // The two nodes exchange their ports. The target still fetches from its leader.
+      Node target = own.getNode(3);
+      Node foreign = other.getNode(1);
+      target.terminate();
+      target.setProperty("listeners", "CONTROLLER://" + foreign.getAddress());
+      foreign.setProperty("listeners", "CONTROLLER://" + target.getAddress());
+      foreign.setProperty("controller.quorum.voters", "1@" + target.getAddress());
+      foreign.start();
+      target.start();
+
+      String leaderAddress = own.getNode(2).getAddress();
+      own.waitUntil(
+          "the transfer is refused",
+          () ->
+              run("quorum", "transfer", "3", "--bootstrap-controller", leaderAddress)
+                  .output()
+                  .contains(target.getAddress() + " names leader 1 of epoch 1, expected"));
+    }
+  }
+
   private void checkStatus() throws IOException {
     cluster.waitUntil(
         "status shows each voter's kind",
