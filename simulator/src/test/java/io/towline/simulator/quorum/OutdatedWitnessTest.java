@@ -9,6 +9,8 @@ import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchRequestBuilder;
 import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.record.RecordBatch;
+import io.towline.protocol.message.quorum.AddRaftVoterResponse;
+import io.towline.protocol.message.quorum.RemoveRaftVoterResponse;
 import io.towline.raft.LogPosition;
 import io.towline.raft.core.model.RecoveryPhase;
 import io.towline.raft.core.wire.QuorumRequests;
@@ -249,6 +251,31 @@ class OutdatedWitnessTest {
 
     voter.kill();
     voter.start();
+
+    quorum.commitRecord();
+  }
+
+  @Test
+  void replacementWithAnEarlierClockIsNotSuperseded() {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(3).withDynamicVoters(0, false));
+    quorum.waitForConvergence();
+    QuorumNode replaced = quorum.getFollowers().getFirst();
+    QuorumNode other = quorum.getFollowers().getLast();
+    var removal = AdminRequests.buildRemoval(replaced.getKey());
+    replaced.reformat(true);
+    replaced.getMachine().shiftWallClock(-600_000);
+    replaced.start();
+    quorum.runFor(10_000);
+    quorum.call(quorum.getLeader(), removal, RemoveRaftVoterResponse.class);
+    quorum.runFor(1000);
+    quorum.call(
+        quorum.getLeader(), AdminRequests.buildAddition(replaced), AddRaftVoterResponse.class);
+    quorum.waitForConvergence();
+    assertThat(quorum.getFollowers()).containsExactlyInAnyOrder(replaced, other);
+    other.kill();
+
+    replaced.kill();
+    replaced.start();
 
     quorum.commitRecord();
   }

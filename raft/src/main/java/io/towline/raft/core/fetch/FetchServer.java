@@ -83,6 +83,10 @@ public final class FetchServer {
               () -> answerReport(inbound, call, report));
       return;
     }
+    if (report != null) {
+      answerReport(inbound, call, report);
+      return;
+    }
     if (call.epoch() == replica.getEpoch() && fetchPolicy.isAddressed(call)) {
       keyCheck.recordFetch(call, inbound.connection());
     }
@@ -153,6 +157,9 @@ public final class FetchServer {
     var reply =
         (FetchDecision.Reply) fetchPolicy.decideResponse(replica.getView(), call, -1, false);
     Generations generations = context.generations();
+    // A non-voter's generation is not stored, but must exceed that of a voter that it may replace.
+    long senderGeneration =
+        Math.max(report.generation(), generations.getGeneration(report.sender().nodeId()));
     context
         .outbox()
         .respond(
@@ -160,7 +167,7 @@ public final class FetchServer {
             ProbeAnswer.addGenerations(
                 reply.response(),
                 generations.getLocalGeneration(),
-                generations.getGeneration(report.sender().nodeId())));
+                senderGeneration));
   }
 
   private void recordSender(QuorumView view, FetchCall call, FetchRequest request) {
