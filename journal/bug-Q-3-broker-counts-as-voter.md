@@ -12,17 +12,15 @@
 
 A stock or 0.2.0 broker with a static voter's id still counted, because its Fetch differs from that voter's only in the directory id, which
 a static voter list lacks. The leader now sends that id in a BeginQuorumEpoch to the voter's address, and counts the sender only if the
-answer is not INVALID_VOTER_KEY (`VoterKeyCheck`). The result lasts for the process, so a reconnection does not depend on it.
+answer is not INVALID_VOTER_KEY (`VoterKeyCheck`). Independent checks found three gaps, each with a test in `VoterAddressTest`.
 
-- **Test:** `VoterAddressTest.stockBrokerWithIdOfStaticVoterCompletesNoMajority`.
-- **Cost:** One request for each voter at a process's first leadership, in parallel with the first commit. A static voter that its leader
-  has never reached does not count.
-- **Not covered:** A stock leader, which makes the decision itself. A verified voter that restarts as a stock broker on the same directory
-  under the same leader process, without `controller.quorum.voters`.
-  Verifying each connection would cover that, and was not built: a voter that restarts at a new address would be ready but not count
-  until the leader resolves its name again, so a rolling restart could lose the majority.
-- **Expected to fail:** `KnownQuorumBugsTest.stockBrokerOnTheDirectoryOfAVerifiedVoterCompletesNoMajority`.
+| Gap | Fix | Test |
+|---|---|---|
+| A voter at a new address never counted, so a rolling change of addresses stopped the quorum | Its UpdateRaftVoter, which no broker sends, counts too. Stock 3.9 and 4.0 send none in a static quorum | `staticVoterCountsAlthoughItsLeaderCannotConnectToIt` |
+| A second controller with the voter's id counted through that report | Not once the address has refused its key | `secondControllerWithIdOfStaticVoterCompletesNoMajority` |
+| The result lasted for the process, so a stock broker on a verified voter's directory counted | It ends with the epoch, and at a Fetch without a high watermark on a new connection, with which every new process begins | `stockBrokerOnTheDirectoryOfAVerifiedVoterCompletesNoMajority` |
 
-An independent check found that a voter at a new address then never counted, so a rolling change of addresses stopped the quorum. Its
-UpdateRaftVoter, which no broker sends, now verifies it too (`VoterAddressTest.staticVoterCountsAlthoughItsLeaderCannotConnectToIt`).
-Stock 3.9 and 4.0 send none in a static quorum.
+- **Cost:** One request for each voter in each epoch, in parallel with the first commit, and one after its restart. A voter that restarts at a
+  new address counts once it has caught up, or with stock 3.9 or 4.0 once the leader reaches it.
+- **Not covered:** A stock leader, which makes the decision itself. A second controller while the voter's address has never answered for its
+  key: it has the messages of that voter's replacement on another host, which must count.

@@ -12,7 +12,11 @@ import io.towline.protocol.message.quorum.DescribeQuorumResponse;
 import io.towline.protocol.message.quorum.EndQuorumEpochResponse;
 import io.towline.raft.core.model.RecoveryPhase;
 import io.towline.raft.core.model.ReplicaKey;
+import io.towline.raft.core.wire.Listeners;
 import io.towline.raft.core.wire.QuorumRequests;
+import java.util.function.Supplier;
+import io.towline.protocol.message.quorum.UpdateRaftVoterRequest;
+import io.towline.protocol.message.quorum.UpdateRaftVoterResponse;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -203,6 +207,39 @@ class VoterAddressTest {
 
     quorum.commitRecord();
     assertThat(quorum.getEpoch()).isEqualTo(epoch);
+  }
+
+  @Test
+  void secondControllerWithIdOfStaticVoterCompletesNoMajority() {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(3));
+    quorum.waitForConvergence();
+    QuorumNode leader = quorum.getLeader();
+    QuorumNode voter = quorum.getFollowers().getFirst();
+    quorum.getFollowers().getLast().kill();
+    var secondKey = new ReplicaKey(voter.getId(), new Uuid(7, 7));
+    var requests = new QuorumRequests(quorum.cluster.createRaftConfig(voter));
+    Supplier<FetchRequest> buildFetch =
+        () -> requests.buildFetch(secondKey, quorum.getEpoch(), leader.getView().log().end(), 1);
+    quorum.cluster.sendRequest(leader, buildFetch.get(), _ -> {});
+    var report =
+        new UpdateRaftVoterRequest(
+            null,
+            quorum.getEpoch(),
+            secondKey.nodeId(),
+            secondKey.directoryId(),
+            Listeners.toListeners(List.of(voter.getEndpoint())),
+            new UpdateRaftVoterRequest.VersionRange((short) 0, (short) 1));
+    assertThat(quorum.call(leader, report, UpdateRaftVoterResponse.class).errorCode()).isZero();
+    quorum.runFor(100);
+    voter.kill();
+    long commitOffset = quorum.getCommitOffset();
+    quorum.appendRecord(leader);
+    quorum.runFor(10);
+
+    quorum.cluster.sendRequest(leader, buildFetch.get(), _ -> {});
+    quorum.runFor(300);
+
+    assertThat(quorum.getCommitOffset()).isEqualTo(commitOffset);
   }
 
   @Test

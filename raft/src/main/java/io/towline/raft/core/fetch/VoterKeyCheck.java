@@ -16,8 +16,10 @@ import io.towline.raft.core.state.ReplicaContext;
 import io.towline.raft.core.wire.LeaderHint;
 import io.towline.raft.core.wire.MetadataPartition;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,6 +44,9 @@ final class VoterKeyCheck {
 
   /** By key, the connection of its last Fetch. */
   private final Map<ReplicaKey, @Nullable Object> connectionsByKey = new HashMap<>();
+
+  /** The keys to which the voter's address has answered INVALID_VOTER_KEY. */
+  private final Set<ReplicaKey> refusedKeys = new HashSet<>();
 
   VoterKeyCheck(ReplicaContext context, Replica replica) {
     this.context = context;
@@ -94,9 +99,14 @@ final class VoterKeyCheck {
           context.requests().buildBeginEpoch(sender, replica.getEpoch()),
           BeginQuorumEpochResponse.class,
           response -> handleResponse(voter, sender, endpoint, requests, response),
-          failure -> warnUnverified(sender, endpoint, failure.name()));
+          failure -> warnUnverified(voter, sender, endpoint, failure.name()));
     }
-    return false;
+    return isTrustedByReport(voter, sender);
+  }
+
+  /** Only a controller sends UpdateRaftVoter, and it may have moved to an unknown address. */
+  private boolean isTrustedByReport(VoterProgress voter, ReplicaKey sender) {
+    return voter.isReported(sender) && !refusedKeys.contains(sender);
   }
 
   private void handleResponse(
@@ -110,20 +120,34 @@ final class VoterKeyCheck {
     ErrorCode error = ErrorCode.forCode(answer == null ? response.errorCode() : answer.errorCode());
     if (answer != null && error == ErrorCode.NONE) {
       voter.setVerifiedKey(sender);
+      refusedKeys.remove(sender);
       requestsByKey.remove(sender);
     } else if (error == ErrorCode.FENCED_LEADER_EPOCH) {
       requests.backOff(sender.nodeId());
     } else {
       requests.delayNextRequest(sender.nodeId(), RETRY_INTERVAL_MS);
-      warnUnverified(sender, endpoint, error.name());
+      if (error == ErrorCode.INVALID_VOTER_KEY) {
+        recordRefusal(voter, sender);
+      }
+      warnUnverified(voter, sender, endpoint, error.name());
     }
     replica.observeLeader(LeaderHint.read(response, context.config().listenerName()));
   }
 
-  private void warnUnverified(ReplicaKey sender, Endpoint endpoint, String result) {
-    if (warningTimer.tryAcquire(context.clock())) {
+  private void recordRefusal(VoterProgress voter, ReplicaKey sender) {
+    if (refusedKeys.size() >= MAX_UNVERIFIED_KEY_COUNT) {
+      refusedKeys.clear();
+    }
+    refusedKeys.add(sender);
+    if (voter.isLastSender(sender)) {
+      voter.recordInvalidFetch();
+    }
+  }
+
+  private void warnUnverified(VoterProgress voter, ReplicaKey sender, Endpoint endpoint, String result) {
+    if (!isTrustedByReport(voter, sender) && warningTimer.tryAcquire(context.clock())) {
       LOG.warn(
-          "A node with node.id={} and directory.id={} does not count toward the quorum: that voter's address {}:{} has not confirmed the directory id ({}). If it is a broker, change its node.id. If it is that voter, correct controller.quorum.voters.",
+          "A node with node.id={} and directory.id={} does not count toward the quorum: that voter's address {}:{} has not confirmed the directory id ({}). If it is another node, change its node.id. If it is that voter, correct controller.quorum.voters.",
           sender.nodeId(),
           sender.directoryId(),
           endpoint.host(),

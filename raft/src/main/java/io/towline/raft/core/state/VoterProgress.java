@@ -15,6 +15,7 @@ public final class VoterProgress {
   private long lastLateFetchMs = -Long.MAX_VALUE;
   private @Nullable ReplicaKey senderKey;
   private @Nullable ReplicaKey verifiedKey;
+  private @Nullable ReplicaKey reportedKey;
   private long nextIdleResponseMs;
 
   VoterProgress(ReplicaKey key, long nowMs) {
@@ -57,12 +58,25 @@ public final class VoterProgress {
     return key.equals(getKey()) || key.equals(verifiedKey);
   }
 
-  /** Records that a controller runs on the directory {@code key} of this static voter. */
+  /** Records that the address of this static voter has confirmed the directory {@code key}. */
   public void setVerifiedKey(ReplicaKey key) {
     verifiedKey = key;
   }
 
+  public boolean isReported(ReplicaKey key) {
+    return key.equals(reportedKey);
+  }
+
+  /** Records an UpdateRaftVoter of this static voter from the directory {@code key}. */
+  public void setReportedKey(ReplicaKey key) {
+    reportedKey = key;
+  }
+
+  /** Forgets the confirmation and the report of {@code key}. */
   public void revokeVerification(ReplicaKey key) {
+    if (key.equals(reportedKey)) {
+      reportedKey = null;
+    }
     if (key.equals(verifiedKey)) {
       verifiedKey = null;
     }

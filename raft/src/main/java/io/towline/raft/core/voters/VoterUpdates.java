@@ -163,10 +163,9 @@ public final class VoterUpdates {
     }
     if (history.kraftVersion() == 0) {
       leader.getReportedVoters().put(voter.nodeId(), voter);
-      // Only a controller sends this request, and it may have moved to an unknown address.
       VoterProgress progress = leader.findVoter(voter.key());
       if (progress != null) {
-        progress.setVerifiedKey(voter.key());
+        progress.setReportedKey(voter.key());
       }
     } else if (!listed.isEquivalent(voter)) {
       LOG.info("Updating voter {} to {}", listed, voter);
