@@ -22,4 +22,8 @@
 - **No fix for the cut-off copy:** Take a sole voter that loses power at time t, and one that grows after t and is then restored to t, with
   its configuration, and cut off. Both have the same disk and no witness, know no other address and receive nothing. A single node must
   resume after a power loss without an operator, so the copy leads too. Nothing that the growth writes can reach a copy from before it.
+- **After the links heal:** Both sides led for good if their epochs were equal. A later epoch of the copy halted the intact voters. Now a sole
+  voter that leads halts at a BeginQuorumEpoch for its own key from a leader that its history rules out, and answers without its epoch
+  (`ForkCheck`, `ForkTest`). It first stores `towline-fork` and refuses every later start: as a follower it could join two logs that use
+  one epoch. What it committed alone stays in its log only. A voter that learns the copy's later epoch first, from a Vote or Fetch, still halts.
 - **Expected to fail:** `KnownQuorumBugsTest.isolatedCopyOfASoleVoterWithoutOtherBootstrapServersDoesNotLead`.

@@ -61,18 +61,6 @@ quorum elected the third voter's shorter log instead of waiting.
 | Fetch before the follower's `fsync` | 0 |
 | Acknowledge without the followers | 0 |
 
-## An unexplained "Nul character"
-
-`ClusterScenarioTest` failed twice with `InvalidPathException: Nul character not allowed: ID.witness`, from
-`directory.resolve(directoryId + ".witness")`, and the seed replayed without it. The first guess, a damaged file that is parsed as a path,
-is wrong: the name is the Base64 text of two longs and a constant, so no input can put a NUL in it. That leaves the JVM (Temurin 25.0.3, on
-a processor with AVX-512) or the machine. A JIT compiler bug is the likeliest cause, but is not shown. The error did not recur in:
-
-- 17 runs of the test on two commits from the time of the failures, 3 of them with `-XX:+StressGCM -XX:+StressLCM`;
-- 23 runs of that expression alone, 68 million evaluations in all, with and without forced inlining and C2's stress options.
-
-No stack trace was kept. If it recurs, keep the trace and `InvalidPathException.getInput()` in hexadecimal, and compare with `-XX:UseAVX=2`.
-
 ## Not covered
 
 Consumer groups, retention, compaction, several directories per broker, and stock brokers. One data directory is lost at

@@ -20,7 +20,7 @@
 | An absent 3.9 candidate; a damaged last epoch | The same; docs/quorum.md | Reproduced, fixed | [U-4](bug-U-4-unbounded-epochs.md) |
 | FetchSnapshot and Envelope are denied before the ACLs load | Test of mixed clusters | Fixed | [M-2](bug-M-2-denial-before-acls-load.md) |
 | A wildcard listener's name enters the registration and the voter set | The same | Fixed | [M-3](bug-M-3-wildcard-controller-listener.md): both use the advertised listeners |
-| `LeaderCatchUp` accepts another cluster's description | Design review | Fixed | [Q-18](bug-Q-18-other-cluster.md) |
+| `LeaderCatchUp` accepts another cluster's description | Design review | Fixed | [Q-18](bug-Q-18-other-cluster.md): it reads only through `QuorumDescription`, whose probe has the cluster id |
 | Formatting the absent voter, or `quorum trust`, ends the wait on a restored disk | Design review; W4 | No fix | The disks equal those after a power loss. [Q-13](bug-Q-13-two-of-three-lose-data.md) has the argument |
 | A superseded directory starts again | docs/quorum.md; W3 | Fixed among Towline voters | [Q-12](bug-Q-12-original-volume-restarts.md) |
 | The witness is restored with the data | The same | No fix | The node equals one that was stopped or paused, and its peers may have been cut off from the lost commit |
@@ -33,4 +33,7 @@
 | A voter change needs an operator after a power loss | W11 | Fixed | [Q-19](bug-Q-19-power-loss-during-voter-change.md), and the regression in Q-4 |
 | A dynamic quorum waits while a stock voter has the longest log | docs/quorum.md | No safe fix | Stock does not report its voters, so that log equals one whose unsurveyed voters hold a commit |
 | A majority loses its witnesses before the first commit | The same | No fix | It equals a reformatted majority |
-| "Nul character" in a witness path | C-2 | Not reproduced; no cause in this code | The name is Base64 text and a constant, and no simulator code writes through `Unsafe` ([cluster-simulation.md](cluster-simulation.md)) |
+| "Nul character" in a witness path | C-2 | Not reproduced; no cause in this code | The name is Base64 text and a constant, and no simulator code writes through `Unsafe` ([C-2](bug-C-2-nul-character.md)) |
+| `safe-to-stop` behind a proxy that terminates TLS | Check of the elections' fixes | Reproduced, fixed | [R-40](bug-R-40-safe-to-stop-during-restart.md) |
+| A live leader was replaced once at 1.2 million partitions | U-13; [jvm-options.md](jvm-options.md) | Not reproduced; loses nothing | A majority must hear nothing for 500 ms, and the result is an ordinary election. What silenced that leader is unknown |
+| Cold brokers left ISRs for up to 49 s | U-13; [broker-swap.md](broker-swap.md) | Explained from reading | Leaders removed them as slow followers on a shared core, and the exclusion doubles at each repetition ([slow-brokers.md](../docs/slow-brokers.md)) |

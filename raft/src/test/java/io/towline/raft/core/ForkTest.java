@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.protocol.Uuid;
-import io.towline.protocol.message.quorum.BeginQuorumEpochRequest;
 import io.towline.protocol.control.ControlRecords;
+import io.towline.protocol.message.quorum.BeginQuorumEpochRequest;
 import io.towline.raft.core.log.VoterRecords;
 import io.towline.raft.core.model.ElectionState;
 import io.towline.raft.core.model.Endpoint;

@@ -42,7 +42,10 @@ final class ListenerProbe {
     return brokerIds;
   }
 
-  /** A proxy accepts connections and TLS handshakes also without its broker, so only a response counts. So does a request for a client certificate, without which no response can follow. */
+  /**
+   * A proxy accepts connections and TLS handshakes also without its broker, so only a response
+   * counts. So does a request for a client certificate, without which no response can follow.
+   */
   private static boolean isListening(RegisteredEndpoint endpoint) {
     boolean usesTls =
         Arrays.stream(SecurityProtocol.values())

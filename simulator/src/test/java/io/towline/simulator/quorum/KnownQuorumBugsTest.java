@@ -4,13 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.protocol.control.ControlRecords;
-import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.quorum.AddRaftVoterResponse;
 import io.towline.protocol.message.quorum.EndQuorumEpochResponse;
 import io.towline.raft.core.log.VoterRecords;
 import io.towline.raft.core.model.Voter;
 import io.towline.raft.core.model.VoterSet;
-import io.towline.raft.core.wire.QuorumRequests;
 import io.towline.simulator.check.SafetyViolation;
 import io.towline.simulator.disk.MemoryDisk;
 import java.util.ArrayList;
@@ -57,6 +55,22 @@ class KnownQuorumBugsTest {
 
     assertThatThrownBy(() -> assertThat(quorum.getCommitOffset()).isEqualTo(commitOffset))
         .isInstanceOf(AssertionError.class);
+  }
+
+  // journal/bug-Q-38-four-voters-beside-rebooted-one.md
+  @Test
+  void twoRestartedVotersOfFourElectBesideARebootedOne() {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(4), 0, true);
+    quorum.waitForConvergence();
+    List<QuorumNode> followers = quorum.getFollowers();
+    followers.getFirst().losePower();
+    quorum.commitRecord();
+    quorum.cluster.getNodes().forEach(QuorumNode::kill);
+    followers.forEach(QuorumNode::start);
+    quorum.runFor(ABSTENTION_MS);
+    QuorumNode leader = quorum.cluster.findLeader();
+
+    assertThatThrownBy(() -> assertThat(leader).isNotNull()).isInstanceOf(AssertionError.class);
   }
 
   // journal/bug-Q-4-restored-standalone-voter.md

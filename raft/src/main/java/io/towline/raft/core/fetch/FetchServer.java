@@ -165,9 +165,7 @@ public final class FetchServer {
         .respond(
             inbound,
             ProbeAnswer.addGenerations(
-                reply.response(),
-                generations.getLocalGeneration(),
-                senderGeneration));
+                reply.response(), generations.getLocalGeneration(), senderGeneration));
   }
 
   private void recordSender(QuorumView view, FetchCall call, FetchRequest request) {

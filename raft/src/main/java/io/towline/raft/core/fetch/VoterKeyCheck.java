@@ -1,18 +1,16 @@
 package io.towline.raft.core.fetch;
 
 import io.towline.protocol.ErrorCode;
-import io.towline.protocol.Uuid;
 import io.towline.protocol.message.quorum.BeginQuorumEpochResponse;
 import io.towline.raft.core.io.OutboundRequest;
 import io.towline.raft.core.model.Endpoint;
 import io.towline.raft.core.model.ReplicaKey;
-import io.towline.raft.core.model.Voter;
 import io.towline.raft.core.runtime.RequestTracker;
 import io.towline.raft.core.runtime.WarningTimer;
 import io.towline.raft.core.state.Leader;
 import io.towline.raft.core.state.Replica;
-import io.towline.raft.core.state.VoterProgress;
 import io.towline.raft.core.state.ReplicaContext;
+import io.towline.raft.core.state.VoterProgress;
 import io.towline.raft.core.wire.LeaderHint;
 import io.towline.raft.core.wire.MetadataPartition;
 import java.util.HashMap;
@@ -28,7 +26,8 @@ import org.slf4j.LoggerFactory;
  * Verifies that a Fetch under a static voter's id comes from that voter. A stock broker with the
  * same id sends an equal Fetch, except for its directory id, and does not sync its log. The leader
  * therefore names that directory id in a BeginQuorumEpoch to the voter's address, which answers
- * INVALID_VOTER_KEY unless the directory is its own. The result lasts until the epoch ends or the sender restarts.
+ * INVALID_VOTER_KEY unless the directory is its own. The result lasts until the epoch ends or the
+ * sender restarts.
  */
 final class VoterKeyCheck {
   private static final Logger LOG = LoggerFactory.getLogger(VoterKeyCheck.class);
@@ -144,7 +143,8 @@ final class VoterKeyCheck {
     }
   }
 
-  private void warnUnverified(VoterProgress voter, ReplicaKey sender, Endpoint endpoint, String result) {
+  private void warnUnverified(
+      VoterProgress voter, ReplicaKey sender, Endpoint endpoint, String result) {
     if (!isTrustedByReport(voter, sender) && warningTimer.tryAcquire(context.clock())) {
       LOG.warn(
           "A node with node.id={} and directory.id={} does not count toward the quorum: that voter's address {}:{} has not confirmed the directory id ({}). If it is another node, change its node.id. If it is that voter, correct controller.quorum.voters.",
