@@ -134,8 +134,13 @@ public final class RequestOrigins {
   public static boolean mayBeKafkajsProducer(Exchange<?, ?> exchange) {
     String clientId = Objects.requireNonNullElse(exchange.clientId(), "");
     return mayBeKafkajs(exchange.connection())
-        && !clientId.equals("sarama")
+        && !isSarama(exchange)
         && !clientId.startsWith("kafka-python-");
+  }
+
+  /** Recognizes only Sarama's default client id. */
+  public static boolean isSarama(Exchange<?, ?> exchange) {
+    return "sarama".equals(exchange.clientId());
   }
 
   static boolean isJavaOrLibrdkafka(Connection connection) {

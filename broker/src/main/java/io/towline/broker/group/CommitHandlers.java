@@ -180,7 +180,7 @@ record CommitHandlers(
     }
     BooleanSupplier mayRepeat =
         () -> exchange.connection().isOpen() && !origin.connection().hasRefused(origin.api());
-    if (exchange.version() < LOADING_ERROR_VERSION) {
+    if (exchange.version() < LOADING_ERROR_VERSION || RequestOrigins.isSarama(exchange)) {
       return transactions.repeatWhileLeading(request.groupId(), mayRepeat, attempt);
     }
     // kafka-python hangs after any error. After a disconnect it finds the next coordinator, but

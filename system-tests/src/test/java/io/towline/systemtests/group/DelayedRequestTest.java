@@ -223,6 +223,16 @@ class DelayedRequestTest {
   }
 
   @Test
+  void formerCoordinatorRedirectsSarama() throws Exception {
+    try (var connection = new WireConnection(cluster.getNode(OTHER_BROKER_ID))) {
+      connection.setClientId("sarama");
+      var response = connection.send(createOffsetCommit(1), KAFKA_PYTHON_VERSION);
+      assertThat(response.topics().getFirst().partitions().getFirst().errorCode())
+          .isEqualTo(ErrorCode.NOT_COORDINATOR.code());
+    }
+  }
+
+  @Test
   void preferredCoordinatorHoldsKafkaPythonUntilItLeadsAgain() throws Exception {
     writeOffset(1);
     movePartition(GroupCoordinator.TOPIC, OTHER_BROKER_ID);
