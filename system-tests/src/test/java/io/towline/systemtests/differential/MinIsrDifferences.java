@@ -27,6 +27,10 @@ final class MinIsrDifferences {
 
   void checkStep(ComparedStep step) {
     checkCancellation(step);
+    if (step.before.features().isElrEnabled() != step.stockImage.features().isElrEnabled()) {
+      step.listOutcomes().forEach(outcome -> checkFeatureChange(step, outcome));
+      return;
+    }
     if (!step.before.features().isElrEnabled()) {
       return;
     }
@@ -73,6 +77,16 @@ final class MinIsrDifferences {
               null,
               List.of(new AlterPartitionReassignmentsResponse.Topic(name, List.of(result))));
       step.requirePartition(outcome, before);
+    }
+  }
+
+  /** enabling or disabling the ELR feature clears both lists. */
+  private static void checkFeatureChange(ComparedStep step, Outcome outcome) {
+    Partition before = outcome.before();
+    if (before.elr().length + before.lastKnownElr().length > 0) {
+      step.requirePartition(
+          outcome,
+          copyPartition(before, BrokerIds.NONE, BrokerIds.NONE, before.partitionEpoch() + 1));
     }
   }
 
