@@ -10,8 +10,10 @@ import io.towline.simulator.check.SafetyViolation;
 import io.towline.simulator.engine.Scheduler;
 import io.towline.simulator.quorum.QuorumNode;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Creates topics of unique names through brokers and deletes them again, with one request each. No
@@ -28,6 +30,7 @@ final class ForwardingClients {
   private final SimulatedCluster cluster;
   private final Scheduler scheduler;
   private final Map<String, Long> creationEndOffsets = new HashMap<>();
+  private final Set<String> refusedNames = new HashSet<>();
   private int topicCount;
   private boolean isStopped;
 
@@ -50,6 +53,10 @@ final class ForwardingClients {
   }
 
   private void checkRecord(MetadataRecord record) {
+    if (record instanceof TopicRecord topic && refusedNames.contains(topic.name())) {
+      throw new SafetyViolation(
+          "Wrong answer: topic %s was created after its refusal".formatted(topic.name()));
+    }
     if (record instanceof TopicRecord topic
         && topic.name().startsWith(NAME_PREFIX)
         && creationEndOffsets.put(topic.name(), cluster.getHistory().getLatestImage().endOffset())
@@ -101,7 +108,13 @@ final class ForwardingClients {
     switch (error) {
       case NONE -> scheduler.countEvent("forwarded change confirmed");
       case REQUEST_TIMED_OUT -> scheduler.countEvent("forwarded change timed out");
-      case INVALID_REPLICATION_FACTOR, NOT_ENOUGH_REPLICAS -> {}
+      case INVALID_REPLICATION_FACTOR, NOT_ENOUGH_REPLICAS -> {
+        refusedNames.add(name);
+        if (creationEndOffsets.containsKey(name)) {
+          throw new SafetyViolation(
+              "Wrong answer: a request for the created topic %s got %s".formatted(name, error));
+        }
+      }
       default ->
           throw new SafetyViolation(
               "At most once: the only request to change topic %s got %s".formatted(name, error));

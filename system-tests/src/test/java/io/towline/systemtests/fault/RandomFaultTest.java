@@ -73,9 +73,15 @@ class RandomFaultTest {
   @ParameterizedTest
   @EnumSource(names = {"STOCK_BROKERS", "MIXED_BROKERS"})
   void keepsEveryGuaranteeWithStockBrokers(Variant brokers) throws Exception {
-    verifyReportWithoutTransactions(
+    Report report =
         createRun(3, 0, brokers, Variant.NO_TRANSACTIONS)
-            .injectFaults(CRASHES_AND_PARTITIONS, 1, 4));
+            .injectFaults(CRASHES_AND_PARTITIONS, 1, 4);
+
+    verifyReportWithoutTransactions(report);
+    // Stock leaders alone often delete no segment of the compacted topic within a run.
+    if (brokers == Variant.MIXED_BROKERS) {
+      requireCounts(report, "records of a compacted topic removed by retention");
+    }
   }
 
   @Test
@@ -112,7 +118,11 @@ class RandomFaultTest {
 
   private void verifyReport(Report report) {
     verifyReportWithoutTransactions(report);
-    requireCounts(report, "fenced transactions", "transactional records removed by compaction");
+    requireCounts(
+        report,
+        "records of a compacted topic removed by retention",
+        "fenced transactions",
+        "transactional records removed by compaction");
   }
 
   private void verifyReportWithoutTransactions(Report report) {

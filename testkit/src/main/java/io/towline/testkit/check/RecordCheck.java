@@ -135,7 +135,12 @@ final class RecordCheck {
     cleanup
         .findRemovalCause(id.key(), offset)
         .ifPresentOrElse(
-            cause -> report.addCount("records removed by " + cause, 1),
+            cause -> {
+              report.addCount("records removed by " + cause, 1);
+              if (cause.equals("retention") && partition.getTopic().isCompacted()) {
+                report.addCount("records of a compacted topic removed by retention", 1);
+              }
+            },
             () -> report.addViolation("acknowledged record survives", formatLocation(id, offset)));
   }
 

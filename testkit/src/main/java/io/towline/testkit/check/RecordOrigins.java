@@ -1,5 +1,6 @@
 package io.towline.testkit.check;
 
+import io.towline.testkit.history.Event.BatchReply;
 import io.towline.testkit.history.Event.Consumed;
 import io.towline.testkit.history.Event.EndOffset;
 import io.towline.testkit.history.Event.Produced;
@@ -27,8 +28,14 @@ final class RecordOrigins {
   private final Map<String, NavigableMap<Long, Integer>> epochsByPartition = new HashMap<>();
   private final Map<String, List<StockRefusal>> refusalsByPartition;
 
+  /** These keep their epoch after a refusal, so none explains a duplicate. */
+  private final Set<Long> retryingProducerIds = new HashSet<>();
+
   RecordOrigins(History history) {
     refusalsByPartition = history.groupEvents(StockRefusal.class, StockRefusal::partition);
+    for (BatchReply reply : history.selectEvents(BatchReply.class)) {
+      retryingProducerIds.add((long) reply.producerId());
+    }
     Setup setup = history.getSetup();
     areAllBrokersStock = setup.stockBrokerIds().containsAll(setup.brokerIds());
     for (EndOffset reply : history.selectEvents(EndOffset.class)) {
@@ -59,7 +66,11 @@ final class RecordOrigins {
    * while that record was unanswered. The producer then resends it in a new epoch, to any leader.
    */
   boolean isResentBecauseOfStock(Produced record, long offset) {
+    if (retryingProducerIds.contains((long) record.producerId())) {
+      return false;
+    }
     return refusalsByPartition.getOrDefault(record.partition(), List.of()).stream()
+        .filter(refusal -> !retryingProducerIds.contains(refusal.producerId()))
         .anyMatch(refusal ->
             offset < refusal.endOffset()
                 && record.startMicros() < refusal.timeMicros()

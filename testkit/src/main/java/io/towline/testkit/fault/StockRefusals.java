@@ -13,7 +13,7 @@ import java.util.regex.Pattern;
 final class StockRefusals {
   private static final Pattern LOG_ENTRY =
       Pattern.compile(
-          "^\\[([-\\d :,]+)] ERROR .*\\R.*Out of order sequence number for producer \\d+"
+          "^\\[([-\\d :,]+)] ERROR .*\\R.*Out of order sequence number for producer (\\d+)"
               + " at offset (\\d+) in partition (\\S+):",
           Pattern.MULTILINE);
   private static final DateTimeFormatter TIME_FORMAT =
@@ -30,8 +30,9 @@ final class StockRefusals {
         .forEach(entry ->
             history.append(
                 new StockRefusal(
-                    entry.group(3),
+                    entry.group(4),
                     Long.parseLong(entry.group(2)),
+                    Long.parseLong(entry.group(3)),
                     ChronoUnit.MICROS.between(
                         origin, LocalDateTime.parse(entry.group(1), TIME_FORMAT)))));
   }

@@ -17,7 +17,7 @@ import org.apache.kafka.common.serialization.StringSerializer;
 /** An idempotent stock producer with {@code acks=all} that favors a few partitions and keys. */
 final class RecordProducer implements Client {
   private static final int KEY_COUNT = 2000;
-  private static final int MAX_RECORDS_PER_STEP = 24;
+  private static final int MAX_RECORDS_PER_STEP = 8 * DataTopics.NAMES.size();
   private static final int MAX_VALUE_LENGTH = 1000;
   private static final int RECORDS_PER_TOMBSTONE = 10;
   private static final Duration INTERVAL = Duration.ofMillis(20);

@@ -243,20 +243,27 @@ class ReportTest {
   @Test
   void attributesDuplicateToAStockRefusalOnlyWhileItsStoredRecordWasUnanswered() {
     var events = new ArrayList<>(VALID_EVENTS);
+    events.replaceAll(
+        event -> event instanceof BatchReply ? new BatchReply(PLAIN, 101, 9, 0, false, 0, 0) : event);
     events.addAll(
         List.of(
             new Produced(PLAIN, 0, 1, "key", false, true, 2, 10, 30),
             createFinalRecord(1, 1, 3),
             createFinalRecord(1, 2, 4)));
-    assertThat(findViolations(events, new StockRefusal(PLAIN, 2, 20))).isEmpty();
+    assertThat(findViolations(events, new StockRefusal(PLAIN, 7, 2, 20))).isEmpty();
     assertThat(
             List.of(
-                new StockRefusal(PLAIN, 1, 20),
-                new StockRefusal(PLAIN, 2, 5),
-                new StockRefusal(PLAIN, 2, 35),
-                new StockRefusal(COMPACTED, 2, 20)))
+                new StockRefusal(PLAIN, 7, 1, 20),
+                new StockRefusal(PLAIN, 7, 2, 5),
+                new StockRefusal(PLAIN, 7, 2, 35),
+                new StockRefusal(COMPACTED, 7, 2, 20)))
         .allSatisfy(refusal ->
             assertThat(findViolations(events, refusal)).containsExactly("one offset per record"));
+    for (int retryingProducerId : new int[] {0, 7}) {
+      var reply = new BatchReply(PLAIN, 101, retryingProducerId, 1, false, 2, 10);
+      assertThat(findViolations(events, new StockRefusal(PLAIN, 7, 2, 20), reply))
+          .contains("one offset per record");
+    }
   }
 
   @Test
