@@ -144,9 +144,8 @@ class BrokerExitDetectorTest {
     assertThat(exitedIds).isEmpty();
     probeFailure = ConnectionException.Reason.REFUSED;
     runAllRetries();
-    assertThat(exitedIds).containsExactly(1);
+    assertBrokerIsFencedOnce();
     assertThat(probedAddresses).containsExactly("localhost:9092");
-    assertThat(fencedIds).containsExactly(1);
   }
 
   @Test
@@ -157,7 +156,7 @@ class BrokerExitDetectorTest {
     runAllRetries();
     probeFailure = ConnectionException.Reason.REFUSED;
     connection.close();
-    assertThat(exitedIds).containsExactly(1);
+    assertBrokerIsFencedOnce();
   }
 
   @Test
@@ -187,7 +186,7 @@ class BrokerExitDetectorTest {
     assertThat(exitedIds).isEmpty();
     detector.handleLeaderChange(NODE_ID, 2, IMAGE);
     runAllRetries();
-    assertThat(exitedIds).containsExactly(1);
+    assertBrokerIsFencedOnce();
   }
 
   @Test
@@ -200,7 +199,7 @@ class BrokerExitDetectorTest {
     registerDuplicate(9093);
     assertThat(exitedIds).as("with another address").isEmpty();
     registerDuplicate(9092);
-    assertThat(exitedIds).containsExactly(1);
+    assertBrokerIsFencedOnce();
     assertThat(probedAddresses).containsExactly("localhost:9092");
   }
 
@@ -234,7 +233,7 @@ class BrokerExitDetectorTest {
     probeFailure = ConnectionException.Reason.REFUSED;
     detector.handleLeaderChange(NODE_ID, 3, controller.getImage());
     runAllRetries();
-    assertThat(exitedIds).containsExactly(1);
+    assertBrokerIsFencedOnce();
   }
 
   @Test
@@ -249,5 +248,13 @@ class BrokerExitDetectorTest {
     runAllRetries();
 
     assertThat(exitedIds).isEmpty();
+  }
+
+  private void assertBrokerIsFencedOnce() {
+    assertThat(exitedIds).containsExactly(1);
+    // The fencing of a stock broker follows the report of its exit after 100 ms.
+    clock.advanceTimeBy(100, TimeUnit.MILLISECONDS);
+    clock.runScheduledPendingTasks();
+    assertThat(fencedIds).containsExactly(1);
   }
 }
