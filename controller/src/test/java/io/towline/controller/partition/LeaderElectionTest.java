@@ -57,8 +57,8 @@ class LeaderElectionTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"2", "3"})
-  void shutdownOfTheLastInSyncReplicaKeepsItsBacklog(String minIsr) {
+  @CsvSource({"2, [2]", "3, '[3, 2]'"})
+  void shutdownOfTheLastInSyncReplicaKeepsItsBacklog(String minIsr, String expectedElr) {
     controller.createTopic("committed", 1, 2, 3);
     controller.commitRecords(
         new ConfigRecord(ConfigResource.TOPIC, "a", "min.insync.replicas", minIsr));
@@ -74,7 +74,8 @@ class LeaderElectionTest {
     assertThat(controller.compareLogs("a")).isEqualTo(Partition.NO_LEADER);
     controller.killBrokers(1);
     controller.restartBrokerCleanly(1);
-    assertThat(controller.getPartition("a").leader()).isEqualTo(1);
+    assertThat(describePartition())
+        .isEqualTo("leader=1 isr=[1] elr=%s last=[] recovery=1", expectedElr);
 
     // The restarted process does not know that it has a backlog.
     controller.call(controller.beginHeartbeat(1).setWantShutDown(true).build());
@@ -119,7 +120,7 @@ class LeaderElectionTest {
 
     stopWithBacklog(1);
 
-    assertThat(controller.getPartition("a").leader()).isEqualTo(2);
+    assertThat(describePartition()).isEqualTo("leader=2 isr=[2] elr=[3, 1] last=[] recovery=1");
 
     controller.call(controller.beginHeartbeat(2).setWantShutDown(true).build());
     controller.restartBrokerCleanly(3);

@@ -121,7 +121,8 @@ public sealed interface Event {
       implements Event {}
 
   /** A stock leader whose log ended at {@code endOffset} answered OUT_OF_ORDER_SEQUENCE_NUMBER. */
-  record StockRefusal(String partition, long producerId, long endOffset, long timeMicros) implements Event {}
+  record StockRefusal(String partition, long producerId, long endOffset, long timeMicros)
+      implements Event {}
 
   /** The start offset that a partition's leader reported, once it is above 0. */
   record LogStart(String partition, long offset, long timeMicros) implements Event {}

@@ -243,8 +243,8 @@ class ReportTest {
   @Test
   void attributesDuplicateToAStockRefusalOnlyWhileItsStoredRecordWasUnanswered() {
     var events = new ArrayList<>(VALID_EVENTS);
-    events.replaceAll(
-        event -> event instanceof BatchReply ? new BatchReply(PLAIN, 101, 9, 0, false, 0, 0) : event);
+    events.replaceAll(event ->
+        event instanceof BatchReply ? new BatchReply(PLAIN, 101, 9, 0, false, 0, 0) : event);
     events.addAll(
         List.of(
             new Produced(PLAIN, 0, 1, "key", false, true, 2, 10, 30),

@@ -1,0 +1,38 @@
+# Tests that changed since 0.2.0
+
+An independent review compared these tests and checkers with release 0.2.0, or with their first version. "As strict" allows for a behavior
+that the named fix changed on purpose and that a test now asserts. The review read the changes, and ran only the tests that it restored.
+
+| Test | What changed | Verdict |
+|---|---|---|
+| `TwoReplicaTopicsTest` | Removed with its class (R-7) | As strict: `ReassignmentTest` requires unchanged configs and an eligible single replica |
+| `UnderReplicatedTopicsTest` | Removed with its class, whose list is now in the metadata (R-33) | As strict: `ReplicaExpansionTest` covers deletion, expansion, reduction and 1,500 topics |
+| `TwoReplicaRestartTest` | Expects the refusal by default (R-7); adds a hung replica and a sole voter | As strict |
+| `RebootTest` | Four rebooted voters of five wait (Q-7); the leader may refuse an addition; new histories | As strict |
+| `DelayedRequestTest` | A retriable error replaces a closed connection (T-12); an older connection cannot undo a rewind (T-19) | As strict: a pool's raising commit has its own test |
+| `ConvertedLogTest`, `StockFiles` | Several segments; a deleted transaction index | Stricter |
+| `SimulatedBroker`, `LogDirectoriesTest`, `NodeControl`, `TestQuorum`, `DiskLosses`, `ProxyNetwork`, `ScriptedCluster` | Moved code, reserved ports and more faults | As strict |
+| `TransactionalProducer` of the testkit | A fatal error needs a successor, a timeout or a stock broker | Stricter |
+| `TransactionalProducer` of the simulator, `ClusterScenario` | More scenarios and faults; cancellations also with lost disks | Stricter |
+| `AdminClients` | Accepts NOT_ENOUGH_REPLICAS only while no broker is active (R-18) | As strict |
+| `ForwardingClients` | Accepted that error for any request | Was weaker. **Restored:** a refused topic must never exist, which also excludes a refused deletion |
+| `LeaderElectionTest`, two tests of a backlog | Asserted only the leader, no longer the ISR, the ELR and the mark | Was weaker. **Restored,** with the state that R-31 specifies |
+| `RecordCheck`, `RecordOrigins`, `StockRefusals` | Any sequence error in a stock leader's log excused the duplicates of all unanswered records. `RetryingProducer` provokes such errors on purpose | Was weaker. **Narrowed:** its errors excuse nothing, and none excuses its records. One Java producer's error can still excuse another's duplicate on that partition at that moment, only beside stock brokers |
+| `DataTopic.RETENTION_ONLY` | The fourth topic took a quarter of the others' records, and alone satisfied the required deletion by retention | Was weaker. **Restored:** each topic's rate, and a required deletion on the compacted topic where Towline leads |
+| `BrokerExitDetectorTest` | Four of five tests accepted the early report without the fencing, and repeated reports | Was weaker. **Restored** |
+| `RecordedState` | Let every leader sync before it answered a Fetch | Was weaker. Its author has limited that to an uncommitted addition of a voter: as strict |
+| `ScriptedReplica`, `ReplicaFactory` | Generation probes are answered only on request | As strict: `GenerationProbeTest` covers the other answers |
+| `ControllerDifferentialTest` | Asserts each intended difference (R-2, R-6, R-18, R-22, R-35, R-37, R-38), and only then deletes that topic; sends no SET with a null value (N-11) | As strict, except that a deferred election (R-35) is checked by its members, replicas and leader, not by its whole state |
+| `DivergenceOperator` | Elects uncleanly between diverged logs, also with intact disks (R-8) | **Weaker for availability,** which is that fix's open cost and has an expected-to-fail test. Every check of records stays in force |
+| `PlantedBugTest` | The bug in the epoch floor is caught by a scripted history, not by random seeds | As strict for the checker. It no longer shows that `disk-loss` forms that history |
+| `PlantedClusterBugTest`, `RecoverySearchTest`, `PlantedTransactionBugTest` | Patches follow the code; a stall no longer counts as a catch | Stricter |
+| `CleanupCheck`, `NodeVersions`, `TopicChannel`, `RecoveryOperator` | Narrower exemptions | Stricter |
+| `RandomFaultTest` | New runs. Those with stock brokers have no transactions (T-36) | As strict for the earlier runs |
+| `LogComparisonTest`, `MinIsrChangeTest`, `AlterPartitionTest`, `BrokerLifecycleTest`, `AdminHandlersTest`, `ActivationTest` | Expect the elections, refusals and records of the controller's fixes | As strict |
+| `TransactionScript`, `TransactionDifferentialTest`, `TransactionCoordinatorTest` | Map three specific differences from stock's coordinator | As strict elsewhere |
+| `RestartedSequenceTest`, `LateRetryTest`, `ProduceTest`, `ProducerStateTest` | Refusals of kafkajs (T-37), retries with their first timestamp (T-1), an expired producer (T-2), retention on the leader (R-15) | As strict |
+| `StockFollowerTest`, `TombstoneReplicationTest` | A refused fetch is repeated once (M-9); a copy waits for space (D-5) | As strict |
+| `PendingRegistrationTest` | No test of the file without a checksum, which is now deleted unread (R-26) | As strict |
+| `RaftDriverTest`, `VoterChangeTest`, `ForgottenAcknowledgementTest` | Three bootstrap servers (Q-4, whose refusal has a test); no fixed leader id; more histories | As strict |
+| `ForwarderTest`, `StockConversionTest`, `StockToolsTest`, `TransactionTest`, `ReleasedDataTest` | A final refusal (U-7), the new repair instruction, a wait for stock's shell (C-1), more assertions | As strict |
+| `Known*BugsTest` | Cases of fixed bugs became ordinary tests | As strict. D-31, U-1 and T-15 keep a narrower open case |
