@@ -15,6 +15,9 @@
 - **A stock successor** that had not applied its election listed nothing and no error, as a check of client histories found. The former coordinator now first
   describes a key of each partition there, and fails retriably at a refusal (`CoordinatorProbe`; `LaggingSuccessorTest`). A broker principal without Describe on
   that key gets no such protection.
+- **A partition without a leader** was omitted if its replicas returned between a client's Metadata and its listing, as the same check found. Every serving broker
+  now counts that state as its own resignation (`GroupReadTest.listsThePartitionsThatHadNoLeaderWhenTheClientReadItsBrokerList`). A client that is not spared
+  the duplicates then gets one from each broker, for 60 s.
 - **Open:** no request names its listing. Let client X ask only the former coordinator, while Y, with the same id, asks the successor and its
   other request is late or absent. Both brokers see the same as when one client asks both. Supplying the entries gives that one client
   duplicates, and omitting them fails X. The same holds for the duplicates of a client whose broker list has no known age.

@@ -85,6 +85,8 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
   /** Belongs to the caller of {@link #handleMetadata}. */
   private MetadataImage previousImage = MetadataImage.EMPTY;
 
+  private volatile boolean isServing;
+
   private final ListingHistory history = new ListingHistory();
 
   /** {@code metadataBarrier} waits until {@code plane} has applied all that is committed. */
@@ -124,6 +126,7 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
 
   /** Call it when the broker starts to accept connections. */
   public void recordServingStart() {
+    isServing = true;
     scheduler.execute(() -> {
       unfencingTimesMs.clear();
       history.recordServingStart(scheduler.getNowMs());
@@ -139,7 +142,20 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
         scheduler.execute(() -> unfencingTimesMs.put(brokerId, scheduler.getNowMs()));
       }
     }
+    Topic previousTopic = previousImage.getTopic(coordinator.getTopicName());
+    int partitionCount = previousTopic == null || !isServing ? 0 : previousTopic.partitionCount();
+    for (int index = 0; index < partitionCount; index++) {
+      if (!requireNonNull(previousTopic).requirePartition(index).hasLeader()) {
+        int leaderlessIndex = index;
+        scheduler.execute(() -> recordMissingLeader(leaderlessIndex));
+      }
+    }
     previousImage = image;
+  }
+
+  /** A client's broker list may lack the next leader, and a refused client retries only here. */
+  private void recordMissingLeader(int index) {
+    resignationTimesMs.merge(index, scheduler.getNowMs(), Math::max);
   }
 
   @Override
@@ -298,8 +314,7 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
       Partition partition = requireNonNull(topic).requirePartition(index);
       ledIndexes.set(index, partition.leader() == broker.getId());
       if (!partition.hasLeader()) {
-        // The client retries only here, and its broker list may lack the next leader.
-        resignationTimesMs.merge(index, scheduler.getNowMs(), Math::max);
+        recordMissingLeader(index);
       }
       // Before a restart, this broker may have led any of its replicas. A partition without a
       // leader fails the listing, which would otherwise omit its entries.

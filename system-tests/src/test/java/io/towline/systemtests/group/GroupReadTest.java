@@ -175,6 +175,21 @@ class GroupReadTest {
   }
 
   @Test
+  void listsThePartitionsThatHadNoLeaderWhenTheClientReadItsBrokerList() throws Exception {
+    try (Cluster cluster =
+        describeCluster().setProperty("offsets.topic.replication.factor", "1").start()) {
+      List<String> ids = createGroups(cluster);
+      cluster.getNode(103).terminate();
+      cluster.waitUntil("the fencing of broker 103", () -> countBrokers(cluster) == 2);
+      cluster.getNode(103).start();
+      cluster.waitUntil("the return of broker 103", () -> countBrokers(cluster) == 3);
+      cluster.getAdmin().describeConsumerGroups(ids).all().get();
+
+      assertThat(listIdsOf(cluster, GroupCoordinator.TOPIC, 101, 102)).containsAll(ids);
+    }
+  }
+
+  @Test
   void answersTheFirstLookupOnlyAfterWaitingForTheOffsetsTopic() throws Exception {
     try (Cluster cluster = describeCluster().start();
         var connection = new WireConnection(cluster.getNode(101))) {
