@@ -14,5 +14,5 @@
   is the first value of row -3 of the producer state, which earlier releases ignore.
 - **Of its kind.** State from 0.2.0, from stock, or from a log whose first batch was compacted has no checksum, so only timestamps decide.
   A later test of clients showed the same loss after at most five batches, also on stock: a cached batch was confirmed by its sequences alone. The checksum now
-  applies to a cached first batch too, except for kafkajs, whose retries have new timestamps. Sarama can renew them as well, and then gets the error
-  for a first batch that is stored. Above sequence 0, a cached batch's sequences still define a retry.
+  applies to a cached first batch too, except for kafkajs, whose retries have new timestamps. So do [Sarama's](bug-T-44-sarama-first-batch.md).
+  Above sequence 0, a cached batch's sequences still define a retry.

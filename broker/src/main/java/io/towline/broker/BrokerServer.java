@@ -145,6 +145,11 @@ public final class BrokerServer implements Closeable {
         new ControllerClock(
             replicas.getDataPlane().getReplicas().getBroker().getScheduler()::getNowMs);
     replicas.setRetentionLimit(controllerClock::getTimeMs);
+    replicas
+        .getDataPlane()
+        .getReplicas()
+        .getBroker()
+        .setControllerClock(controllerClock::getTimeMs);
     publisher.addListener(controllerClock);
     publisher.addListener(applier);
     publisher.addListener(update -> groups.handleMetadata(update.image()));
@@ -205,7 +210,8 @@ public final class BrokerServer implements Closeable {
           }
         },
         new SecureRandom(),
-        images);
+        images,
+        replicas.getDataPlane().getReplicas().getBroker()::getControllerClockMs);
   }
 
   /** Registers, catches up and blocks until the broker is unfenced. {@link #close} aborts it. */

@@ -35,6 +35,11 @@ public final class ScriptedEnvironment implements CoordinatorEnvironment {
   }
 
   @Override
+  public long getControllerClockMs() {
+    return getWallClockMs();
+  }
+
+  @Override
   public long getWallClockMs() {
     return link.getNowMs();
   }

@@ -62,6 +62,8 @@ final class CoordinatorHarness implements CoordinatorEnvironment, CoordinatorLog
   private final List<Consumer<ErrorCode>> pendingAppends = new ArrayList<>();
   private MetadataImage image = MetadataImage.EMPTY;
   private long nowMs = 1_000_000;
+  long clockErrorMs;
+  long controllerClockErrorMs;
   private long taskCount;
   private boolean holdsAppends;
 
@@ -286,7 +288,12 @@ final class CoordinatorHarness implements CoordinatorEnvironment, CoordinatorLog
 
   @Override
   public long getWallClockMs() {
-    return nowMs;
+    return nowMs + clockErrorMs;
+  }
+
+  @Override
+  public long getControllerClockMs() {
+    return nowMs + controllerClockErrorMs;
   }
 
   @Override

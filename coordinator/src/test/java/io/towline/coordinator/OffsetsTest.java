@@ -155,6 +155,20 @@ class OffsetsTest {
     assertThat(harness.run(GroupShard::listGroups)).isCompletedWithValue(List.of());
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 8, 0", "-8, 0, 0", "0, 0, 8"})
+  void expiresNoOffsetByOneWrongClock(
+      int firstErrorDays, int secondErrorDays, int controllerErrorDays) {
+    harness.advance(TimeUnit.DAYS.toMillis(9));
+    harness.clockErrorMs = TimeUnit.DAYS.toMillis(firstErrorDays);
+    assertThat(harness.commit("", -1, 0, 7)).isCompleted();
+    harness.clockErrorMs = TimeUnit.DAYS.toMillis(secondErrorDays);
+    harness.controllerClockErrorMs = TimeUnit.DAYS.toMillis(controllerErrorDays);
+    harness.failOver();
+    harness.advance(TimeUnit.MINUTES.toMillis(30));
+    assertThat(harness.fetchOffset()).isCompletedWithValue(7L);
+  }
+
   @Test
   void deletesAGroupWithItsOffsets() {
     assertThat(harness.commit("", -1, 0, 7)).isCompleted();

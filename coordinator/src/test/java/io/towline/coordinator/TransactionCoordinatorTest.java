@@ -220,6 +220,15 @@ class TransactionCoordinatorTest implements ClusterAccess {
     assertThat(getError(addPartition(producer))).isEqualTo(ErrorCode.INVALID_PRODUCER_ID_MAPPING);
   }
 
+  @Test
+  void expiresNoIdByAFastClock() {
+    ProducerIdentity producer = initProducer(null).resultNow();
+    harness.clockErrorMs = Duration.ofDays(8).toMillis();
+    failOver();
+    harness.advance(1_000);
+    assertThat(addPartition(producer)).isCompletedWithValue(ErrorCode.NONE);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"commit", "timeout", "init"})
   void replacesAProducerIdWhoseEpochsAreExhausted(String trigger) {

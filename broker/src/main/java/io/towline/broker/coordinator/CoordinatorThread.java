@@ -8,6 +8,7 @@ import io.towline.coordinator.shard.Coordinator;
 import io.towline.coordinator.shard.CoordinatorEnvironment;
 import io.towline.metadata.MetadataImage;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
@@ -17,7 +18,11 @@ import java.util.random.RandomGenerator;
  * @param loader reads a partition after an election
  */
 public record CoordinatorThread(
-    Scheduler scheduler, Executor loader, RandomGenerator random, Supplier<MetadataImage> images)
+    Scheduler scheduler,
+    Executor loader,
+    RandomGenerator random,
+    Supplier<MetadataImage> images,
+    LongSupplier controllerClockMs)
     implements CoordinatorEnvironment {
   /**
    * Makes {@code coordinator} load the partitions that {@code plane} leads. Call it before any
@@ -68,6 +73,11 @@ public record CoordinatorThread(
   @Override
   public long getWallClockMs() {
     return scheduler.getWallClockMs();
+  }
+
+  @Override
+  public long getControllerClockMs() {
+    return controllerClockMs.getAsLong();
   }
 
   @Override

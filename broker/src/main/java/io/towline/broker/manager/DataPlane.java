@@ -57,6 +57,9 @@ public final class DataPlane {
   private final Peers peers;
   private volatile Runnable directoryFailureListener = () -> {};
 
+  /** The wall clock minus the monotonic one, at its lowest, so that a step expires no producer. */
+  private long minClockOffsetMs;
+
   public DataPlane(Config config, LogDirectories directories, Environment environment) {
     this.config = config;
     this.directories = directories;
@@ -128,6 +131,7 @@ public final class DataPlane {
     scheduler.repeat(
         new ProducerMemory(replicas, directories.getProducerPool())::reviewUsage,
         MAX_REVIEW_INTERVAL_MS);
+    minClockOffsetMs = broker.getScheduler().getWallClockMs() - broker.getScheduler().getNowMs();
     scheduler.repeat(
         this::expireProducers,
         Math.clamp(
@@ -265,8 +269,10 @@ public final class DataPlane {
   }
 
   private void expireProducers() {
+    long nowMs = broker.getScheduler().getNowMs();
+    minClockOffsetMs = Math.min(minClockOffsetMs, broker.getScheduler().getWallClockMs() - nowMs);
     long beforeMs =
-        broker.getScheduler().getWallClockMs()
+        Math.min(nowMs + minClockOffsetMs, broker.getControllerClockMs())
             - configs.get(broker.getImage(), ReplicaSettings.PRODUCER_ID_EXPIRATION_MS);
     replicas.getAll().forEach(replica -> replica.expireProducers(beforeMs));
   }

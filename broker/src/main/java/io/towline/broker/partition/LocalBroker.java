@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 
 /** What all replicas of a broker share: its identity, its clock and the latest metadata. */
 public final class LocalBroker {
@@ -31,6 +32,7 @@ public final class LocalBroker {
   private volatile boolean isStopping;
   private volatile long maxTransactionBytes = Long.MAX_VALUE;
   private volatile MetadataImage image = MetadataImage.EMPTY;
+  private volatile LongSupplier controllerClockMs;
 
   /** Creates a broker whose leaders remove a follower that lags by more than {@code maxLagMs}. */
   public LocalBroker(
@@ -46,6 +48,7 @@ public final class LocalBroker {
     this.id = id;
     this.scheduler = scheduler;
     this.maxLagMs = maxLagMs;
+    controllerClockMs = scheduler::getWallClockMs;
     latencies = new LatencyMonitor(id, minStallMs, lease, contentionCheck, scheduler.getNowMs());
     leaderThrottle = new Throttle(scheduler);
     followerThrottle = new Throttle(scheduler);
@@ -58,6 +61,15 @@ public final class LocalBroker {
 
   public Scheduler getScheduler() {
     return scheduler;
+  }
+
+  public void setControllerClock(LongSupplier controllerClockMs) {
+    this.controllerClockMs = controllerClockMs;
+  }
+
+  /** Returns a lower bound of the active controller's wall clock. */
+  public long getControllerClockMs() {
+    return controllerClockMs.getAsLong();
   }
 
   public long getMaxLagMs() {

@@ -11,6 +11,9 @@ public interface CoordinatorEnvironment extends Executor {
 
   long getWallClockMs();
 
+  /** Returns a lower bound of the active controller's wall clock. */
+  long getControllerClockMs();
+
   void schedule(long delayMs, Runnable task);
 
   RandomGenerator getRandom();

@@ -88,8 +88,14 @@ public final class ShardContext {
     return environment.getNowMs();
   }
 
+  /** Returns the time to store. One slow clock must not make new state look old. */
   public long getWallClockMs() {
-    return environment.getWallClockMs();
+    return Math.max(environment.getWallClockMs(), environment.getControllerClockMs());
+  }
+
+  /** Returns the time by which stored state expires. One fast clock must not delete it. */
+  public long getExpiryClockMs() {
+    return Math.min(environment.getWallClockMs(), environment.getControllerClockMs());
   }
 
   public ShardHost getHost() {

@@ -325,17 +325,19 @@ public final class TransactionShard implements Shard {
     if (id.state.isPrepared()) {
       id.timer.restart(MARKER_WAIT_MS);
     } else if (id.state == TransactionState.ONGOING) {
-      id.timer.restart(getRemainingMs(id.startTimestamp, id.timeoutMs));
+      id.timer.restart(getRemainingMs(id.startTimestamp, id.timeoutMs, context.getWallClockMs()));
     } else {
       id.timer.restart(
           getRemainingMs(
-              id.updateTimestamp, context.getNumber(TransactionSettings.ID_EXPIRATION_MS)));
+              id.updateTimestamp,
+              context.getNumber(TransactionSettings.ID_EXPIRATION_MS),
+              context.getExpiryClockMs()));
     }
   }
 
   /** {@code startTimestamp} may be in the future if another broker's clock gave it. */
-  private long getRemainingMs(long startTimestamp, long durationMs) {
-    return Math.max(0, durationMs - Math.max(0, context.getWallClockMs() - startTimestamp));
+  private static long getRemainingMs(long startTimestamp, long durationMs, long clockMs) {
+    return Math.max(0, durationMs - Math.max(0, clockMs - startTimestamp));
   }
 
   private void handleTimer(TransactionalId id) {

@@ -243,7 +243,11 @@ final class SimulatedBroker implements MetadataListener, Peers {
         config,
         plane,
         new CoordinatorThread(
-            thread, thread, cluster.getScheduler().getRandom(), this::getReceivedImage),
+            thread,
+            thread,
+            cluster.getScheduler().getRandom(),
+            this::getReceivedImage,
+            plane.getReplicas().getBroker()::getControllerClockMs),
         controller,
         forwarder);
     var endpoint =

@@ -13,6 +13,7 @@ final class ManualScheduler implements Scheduler {
   private final PriorityQueue<Task> tasks =
       new PriorityQueue<>(Comparator.comparingLong(Task::dueMs).thenComparingLong(Task::sequence));
   private long nowMs;
+  long clockStepMs;
   private long nextSequence;
 
   @Override
@@ -22,7 +23,7 @@ final class ManualScheduler implements Scheduler {
 
   @Override
   public long getWallClockMs() {
-    return WALL_CLOCK_ORIGIN_MS + nowMs;
+    return WALL_CLOCK_ORIGIN_MS + nowMs + clockStepMs;
   }
 
   @Override
@@ -33,6 +34,11 @@ final class ManualScheduler implements Scheduler {
   @Override
   public void schedule(Runnable task, long delayMs) {
     tasks.add(new Task(nowMs + delayMs, nextSequence++, task));
+  }
+
+  /** Advances both clocks, as during a pause of the process. */
+  void skipTime(long durationMs) {
+    nowMs += durationMs;
   }
 
   /** Runs the tasks that are due, and those that they queue, and then advances by 1 ms. */

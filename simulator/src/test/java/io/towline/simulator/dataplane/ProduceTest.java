@@ -14,8 +14,10 @@ import io.towline.protocol.record.RecordBatchBuilder;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ProduceTest {
@@ -209,6 +211,25 @@ class ProduceTest {
       cluster.writeAndCommit(createIdempotentBatch(0, sequence, "v" + sequence));
     }
     assertThat(second.readLog()).containsExactly("v0", "v1", "v2");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"48, 0, 1, 1", "0, -48, 25, 1", "0, 0, 25, 0"})
+  void expiresAProducerOnlyByAllClocks(
+      int stepHours, int controllerErrorHours, int idleHours, int expectedProducerCount) {
+    ScriptedBroker leader = cluster.getBroker(1);
+    ManualScheduler scheduler = leader.getScheduler();
+    leader
+        .getPlane()
+        .getReplicas()
+        .getBroker()
+        .setControllerClock(
+            () -> scheduler.getWallClockMs() + TimeUnit.HOURS.toMillis(controllerErrorHours));
+    cluster.writeAndCommit(createIdempotentBatch(0, 0, "a"));
+    scheduler.clockStepMs = TimeUnit.HOURS.toMillis(stepHours);
+    scheduler.skipTime(TimeUnit.HOURS.toMillis(idleHours));
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+    assertThat(leader.getReplica(0).describeProducers()).hasSize(expectedProducerCount);
   }
 
   @Test

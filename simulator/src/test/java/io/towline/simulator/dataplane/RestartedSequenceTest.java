@@ -82,6 +82,15 @@ class RestartedSequenceTest {
     assertThat(cluster.writeAndCommit(createBatch(0, 1, "old"))).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"producer", "gzip"})
+  void confirmsTheRetryOfSaramaWithItsNewTimestamp(String codec) {
+    cluster.setTopicConfig("compression.type", codec);
+    cluster.writeAndCommit(createBatch(0, 0, "old").putInt(RecordBatch.LEADER_EPOCH_INDEX, 0));
+    ByteBuffer retry = createBatch(0, 1, "old").putInt(RecordBatch.LEADER_EPOCH_INDEX, 0);
+    assertThat(cluster.writeAndCommit(retry)).isZero();
+  }
+
   @Test
   void storesOtherRecordsOfKafkajsThatReuseItsLastSequence() throws IOException {
     cluster.writeAndCommit(createBatch(0, 0, "first"));

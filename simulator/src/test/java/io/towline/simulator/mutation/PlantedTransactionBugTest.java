@@ -124,7 +124,7 @@ class PlantedTransactionBugTest {
                 "no transaction hangs",
                 new Mutation(
                     TransactionShard.class,
-                    "getRemainingMs(id.startTimestamp, id.timeoutMs)",
+                    "getRemainingMs(id.startTimestamp, id.timeoutMs, context.getWallClockMs())",
                     "Integer.MAX_VALUE")));
     PlantedBug.assertCaught(bugs, SeedSearch.class, directory);
   }
