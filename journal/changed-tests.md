@@ -1,6 +1,7 @@
 # Tests that changed since 0.2.0
 
-An independent review compared these tests and checkers with release 0.2.0, or with their first version. "As strict" allows for a behavior
+An independent review compared these tests and checkers with release 0.2.0, or with their first version, up to commit 135b606f.
+"As strict" allows for a behavior
 that the named fix changed on purpose and that a test now asserts. The review read the changes, and ran only the tests that it restored.
 
 | Test | What changed | Verdict |
@@ -22,7 +23,7 @@ that the named fix changed on purpose and that a test now asserts. The review re
 | `BrokerExitDetectorTest` | Four of five tests accepted the early report without the fencing, and repeated reports | Was weaker. **Restored** |
 | `RecordedState` | Let every leader sync before it answered a Fetch | Was weaker. Its author has limited that to an uncommitted addition of a voter: as strict |
 | `ScriptedReplica`, `ReplicaFactory` | Generation probes are answered only on request | As strict: `GenerationProbeTest` covers the other answers |
-| `ControllerDifferentialTest` | Asserts each intended difference (R-2, R-6, R-18, R-22, R-35, R-37, R-38), and only then deletes that topic; sends no SET with a null value (N-11) | As strict, except that a deferred election (R-35) is checked by its members, replicas and leader, not by its whole state |
+| `ControllerDifferentialTest` | Asserts each intended difference (R-2, R-3, R-6, R-18, R-22, R-35, R-37, R-38), and only then deletes that topic; sends no SET with a null value (N-11) | As strict, except that a deferred election (R-35) is checked by its members, replicas and leader, not by its whole state |
 | `DivergenceOperator` | Elects uncleanly between diverged logs, also with intact disks (R-8) | **Weaker for availability,** which is that fix's open cost and has an expected-to-fail test. Every check of records stays in force |
 | `PlantedBugTest` | The bug in the epoch floor is caught by a scripted history, not by random seeds | As strict for the checker. It no longer shows that `disk-loss` forms that history |
 | `PlantedClusterBugTest`, `RecoverySearchTest`, `PlantedTransactionBugTest` | Patches follow the code; a stall no longer counts as a catch | Stricter |
