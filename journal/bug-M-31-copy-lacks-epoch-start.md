@@ -19,5 +19,8 @@ after `quorum recover`, while nothing else was fetched from that leader. It now 
 
 **Of the same kind:** A log that has already forgotten the start cannot tell: a stock follower's copy across such a gap, and a log that release
 0.1.0 compacted or 0.2.0 converted or copied. A follower that meets a gap after its end [copies the log again](bug-M-9-stock-follower-misses-tombstone.md),
-so there its uncommitted records must end exactly where the gap does, and no later record may be compacted.
-`KnownCompatibilityBugsTest.leaderThatLacksAnEpochsStartDetectsADivergenceInsideTheGap` is expected to fail.
+so only one that ends exactly with the gap was missed. The leader of a compacted partition now reads the batch before the offset of a follower that is at the end of
+its epoch and not electable. If that is compacted, the follower truncates its last batch, meets the gap and copies the log again. A Towline follower requests this
+check by sending its high watermark, and only if its last record is above it. That costs one read, and a new copy even if the follower had not diverged.
+`StockLeaderEpochsTest.detectsADivergenceInsideAGapWithoutTheStartOfItsEpoch` and `StockFollowerTest.truncatesAFollowerThatEndsWithAGapBeforeAnEpoch`.
+A leader that is stock or an earlier release, and a follower of an earlier release, have no such check.

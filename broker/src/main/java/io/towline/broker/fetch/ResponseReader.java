@@ -24,6 +24,7 @@ import io.towline.storage.log.BatchCursor;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.log.TransactionOutcomes;
 import io.towline.storage.segment.CorruptLogException;
+import io.towline.storage.segment.FillerSegments;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -167,14 +168,22 @@ public final class ResponseReader {
           continue;
         }
         try {
-          Records records = readRecords(plan, mayBlock);
+          int lastFetchedEpoch = plan.position().lastFetchedEpoch();
+          boolean mustVerify = mustVerifyLastRecord(plan);
+          if (mustVerify && mayBlock && isLastRecordCompacted(plan)) {
+            // The follower then meets that gap, and copies the log again.
+            long offset = plan.position().fetchOffset() - 1;
+            addPartition(
+                plan, plan.bounds().withDivergence(lastFetchedEpoch, offset), Records.EMPTY);
+            continue;
+          }
+          Records records = mustVerify && !mayBlock ? null : readRecords(plan, mayBlock);
           if (records == null) {
             (isConsumer ? consumerDiskExecutor : followerDiskExecutor).execute(() -> run(true));
             return;
           }
           if (requiresNewCopy(plan, records)) {
-            int lastFetchedEpoch = plan.position().lastFetchedEpoch();
-            addPartition(plan, plan.bounds().withDivergenceAtZero(lastFetchedEpoch), Records.EMPTY);
+            addPartition(plan, plan.bounds().withDivergence(lastFetchedEpoch, 0), Records.EMPTY);
           } else if (plan.mustReport() || records.sizeBytes() > 0) {
             addPartition(plan, plan.bounds(), records);
           }
@@ -306,6 +315,40 @@ public final class ResponseReader {
       return new Records.Memory(
           log.read(
               offset, maxOffset, maxBytes, !hasRecords, fetcher.memory()::allocateResponseBuffer));
+    }
+
+    /**
+     * Whether a follower may end with uncommitted records, exactly where its last epoch ends in
+     * this log. If that is the end of a gap, the next epoch may have started inside it: stock and
+     * earlier releases keep no batch at an epoch's start.
+     */
+    private boolean mustVerifyLastRecord(ReadPlan plan) {
+      FetchRequest.Partition position = plan.position();
+      long offset = position.fetchOffset();
+      if (senderId < 0
+          || plan.bounds().isRefusal()
+          || plan.bounds().maxOffset() <= offset
+          || !(isStockFollower || position.highWatermark() < offset)) {
+        return false;
+      }
+      PartitionReplica replica = requireNonNull(plan.replica());
+      PartitionLog log = replica.getLog();
+      return log.getPolicy().compacts()
+          && offset > log.getStartOffset()
+          && position.lastFetchedEpoch() >= 0
+          && log.getEpochs().getEpochAt(offset) > position.lastFetchedEpoch()
+          && replica.mayTruncateFollower(senderId, plan.bounds().leaderEpoch(), offset);
+    }
+
+    private static boolean isLastRecordCompacted(ReadPlan plan) throws IOException {
+      PartitionReplica replica = requireNonNull(plan.replica());
+      PartitionLog log = replica.getLog();
+      long offset = plan.position().fetchOffset();
+      ByteBuffer bytes = log.read(offset - 1, Long.MAX_VALUE, 1, true);
+      replica.confirmRead(log, plan.bounds().leaderEpoch());
+      return bytes.hasRemaining()
+          && RecordBatch.wrap(bytes).baseOffset() >= offset
+          && !FillerSegments.replacesLostRecords(RecordBatch.wrap(bytes));
     }
 
     private boolean requiresNewCopy(ReadPlan plan, Records records) {

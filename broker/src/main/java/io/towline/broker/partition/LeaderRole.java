@@ -165,11 +165,8 @@ public final class LeaderRole {
 
   /** See {@link PartitionReplica#requiresNewCopy}. */
   boolean requiresNewCopy(int followerId, long fetchOffset, Records records) {
-    FollowerProgress follower = leadership.findFollower(followerId);
-    // An electable replica has every record that compaction can remove, and must keep them.
-    if (follower == null
-        || leadership.isInIsr(followerId)
-        || leadership.listPossibleSuccessors(/* isAnyElectable= */ false).contains(followerId)) {
+    FollowerProgress follower = findUnelectableFollower(followerId);
+    if (follower == null) {
       return false;
     }
     long offset = fetchOffset;
@@ -191,6 +188,21 @@ public final class LeaderRole {
       }
     }
     return false;
+  }
+
+  /** See {@link PartitionReplica#mayTruncateFollower}. */
+  boolean mayTruncateFollower(int followerId, long fetchOffset) {
+    FollowerProgress follower = findUnelectableFollower(followerId);
+    return follower != null
+        && !follower.copy.allowsGap(fetchOffset, leaderEpoch, getLog().getHighWatermark());
+  }
+
+  /** An electable replica has every record that compaction can remove, and must keep them. */
+  private @Nullable FollowerProgress findUnelectableFollower(int followerId) {
+    return leadership.isInIsr(followerId)
+            || leadership.listPossibleSuccessors(/* isAnyElectable= */ false).contains(followerId)
+        ? null
+        : leadership.findFollower(followerId);
   }
 
   /** Throws unless {@code follower} is known to have no record that this log has lost. */

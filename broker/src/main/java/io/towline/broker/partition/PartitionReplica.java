@@ -346,6 +346,11 @@ public final class PartitionReplica {
     return requireLeadership(epoch).requiresNewCopy(followerId, fetchOffset, records);
   }
 
+  /** Whether broker {@code followerId} is neither electable nor making a copy from an empty log. */
+  public synchronized boolean mayTruncateFollower(int followerId, int epoch, long fetchOffset) {
+    return requireLeadership(epoch).mayTruncateFollower(followerId, fetchOffset);
+  }
+
   /** Returns what a consumer may read at {@code position}. */
   public synchronized ReadBounds startConsumerRead(
       FetchRequest.Partition position, boolean readsCommitted, boolean acceptsFollower) {

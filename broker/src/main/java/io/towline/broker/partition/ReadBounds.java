@@ -35,9 +35,9 @@ public record ReadBounds(
             divergingEpoch);
   }
 
-  /** Makes a follower whose log ends in {@code lastFetchedEpoch} truncate all of it. */
-  public ReadBounds withDivergenceAtZero(int lastFetchedEpoch) {
-    var divergence = new FetchResponse.DivergingEpoch(Math.max(0, lastFetchedEpoch), 0);
+  /** Makes a follower whose log ends in {@code lastFetchedEpoch} truncate it to {@code offset}. */
+  public ReadBounds withDivergence(int lastFetchedEpoch, long offset) {
+    var divergence = new FetchResponse.DivergingEpoch(Math.max(0, lastFetchedEpoch), offset);
     return new ReadBounds(
         error, startOffset, highWatermark, lastStableOffset, -1, leaderEpoch, divergence);
   }

@@ -268,7 +268,12 @@ public final class ReplicaLog {
         log.getStartOffset(),
         maxBytes,
         Uuid.ZERO,
-        Long.MAX_VALUE);
+        // The leader then verifies that it has the last record, which compaction could hide.
+        matchedEpoch != leaderEpoch
+                && log.getPolicy().compacts()
+                && !hasCommittedRecords(log.getEndOffset() - 1)
+            ? log.getHighWatermark()
+            : Long.MAX_VALUE);
   }
 
   /** Applies a leader's answer to a fetch at the log end, and returns whether it was usable. */

@@ -220,6 +220,29 @@ class StockFollowerTest {
     assertThat(fetchAsFollower(1).divergingEpoch().endOffset()).isZero();
   }
 
+  /** The follower's record at offset 1 may be from before the epoch that started in the gap. */
+  @Test
+  void truncatesAFollowerThatEndsWithAGapBeforeAnEpoch() throws IOException {
+    isFetcherBlocked = true;
+    cluster.setTopicConfig("cleanup.policy", "compact");
+    cluster.setTopicConfig("min.insync.replicas", "1");
+    cluster.electLeader(1, 1);
+    for (String key : List.of("kept", "key", "key")) {
+      if (leader.getReplica(0).getLog().getEndOffset() == 2) {
+        cluster.electLeader(1, 1);
+      }
+      cluster.writeAndCommit(
+          new RecordBatchBuilder()
+              .append(Batches.TIMESTAMP, UTF_8.encode(key), UTF_8.encode(key))
+              .build(0, -1));
+    }
+    assertThat(Batches.readValues(fetchAsFollower(2))).containsExactly("key");
+    leader.compactLog(Duration.ofDays(2));
+
+    assertThat(fetchAsFollower(2).divergingEpoch().endOffset()).isOne();
+    assertThat(fetchAsFollower(1).divergingEpoch().endOffset()).isZero();
+  }
+
   @Test
   void neverRestartsAnElectableFollower() throws IOException {
     expireTombstoneWithoutFollower(/* sharesBatch= */ false);

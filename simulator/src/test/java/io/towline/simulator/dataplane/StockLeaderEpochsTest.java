@@ -8,6 +8,7 @@ import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.message.fetch.FetchResponseBuilder;
 import io.towline.protocol.metadata.RegisterBrokerRecordBuilder;
 import io.towline.protocol.record.RecordBatch;
+import io.towline.storage.segment.DirectoryNames;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -29,21 +30,19 @@ class StockLeaderEpochsTest {
 
   @Test
   void detectsADivergenceInsideAGap() throws IOException {
-    cluster.writeAndCommit("common");
-    first.isIsolated = true;
-    var _ = first.produce(-1, Batches.createBatch("uncommitted"));
-    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
-    first.losePower();
-    cluster.electLeader(2, 2);
-    cluster.writeAndCommit("compacted");
-    cluster.writeAndCommit("latest");
+    writeDivergentLogs();
     copyFromStockLeader(2, 1, 2);
-    cluster.electLeader(3, 2, 3);
-    first.isIsolated = false;
-    cluster.start(1);
-    cluster.runFor(2 * ScriptedCluster.MAX_LAG_MS);
+    assertFormerLeaderTruncates();
+  }
 
-    assertThat(first.readLog()).containsExactly("common", "latest");
+  @Test
+  void detectsADivergenceInsideAGapWithoutTheStartOfItsEpoch() throws IOException {
+    writeDivergentLogs();
+    // Broker 2 is not registered as stock, so broker 3 copies across the gap as release 0.2.0 did.
+    copyAcrossGap(1, 2);
+    cluster.setTopicConfig("cleanup.policy", "compact");
+    assertFormerLeaderTruncates();
+    assertThat(first.disk.list(first.paths.getFirst())).noneMatch(DirectoryNames::isStray);
   }
 
   @ParameterizedTest
@@ -61,7 +60,26 @@ class StockLeaderEpochsTest {
         .isEqualTo(first.getReplica(0).getLog().getEpochs());
   }
 
-  /** The leader's responses lack the batches from {@code startOffset} up to {@code endOffset}. */
+  private void writeDivergentLogs() {
+    cluster.writeAndCommit("common");
+    first.isIsolated = true;
+    var _ = first.produce(-1, Batches.createBatch("uncommitted"));
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+    first.losePower();
+    cluster.electLeader(2, 2);
+    cluster.writeAndCommit("compacted");
+    cluster.writeAndCommit("latest");
+  }
+
+  private void assertFormerLeaderTruncates() throws IOException {
+    cluster.electLeader(3, 2, 3);
+    first.isIsolated = false;
+    cluster.start(1);
+    cluster.runFor(2 * ScriptedCluster.MAX_LAG_MS);
+
+    assertThat(first.readLog()).containsExactly("common", "latest");
+  }
+
   private void copyFromStockLeader(int leaderId, long startOffset, long endOffset) {
     // A stock leader has an incarnation id without Towline's mark.
     cluster.applyRecord(
@@ -71,6 +89,11 @@ class StockLeaderEpochsTest {
                 cluster.getBroker(leaderId).getPlane().getReplicas().getBroker().getEpoch())
             .setFenced(false)
             .build());
+    copyAcrossGap(startOffset, endOffset);
+  }
+
+  /** The leader's responses lack the batches from {@code startOffset} up to {@code endOffset}. */
+  private void copyAcrossGap(long startOffset, long endOffset) {
     third.responseEditor = response -> removeBatches(response, startOffset, endOffset);
     third.isIsolated = false;
     cluster.runFor(2 * ScriptedCluster.MAX_LAG_MS);
