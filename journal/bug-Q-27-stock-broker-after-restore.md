@@ -19,6 +19,8 @@
 - **Test:** `RestoredMetadataTest.stockBrokerDropsLostMetadataUnderAFormattedStockLeader`.
 - **Cost:** The command writes one or two snapshots. A running Towline broker that first reaches the new quorum under a formatted leader
   exits once ([Q-10](bug-Q-10-snapshot-after-restore.md)).
+- **Regression:** After a second restore, a starting broker whose log began with the first one's snapshot truncated to that snapshot for good.
+  It now halts like any node with lost records (`ReplicationTest.haltsIfItsLeaderLacksTheEpochOfItsFirstSnapshot`).
 - **Open:** A stock leader that still has the log from before the recovery: a controller that was not formatted, or was rolled back to stock
   afterwards, until retention deletes that log. The runbook therefore still removes the metadata log of every stock node.
 - **Failed attempt:** Serving the earlier log to nobody, not even from the recovered controller, would cover that. On real processes, a running

@@ -371,6 +371,23 @@ class ReplicationTest {
   }
 
   /** Returns the leader of epoch 2, whose log has two records of epoch 1 and its own first. */
+  @Test
+  void haltsIfItsLeaderLacksTheEpochOfItsFirstSnapshot() {
+    var follower =
+        new ScriptedReplica(
+            createConfig(1, false),
+            new ElectionState(9, 2, null),
+            List.of(createBatch(5, 7)),
+            5,
+            List.of(new SnapshotFile(new LogPosition(5, 7), 1)),
+            List.of());
+
+    assertThatThrownBy(() ->
+            follower.answerFetch(
+                partition -> partition.setDivergingEpoch(new FetchResponse.DivergingEpoch(1, 4))))
+        .hasMessageContaining("Cannot truncate committed records");
+  }
+
   private static ScriptedReplica startLeader(boolean isStrict) {
     ScriptedReplica replica = start(new ElectionState(1, -1, null), isStrict);
     replica.grantVotes(_ -> true);

@@ -217,6 +217,9 @@ public final class ReplicaLog {
       endOffset = Math.min(leaderEpochEnd.endOffset(), view.endOffset());
     } else if (localEpochEnd.epoch() == leaderEpochEnd.epoch()) {
       endOffset = Math.min(leaderEpochEnd.endOffset(), endOffset);
+    } else if (localEpochEnd.epoch() > leaderEpochEnd.epoch()) {
+      // The log starts with a snapshot of an epoch that the leader lacks.
+      endOffset = Math.min(leaderEpochEnd.endOffset(), endOffset - 1);
     }
     if (!checkTruncation(endOffset, leaderEpochEnd)) {
       return;
