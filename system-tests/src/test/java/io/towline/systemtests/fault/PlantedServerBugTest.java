@@ -50,7 +50,7 @@ class PlantedServerBugTest {
     var missingTimeout =
         new Mutation(
             TransactionShard.class,
-            "getRemainingMs(id.startTimestamp, id.timeoutMs)",
+            "getRemainingMs(id.startTimestamp, id.timeoutMs, context.getWallClockMs())",
             "Integer.MAX_VALUE");
     assertThat(findViolatedRules(missingTimeout)).contains(HANGING_RULE);
   }
