@@ -31,5 +31,5 @@ with Cluster(3) as cluster:
         errors = collections.Counter(producers.communicate(timeout=120)[0].splitlines())
     finally:
         producers.kill()
-    print(f"{errors.total()} of {PRODUCER_COUNT} commits failed: {dict(errors)}")
+    print("BUG:" if errors else "PASS:", f"{errors.total()} of {PRODUCER_COUNT} commits failed: {dict(errors)}")
     sys.exit(10 if errors else 0)

@@ -141,9 +141,18 @@ public final class ControllerServer implements AutoCloseable {
             identity.clusterId(), publisher::getImage, () -> raft.getStatus().leaderId());
     server.register(
         DescribeClusterRequest.class,
-        exchange ->
+        exchange -> {
+          var update = publisher.getLatestUpdate();
+          if (update.isCaughtUp()
+              || update.image().metadataVersion().supportsControllerRegistration()) {
             exchange.sendResponse(
-                describeHandler.describeCluster(exchange.request(), createContext(exchange))));
+                describeHandler.describeCluster(exchange.request(), createContext(exchange)));
+          } else {
+            // metadata.version is not known yet. Clients retry after a disconnect, but not after
+            // UNSUPPORTED_VERSION.
+            exchange.closeConnection();
+          }
+        });
     new ApiVersionsHandler(publisher::getImage, raft).register(server);
 
     var link = new NetworkQuorumLink(network, raft, network.clusterEventLoops().next());

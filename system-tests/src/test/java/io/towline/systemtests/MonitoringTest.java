@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.MatchResult;
@@ -23,6 +24,7 @@ import javax.management.ObjectName;
 import javax.management.remote.JMXConnector;
 import javax.management.remote.JMXConnectorFactory;
 import javax.management.remote.JMXServiceURL;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -98,6 +100,30 @@ class MonitoringTest {
       cluster.waitUntil(
           "the node is not ready", () -> first.fetchHttp("/ready").statusCode() == 503);
       assertThat(first.fetchHttp("/live").statusCode()).isEqualTo(200);
+    }
+  }
+
+  @Test
+  void adminClientThatStartsBeforeTheQuorumWaitsForIt() throws Exception {
+    try (Cluster cluster =
+        new ClusterBuilder(directory).addControllers(2, Distribution.TOWLINE).format()) {
+      Node first = cluster.getNode(1);
+      first.start();
+      Waits.retryUntilSuccess("the node serves HTTP", () -> first.fetchHttp("/live"));
+      try (Admin admin = Admin.create(new HashMap<>(cluster.buildClientProperties("admin")))) {
+        var clusterId = admin.describeCluster().clusterId();
+        // Each attempt sends ApiVersions and DescribeCluster.
+        cluster.waitUntil(
+            "the client has failed or retried",
+            () ->
+                clusterId.isDone()
+                    || admin.metrics().values().stream()
+                        .anyMatch(metric ->
+                            metric.metricName().name().equals("request-total")
+                                && (double) metric.metricValue() > 2));
+        cluster.getNode(2).start();
+        assertThat(clusterId.get()).isNotEmpty();
+      }
     }
   }
 
