@@ -12,7 +12,6 @@ import io.towline.coordinator.transaction.NamedPartition;
 import io.towline.metadata.MetadataImage;
 import io.towline.network.Futures;
 import io.towline.network.VersionRange;
-import io.towline.node.IncarnationIds;
 import io.towline.protocol.message.transaction.WriteTxnMarkersRequest;
 import io.towline.protocol.message.transaction.WriteTxnMarkersResponse;
 import java.util.List;
@@ -84,12 +83,13 @@ public final class BrokerClusterAccess implements ClusterAccess {
       WriteTxnMarkersRequest.Marker marker,
       BooleanSupplier isCancelled,
       Consumer<List<WriteTxnMarkersResponse.Topic>> callback) {
-    if (marker.transactionVersion() >= IMPLICIT_ADDITION_VERSION || !hasStockBroker()) {
+    if (marker.transactionVersion() >= IMPLICIT_ADDITION_VERSION) {
       writeMarker(brokerId, marker, isCancelled, callback);
       return;
     }
     // A stock leader may accept records without a verification, in a re-created topic that the
-    // image does not have yet. The marker would then go to the deleted topic of that name.
+    // image does not have yet. The marker would then go to the deleted topic of that name. The
+    // image may also lack that leader's registration.
     Futures.handleResult(
         lag.waitUntilNoTopicIsReplaced(),
         (isCurrent, _) -> {
@@ -101,11 +101,6 @@ public final class BrokerClusterAccess implements ClusterAccess {
             callback.accept(List.of());
           }
         });
-  }
-
-  private boolean hasStockBroker() {
-    return images.get().getBrokers().stream()
-        .anyMatch(broker -> !IncarnationIds.isFromTowline(broker.incarnationId()));
   }
 
   private boolean leadsAll(int brokerId, WriteTxnMarkersRequest.Marker marker) {

@@ -8,6 +8,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Re-creates a topic on a stock broker while its coordinators' broker reaches no controller. */
 @NeedsCompiler
@@ -38,10 +40,13 @@ class LaggingCoordinatorTest {
     }
   }
 
-  @Test
-  void commitsInTheRecreatedTopicOfAStockLeaderWithoutVerification() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void commitsInTheRecreatedTopicOfAStockLeaderWithoutVerification(boolean isLeaderLate)
+      throws Exception {
     try (var topic =
-        new RecreatedTopicFixture(directory, Distribution.TOWLINE, Distribution.STOCK_4_4, false)) {
+        new RecreatedTopicFixture(
+            directory, Distribution.TOWLINE, Distribution.STOCK_4_4, false, isLeaderLate)) {
       topic.recreateOnOtherBroker();
       topic.cluster.waitUntil("the record", () -> topic.writeRecord() == ErrorCode.NONE);
       // A busy machine can delay a relayed query beyond its timeout (KnownMetadataLagBugsTest).

@@ -36,12 +36,14 @@ import java.util.Set;
 final class RecreatedTopicFixture implements AutoCloseable {
   private static final int COORDINATOR_ID = 101;
   private static final int LEADER_ID = 102;
+  private static final int RELAY_ID = 103;
   private static final String NAME = "recreated";
   private static final int VERSION = 3;
 
   final Cluster cluster;
   private final ProxyNetwork network;
   private final ProxyNetwork.Impairment cut;
+  private final boolean isLeaderLate;
   private WireConnection coordinator;
   private WireConnection leader;
   private InitProducerIdResponse producer;
@@ -52,11 +54,27 @@ final class RecreatedTopicFixture implements AutoCloseable {
       Distribution leaderDistribution,
       boolean isVerifying)
       throws Exception {
+    this(directory, coordinatorDistribution, leaderDistribution, isVerifying, false);
+  }
+
+  /**
+   * If {@code isLeaderLate}, the new topic's broker first registers during the coordinators' lag,
+   * and a third broker relays their queries.
+   */
+  RecreatedTopicFixture(
+      Path directory,
+      Distribution coordinatorDistribution,
+      Distribution leaderDistribution,
+      boolean isVerifying,
+      boolean isLeaderLate)
+      throws Exception {
+    this.isLeaderLate = isLeaderLate;
     cluster =
         new ClusterBuilder(directory)
             .addControllers(1, Distribution.TOWLINE)
             .addBrokers(1, coordinatorDistribution)
             .addBrokers(1, leaderDistribution)
+            .addBrokers(isLeaderLate ? 1 : 0, coordinatorDistribution)
             .setProperty("auto.create.topics.enable", "false")
             .setProperty("min.insync.replicas", "1")
             .setProperty("offsets.topic.num.partitions", "1")
@@ -75,22 +93,32 @@ final class RecreatedTopicFixture implements AutoCloseable {
     cluster.getControllers().getFirst().start();
     cluster.getNode(COORDINATOR_ID).start();
     cluster.waitUntilServing();
-    cluster.getNode(LEADER_ID).start();
+    cluster.getNode(isLeaderLate ? RELAY_ID : LEADER_ID).start();
     cluster.waitUntilServing();
     coordinator = new WireConnection(cluster.getNode(COORDINATOR_ID));
-    leader = new WireConnection(cluster.getNode(LEADER_ID));
     coordinator.send(ApiVersionsRequest.DEFAULT, 0);
     for (String topic : List.of(GroupCoordinator.TOPIC, TransactionCoordinator.TOPIC, NAME)) {
-      createTopic(leader, topic, COORDINATOR_ID);
+      createTopic(coordinator, topic, COORDINATOR_ID);
     }
     cluster.waitUntil("the first commit", () -> commitOffset(10) == ErrorCode.NONE);
     producer = beginTransaction(coordinator);
 
     network.addImpairment(cut);
+    if (isLeaderLate) {
+      cluster.getNode(LEADER_ID).start();
+    }
+    leader = Waits.retryUntilSuccess("the leader's start", this::connectToLeader);
     leader.send(
         new DeleteTopicsRequestBuilder().setTopicNames(List.of(NAME)).setTimeoutMs(30_000).build(),
         VERSION);
     createTopic(leader, NAME, LEADER_ID);
+  }
+
+  private WireConnection connectToLeader() throws IOException {
+    try (var connection = new WireConnection(cluster.getNode(LEADER_ID))) {
+      connection.send(ApiVersionsRequest.DEFAULT, 0);
+    }
+    return new WireConnection(cluster.getNode(LEADER_ID));
   }
 
   void reconnectCoordinator() {
