@@ -25,3 +25,15 @@
 - **Of the same kind:** a JoinGroup that waited on the cut-off broker got no answer until the other members expired there. By then the successor had
   expired its sender, as a run with kafkajs showed. While an operation waits for others, the coordinator now confirms its leadership every 3 s, and
   otherwise fails it with NOT_COORDINATOR (`ClassicGroupTest.refusesAWaitingJoinOnceDeposed`).
+
+## The cut-off broker named another former coordinator
+
+- **Found by:** a review of the fix above. A test with a broker that receives no metadata then reproduced it.
+- **Cause:** the broker answered from its old image for as long as the cut lasted, and a Java consumer keeps asking the broker that answers. An outdated
+  COORDINATOR_NOT_AVAILABLE had the same effect.
+- **Fix:** from 9 s after the end of its lease, a broker first describes a key of that partition at the coordinator that it would name. It closes the connection
+  at a refusal, after 2 s of silence, or if it knows no coordinator. In a quorum outage the coordinator answers, so groups keep working. Closing every lookup while
+  the broker confirms none of its own partitions was rejected: it misses a broker that leads none.
+- **Test:** `OutdatedLookupTest`.
+- **Cost:** in a quorum outage, a round trip for each lookup, and a disconnect instead of an answer if the coordinator cannot serve.
+- **Not covered:** a lookup of several keys, which only admin clients send; and a reachable former coordinator that denies the broker's principal Describe on that key.

@@ -165,8 +165,7 @@ public final class BrokerServer implements Closeable {
       Forwarder forwarder) {
     DataPlane plane = replicas.getDataPlane();
     var lookup =
-        new CoordinatorLookup(
-            config, images, plane.getReplicas(), admin.getTopicCreator()::createInternal);
+        new CoordinatorLookup(config, images, plane, admin.getTopicCreator()::createInternal);
     registry.register(FindCoordinatorRequest.class, lookup::handle);
 
     CoordinatorThread transactionThread =

@@ -9,7 +9,6 @@ import io.towline.broker.partition.LeadershipListener;
 import io.towline.broker.partition.LocalBroker;
 import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.Scheduler;
-import io.towline.broker.replication.Peers;
 import io.towline.coordinator.shard.Coordinator;
 import io.towline.coordinator.shard.Shard;
 import io.towline.metadata.Broker;
@@ -39,7 +38,6 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Collects this broker's share of a listing of groups or transactional ids.
@@ -67,14 +65,11 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
   private static final int BARRIER_TIMEOUT_MS = 1_000;
   private static final int PEER_TIMEOUT_MS = 2 * LeadershipConfirmer.TIMEOUT_MS;
 
-  private record Peer(long brokerEpoch, RequestSender sender) {}
-
   private final Coordinator<S> coordinator;
   private final LocalBroker broker;
-  private final Peers peers;
+  private final PeerSenders senders;
   private final Scheduler scheduler;
   private final Supplier<CompletableFuture<Void>> metadataBarrier;
-  private final Map<Integer, Peer> peersByBrokerId = new HashMap<>();
 
   /** By partition index; {@code Long.MAX_VALUE} while this broker leads. */
   private final Map<Integer, Long> resignationTimesMs = new HashMap<>();
@@ -97,7 +92,7 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
       Supplier<CompletableFuture<Void>> metadataBarrier) {
     this.coordinator = coordinator;
     broker = plane.getReplicas().getBroker();
-    peers = plane.getPeers();
+    senders = new PeerSenders(broker, plane.getPeers());
     this.scheduler = scheduler;
     this.metadataBarrier = metadataBarrier;
   }
@@ -233,18 +228,17 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
    * Fails unless a successor that knows no selectors coordinates the partitions {@code indexes}.
    */
   private CompletableFuture<Boolean> requireLoaded(int successorId, List<Integer> indexes) {
-    RequestSender sender = findSender(successorId);
-    Topic topic = broker.getImage().getTopic(coordinator.getTopicName());
-    CompletableFuture<Boolean> probe =
-        sender == null || topic == null
-            ? CompletableFuture.completedFuture(false)
-            : CoordinatorProbe.checkPartitions(sender, topic, indexes, PEER_TIMEOUT_MS);
-    return probe.handle((isLoaded, failure) -> {
-      if (failure != null || !requireNonNull(isLoaded)) {
-        throw new ApiException(ErrorCode.COORDINATOR_NOT_AVAILABLE);
-      }
-      return true;
-    });
+    return CoordinatorProbe.checkPartitions(
+            senders.findSender(successorId),
+            broker.getImage().getTopic(coordinator.getTopicName()),
+            indexes,
+            PEER_TIMEOUT_MS)
+        .thenApply(isLoaded -> {
+          if (!isLoaded) {
+            throw new ApiException(ErrorCode.COORDINATOR_NOT_AVAILABLE);
+          }
+          return true;
+        });
   }
 
   /** The delay lets the client's own request reach the successor. */
@@ -366,7 +360,7 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
 
   private <R extends Response> CompletableFuture<R> querySuccessor(
       int leaderId, Request<R> request, ToIntFunction<R> errorCode) {
-    RequestSender sender = findSender(leaderId);
+    RequestSender sender = senders.findSender(leaderId);
     if (sender == null) {
       return CompletableFuture.failedFuture(new ApiException(ErrorCode.COORDINATOR_NOT_AVAILABLE));
     }
@@ -379,25 +373,5 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
           }
           return response;
         });
-  }
-
-  private @Nullable RequestSender findSender(int brokerId) {
-    Broker registration = broker.getImage().getBroker(brokerId);
-    if (registration == null) {
-      return null;
-    }
-    Peer previous = peersByBrokerId.get(brokerId);
-    if (previous != null && previous.brokerEpoch == registration.epoch()) {
-      return previous.sender;
-    }
-    if (previous != null) {
-      previous.sender.close();
-      peersByBrokerId.remove(brokerId);
-    }
-    RequestSender sender = peers.connect(registration);
-    if (sender != null) {
-      peersByBrokerId.put(brokerId, new Peer(registration.epoch(), sender));
-    }
-    return sender;
   }
 }

@@ -1,6 +1,11 @@
 package io.towline.broker.coordinator;
 
+import static java.util.Objects.requireNonNull;
+
+import io.towline.broker.manager.DataPlane;
 import io.towline.broker.manager.EventLoopScheduler;
+import io.towline.broker.partition.LeadershipConfirmer;
+import io.towline.broker.partition.LocalBroker;
 import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.Replicas;
@@ -14,6 +19,7 @@ import io.towline.metadata.Cluster;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Topic;
 import io.towline.network.Exchange;
+import io.towline.network.Futures;
 import io.towline.node.IncarnationIds;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.acl.AclOperation;
@@ -27,6 +33,7 @@ import io.towline.protocol.message.topic.CreateTopicsRequest.ConfigEntry;
 import io.towline.protocol.metadata.RegisteredEndpoint;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -43,19 +50,27 @@ public final class CoordinatorLookup {
 
   private static final long CREATION_POLL_INTERVAL_MS = 50;
 
+  /** How long after its lease a broker trusts its image. A controller failover takes less. */
+  private static final long MAX_LEASE_GAP_MS = 9_000;
+
   private final Config config;
   private final Supplier<MetadataImage> images;
   private final Replicas replicas;
+
+  /** Confined to the broker's scheduler. */
+  private final PeerSenders senders;
+
   private final Consumer<CreateTopicsRequest.Topic> topicCreator;
 
   public CoordinatorLookup(
       Config config,
       Supplier<MetadataImage> images,
-      Replicas replicas,
+      DataPlane plane,
       Consumer<CreateTopicsRequest.Topic> topicCreator) {
     this.config = config;
     this.images = images;
-    this.replicas = replicas;
+    replicas = plane.getReplicas();
+    senders = new PeerSenders(replicas.getBroker(), plane.getPeers());
     this.topicCreator = topicCreator;
   }
 
@@ -88,7 +103,18 @@ public final class CoordinatorLookup {
             : TransactionCoordinator.TOPIC;
     boolean hasTopic = images.get().getTopic(topic) != null;
     List<Coordinator> found = findCoordinators(exchange);
-    if (!hasTopic
+    if (found.size() == 1 && mayBeOutdated(found.getFirst())) {
+      // A group member or producer looks up one key, and keeps asking the broker that answers.
+      Futures.handleResult(
+          probeCoordinator(topic, found.getFirst()),
+          (isConfirmed, _) -> {
+            if (requireNonNull(isConfirmed)) {
+              sendCoordinators(exchange, found);
+            } else {
+              exchange.closeConnection();
+            }
+          });
+    } else if (!hasTopic
         && found.stream()
             .anyMatch(entry -> entry.errorCode() == ErrorCode.COORDINATOR_NOT_AVAILABLE.code())) {
       waitForTopic(exchange, topic, MAX_CREATION_POLL_COUNT);
@@ -98,6 +124,35 @@ public final class CoordinatorLookup {
     } else {
       sendCoordinators(exchange, found);
     }
+  }
+
+  /**
+   * Whether {@code entry} names another broker or none, from an image that no controller keeps
+   * current.
+   */
+  private boolean mayBeOutdated(Coordinator entry) {
+    LocalBroker broker = replicas.getBroker();
+    return (entry.errorCode() == ErrorCode.NONE.code()
+            || entry.errorCode() == ErrorCode.COORDINATOR_NOT_AVAILABLE.code())
+        && entry.nodeId() != broker.getId()
+        && !broker.getLease().isValid(broker.getScheduler().getNowMs() - MAX_LEASE_GAP_MS);
+  }
+
+  /**
+   * Returns whether {@code entry} names a broker that serves its key, as it does in a quorum
+   * outage.
+   */
+  private CompletableFuture<Boolean> probeCoordinator(String topicName, Coordinator entry) {
+    Topic topic = images.get().getTopic(topicName);
+    if (topic == null) {
+      return CompletableFuture.completedFuture(false);
+    }
+    int index = GroupCoordinator.getPartitionIndex(entry.key(), topic.partitionCount());
+    return CompletableFuture.supplyAsync(
+            () -> senders.findSender(entry.nodeId()), replicas.getBroker().getScheduler())
+        .thenCompose(sender ->
+            CoordinatorProbe.checkPartitions(
+                sender, topic, List.of(index), LeadershipConfirmer.TIMEOUT_MS));
   }
 
   /** Whether {@code entry} names this broker, which may have a successor that it does not know. */

@@ -70,9 +70,7 @@ final class SimulatedCoordinators implements ApiRegistry {
             config, environment, new MemoryPool(Long.MAX_VALUE), plane, clusterAccess);
     // The scenario creates the coordinators' topics.
     transactions.registerApis(
-        this,
-        producerIds,
-        new CoordinatorLookup(config, environment.images(), plane.getReplicas(), _ -> {}));
+        this, producerIds, new CoordinatorLookup(config, environment.images(), plane, _ -> {}));
     new GroupApis(
             config,
             environment,
