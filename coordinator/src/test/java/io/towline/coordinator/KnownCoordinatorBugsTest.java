@@ -11,6 +11,8 @@ import io.towline.coordinator.shard.SenderConnection;
 import io.towline.protocol.ApiKey;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
+import io.towline.protocol.message.group.ConsumerGroupHeartbeatRequest;
+import io.towline.protocol.message.group.ConsumerGroupHeartbeatResponse;
 import io.towline.protocol.message.group.OffsetCommitRequest;
 import io.towline.protocol.metadata.RemoveTopicRecord;
 import java.util.List;
@@ -79,6 +81,43 @@ class KnownCoordinatorBugsTest {
     assertThatThrownBy(() -> assertThat(error).isEqualTo(ErrorCode.NONE))
         .isInstanceOf(AssertionError.class)
         .hasMessageContaining("COORDINATOR_NOT_AVAILABLE");
+  }
+
+  // "Stalls under repeated restarts" in journal/leads-coordinators.md
+  @Test
+  void reassignsThePartitionsOfAMemberWhoseLeaveMetAMove() {
+    assertThat(sendHeartbeat("closed", ConsumerGroupHeartbeatRequest.JOIN_EPOCH)).isCompleted();
+    harness.coordinator.handleResignation(0);
+    assertThat(CoordinatorHarness.getError(sendHeartbeat("closed", -1)))
+        .isEqualTo(ErrorCode.NOT_COORDINATOR);
+    harness.failOver();
+    harness.advance(40_000);
+
+    var assignment =
+        sendHeartbeat("next", ConsumerGroupHeartbeatRequest.JOIN_EPOCH)
+            .resultNow()
+            .assignment()
+            .topicPartitions();
+
+    assertThatThrownBy(() -> assertThat(assignment).isNotEmpty())
+        .isInstanceOf(AssertionError.class);
+  }
+
+  private CompletableFuture<ConsumerGroupHeartbeatResponse> sendHeartbeat(
+      String memberId, int epoch) {
+    var request =
+        new ConsumerGroupHeartbeatRequest(
+            CoordinatorHarness.GROUP,
+            memberId,
+            epoch,
+            null,
+            null,
+            300_000,
+            List.of(CoordinatorHarness.TOPIC),
+            null,
+            null,
+            List.of());
+    return harness.run(shard -> shard.handleHeartbeat(request, CoordinatorHarness.createClient(1)));
   }
 
   /** Accepts a connection of a client that sends no ApiVersions and retries no refusal. */

@@ -37,6 +37,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -294,6 +295,32 @@ class DelayedRequestTest {
 
     sendWithRetries(
         createHeartbeat("owner", ownerEpoch, null), ConsumerGroupHeartbeatResponse::errorCode);
+  }
+
+  /** The Java client repeats such a join without a backoff. */
+  @Test
+  void delaysTheRetriableRefusalOfAJoin() throws Exception {
+    movePartition(GroupCoordinator.TOPIC, OTHER_BROKER_ID);
+    connections.add(new WireConnection(cluster.getNode(OTHER_BROKER_ID)));
+    sendWithRetries(createStaticJoin("holder"), ConsumerGroupHeartbeatResponse::errorCode);
+    movePartition(GroupCoordinator.TOPIC, BROKER_ID);
+
+    Duration duration =
+        Waits.retryUntilSuccess(
+            "a refused join",
+            () -> {
+              try (var connection = new WireConnection(cluster.getNode(BROKER_ID))) {
+                long startNanos = System.nanoTime();
+                var response = connection.send(createStaticJoin("replacement"), HEARTBEAT_VERSION);
+                return Optional.of(Duration.ofNanos(System.nanoTime() - startNanos))
+                    .filter(
+                        _ -> response.errorCode() == ErrorCode.COORDINATOR_LOAD_IN_PROGRESS.code())
+                    .orElseThrow();
+              }
+            });
+
+    // A busy machine can only lengthen the delay.
+    assertThat(duration).isGreaterThan(Duration.ofMillis(240));
   }
 
   @Test
@@ -624,6 +651,11 @@ class DelayedRequestTest {
       String memberId, int memberEpoch, List<TopicPartitions> owned) {
     return new ConsumerGroupHeartbeatRequest(
         name, memberId, memberEpoch, null, null, 600_000, List.of(name), null, null, owned);
+  }
+
+  private ConsumerGroupHeartbeatRequest createStaticJoin(String memberId) {
+    return new ConsumerGroupHeartbeatRequest(
+        name, memberId, 0, "instance", null, 600_000, List.of(name), null, null, List.of());
   }
 
   private EndTxnRequest createEnd(boolean isCommit) {

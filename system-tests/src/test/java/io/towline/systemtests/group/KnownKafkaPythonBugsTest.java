@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.coordinator.GroupCoordinator;
+import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.transaction.TxnOffsetCommitRequest;
 import io.towline.testkit.AdminOperations;
 import io.towline.testkit.Cluster;
+import io.towline.testkit.ClusterBuilder;
 import io.towline.testkit.WireConnection;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -37,54 +39,85 @@ class KnownKafkaPythonBugsTest {
   @Test
   @SuppressWarnings("removal") // The group has no consumer that could supply its metadata.
   void commitsOffsetsIfThePreferredCoordinatorReturnsAfterTheRequestTimeout() throws Exception {
-    try (Cluster cluster =
-        GroupFixture.describeCluster(directory)
-            .setProperty("auto.leader.rebalance.enable", "false")
-            .setProperty("towline.controller.suspicion.timeout.ms", "0")
-            .start()) {
-      var offsetsTopic = new NewTopic(GroupCoordinator.TOPIC, Map.of(0, List.of(COORDINATOR_ID)));
-      cluster.getAdmin().createTopics(List.of(offsetsTopic)).all().get();
-      GroupFixture group = GroupFixture.create(cluster, NAME);
-      AdminOperations.reassignPartition(
-          cluster.getAdmin(), GroupCoordinator.TOPIC, 0, List.of(PREFERRED_ID, COORDINATOR_ID));
+    try (Cluster cluster = describeCluster().start()) {
+      GroupFixture group = createGroupAwayFromPreferredCoordinator(cluster);
       try (var producer = group.createTransactionalProducer();
-          var connection =
-              new WireConnection(
-                  cluster.getNode(PREFERRED_ID).getSocketAddress(),
-                  REQUEST_TIMEOUT,
-                  Optional.empty())) {
+          var connection = connectToPreferredCoordinator(cluster)) {
         producer.beginTransaction();
         producer.sendOffsetsToTransaction(
             Map.of(new TopicPartition(NAME, 0), new OffsetAndMetadata(1)),
             new ConsumerGroupMetadata(NAME));
         var transaction =
             cluster.getAdmin().describeTransactions(List.of(NAME)).description(NAME).get();
-        var topic =
-            new TxnOffsetCommitRequest.Topic(
-                NAME, Uuid.ZERO, List.of(new TxnOffsetCommitRequest.Partition(0, 2, -1, "")));
-        var commit =
-            new TxnOffsetCommitRequest(
-                NAME,
-                NAME,
-                transaction.producerId(),
-                (short) transaction.producerEpoch(),
-                -1,
-                "",
-                null,
-                List.of(topic));
 
         assertThatThrownBy(() ->
                 assertThat(
-                        connection
-                            .send(commit, KAFKA_PYTHON_VERSION)
-                            .topics()
-                            .getFirst()
-                            .partitions()
-                            .getFirst()
-                            .errorCode())
-                    .isZero())
+                        commitOffset(
+                            connection, transaction.producerId(), transaction.producerEpoch()))
+                    .isEqualTo(ErrorCode.NONE))
             .isInstanceOf(IOException.class);
       }
     }
+  }
+
+  // journal/bug-T-35-kafka-python-after-pause.md. Such a client is taken for kafka-python.
+  @Test
+  void redirectsSaramaWithACustomClientId() throws Exception {
+    try (Cluster cluster = describeCluster().start()) {
+      createGroupAwayFromPreferredCoordinator(cluster);
+      cluster.waitUntil(
+          "a redirection of the default client id",
+          () -> commitAsSarama(cluster, "sarama") == ErrorCode.NOT_COORDINATOR);
+
+      assertThatThrownBy(() ->
+              assertThat(commitAsSarama(cluster, "orders")).isEqualTo(ErrorCode.NOT_COORDINATOR))
+          .isInstanceOf(IOException.class);
+    }
+  }
+
+  private ClusterBuilder describeCluster() {
+    return GroupFixture.describeCluster(directory)
+        .setProperty("auto.leader.rebalance.enable", "false")
+        .setProperty("towline.controller.suspicion.timeout.ms", "0");
+  }
+
+  private static GroupFixture createGroupAwayFromPreferredCoordinator(Cluster cluster)
+      throws Exception {
+    var offsetsTopic = new NewTopic(GroupCoordinator.TOPIC, Map.of(0, List.of(COORDINATOR_ID)));
+    cluster.getAdmin().createTopics(List.of(offsetsTopic)).all().get();
+    GroupFixture group = GroupFixture.create(cluster, NAME);
+    AdminOperations.reassignPartition(
+        cluster.getAdmin(), GroupCoordinator.TOPIC, 0, List.of(PREFERRED_ID, COORDINATOR_ID));
+    return group;
+  }
+
+  private static WireConnection connectToPreferredCoordinator(Cluster cluster) throws IOException {
+    return new WireConnection(
+        cluster.getNode(PREFERRED_ID).getSocketAddress(), REQUEST_TIMEOUT, Optional.empty());
+  }
+
+  private static ErrorCode commitAsSarama(Cluster cluster, String clientId) throws IOException {
+    try (var connection = connectToPreferredCoordinator(cluster)) {
+      connection.setClientId(clientId);
+      return commitOffset(connection, 0, 0);
+    }
+  }
+
+  private static ErrorCode commitOffset(
+      WireConnection connection, long producerId, int producerEpoch) throws IOException {
+    var topic =
+        new TxnOffsetCommitRequest.Topic(
+            NAME, Uuid.ZERO, List.of(new TxnOffsetCommitRequest.Partition(0, 2, -1, "")));
+    var commit =
+        new TxnOffsetCommitRequest(
+            NAME, NAME, producerId, (short) producerEpoch, -1, "", null, List.of(topic));
+    return ErrorCode.forCode(
+        connection
+            .send(commit, KAFKA_PYTHON_VERSION)
+            .topics()
+            .getFirst()
+            .partitions()
+            .getFirst()
+            .errorCode());
   }
 }
