@@ -220,6 +220,35 @@ class TransactionCoordinatorTest implements ClusterAccess {
     assertThat(getError(addPartition(producer))).isEqualTo(ErrorCode.INVALID_PRODUCER_ID_MAPPING);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "0, 8, false",
+    "0, 8, true",
+    "8, 0, false",
+    "8, 0, true",
+    "0, -8, false",
+    "0, -8, true"
+  })
+  void abortsAtTheTimeoutAfterAStepOfOneClock(
+      int stepDays, int controllerStepDays, boolean isMoved) {
+    ProducerIdentity producer = beginTransaction();
+    harness.clockErrorMs = Duration.ofDays(stepDays).toMillis();
+    harness.controllerClockErrorMs = Duration.ofDays(controllerStepDays).toMillis();
+    if (isMoved) {
+      failOver();
+    }
+    harness.advance(TIMEOUT_MS / 2);
+    assertThat(
+            runOperation(shard ->
+                shard.addPartitions(NAME, producer, List.of(new NamedPartition(TOPIC, 1)), true)))
+        .isCompletedWithValue(ErrorCode.NONE);
+
+    harness.advance(TIMEOUT_MS / 2 - 1);
+    assertThat(describeState()).isEqualTo("Ongoing");
+    harness.advance(1);
+    assertThat(describeState()).isEqualTo("PrepareAbort");
+  }
+
   @Test
   void expiresNoIdByAFastClock() {
     ProducerIdentity producer = initProducer(null).resultNow();

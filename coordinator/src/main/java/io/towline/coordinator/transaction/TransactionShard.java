@@ -301,6 +301,8 @@ public final class TransactionShard implements Shard {
   }
 
   private void writeState(TransactionalId id, TransactionState state, ProducerIdentity producer) {
+    // An open transaction keeps its deadline, which no step of a wall clock may change.
+    boolean keepsTimer = id.state == TransactionState.ONGOING && state == TransactionState.ONGOING;
     id.previousProducerId = id.producer.id();
     id.hasRefusedEmptyCommit = false;
     id.producer = producer;
@@ -314,7 +316,9 @@ public final class TransactionShard implements Shard {
         hasTags ? RecordType.TRANSACTION : RecordType.UNTAGGED_TRANSACTION,
         new TransactionKey(id.name),
         id.toValue());
-    restartTimer(id);
+    if (!keepsTimer) {
+      restartTimer(id);
+    }
   }
 
   private int getFeatureLevel() {
@@ -325,19 +329,17 @@ public final class TransactionShard implements Shard {
     if (id.state.isPrepared()) {
       id.timer.restart(MARKER_WAIT_MS);
     } else if (id.state == TransactionState.ONGOING) {
-      id.timer.restart(getRemainingMs(id.startTimestamp, id.timeoutMs, context.getWallClockMs()));
+      id.timer.restart(getRemainingMs(id.startTimestamp, id.timeoutMs));
     } else {
       id.timer.restart(
           getRemainingMs(
-              id.updateTimestamp,
-              context.getNumber(TransactionSettings.ID_EXPIRATION_MS),
-              context.getExpiryClockMs()));
+              id.updateTimestamp, context.getNumber(TransactionSettings.ID_EXPIRATION_MS)));
     }
   }
 
   /** {@code startTimestamp} may be in the future if another broker's clock gave it. */
-  private static long getRemainingMs(long startTimestamp, long durationMs, long clockMs) {
-    return Math.max(0, durationMs - Math.max(0, clockMs - startTimestamp));
+  private long getRemainingMs(long startTimestamp, long durationMs) {
+    return Math.max(0, durationMs - Math.max(0, context.getExpiryClockMs() - startTimestamp));
   }
 
   private void handleTimer(TransactionalId id) {

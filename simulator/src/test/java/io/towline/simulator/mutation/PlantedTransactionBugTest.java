@@ -124,7 +124,7 @@ class PlantedTransactionBugTest {
                 "no transaction hangs",
                 new Mutation(
                     TransactionShard.class,
-                    "getRemainingMs(id.startTimestamp, id.timeoutMs, context.getWallClockMs())",
+                    "getRemainingMs(id.startTimestamp, id.timeoutMs)",
                     "Integer.MAX_VALUE")));
     PlantedBug.assertCaught(bugs, SeedSearch.class, directory);
   }
