@@ -42,6 +42,7 @@ public final class RequestOrigins {
     JAVA,
     LIBRDKAFKA,
     KAFKA_PYTHON,
+    SARAMA,
     OTHER
   }
 
@@ -138,9 +139,11 @@ public final class RequestOrigins {
         && !clientId.startsWith("kafka-python-");
   }
 
-  /** Recognizes only Sarama's default client id. */
+  /** Without ApiVersions, it recognizes only Sarama's default client id. */
   public static boolean isSarama(Exchange<?, ?> exchange) {
-    return "sarama".equals(exchange.clientId());
+    Handshake handshake = exchange.connection().attributes().attr(HANDSHAKE).get();
+    return "sarama".equals(exchange.clientId())
+        || (handshake != null && handshake.software == Software.SARAMA);
   }
 
   static boolean isJavaOrLibrdkafka(Connection connection) {
@@ -159,6 +162,7 @@ public final class RequestOrigins {
     return switch (name) {
       case "apache-kafka-java" -> Software.JAVA;
       case "kafka-python" -> Software.KAFKA_PYTHON;
+      case "sarama" -> Software.SARAMA;
       default -> Software.OTHER;
     };
   }

@@ -54,7 +54,8 @@ final class ProduceEndpoint {
                 () -> task.accept(new EventLoopScheduler(exchange.eventLoop()))),
         response -> respond(exchange, response),
         RequestOrigins.mayBeKafkajsProducer(exchange)
-            && KafkajsRequest.tryCreate(exchange.request(), exchange.version()) != null);
+            && KafkajsRequest.tryCreate(exchange.request(), exchange.version()) != null,
+        RequestOrigins.isSarama(exchange));
   }
 
   private static void respond(

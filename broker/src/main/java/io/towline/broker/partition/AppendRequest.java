@@ -11,6 +11,8 @@ import java.util.function.Consumer;
  *     only on the leader's
  * @param callback runs on {@code executor}, in the order of the appends
  * @param isKafkajs whether the batch may be from kafkajs, which can lose records in any retry
+ * @param isSarama whether the client has identified itself as Sarama, which reuses no sequence
+ *     within an epoch
  * @param reusedBatchOffset the stored batch that has this batch's sequence but other records
  */
 public record AppendRequest(
@@ -20,6 +22,7 @@ public record AppendRequest(
     Executor executor,
     Consumer<ErrorCode> callback,
     boolean isKafkajs,
+    boolean isSarama,
     long reusedBatchOffset) {
   public AppendRequest(
       int expectedLeaderEpoch,
@@ -33,7 +36,8 @@ public record AppendRequest(
         timeoutMs,
         executor,
         callback,
-        false,
+        /* isKafkajs= */ false,
+        /* isSarama= */ false,
         ReusedSequences.NO_OFFSET);
   }
 }

@@ -314,11 +314,6 @@ final class ProducerEntry {
 
   /** Whether {@code batch} has other records than the first batch, which is {@code stored}. */
   boolean restartsSequences(RecordBatch batch, AppendResult stored) {
-    // Sarama renews the timestamps of a retry, and never restarts within an epoch. Its leader epoch
-    // is 0, and that of franz-go -1.
-    if (batch.leaderEpoch() == 0 && batch.baseTimestamp() > stored.maxTimestamp()) {
-      return false;
-    }
     // With LogAppendTime, a stock leader's recompression replaces the timestamps in the
     // fingerprint.
     return batch.baseSequence() == 0

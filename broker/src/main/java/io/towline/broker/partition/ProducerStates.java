@@ -244,9 +244,11 @@ final class ProducerStates {
       }
       expectedSequence = entry.getNextSequence();
       AppendResult duplicate = findRetriedBatch(entry, batch);
-      // kafkajs renews the timestamps of a retry, which changes its fingerprint.
+      // kafkajs and Sarama renew the timestamps of a retry, which changes its fingerprint.
       if (duplicate != null
-          && (request.isKafkajs() || !entry.restartsSequences(batch, duplicate))) {
+          && (request.isKafkajs()
+              || request.isSarama()
+              || !entry.restartsSequences(batch, duplicate))) {
         return duplicate;
       }
     }

@@ -383,6 +383,7 @@ public final class ProduceHandler {
             executor,
             error -> complete(error, batchRecordCount, batchBytes),
             producer.isKafkajs(),
+            producer.isSarama(),
             reusedBatchOffset);
       }
 

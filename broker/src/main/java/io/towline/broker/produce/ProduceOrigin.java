@@ -15,6 +15,8 @@ import java.util.function.Consumer;
  *     the thread that replaces {@code executor}
  * @param responder called once
  * @param isKafkajs whether the batches may be from kafkajs, which can lose records in any retry
+ * @param isSarama whether the client has identified itself as Sarama, which reuses no sequence
+ *     within an epoch
  */
 public record ProduceOrigin(
     Caller caller,
@@ -25,7 +27,8 @@ public record ProduceOrigin(
     RequestMemory memory,
     Consumer<Consumer<Executor>> bulkExecutor,
     Consumer<ProduceResponse> responder,
-    boolean isKafkajs) {
+    boolean isKafkajs,
+    boolean isSarama) {
   /** Creates the origin of a request whose client handles its own retries. */
   public ProduceOrigin(
       Caller caller,
@@ -45,6 +48,7 @@ public record ProduceOrigin(
         memory,
         bulkExecutor,
         responder,
-        /* isKafkajs= */ false);
+        /* isKafkajs= */ false,
+        /* isSarama= */ false);
   }
 }

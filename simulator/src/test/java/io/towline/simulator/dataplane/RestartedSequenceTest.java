@@ -85,10 +85,19 @@ class RestartedSequenceTest {
   @ParameterizedTest
   @ValueSource(strings = {"producer", "gzip"})
   void confirmsTheRetryOfSaramaWithItsNewTimestamp(String codec) {
+    cluster.getBroker(1).isClientSarama = true;
     cluster.setTopicConfig("compression.type", codec);
     cluster.writeAndCommit(createBatch(0, 0, "old").putInt(RecordBatch.LEADER_EPOCH_INDEX, 0));
     ByteBuffer retry = createBatch(0, 1, "old").putInt(RecordBatch.LEADER_EPOCH_INDEX, 0);
     assertThat(cluster.writeAndCommit(retry)).isZero();
+  }
+
+  /** It reuses the sequence of a failed batch, and has the same batch header as Sarama. */
+  @Test
+  void refusesAnotherFirstBatchOfKafkaPython() {
+    cluster.writeAndCommit(createBatch(0, 0, "old").putInt(RecordBatch.LEADER_EPOCH_INDEX, 0));
+    assertThat(produce(createBatch(0, 1, "new").putInt(RecordBatch.LEADER_EPOCH_INDEX, 0)))
+        .isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
   }
 
   @Test

@@ -77,6 +77,7 @@ final class ScriptedBroker {
   boolean isIsolated;
   boolean isMetadataDelayed;
   boolean isClientKafkajs;
+  boolean isClientSarama;
   int followerFetchCount;
 
   /** Changes each partition of the fetch responses that this broker receives. */
@@ -247,7 +248,8 @@ final class ScriptedBroker {
                 response ->
                     result.complete(
                         response.responses().getFirst().partitionResponses().getFirst()),
-                isClientKafkajs));
+                isClientKafkajs,
+                isClientSarama));
     return result;
   }
 
