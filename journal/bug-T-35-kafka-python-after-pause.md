@@ -11,7 +11,8 @@
 - **Test:** `SuspicionExemptionTest`, `DelayedRequestTest.preferredCoordinatorHoldsKafkaPythonUntilItLeadsAgain` and `.formerCoordinatorDisconnectsKafkaPython`.
 - **Cost:** all clients of that broker get stock's failover time, about 10 s. Every client that sends version 2 without ApiVersions has that effect.
 - **Regression:** a test of clients found that the hold also stalled transactional Sarama for 30 s, which sends the same request and handles NOT_COORDINATOR.
-  Its default client id now gets that error (`DelayedRequestTest.formerCoordinatorRedirectsSarama`). With another id it is still held, because kafka-python may have any id.
+  Its default client id now gets that error (`DelayedRequestTest.formerCoordinatorRedirectsSarama`). With another id it is still held, because kafka-python may have any id
+  (expected to fail: `KnownKafkaPythonBugsTest.redirectsSaramaWithACustomClientId`).
 - **Of the same kind:** the first limit was 25 s, but the readmission delay reaches 32 s at the fourth pause, and the client hung again. If a
   moved coordinator returns after the client's `request_timeout_ms`, the application now gets a fatal error and must create a new producer
   (expected to fail: `KnownKafkaPythonBugsTest`). The client still hangs if its coordinator moves back to a broker that has disconnected it.

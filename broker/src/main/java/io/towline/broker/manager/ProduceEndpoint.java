@@ -55,7 +55,9 @@ final class ProduceEndpoint {
         response -> respond(exchange, response),
         RequestOrigins.mayBeKafkajsProducer(exchange)
             && KafkajsRequest.tryCreate(exchange.request(), exchange.version()) != null,
-        RequestOrigins.isSarama(exchange));
+        RequestOrigins.isSarama(exchange)
+            || (RequestOrigins.mayBeKafkajsProducer(exchange)
+                && KafkajsRequest.hasSaramaEncoding(exchange.request(), exchange.version())));
   }
 
   private static void respond(

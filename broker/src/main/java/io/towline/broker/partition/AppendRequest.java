@@ -11,8 +11,8 @@ import java.util.function.Consumer;
  *     only on the leader's
  * @param callback runs on {@code executor}, in the order of the appends
  * @param isKafkajs whether the batch may be from kafkajs, which can lose records in any retry
- * @param isSarama whether the client has identified itself as Sarama, which reuses no sequence
- *     within an epoch
+ * @param isSarama whether the client is recognized as Sarama, which reuses no sequence within an
+ *     epoch
  * @param reusedBatchOffset the stored batch that has this batch's sequence but other records
  */
 public record AppendRequest(

@@ -15,8 +15,8 @@ import java.util.function.Consumer;
  *     the thread that replaces {@code executor}
  * @param responder called once
  * @param isKafkajs whether the batches may be from kafkajs, which can lose records in any retry
- * @param isSarama whether the client has identified itself as Sarama, which reuses no sequence
- *     within an epoch
+ * @param isSarama whether the client is recognized as Sarama, which reuses no sequence within an
+ *     epoch
  */
 public record ProduceOrigin(
     Caller caller,

@@ -28,6 +28,7 @@ import io.towline.protocol.message.transaction.EndTxnRequest;
 import io.towline.protocol.message.transaction.EndTxnResponse;
 import io.towline.protocol.message.transaction.TxnOffsetCommitRequest;
 import io.towline.protocol.message.transaction.WriteTxnMarkersRequest;
+import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordBatchBuilder;
 import io.towline.testkit.AdminOperations;
 import io.towline.testkit.Cluster;
@@ -46,6 +47,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
+import java.util.zip.CRC32C;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TransactionState;
@@ -231,6 +233,24 @@ class DelayedRequestTest {
       assertThat(response.topics().getFirst().partitions().getFirst().errorCode())
           .isEqualTo(ErrorCode.NOT_COORDINATOR.code());
     }
+  }
+
+  @Test
+  void confirmsTheFirstRetryOfSaramaWithACustomClientId() throws Exception {
+    connections.add(new WireConnection(cluster.getNode(BROKER_ID)));
+    long timestamp = System.currentTimeMillis();
+    for (int attemptIndex = 0; attemptIndex < 2; attemptIndex++) {
+      ByteBuffer batch =
+          new RecordBatchBuilder()
+              .setProducer(producerId, epoch, 0)
+              .append(timestamp + attemptIndex, null, UTF_8.encode("value"))
+              .build(0, 0)
+              .putLong(RecordBatch.MAX_TIMESTAMP_INDEX, -1);
+      var checksum = new CRC32C();
+      checksum.update(batch.duplicate().position(RecordBatch.ATTRIBUTES_INDEX));
+      sendBatch(null, batch.putInt(RecordBatch.CHECKSUM_INDEX, (int) checksum.getValue()));
+    }
+    assertCommittedValues("value");
   }
 
   @Test
@@ -571,11 +591,15 @@ class DelayedRequestTest {
             .setProducer(producerId, epoch, nextSequence++)
             .append(System.currentTimeMillis(), null, UTF_8.encode(value))
             .build(0, -1);
+    sendBatch(name, batch);
+  }
+
+  private void sendBatch(String transactionalId, ByteBuffer batch) {
     var topic =
         new ProduceRequest.Topic(
             name, Uuid.ZERO, List.of(new ProduceRequest.Partition(0, new Records.Memory(batch))));
     sendWithRetries(
-        new ProduceRequest(name, (short) -1, 30_000, List.of(topic)),
+        new ProduceRequest(transactionalId, (short) -1, 30_000, List.of(topic)),
         response -> response.responses().getFirst().partitionResponses().getFirst().errorCode());
   }
 
