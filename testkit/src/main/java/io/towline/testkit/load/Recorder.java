@@ -122,8 +122,12 @@ public final class Recorder implements AutoCloseable {
 
   /** Stops the load and records the final reads. Every fault must have ended. */
   public void finishRecording() throws InterruptedException {
-    loadThreads.stopClients();
     try {
+      try {
+        transactionLoad.ifPresent(TransactionLoad::waitForEachCase);
+      } finally {
+        loadThreads.stopClients();
+      }
       quorumChanger.ifPresent(QuorumChanger::restoreVoters);
       int lastIndex =
           Waits.retryUntilSuccess("a commit", () -> sequenceWriter.writeEntry().orElseThrow());

@@ -39,6 +39,7 @@ final class TransactionLoad implements AutoCloseable {
   private final Target target;
   private final HistoryWriter history;
   private final Admin admin;
+  private final List<TransactionalProducer> producers = new ArrayList<>();
   private final List<CommittedReader> readers = new ArrayList<>();
 
   TransactionLoad(Target target, HistoryWriter history) {
@@ -71,12 +72,20 @@ final class TransactionLoad implements AutoCloseable {
 
   void startClients(ClientThreads threads) {
     var transactionCount = new AtomicLong();
-    TRANSACTIONAL_IDS.forEach(id ->
-        threads.startOwnedClient(new TransactionalProducer(id, transactionCount, target, history)));
+    TRANSACTIONAL_IDS.forEach(
+        id -> producers.add(new TransactionalProducer(id, transactionCount, target, history)));
+    producers.forEach(threads::startOwnedClient);
     readers.add(new CommittedReader("tail", "", target, history));
     String rack = Target.getRack(target.brokers().keySet().iterator().next());
     readers.add(new CommittedReader("tail in " + rack, rack, target, history));
     readers.forEach(threads::startSharedClient);
+  }
+
+  /** On a slow machine, the faults can end before a producer has run each case. */
+  void waitForEachCase() {
+    Waits.waitUntil(
+        "a commit, an abort and a fencing of each transactional id",
+        () -> producers.stream().allMatch(TransactionalProducer::hasRunEachCase));
   }
 
   @Override

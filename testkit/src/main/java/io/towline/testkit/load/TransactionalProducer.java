@@ -62,6 +62,9 @@ final class TransactionalProducer implements Client {
   private boolean hasUnansweredStart;
 
   private boolean hasLastStartFailed;
+  private volatile boolean hasCommitted;
+  private volatile boolean hasAborted;
+  private volatile boolean hasAttemptedFencedCommit;
 
   /** Creates a client that commits the offsets of the group named {@code transactionalId}. */
   TransactionalProducer(
@@ -91,13 +94,22 @@ final class TransactionalProducer implements Client {
       fenceTransaction(current);
     } else {
       var attempt = new Attempt(current, TIMEOUT);
+      boolean hasRecords = attempt.sendRecords();
       boolean commits =
-          attempt.sendRecords() && attempt.sendOffset() && stepCount % TRANSACTIONS_PER_ABORT != 0;
+          hasRecords && attempt.sendOffset() && stepCount % TRANSACTIONS_PER_ABORT != 0;
       boolean hasEnded = commits ? attempt.commit() : attempt.abort();
       if (!hasEnded) {
         close();
+      } else if (commits) {
+        hasCommitted = true;
+      } else if (hasRecords) {
+        hasAborted = true;
       }
     }
+  }
+
+  boolean hasRunEachCase() {
+    return hasCommitted && hasAborted && hasAttemptedFencedCommit;
   }
 
   @Override
@@ -129,6 +141,9 @@ final class TransactionalProducer implements Client {
     attempt.isFenced = producer != null;
     if (isOpen && (ThreadLocalRandom.current().nextBoolean() || attempt.sendRecords())) {
       attempt.commit();
+      if (attempt.isFenced) {
+        hasAttemptedFencedCommit = true;
+      }
     } else {
       attempt.recordOutcome(TransactionOutcome.ABORTED);
     }
