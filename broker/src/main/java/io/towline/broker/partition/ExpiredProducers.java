@@ -1,12 +1,16 @@
 package io.towline.broker.partition;
 
+import io.towline.protocol.ApiException;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.message.data.DescribeProducersResponse;
 import io.towline.protocol.record.RecordBatch;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 
 /**
  * The epoch and next sequence of a partition's expired producers, least recent first. A batch that
- * has them follows everything that its producer wrote. Not thread-safe.
+ * has them follows everything that its producer wrote. The producers that a stock leader has
+ * described, and of which this replica has copied no batch, are kept likewise. Not thread-safe.
  */
 final class ExpiredProducers {
   /** Bounds the size of a snapshot. */
@@ -20,6 +24,9 @@ final class ExpiredProducers {
    */
   private static final int VALUES_PER_ENTRY = 3;
 
+  /** Marks the position of a described producer, which can still retry. */
+  private static final long DESCRIBED_FLAG = 1L << 62;
+
   private final Long2LongLinkedOpenHashMap positions = new Long2LongLinkedOpenHashMap(0);
 
   long estimateBytes() {
@@ -27,10 +34,14 @@ final class ExpiredProducers {
   }
 
   void addProducer(long producerId, ProducerEntry entry) {
-    positions.put(producerId, packPosition(entry.getEpoch(), entry.getNextSequence()));
-    if (positions.size() > MAX_COUNT) {
-      positions.removeFirstLong();
-    }
+    putPosition(producerId, packPosition(entry.getEpoch(), entry.getNextSequence()));
+  }
+
+  void addDescribed(DescribeProducersResponse.Producer producer) {
+    int nextSequence = (producer.lastSequence() + 1) & Integer.MAX_VALUE;
+    putPosition(
+        producer.producerId(),
+        DESCRIBED_FLAG | packPosition((short) producer.producerEpoch(), nextSequence));
   }
 
   void removeProducer(long producerId) {
@@ -39,8 +50,27 @@ final class ExpiredProducers {
 
   boolean isNextBatch(RecordBatch batch) {
     return positions.containsKey(batch.producerId())
-        && positions.get(batch.producerId())
+        && (positions.get(batch.producerId()) & ~DESCRIBED_FLAG)
             == packPosition(batch.producerEpoch(), batch.baseSequence());
+  }
+
+  /**
+   * Throws {@link ApiException} if {@code batch} precedes a described producer's position. That
+   * does not prove it stored: stock also describes uncommitted batches, and accepts any first
+   * sequence.
+   */
+  void requireNewBatch(RecordBatch batch) {
+    long position = positions.get(batch.producerId());
+    int nextSequence = (int) position;
+    int distance = (nextSequence - batch.baseSequence()) & Integer.MAX_VALUE;
+    if (position == (DESCRIBED_FLAG | packPosition(batch.producerEpoch(), nextSequence))
+        && distance > 0
+        && distance <= ProducerEntry.MAX_WRITTEN_COUNT) {
+      throw new ApiException(
+          ErrorCode.UNKNOWN_SERVER_ERROR,
+          "The batch may already be stored: it has producerId=%d and sequence=%d, and a stock leader expected sequence %d before this replica was copied"
+              .formatted(batch.producerId(), batch.baseSequence(), nextSequence));
+    }
   }
 
   void evictDownTo(long maxBytes) {
@@ -63,6 +93,13 @@ final class ExpiredProducers {
   void addValues(long[] values) {
     for (int index = 0; index < values.length; index += VALUES_PER_ENTRY) {
       positions.put(values[index], values[index + VALUES_PER_ENTRY - 1]);
+    }
+  }
+
+  private void putPosition(long producerId, long position) {
+    positions.put(producerId, position);
+    if (positions.size() > MAX_COUNT) {
+      positions.removeFirstLong();
     }
   }
 

@@ -22,7 +22,7 @@ final class ProducerEntry {
   private static final int MAX_BATCH_COUNT = 1_000;
 
   /** Half of the sequence space, beyond which an old sequence and a future one look alike. */
-  private static final int MAX_WRITTEN_COUNT = 1 << 30;
+  static final int MAX_WRITTEN_COUNT = 1 << 30;
 
   // A batch takes three longs: its first and last sequence, its base offset and its timestamp.
   private static final int STRIDE = 3;

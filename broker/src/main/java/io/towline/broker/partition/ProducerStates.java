@@ -215,7 +215,7 @@ final class ProducerStates {
    * Checks the epoch and the sequence of a data batch.
    *
    * @return the earlier outcome if the batch is a retry, or null if it is to be appended
-   * @throws ApiException if the batch is fenced, out of order, or may be an evicted producer's
+   * @throws ApiException if the batch is fenced, out of order, or may be a forgotten producer's
    *     retry
    */
   @Nullable AppendResult validateBatch(RecordBatch batch, AppendRequest request) {
@@ -230,6 +230,7 @@ final class ProducerStates {
     }
     if (entry == null) {
       if (!expired.isNextBatch(batch)) {
+        expired.requireNewBatch(batch);
         evicted.requireNewBatch(batch);
       }
       return null;

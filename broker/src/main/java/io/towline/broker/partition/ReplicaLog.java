@@ -4,6 +4,7 @@ import io.towline.config.resource.MemoryPool;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Records;
 import io.towline.protocol.Uuid;
+import io.towline.protocol.message.data.DescribeProducersResponse;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.record.RecordBatch;
@@ -20,6 +21,7 @@ import io.towline.storage.store.StrayCopy;
 import io.towline.storage.wal.Revision;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
@@ -232,7 +234,23 @@ public final class ReplicaLog {
    * OFFSET_OUT_OF_RANGE, with which other implementations ignore records.
    */
   Records encodeDeletedProducers(long startOffset) {
-    byte[] state = encodeStateBefore(startOffset);
+    return wrapState(encodeStateBefore(startOffset));
+  }
+
+  /** Returns the equivalent of {@link #encodeDeletedProducers} for a stock leader's producers. */
+  public static Records encodeDescribedProducers(
+      List<DescribeProducersResponse.Producer> described) {
+    var positions = new ExpiredProducers();
+    described.stream()
+        .filter(producer -> producer.lastSequence() >= 0)
+        .sorted(Comparator.comparingLong(DescribeProducersResponse.Producer::lastTimestamp))
+        .forEachOrdered(positions::addDescribed);
+    var states = new ProducerStates(new MemoryPool(MAX_START_STATE_BYTES));
+    states.addExpired(positions.encodeValues());
+    return wrapState(ProducerSnapshots.encodeProducers(states));
+  }
+
+  private static Records wrapState(byte[] state) {
     return state.length == 0
         ? Records.EMPTY
         : new Records.Memory(
@@ -284,7 +302,8 @@ public final class ReplicaLog {
       int leaderEpoch,
       LocalBroker broker) {
     if (response.errorCode() == ErrorCode.OFFSET_OUT_OF_RANGE.code()) {
-      return restartAtLeaderStart(response.logStartOffset(), batches, leaderEpoch);
+      return restartAtLeaderStart(
+          response.logStartOffset(), batches, leaderEpoch, broker.isStockBroker(leaderId));
     }
     if (response.errorCode() != ErrorCode.NONE.code()) {
       return false;
@@ -449,7 +468,7 @@ public final class ReplicaLog {
    * Handles OFFSET_OUT_OF_RANGE. {@code batches} hold the producer state at {@code startOffset}.
    */
   private boolean restartAtLeaderStart(
-      long startOffset, List<RecordBatch> batches, int leaderEpoch) {
+      long startOffset, List<RecordBatch> batches, int leaderEpoch, boolean isLeaderStock) {
     boolean isEmpty = log.getStartOffset() == log.getEndOffset();
     boolean isRequested = startStateEpoch == leaderEpoch && startOffset == log.getEndOffset();
     if (startOffset < 0) {
@@ -462,8 +481,8 @@ public final class ReplicaLog {
     discarded = null;
     ProducerStates previous = producers;
     clearProducers();
-    if (isRequested && batches.isEmpty()) {
-      // A stock leader sends no state.
+    if (isRequested && (isLeaderStock || batches.isEmpty())) {
+      // A stock leader's description has no batches.
       producers = previous.copyBefore(log.getHighWatermark(), producerPool);
     }
     for (RecordBatch batch : batches) {

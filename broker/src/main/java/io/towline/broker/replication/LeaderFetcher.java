@@ -4,6 +4,7 @@ import io.towline.broker.partition.DeadlineTimer;
 import io.towline.broker.partition.LocalBroker;
 import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.PartitionReplica;
+import io.towline.broker.partition.ReplicaLog;
 import io.towline.broker.partition.Scheduler;
 import io.towline.metadata.Broker;
 import io.towline.network.Futures;
@@ -397,13 +398,15 @@ final class LeaderFetcher {
       lookup.addPartition(
           entry.replica.getTopic(),
           entry.position,
-          startOffset ->
-              applyResponse(
+          (startOffset, producers) ->
+              applyBatches(
                   entry,
                   new FetchResponseBuilder.Partition()
                       .setErrorCode(response.errorCode())
                       .setLogStartOffset(startOffset)
-                      .build()));
+                      .build(),
+                  RecordBatch.split(ReplicaLog.encodeDescribedProducers(producers).toBuffer()),
+                  /* byteCount= */ 0));
     } else {
       applyResponse(entry, response);
     }

@@ -173,7 +173,7 @@ class KnownStorageBugsTest {
     cluster.electLeader(1, 1, 2);
     cluster.writeAndCommit(Batches.createKeyedBatch("key", 0, "v"));
     first.getReplica(0).deleteRecords(1);
-    // Stock sends no producer state with OFFSET_OUT_OF_RANGE.
+    // Stock sends no producer state with OFFSET_OUT_OF_RANGE, and can deny DescribeProducers.
     third.responseEditor =
         response -> new FetchResponseBuilder.Partition(response).setRecords(Records.EMPTY).build();
     third.isIsolated = false;

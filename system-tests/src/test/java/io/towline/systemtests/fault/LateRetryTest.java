@@ -27,6 +27,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -96,6 +97,30 @@ class LateRetryTest {
       broker.swap(Distribution.TOWLINE);
       assertThat(produce(broker, 1)).isEqualTo(ErrorCode.DUPLICATE_SEQUENCE_NUMBER);
       assertThat(produce(broker, 3)).isEqualTo(ErrorCode.NONE);
+    }
+  }
+
+  @Test
+  void refusesRetryOfBatchThatStockDeletedBeforeTheCopy(@TempDir Path directory) throws Exception {
+    try (Cluster cluster =
+        new ClusterBuilder(directory)
+            .addControllers(1, Distribution.TOWLINE)
+            .addBrokers(1, Distribution.STOCK_4_4)
+            .addBrokers(1, Distribution.TOWLINE)
+            .start()) {
+      Admin admin = cluster.getAdmin();
+      var topic = new NewTopic(PARTITION.topic(), Map.of(0, List.of(101)));
+      admin.createTopics(List.of(topic)).all().get();
+      assertThat(produce(cluster.getNode(101), 0)).isEqualTo(ErrorCode.NONE);
+      admin.deleteRecords(Map.of(PARTITION, RecordsToDelete.beforeOffset(1))).all().get();
+      var move = Optional.of(new NewPartitionReassignment(List.of(102)));
+      admin.alterPartitionReassignments(Map.of(PARTITION, move)).all().get();
+      Node copy = cluster.getNode(102);
+
+      assertThat(produce(copy, 0)).isEqualTo(ErrorCode.UNKNOWN_SERVER_ERROR);
+      copy.swap(Distribution.TOWLINE);
+      assertThat(produce(copy, 0)).isEqualTo(ErrorCode.UNKNOWN_SERVER_ERROR);
+      assertThat(produce(copy, 1)).isEqualTo(ErrorCode.NONE);
     }
   }
 
