@@ -256,6 +256,7 @@ public final class Compactor {
               : filter.filterBatch(batch, keepsHeader);
       if (kept != null) {
         markers.recordKeptBatch(batch);
+        filter.recordKeptBatch(RecordBatch.wrap(kept));
         return kept;
       }
     }

@@ -35,6 +35,9 @@ public final class RecordFilter {
   private boolean hasKeptTombstone;
   private long lastVisibleOffset = -1;
 
+  /** The greatest timestamp among the batches that the current segment has kept. */
+  private long maxKeptTimestamp = Batches.NO_TIMESTAMP;
+
   /** Creates a filter that also removes the tombstones below {@code expiredTombstoneOffset}. */
   public RecordFilter(
       long expiredTombstoneOffset,
@@ -92,6 +95,7 @@ public final class RecordFilter {
   /** Prepares {@link #filterBatch} for {@code batches}, which will form one segment. */
   void findLastEmptyBatches(BatchCursor batches, BooleanSupplier isCanceled) throws IOException {
     lastEmptyOffsets.clear();
+    maxKeptTimestamp = Batches.NO_TIMESTAMP;
     if (sequenceRuns.isEmpty()) {
       return;
     }
@@ -105,6 +109,10 @@ public final class RecordFilter {
         lastEmptyOffsets.put(batch.producerId(), batch.baseOffset());
       }
     }
+  }
+
+  void recordKeptBatch(RecordBatch kept) {
+    maxKeptTimestamp = Math.max(maxKeptTimestamp, kept.maxTimestamp());
   }
 
   /**
@@ -190,16 +198,25 @@ public final class RecordFilter {
   private @Nullable ByteBuffer filterHeader(RecordBatch batch, boolean keepsHeader) {
     SequenceRun run = sequenceRuns.get(batch.producerId());
     int precedingCount = run == null ? -1 : run.countSequencesBefore(batch);
-    boolean isNeeded =
-        run != null
-            && precedingCount >= 0
-            && (batch.baseOffset() >= run.firstCachedOffset()
-                || batch.baseOffset() == lastEmptyOffsets.getOrDefault(batch.producerId(), -1L));
+    boolean isCached =
+        run != null && precedingCount >= 0 && batch.baseOffset() >= run.firstCachedOffset();
+    boolean isLastEmpty =
+        precedingCount >= 0
+            && batch.baseOffset() == lastEmptyOffsets.getOrDefault(batch.producerId(), -1L);
+    if (!keepsHeader && !isCached && !isLastEmpty) {
+      return null;
+    }
     // Without a producer, the count is a filler's flag.
     int keptCount =
         batch.producerId() < 0
             ? FillerSegments.getCompactedFlag(batch)
             : Math.max(0, precedingCount);
-    return keepsHeader || isNeeded ? EmptyBatches.removeRecords(batch, keptCount) : null;
+    ByteBuffer header = EmptyBatches.removeRecords(batch, keptCount);
+    // Stock searches only the first segment that reaches a timestamp, so a header must not raise
+    // that of its segment. The producer state needs the timestamp of a cached batch.
+    if (!isCached && maxKeptTimestamp >= 0 && maxKeptTimestamp < batch.maxTimestamp()) {
+      RecordBatch.wrap(header).setMaxTimestamp(maxKeptTimestamp, batch.isLogAppendTime());
+    }
+    return header;
   }
 }

@@ -40,8 +40,15 @@ public final class FillerSegments {
   public static Segment writeCompactedFiller(
       Disk disk, Segment previous, long endOffset, LongToIntFunction epochs) throws IOException {
     int epoch = Math.max(0, epochs.applyAsInt(endOffset - 1));
-    return writeSegment(
-        disk, previous.getEndOffset(), previous, createCompactedBatch(endOffset - 1, epoch));
+    Segment filler =
+        writeSegment(
+            disk, previous.getEndOffset(), previous, createCompactedBatch(endOffset - 1, epoch));
+    long timestamp = previous.getMaxTimestamp();
+    if (timestamp >= 0 && timestamp < disk.getModifiedTimeMs(filler.getPath())) {
+      // After a rollback, stock's search for any timestamp up to this time ends at the filler.
+      disk.setModifiedTimeMs(filler.getPath(), timestamp);
+    }
+    return filler;
   }
 
   public static ByteBuffer createCompactedBatch(long offset, int epoch) {

@@ -14,6 +14,8 @@ import io.towline.storage.log.LogPolicy;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.log.TestLogs;
 import io.towline.storage.log.TransactionOutcomes;
+import io.towline.storage.segment.FillerSegments;
+import io.towline.storage.segment.Segment;
 import io.towline.storage.store.LogStore;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -24,6 +26,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -181,6 +184,42 @@ class CompactorTest {
             tuple(9L, 3, 0L),
             tuple(-1L, -1, 0L));
     assertThat(TestLogs.readRecords(log)).containsExactly("9:b=1", "11:a=2");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 100", "1, 200"})
+  void keepsTheTimestampOfAnEmptyBatchOnlyIfItIsCached(long firstCachedOffset, long expected)
+      throws IOException {
+    createLog(1 << 20, 0, Long.MAX_VALUE);
+    TestLogs.append(log, 100, "a=1");
+    TestLogs.append(log, new RecordBatchBuilder().setProducer(8, (short) 0, 0), 200, "b=1");
+    sealSegments();
+    TestLogs.append(log, new RecordBatchBuilder().setProducer(8, (short) 0, 1), 300, "b=2");
+    sealSegments();
+    log.setSequenceRunSupplier(
+        () -> Map.of(8L, new SequenceRun((short) 0, 2, 2, firstCachedOffset, -1)));
+    // No two segments fit in one.
+    log.setPolicy(new LogPolicy(1, Long.MAX_VALUE, false, -1, -1, true, 0, 0, Long.MAX_VALUE, 0));
+
+    store.compact(300);
+
+    assertThat(TestLogs.readRecords(log)).containsExactly("0:a=1", "2:b=2");
+    assertThat(TestLogs.readBatches(log))
+        .extracting(RecordBatch::maxTimestamp)
+        .containsExactly(100L, expected, 300L);
+  }
+
+  @Test
+  void givesTheFillerOfACompactedGapTheTimestampOfItsSegment() throws IOException {
+    createLog(1 << 20, 0, Long.MAX_VALUE);
+    TestLogs.append(log, 5_000, "a=1");
+    log.flushSegments();
+
+    Segment filler =
+        FillerSegments.writeCompactedFiller(
+            LocalDisk.INSTANCE, log.getSegments().getLast(), 3, _ -> 0);
+
+    assertThat(LocalDisk.INSTANCE.getModifiedTimeMs(filler.getPath())).isEqualTo(5_000);
   }
 
   @Test

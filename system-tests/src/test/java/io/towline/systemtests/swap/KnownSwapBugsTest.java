@@ -61,6 +61,14 @@ class KnownSwapBugsTest {
     }
   }
 
+  // journal/bug-M-34-timestamp-search-after-rollback.md
+  @Test
+  void stockFindsARecordAfterASegmentWithoutRecords() throws Exception {
+    long offset = RollbackTimestampTest.findSecondTimestamp(directory, "a", "b", "a", "b", "c");
+
+    assertThatThrownBy(() -> assertThat(offset).isEqualTo(2)).isInstanceOf(AssertionError.class);
+  }
+
   // journal/bug-M-32-offset-commit-version-1.md
   @Test
   void successorOfA39BrokerServesVersion0OfListOffsets() throws Exception {

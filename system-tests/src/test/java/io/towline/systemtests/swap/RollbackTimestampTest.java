@@ -1,0 +1,69 @@
+package io.towline.systemtests.swap;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.testkit.Cluster;
+import io.towline.testkit.Distribution;
+import io.towline.testkit.Node;
+import io.towline.testkit.Waits;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Stock's search by timestamp in a log that Towline has compacted. */
+class RollbackTimestampTest {
+  private static final TopicPartition PARTITION = new TopicPartition("events", 0);
+
+  @Test
+  void stockFindsARecordAfterASegmentThatEndsWithAnEmptyBatch(@TempDir Path directory)
+      throws Exception {
+    assertThat(findSecondTimestamp(directory, "a", "b", "b", "c", "d")).isEqualTo(2);
+  }
+
+  /**
+   * Writes five {@code keys}, two to a segment, compacts them and rolls back. Returns stock's
+   * offset for the timestamp of the second record.
+   */
+  static long findSecondTimestamp(Path directory, String... keys) throws Exception {
+    try (Cluster cluster = CombinedNode.formatCluster(directory, Distribution.STOCK_4_4)) {
+      Node node = cluster.getNode(1);
+      node.start(Distribution.TOWLINE);
+      CombinedNode.createTopic(cluster, "before");
+      var topic =
+          new NewTopic(PARTITION.topic(), 1, (short) 1)
+              .configs(
+                  Map.of(
+                      "cleanup.policy", "compact",
+                      "segment.bytes", "1048576",
+                      "min.cleanable.dirty.ratio", "0"));
+      cluster.getAdmin().createTopics(List.of(topic)).all().get();
+      try (var producer = CombinedNode.createProducer(cluster)) {
+        long timestamp = 0;
+        for (String key : keys) {
+          timestamp += 1_000;
+          producer
+              .send(new ProducerRecord<>(PARTITION.topic(), 0, timestamp, key, "v".repeat(400_000)))
+              .get();
+        }
+      }
+      Waits.waitUntil(
+          "the compaction", () -> node.readLog().contains(PARTITION + " up to offset 4"));
+      // The first pass of stock's cleaner would merge the segments.
+      node.setProperty("log.cleaner.enable", "false");
+      node.swap(Distribution.STOCK_4_4);
+      CombinedNode.createTopic(cluster, "after");
+      return cluster
+          .getAdmin()
+          .listOffsets(Map.of(PARTITION, OffsetSpec.forTimestamp(2_000)))
+          .partitionResult(PARTITION)
+          .get()
+          .offset();
+    }
+  }
+}
