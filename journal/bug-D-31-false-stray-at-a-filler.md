@@ -1,4 +1,4 @@
-# D-31: a follower reports lost records at a gap that stock has compacted (open)
+# D-31: a follower reports lost records at a gap that stock has compacted (partly open)
 
 **Found by:** an independent test of the storage fixes.
 
@@ -6,11 +6,10 @@
 
 **Cause:** A conversion puts a filler into a compaction gap between two segments, and a follower takes every filler for a segment that its leader may have lost.
 
-**Fix:** A filler that the conversion attributes to compaction starts an ordinary new copy. Its stray is removed unless the former log extends into such a gap, and
-the error then says only that the leader may lack records. `TombstoneReplicationTest.keepsNoStrayForAGapAfterItsEndThatStockHasCompacted`.
+**Fix:** A filler that the conversion attributes to compaction starts an ordinary new copy. If the former log extends into such a gap, its keys are
+[compared](bug-D-34-stray-removed-under-stock-leader.md) with the new copy before its stray is removed. `TombstoneReplicationTest.keepsNoStrayForAGapThatStockHasCompacted`.
 
 **Why the rest has no fix:** Stock's files are the same after a compaction and after the deletion of a compacted segment with its indexes. Take a value in that gap, whose
-key has no later record on the leader. Either its tombstone has expired, or the stray is its only copy. So the stray stays, until the leader's first compaction has merged the filler.
-Comparing the keys would remove the strays that have no such value, at the price of a second compactor on the path that deletes evidence.
+key has no later record on the leader. Either its tombstone has expired, or the stray is its only copy. So the stray stays, and the error says that the leader may lack records.
 
-**Test:** `KnownStorageBugsTest.followerThatHasRecordsInAGapThatStockHasCompactedKeepsNoStray`.
+**Test:** `KnownStorageBugsTest.followerThatHasADeletedKeyInAGapThatStockHasCompactedKeepsNoStray`.

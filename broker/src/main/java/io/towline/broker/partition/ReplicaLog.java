@@ -17,6 +17,7 @@ import io.towline.storage.log.StateSnapshot;
 import io.towline.storage.log.TransactionOutcomes;
 import io.towline.storage.segment.FillerSegments;
 import io.towline.storage.store.LogStore;
+import io.towline.storage.store.StrayComparison;
 import io.towline.storage.store.StrayCopy;
 import io.towline.storage.wal.Revision;
 import java.io.IOException;
@@ -348,6 +349,9 @@ public final class ReplicaLog {
       }
       if (discardedLog != null && discardedLog.mayHaveOnlyCopy(batch, log.getEndOffset())) {
         keepDiscardedLog();
+      } else if (discardedLog != null) {
+        discardedLog =
+            discardedLog.recordBatch(batch, log.getEndOffset(), broker.isStockBroker(leaderId));
       }
       if (LogCopy.hasGap(log.getEndOffset(), batch)
           && !logCopy.allowsGap(log.getEndOffset(), leaderEpoch, response.highWatermark())) {
@@ -373,7 +377,7 @@ public final class ReplicaLog {
       log.setHighWatermark(highWatermark);
     }
     advanceStartOffset(Math.min(response.logStartOffset(), log.getHighWatermark()));
-    resolveDiscardedLog(leaderEpoch);
+    resolveDiscardedLog(leaderEpoch, log.getEndOffset() >= response.highWatermark());
     if (strayCopy != null && !strayCopy.includesOffset(Long.MAX_VALUE)) {
       replaceStrayCopy(null);
     }
@@ -386,8 +390,8 @@ public final class ReplicaLog {
     if (FillerSegments.replacesLostRecords(batch) || !log.getPolicy().compacts()) {
       return saveCommittedRecords(log.getStartOffset(), "its leader has a gap");
     }
-    resolveDiscardedLog(leaderEpoch);
-    if (discardedLog != null && !discardedLog.includesCopy(log)) {
+    resolveDiscardedLog(leaderEpoch, /* isCopyComplete= */ false);
+    if (discardedLog != null && !discardedLog.includesCopy(log, leaderEpoch)) {
       keepDiscardedLog();
     }
     if (discardedLog != null || !hasCommittedRecords(log.getStartOffset())) {
@@ -410,7 +414,15 @@ public final class ReplicaLog {
     }
     isWaitingForSpace = false;
     if (copy.isTemporary()) {
-      discardedLog = new DiscardedLog(store, copy, log.getRevision(), log.getEpochs(), leaderEpoch);
+      discardedLog =
+          new DiscardedLog(
+              store,
+              copy,
+              log.getRevision(),
+              log.getEpochs(),
+              producers.getTransactions().getAborted(),
+              leaderEpoch,
+              /* needsComparison= */ false);
       strayCopy = null;
     }
     return true;
@@ -424,14 +436,19 @@ public final class ReplicaLog {
     strayCopy = next;
   }
 
-  private void resolveDiscardedLog(int leaderEpoch) {
+  private void resolveDiscardedLog(int leaderEpoch, boolean isCopyComplete) {
     if (discardedLog == null || log.getEndOffset() < discardedLog.end().endOffset()) {
       return;
     }
-    if (discardedLog.isRedundant(log, leaderEpoch)) {
-      removeDiscardedLog();
-    } else {
+    if (!discardedLog.isRedundant(log, leaderEpoch)) {
       keepDiscardedLog();
+    } else if (!discardedLog.needsComparison()) {
+      removeDiscardedLog();
+    } else if (isCopyComplete) {
+      discardedLog
+          .store()
+          .compareStray(new StrayComparison(discardedLog.stray(), discardedLog.aborted(), log));
+      discardedLog = null;
     }
   }
 
@@ -444,10 +461,6 @@ public final class ReplicaLog {
 
   private void keepDiscardedLog() {
     if (discardedLog != null) {
-      LOG.error(
-          "Keeping {}: the leader of {} may lack some of its committed records",
-          discardedLog.stray().getDirectory(),
-          this);
       discardedLog.store().keepStray(discardedLog.stray());
       discardedLog = null;
     }

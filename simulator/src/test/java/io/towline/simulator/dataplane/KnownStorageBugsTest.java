@@ -111,7 +111,7 @@ class KnownStorageBugsTest {
 
   // journal/bug-D-31-false-stray-at-a-filler.md
   @Test
-  void followerThatHasRecordsInAGapThatStockHasCompactedKeepsNoStray() throws IOException {
+  void followerThatHasADeletedKeyInAGapThatStockHasCompactedKeepsNoStray() throws IOException {
     ScriptedBroker third = cluster.getBroker(3);
     cluster.setTopicConfig("cleanup.policy", "compact");
     PartitionLog log = first.getReplica(0).getLog();
@@ -121,9 +121,9 @@ class KnownStorageBugsTest {
     cluster.runFor(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
     third.isIsolated = true;
     cluster.electLeader(1, 1, 2);
-    writeRecord("key", "compacted");
+    writeRecord("key", null);
     log.roll();
-    writeRecord("key", "latest");
+    writeRecord("later", "latest");
     StockFiles.stopAsStock(first);
     for (String suffix : List.of(".log", ".index", ".timeindex")) {
       first.disk.delete(StockFiles.getPath(log.getDirectory(), 1, suffix));

@@ -1,8 +1,11 @@
 package io.towline.simulator.dataplane;
 
+import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.metadata.ConfigResource;
+import io.towline.protocol.Records;
+import io.towline.protocol.message.fetch.FetchResponseBuilder;
 import io.towline.protocol.metadata.ConfigRecord;
 import io.towline.protocol.metadata.RegisterBrokerRecordBuilder;
 import io.towline.protocol.metadata.RemoveTopicRecord;
@@ -22,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A key is deleted while broker 3 lacks the end of the log. */
@@ -338,25 +342,74 @@ class TombstoneReplicationTest {
     assertThat(listStrays()).hasSize(2);
   }
 
-  @Test
-  void keepsNoStrayForAGapAfterItsEndThatStockHasCompacted() throws IOException {
-    ScriptedBroker first = cluster.getBroker(1);
-    PartitionLog log = first.getReplica(0).getLog();
+  @ParameterizedTest
+  @CsvSource({
+    "key=1, key=2, 0",
+    "key=1, key, 0",
+    "key=1, other=2, 1",
+    "kept, other=2, 1",
+    "key, other=2, 0"
+  })
+  void keepsADiscardedLogOnlyIfAGapOfItsStockLeaderLosesARecord(
+      String missingRecord, String laterRecord, int expectedStrayCount) throws IOException {
     writeBatch("kept=1");
+    writeBatch(missingRecord);
     cluster.runFor(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
     third.isIsolated = true;
     cluster.electLeader(1, 1, 2);
-    for (String value : List.of("compacted", "latest")) {
-      log.roll();
-      writeBatch("key=" + value);
+    writeBatch("unreplicated=1");
+    writeBatch(laterRecord);
+    cluster.applyRecord(
+        new RegisterBrokerRecordBuilder()
+            .setBrokerId(1)
+            .setBrokerEpoch(1)
+            .setFenced(false)
+            .build());
+    // Stock serves a log without the segment of offsets 1 and 2 as if it were compacted.
+    third.responseEditor =
+        response ->
+            new FetchResponseBuilder.Partition(response)
+                .setRecords(
+                    Records.concatenate(
+                        RecordBatch.split(
+                                requireNonNullElse(response.records(), Records.EMPTY).toBuffer())
+                            .stream()
+                            .filter(batch -> batch.baseOffset() == 0 || batch.baseOffset() > 2)
+                            .map(RecordBatch::toBuffer)
+                            .toList()))
+                .build();
+    third.isIsolated = false;
+    cluster.runFor(2 * ScriptedCluster.MAX_LAG_MS);
+
+    assertThat(readKeys(3)).containsExactly("kept", laterRecord.split("=", 2)[0]);
+    assertThat(listStrays()).hasSize(expectedStrayCount);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsNoStrayForAGapThatStockHasCompacted(boolean endsInGap) throws IOException {
+    ScriptedBroker first = cluster.getBroker(1);
+    PartitionLog log = first.getReplica(0).getLog();
+    writeBatch("kept=1");
+    log.roll();
+    if (endsInGap) {
+      writeBatch("key=replicated");
     }
+    cluster.runFor(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
+    third.isIsolated = true;
+    cluster.electLeader(1, 1, 2);
+    writeBatch("key=compacted");
+    log.roll();
+    writeBatch("key=latest");
     StockFiles.stopAsStock(first);
     for (String suffix : List.of(".log", ".index", ".timeindex")) {
       first.disk.delete(StockFiles.getPath(log.getDirectory(), 1, suffix));
     }
     first.disk.replace(
         first.paths.getFirst().resolve("cleaner-offset-checkpoint"),
-        "0\n1\n%s 0 3\n".formatted(ScriptedCluster.TOPIC).getBytes(StandardCharsets.UTF_8));
+        "0\n1\n%s 0 %d\n"
+            .formatted(ScriptedCluster.TOPIC, endsInGap ? 4 : 3)
+            .getBytes(StandardCharsets.UTF_8));
     StockFiles.convertDirectory(first);
     cluster.start(1);
     cluster.electLeader(1, 1, 2);

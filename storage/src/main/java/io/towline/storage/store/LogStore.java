@@ -81,6 +81,9 @@ public final class LogStore implements Closeable {
 
   private final Queue<StrayCopy> redundantStrays = new ConcurrentLinkedQueue<>();
 
+  /** At most one for each temporary stray. */
+  private final Queue<StrayComparison> strayComparisons = new ConcurrentLinkedQueue<>();
+
   private final AtomicLong temporaryStrayBytes = new AtomicLong();
 
   @GuardedBy("itself")
@@ -270,7 +273,16 @@ public final class LogStore implements Closeable {
    * Leaves a durable, temporary {@code copy} to the operator, and ends its reservation of space.
    */
   public void keepStray(StrayCopy copy) {
+    LOG.error(
+        "Keeping {}: the leader of its partition may lack some of its committed records",
+        copy.getDirectory());
     temporaryStrayBytes.addAndGet(-copy.getSizeBytes());
+  }
+
+  /** Removes or keeps a temporary stray as {@code comparison} decides, in the background. */
+  public void compareStray(StrayComparison comparison) {
+    strayComparisons.add(comparison);
+    workers.signalStrayWriter();
   }
 
   private StrayCopy scheduleCopy(StrayCopy copy) {
@@ -392,7 +404,7 @@ public final class LogStore implements Closeable {
         compactionCount.get());
   }
 
-  /** Completes the copies that {@link #copyToStray} has started. */
+  /** Completes the copies that {@link #copyToStray} has started, and resolves temporary ones. */
   public void writeStrayCopies() throws IOException {
     for (StrayCopy copy = strayCopies.poll();
         copy != null && !workers.isStopping();
@@ -400,6 +412,17 @@ public final class LogStore implements Closeable {
       copy.writeFiles(files.getDisk(), temporaryStrayBytes.get(), workers::isStopping);
       temporaryStrayBytes.addAndGet(
           copy.isTemporary() && copy.isDurable() ? copy.getSizeBytes() : 0);
+    }
+    // One at a time, because followers wait for the copies.
+    StrayComparison comparison = strayComparisons.poll();
+    if (comparison != null) {
+      if (comparison.isRedundant(
+          files.getDisk(), config.compactionBufferBytes(), workers::isStopping)) {
+        removeStray(comparison.getStray());
+      } else {
+        keepStray(comparison.getStray());
+      }
+      workers.signalStrayWriter();
     }
     for (StrayCopy copy = redundantStrays.poll(); copy != null; copy = redundantStrays.poll()) {
       temporaryStrayBytes.addAndGet(copy.isDurable() ? -copy.getSizeBytes() : 0);
