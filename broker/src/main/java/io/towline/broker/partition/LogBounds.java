@@ -4,9 +4,12 @@ import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.message.fetch.FetchResponse.DivergingEpoch;
+import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.EpochCache;
 import io.towline.storage.log.LogOrigin;
 import io.towline.storage.log.PartitionLog;
+import io.towline.storage.segment.Segment;
+import java.util.List;
 import java.util.Optional;
 
 /** Compares fetch positions with a replica's log. The caller holds the replica's lock. */
@@ -18,11 +21,34 @@ final class LogBounds {
     if (epoch < 0 || epoch > leaderEpoch) {
       return Optional.empty();
     }
+    long lostEndOffset = findLostPrefixEnd(log, epoch);
+    if (lostEndOffset >= 0) {
+      return Optional.of(new EpochCache.EpochEnd(epoch, lostEndOffset));
+    }
     var atLogEnd = new EpochCache.EpochEnd(epoch, log.getEndOffset());
     return Optional.of(
         epoch == leaderEpoch
             ? atLogEnd
             : log.getEpochs().findEnd(epoch, atLogEnd.endOffset()).orElse(atLogEnd));
+  }
+
+  /**
+   * Returns the end of the filler of a lost first segment if {@code epoch} precedes it, or -1. That
+   * filler has the next segment's epoch, which does not show where the lost ones ended.
+   */
+  private static long findLostPrefixEnd(PartitionLog log, int epoch) {
+    synchronized (log) {
+      List<EpochCache.Entry> epochs = log.getEpochs().entries();
+      if (epochs.isEmpty() || epochs.getFirst().epoch() <= epoch) {
+        return -1;
+      }
+      Segment first = log.getSegments().find(log.getStartOffset());
+      boolean isFiller =
+          first.getSizeBytes() == RecordBatch.HEADER_BYTES && first.getMaxTimestamp() < 0;
+      return isFiller && epochs.getFirst().startOffset() == first.getEndOffset() - 1
+          ? first.getEndOffset()
+          : -1;
+    }
   }
 
   /** Returns what a follower or a consumer may read at {@code position}, or why it may not. */

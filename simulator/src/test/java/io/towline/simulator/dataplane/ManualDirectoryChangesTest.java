@@ -202,6 +202,30 @@ class ManualDirectoryChangesTest {
   }
 
   @Test
+  void reportsNoDivergenceToAFollowerThatEndsWithTheLostFirstSegments() throws IOException {
+    ScriptedBroker second = cluster.getBroker(2);
+    cluster.setTopicConfig("min.insync.replicas", "1");
+    reassignPartition(1, 2);
+    cluster.runFor(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
+    second.isIsolated = true;
+    cluster.electLeader(1, 1);
+    broker.getReplica(0).getLog().roll();
+    Path kept = StockFiles.getPath(broker.getReplica(0).getLog().getDirectory(), 4, ".log");
+    cluster.writeAndCommit("e");
+    stopBroker(true);
+    for (Path path : disk.list(kept.getParent())) {
+      if (path.toString().endsWith(".log") && !path.equals(kept)) {
+        disk.delete(path);
+      }
+    }
+    startBroker();
+    second.isIsolated = false;
+    cluster.runFor(2 * ScriptedCluster.MAX_LAG_MS);
+    assertThat(broker.readLog()).containsExactly("e");
+    assertThat(second.readLog()).containsExactly("a", "b", "c", "d", "e");
+  }
+
+  @Test
   void fetchesAMissingFirstSegmentFromAnotherReplica() throws IOException {
     reassignPartition(1, 2);
     cluster.runFor(2 * ScriptedCluster.FETCH_TIMEOUT_MS);

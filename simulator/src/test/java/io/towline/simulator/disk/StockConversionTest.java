@@ -175,6 +175,26 @@ class StockConversionTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void detectsAMissingFirstSegmentBesideTheInputOfACompaction(boolean hasCheckpoint)
+      throws IOException {
+    createDirectory(6);
+    writeText(PARTITION.resolve("leader-epoch-checkpoint"), "0\n1\n3 0\n");
+    writeSegment(0, ".log.deleted", 0, 1);
+    writeSegment(4, ".log", 4, 5);
+    if (hasCheckpoint) {
+      writeText(DATA.resolve("cleaner-offset-checkpoint"), "0\n1\nevents 0 4\n");
+    } else {
+      writeSegment(4, ".log.deleted", 4, 5);
+    }
+    writeText(CLEAN_SHUTDOWN, "{\"version\":0,\"brokerEpoch\":9}");
+    try (LogStore store = openStore()) {
+      assertThat(store.getLogs().getFirst().getOrigin()).isEqualTo(LogOrigin.MISSING_SEGMENTS);
+      assertThat(store.getLogs().getFirst().getStartOffset()).isZero();
+    }
+  }
+
   @Test
   void detectsAMissingCompactedSegmentByItsIndex() throws IOException {
     writeCleanLog();

@@ -146,7 +146,8 @@ public final class StockDirectory {
     String name = identity.getDirectoryName();
     var partition = new StockPartition(disk, directory.resolve(name));
     long startOffset = startOffsets.getOrDefault(name, 0L);
-    partition.detectMissingSegments(startOffset, wasShutDown);
+    long compactedOffset = compactedOffsets.getOrDefault(name, 0L);
+    partition.detectMissingSegments(startOffset, compactedOffset, wasShutDown);
     boolean trustsDerivedFiles = wasShutDown && partition.hasAllIndexes();
     if (trustsDerivedFiles) {
       indexedBytes.add(partition.convertIndexes(startOffset));
@@ -155,7 +156,7 @@ public final class StockDirectory {
         partition.scanSegments(
             startOffset,
             wasShutDown ? Long.MAX_VALUE : recoveryPoints.getOrDefault(name, 0L),
-            compactedOffsets.getOrDefault(name, 0L),
+            compactedOffset,
             highWatermarks.getOrDefault(name, 0L));
     if (trustsDerivedFiles && partition.convertProducers(extent)) {
       snapshotCount.increment();

@@ -127,7 +127,8 @@ record StockPartition(Disk disk, Path directory) {
    *
    * @param wasShutDown after a crash, an index may belong to a segment that stock was deleting
    */
-  void detectMissingSegments(long checkpointedStartOffset, boolean wasShutDown) throws IOException {
+  void detectMissingSegments(
+      long checkpointedStartOffset, long compactedOffset, boolean wasShutDown) throws IOException {
     NavigableMap<Long, Path> segments = listFiles(".log");
     if (segments.isEmpty()) {
       return;
@@ -137,8 +138,13 @@ record StockPartition(Disk disk, Path directory) {
         epochs.isEmpty()
             ? Long.MAX_VALUE
             : Math.max(checkpointedStartOffset, epochs.getFirst().startOffset());
+    // Compaction gives its input the same suffix as retention does, but keeps the first offset.
+    boolean isCompacted =
+        compactedOffset > startOffset
+            || listFiles(".log.deleted").ceilingKey(segments.firstKey()) != null;
     boolean lacksFirst =
-        startOffset < segments.firstKey() && !hasDeletedSegment(startOffset, segments.firstKey());
+        startOffset < segments.firstKey()
+            && (isCompacted || !hasDeletedSegment(startOffset, segments.firstKey()));
     if (lacksFirst) {
       new MissingSegments(disk, directory)
           .fillStart(
