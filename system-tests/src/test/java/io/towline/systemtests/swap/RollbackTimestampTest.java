@@ -11,8 +11,10 @@ import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -43,7 +45,11 @@ class RollbackTimestampTest {
                       "segment.bytes", "1048576",
                       "min.cleanable.dirty.ratio", "0"));
       cluster.getAdmin().createTopics(List.of(topic)).all().get();
-      try (var producer = CombinedNode.createProducer(cluster)) {
+      // The header of an idempotent producer's cached batch keeps its timestamp.
+      Map<String, Object> settings =
+          Map.of("bootstrap.servers", cluster.getBootstrapServers(), "enable.idempotence", false);
+      var serializer = new StringSerializer();
+      try (var producer = new KafkaProducer<>(settings, serializer, serializer)) {
         long timestamp = 0;
         for (String key : keys) {
           timestamp += 1_000;
