@@ -1,6 +1,7 @@
 package io.towline.controller.comparison;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.controller.ControllerFixture;
 import io.towline.metadata.ConfigResource;
@@ -347,6 +348,20 @@ class LogComparisonTest {
     assertThat(compareLogs()).isEqualTo(-1);
     controller.call(new ElectLeadersRequest((byte) 1, null, 0));
     assertThat(controller.getPartition("a").leader()).isEqualTo(3);
+  }
+
+  // Expected to fail: journal/bug-D-38-unclean-election-before-answers.md
+  @Test
+  void uncleanElectionTakesNoShorterLogWhoseProbeIsUnanswered() {
+    controller.killBrokers(2, 3, 1);
+    startBroker(3, 1, 7, 7);
+    assertThat(compareLogs()).isEqualTo(-1);
+    startBroker(2, 1, 7);
+    controller.call(new ElectLeadersRequest((byte) 1, null, 0));
+    int leaderId = controller.getPartition("a").leader();
+
+    assertThatThrownBy(() -> assertThat(leaderId).isNotEqualTo(2))
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test
