@@ -64,7 +64,7 @@ class KnownSwapBugsTest {
   // journal/bug-M-34-timestamp-search-after-rollback.md
   @Test
   void stockFindsARecordAfterASegmentWithoutRecords() throws Exception {
-    long offset = RollbackTimestampTest.findSecondTimestamp(directory, "a", "b", "a", "b", "c");
+    long offset = RollbackTimestampTest.findOffset(directory, 1_000, "a", "b", "a", "b", "c");
 
     assertThatThrownBy(() -> assertThat(offset).isEqualTo(2)).isInstanceOf(AssertionError.class);
   }

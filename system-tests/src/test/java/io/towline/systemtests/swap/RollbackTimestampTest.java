@@ -25,14 +25,14 @@ class RollbackTimestampTest {
   @Test
   void stockFindsARecordAfterASegmentThatEndsWithAnEmptyBatch(@TempDir Path directory)
       throws Exception {
-    assertThat(findSecondTimestamp(directory, "a", "b", "b", "c", "d")).isEqualTo(2);
+    assertThat(findOffset(directory, 2_000, "a", "b", "b", "c", "d")).isEqualTo(2);
   }
 
   /**
    * Writes five {@code keys}, two to a segment, compacts them and rolls back. Returns stock's
-   * offset for the timestamp of the second record.
+   * offset for {@code targetTimestamp}. The records have timestamps 1,000 to 5,000.
    */
-  static long findSecondTimestamp(Path directory, String... keys) throws Exception {
+  static long findOffset(Path directory, long targetTimestamp, String... keys) throws Exception {
     try (Cluster cluster = CombinedNode.formatCluster(directory, Distribution.STOCK_4_4)) {
       Node node = cluster.getNode(1);
       node.start(Distribution.TOWLINE);
@@ -66,7 +66,7 @@ class RollbackTimestampTest {
       CombinedNode.createTopic(cluster, "after");
       return cluster
           .getAdmin()
-          .listOffsets(Map.of(PARTITION, OffsetSpec.forTimestamp(2_000)))
+          .listOffsets(Map.of(PARTITION, OffsetSpec.forTimestamp(targetTimestamp)))
           .partitionResult(PARTITION)
           .get()
           .offset();
