@@ -13,3 +13,4 @@
 **Cost:** With `compact,delete`, a retention pass during stock's shutdown again leaves a stray, and the replica is fetched again.
 
 **Of the same kind:** If stock is killed during a log's first compaction, after it has replaced only the segment that is then lost, its files equal those of a retention pass.
+That is open: `StockConversionTest.detectsAMissingFirstSegmentAfterACrashInTheFirstCompaction` is expected to fail.

@@ -13,3 +13,4 @@
 **Cost:** A follower that has diverged within the lost offsets keeps its records there, since the leader has nothing to compare them with.
 
 **Of the same kind:** The leader recognizes the filler as a segment of its own, so not once compaction has merged it, or in a replica that has copied it.
+That is open: `ManualDirectoryChangesTest.reportsTheEndOfALostEpochAfterCompactionHasMergedItsFiller` is expected to fail.

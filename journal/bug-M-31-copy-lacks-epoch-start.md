@@ -24,3 +24,4 @@ its epoch and not electable. If that is compacted, the follower truncates its la
 check by sending its high watermark, and only if its last record is above it. That costs one read, and a new copy even if the follower had not diverged.
 `StockLeaderEpochsTest.detectsADivergenceInsideAGapWithoutTheStartOfItsEpoch` and `StockFollowerTest.truncatesAFollowerThatEndsWithAGapBeforeAnEpoch`.
 A leader that is stock or an earlier release, and a follower of an earlier release, have no such check.
+That is open: `StockLeaderEpochsTest.detectsADivergenceInsideAGapWithoutTheCheckOfTheLastRecord` is expected to fail.

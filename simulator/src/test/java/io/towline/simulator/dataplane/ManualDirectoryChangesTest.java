@@ -1,9 +1,12 @@
 package io.towline.simulator.dataplane;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.broker.directory.DataDirectory;
 import io.towline.metadata.DirectoryIds;
+import io.towline.protocol.Uuid;
+import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.metadata.PartitionRecordBuilder;
 import io.towline.protocol.metadata.RemoveTopicRecord;
 import io.towline.simulator.disk.MemoryDisk;
@@ -12,6 +15,7 @@ import io.towline.storage.store.LogStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -204,25 +208,34 @@ class ManualDirectoryChangesTest {
   @Test
   void reportsNoDivergenceToAFollowerThatEndsWithTheLostFirstSegments() throws IOException {
     ScriptedBroker second = cluster.getBroker(2);
-    cluster.setTopicConfig("min.insync.replicas", "1");
-    reassignPartition(1, 2);
-    cluster.runFor(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
-    second.isIsolated = true;
-    cluster.electLeader(1, 1);
-    broker.getReplica(0).getLog().roll();
-    Path kept = StockFiles.getPath(broker.getReplica(0).getLog().getDirectory(), 4, ".log");
-    cluster.writeAndCommit("e");
-    stopBroker(true);
-    for (Path path : disk.list(kept.getParent())) {
-      if (path.toString().endsWith(".log") && !path.equals(kept)) {
-        disk.delete(path);
-      }
-    }
-    startBroker();
+    deleteSegmentsOfEarlierEpochs();
     second.isIsolated = false;
     cluster.runFor(2 * ScriptedCluster.MAX_LAG_MS);
     assertThat(broker.readLog()).containsExactly("e");
     assertThat(second.readLog()).containsExactly("a", "b", "c", "d", "e");
+  }
+
+  // Expected to fail: journal/bug-D-36-first-filler-reports-divergence.md
+  @Test
+  void reportsTheEndOfALostEpochAfterCompactionHasMergedItsFiller() throws IOException {
+    int lostEpoch = broker.getReplica(0).getLog().getEpochs().getLastEpoch();
+    deleteSegmentsOfEarlierEpochs();
+    cluster.setTopicConfig("cleanup.policy", "compact");
+    broker.compactLog(Duration.ofDays(2));
+    var position =
+        new FetchRequest.Partition(
+            0,
+            cluster.getPartition().leaderEpoch(),
+            4,
+            lostEpoch,
+            0,
+            1 << 20,
+            Uuid.ZERO,
+            Long.MAX_VALUE);
+    long divergingOffset = broker.getReplica(0).startRead(2, position).divergingEpoch().endOffset();
+
+    assertThatThrownBy(() -> assertThat(divergingOffset).isNegative())
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test
@@ -637,5 +650,25 @@ class ManualDirectoryChangesTest {
       }
     }
     return values;
+  }
+
+  /** Broker 2 is cut off with all records that the leader then loses. */
+  private void deleteSegmentsOfEarlierEpochs() throws IOException {
+    ScriptedBroker second = cluster.getBroker(2);
+    cluster.setTopicConfig("min.insync.replicas", "1");
+    reassignPartition(1, 2);
+    cluster.runFor(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
+    second.isIsolated = true;
+    cluster.electLeader(1, 1);
+    broker.getReplica(0).getLog().roll();
+    Path kept = StockFiles.getPath(broker.getReplica(0).getLog().getDirectory(), 4, ".log");
+    cluster.writeAndCommit("e");
+    stopBroker(true);
+    for (Path path : disk.list(kept.getParent())) {
+      if (path.toString().endsWith(".log") && !path.equals(kept)) {
+        disk.delete(path);
+      }
+    }
+    startBroker();
   }
 }

@@ -2,6 +2,7 @@ package io.towline.simulator.dataplane;
 
 import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.protocol.Records;
 import io.towline.protocol.message.fetch.FetchResponse;
@@ -43,6 +44,18 @@ class StockLeaderEpochsTest {
     cluster.setTopicConfig("cleanup.policy", "compact");
     assertFormerLeaderTruncates();
     assertThat(first.disk.list(first.paths.getFirst())).noneMatch(DirectoryNames::isStray);
+  }
+
+  // Expected to fail: journal/bug-M-31-copy-lacks-epoch-start.md
+  @Test
+  void detectsADivergenceInsideAGapWithoutTheCheckOfTheLastRecord() throws IOException {
+    writeDivergentLogs();
+    // Without cleanup.policy=compact, both brokers omit the check, as stock and release 0.2.0 do.
+    copyAcrossGap(1, 2);
+
+    assertThatThrownBy(this::assertFormerLeaderTruncates)
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("uncommitted");
   }
 
   @ParameterizedTest

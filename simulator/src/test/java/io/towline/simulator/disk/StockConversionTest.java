@@ -195,6 +195,20 @@ class StockConversionTest {
     }
   }
 
+  // Expected to fail: journal/bug-D-35-cleaner-input-taken-for-retention.md
+  @Test
+  void detectsAMissingFirstSegmentAfterACrashInTheFirstCompaction() throws IOException {
+    createDirectory(6);
+    writeText(PARTITION.resolve("leader-epoch-checkpoint"), "0\n1\n3 0\n");
+    writeSegment(0, ".log.deleted", 0, 1);
+    writeSegment(4, ".log", 4, 5);
+    try (LogStore store = openStore()) {
+      long startOffset = store.getLogs().getFirst().getStartOffset();
+
+      assertThatThrownBy(() -> assertThat(startOffset).isZero()).isInstanceOf(AssertionError.class);
+    }
+  }
+
   @Test
   void detectsAMissingCompactedSegmentByItsIndex() throws IOException {
     writeCleanLog();
