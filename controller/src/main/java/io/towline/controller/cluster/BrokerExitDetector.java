@@ -19,6 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -67,10 +68,15 @@ public final class BrokerExitDetector implements MetadataListener {
   private static final long STOCK_FAILOVER_DELAY_MS = 5_120;
 
   /**
-   * A stock broker that crashes needs a log comparison, in which it counts only if the exits of its
-   * ISR's other members were known at its fencing.
+   * A broker that cannot verify its disk after a crash counts in a log comparison only if the exits
+   * of its ISR's other members were known at its fencing.
    */
-  private static final long STOCK_EXIT_DELAY_MS = 100;
+  private static final long MIN_FENCING_DELAY_MS = 100;
+
+  /** Bounds the wait for other brokers that neither send a heartbeat nor exit. */
+  private static final long MAX_FENCING_DELAY_MS = 1_000;
+
+  private static final long SURVIVOR_CHECK_INTERVAL_MS = 20;
 
   /** Delays double up to this. A stock broker opens its listeners only after it is unfenced. */
   private static final long MAX_RETRY_DELAY_MS = 10_240;
@@ -79,6 +85,7 @@ public final class BrokerExitDetector implements MetadataListener {
   private final class Watch {
     private final Broker broker;
     private volatile @Nullable Connection connection;
+    private volatile boolean hasExited;
     private final Set<RegisteredEndpoint> acceptingEndpoints = new CopyOnWriteArraySet<>();
 
     Watch(Broker broker) {
@@ -123,8 +130,8 @@ public final class BrokerExitDetector implements MetadataListener {
                 Boolean::logicalAnd);
       }
       var _ =
-          allRefuse.thenAccept(hasExited -> {
-            if (hasExited) {
+          allRefuse.thenAccept(isRefused -> {
+            if (isRefused) {
               reportExit();
             } else {
               retry.run();
@@ -133,13 +140,33 @@ public final class BrokerExitDetector implements MetadataListener {
     }
 
     private void reportExit() {
-      if (IncarnationIds.isFromTowline(broker.incarnationId())) {
-        listener.handleBrokerExit(broker.id(), broker.epoch());
-      } else {
-        earlyListener.handleBrokerExit(broker.id(), broker.epoch());
+      hasExited = true;
+      earlyListener.handleBrokerExit(broker.id(), broker.epoch());
+      long countAtExit = heartbeatCount.get();
+      scheduleRetry(MIN_FENCING_DELAY_MS, _ -> checkSurvivors(countAtExit, MIN_FENCING_DELAY_MS));
+    }
+
+    /**
+     * Requests the fencing once a heartbeat shows that not all brokers have crashed, or all exits
+     * are known. Processes that are killed together close their sockets at different times.
+     */
+    private void checkSurvivors(long countAtExit, long elapsedMs) {
+      if (heartbeatCount.get() == countAtExit
+          && elapsedMs < MAX_FENCING_DELAY_MS
+          && watches.values().stream().anyMatch(Watch::isHeartbeatExpected)) {
         scheduleRetry(
-            STOCK_EXIT_DELAY_MS, _ -> listener.handleBrokerExit(broker.id(), broker.epoch()));
+            SURVIVOR_CHECK_INTERVAL_MS,
+            _ -> checkSurvivors(countAtExit, elapsedMs + SURVIVOR_CHECK_INTERVAL_MS));
+      } else {
+        listener.handleBrokerExit(broker.id(), broker.epoch());
       }
+    }
+
+    /** A Towline broker sends a heartbeat every 120 ms by default, a stock broker every 2 s. */
+    private boolean isHeartbeatExpected() {
+      return connection != null
+          && !hasExited
+          && IncarnationIds.isFromTowline(broker.incarnationId());
     }
 
     private CompletableFuture<Void> probeEndpoint(RegisteredEndpoint endpoint) {
@@ -166,11 +193,13 @@ public final class BrokerExitDetector implements MetadataListener {
   private final ScheduledExecutorService timer;
   private final ExitListener listener;
 
-  /** Learns of an exit at once if {@code listener} learns of it after a delay. */
+  /** Learns of an exit at once, whereas {@code listener} learns of it after a delay. */
   private final ExitListener earlyListener;
 
   /** The unfenced brokers, by id. */
   private final Map<Integer, Watch> watches = new ConcurrentHashMap<>();
+
+  private final AtomicLong heartbeatCount = new AtomicLong();
 
   private IntTrie<Broker> brokers = IntTrie.createEmpty();
   private volatile boolean isLeader;
@@ -227,9 +256,11 @@ public final class BrokerExitDetector implements MetadataListener {
   /** Notes the connection on which a broker has sent an accepted heartbeat. */
   public void handleHeartbeat(int brokerId, long brokerEpoch, Connection connection) {
     Watch watch = watches.get(brokerId);
-    if (watch != null
-        && watch.broker.epoch() == brokerEpoch
-        && !connection.equals(watch.connection)) {
+    if (watch == null || watch.broker.epoch() != brokerEpoch) {
+      return;
+    }
+    heartbeatCount.incrementAndGet();
+    if (!connection.equals(watch.connection)) {
       watch.connection = connection;
       connection.addCloseListener(() -> watch.checkExit(FIRST_RETRY_DELAY_MS));
     }

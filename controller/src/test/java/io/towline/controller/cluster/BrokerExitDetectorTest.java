@@ -8,15 +8,18 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.util.AttributeMap;
 import io.netty.util.DefaultAttributeMap;
 import io.towline.controller.ControllerFixture;
+import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataImage;
 import io.towline.network.Connection;
 import io.towline.network.ConnectionException;
+import io.towline.node.IncarnationIds;
 import io.towline.node.follower.MetadataUpdate;
 import io.towline.protocol.metadata.RegisteredEndpoint;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +28,7 @@ import org.junit.jupiter.api.Test;
 
 class BrokerExitDetectorTest {
   private static final MetadataImage IMAGE = new ControllerFixture().startBrokers(1).getImage();
+  private static final MetadataImage TOWLINE_IMAGE = createTowlineImage();
   private static final int NODE_ID = 7;
 
   private static final class FakeConnection implements Connection {
@@ -250,11 +254,83 @@ class BrokerExitDetectorTest {
     assertThat(exitedIds).isEmpty();
   }
 
+  @Test
+  void fencesNoBrokerUntilAllThatWereKilledTogetherHaveExited() {
+    List<FakeConnection> connections = connectTowlineBrokers();
+    probeFailure = ConnectionException.Reason.REFUSED;
+    connections.get(0).close();
+    runFor(300);
+    connections.get(1).close();
+    runFor(300);
+    assertThat(exitedIds).containsExactly(1, 2);
+    assertThat(fencedIds).isEmpty();
+
+    connections.get(2).close();
+    runFor(100);
+    assertThat(fencedIds).containsExactlyInAnyOrder(1, 2, 3);
+  }
+
+  @Test
+  void fencesAfterTheMinimumDelayIfAnotherBrokerSendsAHeartbeat() {
+    List<FakeConnection> connections = connectTowlineBrokers();
+    probeFailure = ConnectionException.Reason.REFUSED;
+    connections.get(0).close();
+    detector.handleHeartbeat(
+        2, requireNonNull(TOWLINE_IMAGE.getBroker(2)).epoch(), connections.get(1));
+    runFor(80);
+    assertThat(fencedIds).isEmpty();
+
+    runFor(20);
+    assertThat(fencedIds).containsExactly(1);
+  }
+
+  @Test
+  void fencesAfterTheMaximumDelayIfTheOtherBrokersHang() {
+    List<FakeConnection> connections = connectTowlineBrokers();
+    probeFailure = ConnectionException.Reason.REFUSED;
+    connections.get(0).close();
+    runFor(980);
+    assertThat(fencedIds).isEmpty();
+
+    runFor(20);
+    assertThat(fencedIds).containsExactly(1);
+  }
+
+  private static MetadataImage createTowlineImage() {
+    var controller = new ControllerFixture();
+    for (int brokerId = 1; brokerId <= 3; brokerId++) {
+      controller.startBroker(
+          controller
+              .beginRegistration(brokerId)
+              .setIncarnationId(IncarnationIds.generate(new SplittableRandom(brokerId)))
+              .build());
+    }
+    return controller.getImage();
+  }
+
+  /** Returns the heartbeat connections of brokers 1 to 3. */
+  private List<FakeConnection> connectTowlineBrokers() {
+    detector.handleLeaderChange(NODE_ID, 1, TOWLINE_IMAGE);
+    detector.handleUpdate(new MetadataUpdate(TOWLINE_IMAGE, 0, true));
+    var connections = new ArrayList<FakeConnection>();
+    for (Broker broker : TOWLINE_IMAGE.getBrokers()) {
+      connections.add(new FakeConnection());
+      detector.handleHeartbeat(broker.id(), broker.epoch(), connections.getLast());
+    }
+    return connections;
+  }
+
+  private void runFor(int durationMs) {
+    for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs++) {
+      clock.advanceTimeBy(1, TimeUnit.MILLISECONDS);
+      clock.runScheduledPendingTasks();
+    }
+  }
+
   private void assertBrokerIsFencedOnce() {
     assertThat(exitedIds).containsExactly(1);
-    // The fencing of a stock broker follows the report of its exit after 100 ms.
-    clock.advanceTimeBy(100, TimeUnit.MILLISECONDS);
-    clock.runScheduledPendingTasks();
+    // The fencing follows the report of the exit after 100 ms.
+    runFor(100);
     assertThat(fencedIds).containsExactly(1);
   }
 }

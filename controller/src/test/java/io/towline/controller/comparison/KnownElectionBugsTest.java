@@ -49,20 +49,6 @@ class KnownElectionBugsTest {
     assertThatThrownBy(() -> assertThat(leaderId).isEqualTo(2)).isInstanceOf(AssertionError.class);
   }
 
-  // journal/bug-R-21-offline-after-power-loss.md
-  @Test
-  void firstBrokerToBeFencedInACrashOfAllBrokersCountsAsComplete() {
-    ControllerFixture controller = createController(MetadataVersion.LATEST);
-    controller.killBrokers(1, 2, 3);
-    controller.brokerLogs.setLog(1, 0, 1, 0);
-    controller.brokerLogs.setLog(2, 0, 1, 0);
-    controller.startBrokers(1, 2);
-    int leaderId = controller.compareLogs("a");
-
-    assertThatThrownBy(() -> assertThat(leaderId).isNotEqualTo(Partition.NO_LEADER))
-        .isInstanceOf(AssertionError.class);
-  }
-
   /** Returns the leader after all brokers have lost power and brokers 1 and 2 have restarted. */
   private static int compareTwoCompleteReplicas(boolean hasFailover) {
     ControllerFixture controller = createController(MetadataVersion.V4_0_IV3);
