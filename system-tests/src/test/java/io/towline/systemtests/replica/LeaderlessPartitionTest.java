@@ -82,6 +82,31 @@ class LeaderlessPartitionTest {
     }
   }
 
+  @Test
+  void partitionReturnsAfterACrashAndARebootOfAllBrokersUnderARunningController() throws Exception {
+    try (Cluster cluster = describeCluster(Distribution.TOWLINE).start()) {
+      var topic = TopicFixture.create(cluster, "events");
+      for (Node absent : cluster.getBrokers()) {
+        topic.waitForIsrSize(3);
+        topic.sendRecords(10);
+        for (Node broker : cluster.getBrokers()) {
+          ProcessHandle.of(broker.getPid()).orElseThrow().destroyForcibly();
+        }
+        cluster.getBrokers().forEach(Node::kill);
+        for (Node broker : cluster.getBrokers()) {
+          broker.deleteMemoryWitnesses();
+          if (!broker.equals(absent)) {
+            broker.start();
+          }
+        }
+        cluster.waitUntilServing();
+        topic.waitForIsrSize(2);
+        topic.assertRecords();
+        absent.start();
+      }
+    }
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"STOCK_4_4", "STOCK_4_0"})
   void stockBrokersKeepEveryRecordAfterACrashOfAllAndAVolumeRollback(Distribution distribution)
