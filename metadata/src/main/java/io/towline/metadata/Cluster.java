@@ -9,6 +9,7 @@ import io.towline.protocol.metadata.RegisterControllerRecord;
 import io.towline.protocol.metadata.UnregisterBrokerRecord;
 import io.towline.protocol.metadata.UnregisterControllerRecord;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,14 @@ public record Cluster(
    */
   public int getSafeReplicationFactor() {
     return Math.clamp(brokers.size(), 1, SAFE_REPLICATION_FACTOR);
+  }
+
+  /** Returns whether a controller is registered, and {@code filter} accepts each incarnation id. */
+  public boolean hasOnlyControllersMatching(Predicate<Uuid> filter) {
+    return controllers.size() > 0
+        && controllers
+            .streamValues()
+            .allMatch(controller -> filter.test(controller.incarnationId()));
   }
 
   Cluster replay(RegisterBrokerRecord record, long offset) {

@@ -28,6 +28,7 @@ import io.towline.protocol.metadata.UnregisterBrokerRecord;
 import io.towline.protocol.metadata.UnregisterControllerRecord;
 import io.towline.protocol.metadata.UserScramCredentialRecord;
 import io.towline.protocol.metadata.ZkMigrationStateRecord;
+import java.util.Set;
 
 /**
  * Applies records to an image, for one thread. It copies each part of the image at most once, so
@@ -90,7 +91,10 @@ public final class MetadataImageBuilder extends MetadataView {
       case PartitionRecord record -> topicTable.replay(record, cluster);
       case NoOpRecord _, ZkMigrationStateRecord _ -> {}
       case ConfigRecord record -> configs = configs.replay(record);
-      case TopicRecord record -> topicTable.replay(record);
+      case TopicRecord record -> {
+        topicTable.replay(record);
+        removeOrphanedConfigs(record.name());
+      }
       case RemoveTopicRecord record ->
           configs = configs.remove(ConfigResource.ofTopic(topicTable.replay(record).name()));
       case ClearElrRecord record -> topicTable.replay(record);
@@ -125,6 +129,19 @@ public final class MetadataImageBuilder extends MetadataView {
         copyComponents(start);
         topicTable = start.topicTable.copy();
       }
+    }
+  }
+
+  /**
+   * Removes the configs of a deleted topic that a stock node's snapshot has kept. A stock
+   * controller with such a config writes no record for an equal value, so they stay while one may
+   * lead.
+   */
+  private void removeOrphanedConfigs(String topicName) {
+    Set<String> keys = configs.get(ConfigResource.ofTopic(topicName)).keySet();
+    if (!keys.isEmpty() && cluster.hasOnlyControllersMatching(IncarnationChecksum::isValid)) {
+      keys.forEach(
+          key -> changeState(new ConfigRecord(ConfigResource.TOPIC, topicName, key, null)));
     }
   }
 

@@ -1,13 +1,15 @@
 package io.towline.node;
 
+import static io.towline.metadata.IncarnationChecksum.computeChecksum;
+
 import io.towline.metadata.Broker;
 import io.towline.metadata.Cluster;
+import io.towline.metadata.IncarnationChecksum;
 import io.towline.metadata.MetadataView;
 import io.towline.protocol.Uuid;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /**
@@ -19,9 +21,7 @@ import java.util.random.RandomGenerator;
  * id is compared only with another of the same node.
  */
 public final class IncarnationIds {
-  private static final long CHECKSUM_MASK = (1L << 40) - 1;
   private static final int RANDOM_BIT_COUNT = Long.SIZE - BuildId.BIT_COUNT;
-  private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
 
   private IncarnationIds() {}
 
@@ -48,7 +48,7 @@ public final class IncarnationIds {
   }
 
   public static boolean isFromTowline(Uuid incarnationId) {
-    return (incarnationId.low() & CHECKSUM_MASK) == computeChecksum(incarnationId.high());
+    return IncarnationChecksum.isValid(incarnationId);
   }
 
   /**
@@ -61,16 +61,7 @@ public final class IncarnationIds {
 
   /** Returns false below metadata.version 15, where no controller registers. */
   public static boolean hasOnlyTowlineControllers(Cluster cluster) {
-    return hasOnlyControllersMatching(cluster, IncarnationIds::isFromTowline);
-  }
-
-  /** Returns whether a controller is registered, and {@code filter} accepts each one's id. */
-  public static boolean hasOnlyControllersMatching(Cluster cluster, Predicate<Uuid> filter) {
-    return cluster.controllers().size() > 0
-        && cluster
-            .controllers()
-            .streamValues()
-            .allMatch(controller -> filter.test(controller.incarnationId()));
+    return cluster.hasOnlyControllersMatching(IncarnationIds::isFromTowline);
   }
 
   /** Returns the registered brokers, fenced or not, whose latest process is not Towline. */
@@ -97,14 +88,10 @@ public final class IncarnationIds {
   }
 
   private static long computeLowBits(long high) {
-    return (~high & ~CHECKSUM_MASK) | computeChecksum(high);
+    return (~high & ~IncarnationChecksum.MASK) | computeChecksum(high);
   }
 
   private static long computeLeaseMarker(long high) {
-    return ((high + 2) * MULTIPLIER) & ~CHECKSUM_MASK;
-  }
-
-  private static long computeChecksum(long high) {
-    return ((high + 1) * MULTIPLIER) >>> Long.numberOfLeadingZeros(CHECKSUM_MASK);
+    return ((high + 2) * IncarnationChecksum.MULTIPLIER) & ~IncarnationChecksum.MASK;
   }
 }

@@ -43,8 +43,10 @@ public final class RefusedExpansions {
    * Returns whether every controller that can succeed this one is known to run {@link #activate}.
    */
   static boolean isEnforcedByAllControllers(MetadataView image) {
-    return IncarnationIds.hasOnlyControllersMatching(
-        image.cluster(), id -> IncarnationIds.findBuild(id).equals(Optional.of(BuildId.CURRENT)));
+    return image
+        .cluster()
+        .hasOnlyControllersMatching(
+            id -> IncarnationIds.findBuild(id).equals(Optional.of(BuildId.CURRENT)));
   }
 
   void recordRefusal(MetadataView image, Uuid topicId, int index, Partition partition) {

@@ -197,8 +197,9 @@ public final class FailureDetector implements Suspects {
   }
 
   private static boolean areAllControllersSuspecting(MetadataView image) {
-    return IncarnationIds.hasOnlyControllersMatching(
-            image.cluster(), id -> IncarnationIds.findBuild(id).isPresent())
+    return image
+            .cluster()
+            .hasOnlyControllersMatching(id -> IncarnationIds.findBuild(id).isPresent())
         && !LongLeases.isRegisteredIn(image.cluster());
   }
 

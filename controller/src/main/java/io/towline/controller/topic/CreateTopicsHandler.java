@@ -146,7 +146,11 @@ public final class CreateTopicsHandler
     account.charge(assignments.size());
 
     Uuid topicId = Uuid.generate(changes.getRandom());
+    // A stock node's snapshot can keep the configs of a deleted topic with this name.
+    Map<String, String> orphanedConfigs = image.configs().get(ConfigResource.ofTopic(name));
     changes.append(new TopicRecord(name, topicId));
+    orphanedConfigs.forEach(
+        (key, _) -> changes.append(new ConfigRecord(ConfigResource.TOPIC, name, key, null)));
     // A new topic has no ELR, so a min.insync.replicas override needs no ClearElrRecord.
     overrides.forEach(
         (key, value) -> changes.append(new ConfigRecord(ConfigResource.TOPIC, name, key, value)));

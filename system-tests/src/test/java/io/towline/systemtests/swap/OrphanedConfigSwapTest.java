@@ -1,0 +1,56 @@
+package io.towline.systemtests.swap;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.testkit.Cluster;
+import io.towline.testkit.ClusterBuilder;
+import io.towline.testkit.Distribution;
+import io.towline.testkit.Node;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.config.ConfigResource;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A stock node that replays a topic's creation and deletion together keeps the topic's configs. */
+class OrphanedConfigSwapTest {
+  private static final String RETENTION_MS = "123456789";
+
+  @Test
+  void recreatedTopicInheritsNoConfigFromAStockSnapshot(@TempDir Path directory) throws Exception {
+    try (Cluster cluster =
+        new ClusterBuilder(directory)
+            .addControllers(1, Distribution.TOWLINE)
+            .addBrokers(1, Distribution.STOCK_4_4)
+            .start()) {
+      Admin admin = cluster.getAdmin();
+      var topic = new NewTopic("events", 1, (short) 1);
+      admin.createTopics(List.of(topic.configs(Map.of("retention.ms", RETENTION_MS)))).all().get();
+      admin.deleteTopics(List.of("events")).all().get();
+      Node broker = cluster.getBrokers().getFirst();
+      broker.terminate();
+      broker.setProperty("metadata.log.max.record.bytes.between.snapshots", "1");
+      broker.start();
+      cluster.waitUntilServing();
+      cluster.waitUntil("a snapshot", () -> !broker.listMetadataFiles(".checkpoint").isEmpty());
+      broker.terminate();
+      Path snapshot = broker.listMetadataFiles(".checkpoint").getLast();
+      assertThat(Files.readString(snapshot, StandardCharsets.ISO_8859_1)).contains(RETENTION_MS);
+      broker.start(Distribution.TOWLINE);
+      cluster.waitUntilServing();
+
+      admin.createTopics(List.of(topic.configs(Map.of()))).all().get();
+
+      cluster.waitUntil("the topic", () -> admin.listTopics().names().get().contains("events"));
+      var resource = new ConfigResource(ConfigResource.Type.TOPIC, "events");
+      Config config = admin.describeConfigs(List.of(resource)).all().get().get(resource);
+      assertThat(config.get("retention.ms").value()).isEqualTo("604800000");
+    }
+  }
+}
