@@ -8,6 +8,7 @@ import io.towline.metadata.config.BrokerConfigs;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.cluster.BrokerRegistrationRequest;
 import io.towline.protocol.metadata.ConfigRecord;
+import io.towline.protocol.metadata.TopicRecord;
 import org.junit.jupiter.api.Test;
 
 /** Open bugs. The final assertion of each test is the correct behavior, and is expected to fail. */
@@ -77,6 +78,18 @@ class KnownMixedClusterBugsTest {
 
     assertThatThrownBy(() -> assertThat(incarnationId).isEqualTo(successor.incarnationId()))
         .isInstanceOf(AssertionError.class);
+  }
+
+  // journal/bug-R-43-orphaned-topic-configs.md
+  @Test
+  void topicThatAStockControllerCreatesInheritsNoConfig() {
+    var builder = controller.getImage().toBuilder();
+    builder.replay(new ConfigRecord(ConfigResource.TOPIC, "a", "retention.ms", "1000"));
+
+    builder.replay(new TopicRecord("a", new Uuid(3, 4)));
+    var configs = builder.configs().get(ConfigResource.ofTopic("a"));
+
+    assertThatThrownBy(() -> assertThat(configs).isEmpty()).isInstanceOf(AssertionError.class);
   }
 
   /** Only broker 1 has offset 1, which is above the high watermark. */

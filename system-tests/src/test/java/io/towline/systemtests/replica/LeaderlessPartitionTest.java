@@ -2,6 +2,7 @@ package io.towline.systemtests.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.towline.testkit.ChildProcess;
 import io.towline.testkit.Cluster;
 import io.towline.testkit.ClusterBuilder;
 import io.towline.testkit.Distribution;
@@ -89,10 +90,7 @@ class LeaderlessPartitionTest {
       for (Node absent : cluster.getBrokers()) {
         topic.waitForIsrSize(3);
         topic.sendRecords(10);
-        for (Node broker : cluster.getBrokers()) {
-          ProcessHandle.of(broker.getPid()).orElseThrow().destroyForcibly();
-        }
-        cluster.getBrokers().forEach(Node::kill);
+        killTogether(cluster.getBrokers());
         for (Node broker : cluster.getBrokers()) {
           broker.deleteMemoryWitnesses();
           if (!broker.equals(absent)) {
@@ -228,6 +226,15 @@ class LeaderlessPartitionTest {
       topic.waitForIsrSize(brokers.length - index);
       brokers[index].kill();
     }
+  }
+
+  /** Sends every SIGKILL before it waits for the first exit. */
+  private static void killTogether(List<Node> brokers) {
+    var handles =
+        brokers.stream().map(node -> ProcessHandle.of(node.getPid()).orElseThrow()).toList();
+    var processes = brokers.stream().map(Node::detachProcess).toList();
+    handles.forEach(ProcessHandle::destroyForcibly);
+    processes.forEach(ChildProcess::close);
   }
 
   private static void replaceDisk(Node broker) throws Exception {
