@@ -298,8 +298,8 @@ public final class BrokerServer implements Closeable {
     }
 
     @Override
-    public boolean hasCommittableBacklog() {
-      return replicas.getDataPlane().getReplicas().hasCommittableBacklog();
+    public boolean isReplicatingBacklog() {
+      return replicas.getDataPlane().getReplicas().isReplicatingBacklog();
     }
 
     @Override

@@ -97,8 +97,8 @@ public final class BrokerLifecycle {
      */
     List<Uuid> beginShutdown();
 
-    /** Returns whether such records remain in a partition that has its minimum ISR. */
-    boolean hasCommittableBacklog();
+    /** Returns whether the ISR of a led partition has yet to copy or commit such records. */
+    boolean isReplicatingBacklog();
   }
 
   private final Config config;
@@ -283,7 +283,7 @@ public final class BrokerLifecycle {
    * deadline.
    */
   private void checkBacklog(CompletableFuture<Void> drain, long deadlineMs) {
-    if (link.getNowMs() < deadlineMs && member.hasCommittableBacklog()) {
+    if (link.getNowMs() < deadlineMs && member.isReplicatingBacklog()) {
       link.schedule(() -> checkBacklog(drain, deadlineMs), BACKLOG_CHECK_INTERVAL_MS);
     } else {
       drain.complete(null);

@@ -448,6 +448,10 @@ public final class LeaderRole {
     }
   }
 
+  boolean hasIsrMemberBelow(long endOffset) {
+    return leadership.hasIsrMemberBelow(endOffset);
+  }
+
   private ProducerStates getProducers() {
     return replica.getReplicaLog().getProducers();
   }

@@ -233,6 +233,12 @@ final class Leadership {
     return offset;
   }
 
+  /** Whether a follower that may be in the ISR is not known to have reached {@code endOffset}. */
+  boolean hasIsrMemberBelow(long endOffset) {
+    return Arrays.stream(followers)
+        .anyMatch(follower -> follower.endOffset < endOffset && mayBeInIsr(follower.brokerId));
+  }
+
   void recordLeaderAcknowledgement(long endOffset) {
     leaderAcknowledgedOffset = Math.max(leaderAcknowledgedOffset, endOffset);
   }

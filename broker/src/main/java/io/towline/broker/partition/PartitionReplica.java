@@ -139,7 +139,18 @@ public final class PartitionReplica {
 
   /** Whether this replica may have acknowledged {@code acks=1} records that are not committed. */
   synchronized boolean hasBacklog() {
-    return Math.min(backlogEndOffset, getLog().getEndOffset()) > getLog().getHighWatermark();
+    return getBacklogEndOffset() > getLog().getHighWatermark();
+  }
+
+  /** Whether this replica leads with a backlog that its ISR can commit, or that a member lacks. */
+  synchronized boolean isReplicatingBacklog() {
+    return leader != null
+        && hasBacklog()
+        && (!leader.isBelowMinIsr() || leader.hasIsrMemberBelow(getBacklogEndOffset()));
+  }
+
+  private long getBacklogEndOffset() {
+    return Math.min(backlogEndOffset, getLog().getEndOffset());
   }
 
   void recordBacklogEnd(long endOffset) {

@@ -90,11 +90,12 @@ public final class Replicas {
         .toList();
   }
 
-  /** Whether a led partition has an {@code acks=1} backlog, and the ISR that can commit it. */
-  public boolean hasCommittableBacklog() {
-    return replicas.values().stream()
-        .anyMatch(
-            replica -> replica.isLeader() && replica.hasBacklog() && !replica.isBelowMinIsr());
+  /**
+   * Whether a led partition has an {@code acks=1} backlog, and its ISR has yet to copy or commit
+   * it.
+   */
+  public boolean isReplicatingBacklog() {
+    return replicas.values().stream().anyMatch(PartitionReplica::isReplicatingBacklog);
   }
 
   public LocalBroker getBroker() {

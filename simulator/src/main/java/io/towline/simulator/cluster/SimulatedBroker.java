@@ -403,8 +403,8 @@ final class SimulatedBroker implements MetadataListener, Peers {
     }
 
     @Override
-    public boolean hasCommittableBacklog() {
-      return requireNonNull(plane).getReplicas().hasCommittableBacklog();
+    public boolean isReplicatingBacklog() {
+      return requireNonNull(plane).getReplicas().isReplicatingBacklog();
     }
 
     @Override

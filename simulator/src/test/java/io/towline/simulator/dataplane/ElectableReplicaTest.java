@@ -231,6 +231,26 @@ class ElectableReplicaTest {
   }
 
   @Test
+  void stoppingLeaderBelowTheMinimumIsrWaitsUntilTheOtherMemberHasItsBacklog() {
+    cluster.writeAndCommit("a");
+    cluster.setTopicConfig("min.insync.replicas", "3");
+    cluster.getBroker(3).isIsolated = true;
+    setIsr(1, 2);
+    cluster.getBroker(2).isIsolated = true;
+    assertThat(cluster.awaitError(leader.produce(1, Batches.createBatch("b"))))
+        .isEqualTo(ErrorCode.NONE);
+    var replicas = leader.getPlane().getReplicas();
+    assertThat(replicas.beginShutdown()).hasSize(1);
+    assertThat(replicas.isReplicatingBacklog()).isTrue();
+
+    cluster.getBroker(2).isIsolated = false;
+    cluster.runFor(ScriptedCluster.MAX_LAG_MS / 2);
+
+    assertThat(replicas.beginShutdown()).hasSize(1);
+    assertThat(replicas.isReplicatingBacklog()).isFalse();
+  }
+
+  @Test
   void stoppingLeaderReportsItsBacklogAndAddsNoneToIt() {
     cluster.writeAndCommit("a");
     assertThat(cluster.getBroker(2).getPlane().getReplicas().beginShutdown()).isEmpty();
