@@ -13,7 +13,7 @@ import java.util.function.Consumer;
  * @param isKafkajs whether the batch may be from kafkajs, which can lose records in any retry
  * @param isSarama whether the client is recognized as Sarama, which reuses no sequence within an
  *     epoch
- * @param reusedBatchOffset the stored batch that has this batch's sequence but other records
+ * @param comparison the result for the stored batch that has this batch's sequence
  */
 public record AppendRequest(
     int expectedLeaderEpoch,
@@ -23,7 +23,7 @@ public record AppendRequest(
     Consumer<ErrorCode> callback,
     boolean isKafkajs,
     boolean isSarama,
-    long reusedBatchOffset) {
+    ReusedSequences.Comparison comparison) {
   public AppendRequest(
       int expectedLeaderEpoch,
       boolean waitsForReplicas,
@@ -38,6 +38,6 @@ public record AppendRequest(
         callback,
         /* isKafkajs= */ false,
         /* isSarama= */ false,
-        ReusedSequences.NO_OFFSET);
+        ReusedSequences.Comparison.NONE);
   }
 }

@@ -239,9 +239,15 @@ final class ProducerStates {
     if (batch.producerEpoch() > entry.getEpoch()) {
       expectedSequence = 0;
     } else {
-      if (request.reusedBatchOffset() != ReusedSequences.NO_OFFSET
-          && request.reusedBatchOffset() == entry.findLastBatchOffset(batch)) {
-        return null;
+      long lastBatchOffset =
+          request.isKafkajs() ? entry.findLastBatchOffset(batch) : ReusedSequences.NO_OFFSET;
+      if (lastBatchOffset != ReusedSequences.NO_OFFSET) {
+        if (lastBatchOffset != request.comparison().offset()) {
+          throw new ReusedSequences.StaleComparisonException();
+        }
+        if (request.comparison().hasNewRecords()) {
+          return null;
+        }
       }
       expectedSequence = entry.getNextSequence();
       AppendResult duplicate = findRetriedBatch(entry, batch);

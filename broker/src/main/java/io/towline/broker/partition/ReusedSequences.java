@@ -16,6 +16,20 @@ public final class ReusedSequences {
   /** The offset that stands for no batch. */
   public static final long NO_OFFSET = -1;
 
+  /** The result of {@link #hasNewRecords} for the stored batch at {@code offset}. */
+  public record Comparison(long offset, boolean hasNewRecords) {
+    public static final Comparison NONE = new Comparison(NO_OFFSET, false);
+  }
+
+  /** Another batch with the same sequence was stored after the caller's {@link Comparison}. */
+  public static final class StaleComparisonException extends ApiException {
+    private static final long serialVersionUID = 1;
+
+    StaleComparisonException() {
+      super(ErrorCode.REQUEST_TIMED_OUT);
+    }
+  }
+
   private ReusedSequences() {}
 
   /** Returns the offset of the producer's last batch if {@code batch} starts at its sequence. */

@@ -210,7 +210,7 @@ public final class ProduceHandler {
       private @Nullable RecordBatch validBatch;
       private @Nullable ApiException validationFailure;
       private boolean usesLogAppendTime;
-      private long reusedBatchOffset = ReusedSequences.NO_OFFSET;
+      private ReusedSequences.Comparison comparison = ReusedSequences.Comparison.NONE;
 
       Append(
           @Nullable Topic topic,
@@ -269,9 +269,9 @@ public final class ProduceHandler {
             .getDiskExecutor()
             .execute(() -> {
               try {
-                if (ReusedSequences.hasNewRecords(replica, offset, batch)) {
-                  reusedBatchOffset = offset;
-                }
+                comparison =
+                    new ReusedSequences.Comparison(
+                        offset, ReusedSequences.hasNewRecords(replica, offset, batch));
               } catch (ApiException e) {
                 executor.execute(() -> refuse(e));
                 return;
@@ -351,7 +351,11 @@ public final class ProduceHandler {
 
       private void append(
           PartitionReplica replica, RecordBatch batch, @Nullable VerificationGuard guard) {
-        setResult(replica.append(batch, createRequest(batch), guard));
+        try {
+          setResult(replica.append(batch, createRequest(batch), guard));
+        } catch (ReusedSequences.StaleComparisonException _) {
+          startOnceCompared();
+        }
       }
 
       /** A stored batch can fail validation when it is retried, by its age or a changed config. */
@@ -384,7 +388,7 @@ public final class ProduceHandler {
             error -> complete(error, batchRecordCount, batchBytes),
             producer.isKafkajs(),
             producer.isSarama(),
-            reusedBatchOffset);
+            comparison);
       }
 
       private void setResult(AppendResult result) {

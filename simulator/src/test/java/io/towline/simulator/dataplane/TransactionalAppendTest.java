@@ -98,6 +98,22 @@ class TransactionalAppendTest {
         .build(0, -1);
   }
 
+  @ParameterizedTest
+  @CsvSource({"other, unanswered other", "unanswered, unanswered"})
+  void comparesABatchOfKafkajsWithOneThatAwaitedVerification(String value, String expectedValues) {
+    leader.isClientKafkajs = true;
+    delayVerifications();
+    var unanswered = leader.produce(0, -1, createBatch(1, 0, 0, "unanswered"), 7);
+    var result = leader.produce(0, -1, createBatch(1, 0, 0, value), 7);
+    cluster.runFor(10);
+    verifications.remove().accept(ErrorCode.NONE);
+
+    assertThat(cluster.awaitError(unanswered)).isEqualTo(ErrorCode.NONE);
+    assertThat(cluster.awaitError(result)).isEqualTo(ErrorCode.NONE);
+    transactions.commitTransaction(1, 0);
+    assertThat(String.join(" ", transactions.readCommitted(0))).isEqualTo(expectedValues);
+  }
+
   @Test
   void repeatsTheVerificationForKafkajsWhileTheCoordinatorMoves() {
     leader.isClientKafkajs = true;
