@@ -19,11 +19,12 @@
 | An offset is inherited in a mixed cluster | A random fault run | Open; two windows explain it | [T-6](bug-T-6-inherited-offsets.md). The run was not repeated |
 | A librdkafka transaction stalls for minutes | Random fault runs | Not reproduced in one more run of 300 s, not refuted | An isolated coordinator with lagging metadata answered TxnOffsetCommit with COORDINATOR_LOAD_IN_PROGRESS without end, which clients retry on the same broker. That is fixed, but was not shown to be the cause |
 | A transactional librdkafka producer gets a fatal OUT_OF_ORDER_SEQUENCE_NUMBER | A random fault run | A likely cause is [T-39](bug-T-39-sequence-of-aborted-batch.md); the error itself did not recur | The client reuses a stored batch's sequence after an abort. With another record count, that gives this error |
-| librdkafka's transactions hang after broker restarts | Tests of clients | A bug of client 2.14 (librdkafka #5511 and #5456) | In a trace, the client removed its cached group coordinator when that broker left the metadata, and sent no request for 66 s. In a rolling restart, 1 of 18 producers hung on Towline and 5 of 9 on stock 4.4.0. It may also explain the stalls of the random runs. Expected to fail: `known-bugs/clients/run librdkafka-offsets-hang` |
+| librdkafka's transactions hang after broker restarts | Tests of clients | A bug of client 2.14 (librdkafka #5511 and #5456) | In a trace, the client removed its cached group coordinator when that broker left the metadata, and sent no request for 66 s. In a rolling restart, 1 of 18 producers hung on Towline and 5 of 9 on stock 4.4.0. It may also explain the stalls of the random runs. See [T-46](bug-T-46-librdkafka-offsets-hang.md) |
 | Static KIP-848 members get UNRELEASED_INSTANCE_ID | Tests of clients | Fixed in [T-41](bug-T-41-unreleased-instance.md) | The log of the member's predecessor shows its refused leave |
 | Groups stall for 30 to 70 s under repeated restarts | Tests of clients | One cause fixed in [T-40](bug-T-40-leave-behind-join.md) | See below |
 | An unclean election leaves a hanging transaction (W12) | Known limits | Reproduced, also on stock 4.4.0; no correct fix exists | The marker is among the records that the operator chose to lose. The coordinator keeps only an id's latest decision, so after a later transaction a lost commit and a lost abort leave the same state. Only the operator can decide. Expected to fail: `KnownUncleanElectionBugsTest` |
 | A cut-off broker names another former coordinator, which also gives a partition two owners | Review of T-7 | Fixed in [T-7](bug-T-7-deposed-coordinator-heartbeat.md) | `OutdatedLookupTest` |
+| A partition keeps refusing concurrent sends of kafkajs after request timeouts | An independent test of clients | Not examined | In one run with leader pauses and a request timeout of 700 ms, 4 of 6 producers got 1,420 to 5,730 sequence errors and lost nothing. On stock 4.4.0, all six lost records and got 46 to 75 errors |
 | 40 groups with costly patterns are assigned slowly | A check of T-38 | Slow, but no other client waits | With 3,000 topics on a loaded machine, they got their partitions after 34 to 50 s and lost no session. A short pattern took 2.1 s meanwhile, as on the idle broker |
 
 ## Stalls under repeated restarts
