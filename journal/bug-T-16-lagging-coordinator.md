@@ -19,5 +19,9 @@
   as in an outage, so they acknowledge the commit. Nor can they repair it later. A consumer of the old topic and one of the new topic send the same bytes, and
   nothing orders the commit against the deletion without synchronized clocks. Keeping the offset would make the first one's group skip records;
   deleting it makes the second one's group follow `auto.offset.reset`. Likewise, a known lag of three records may be a re-creation, and only the quorum can tell.
+- **Tried:** refusing requests while the query is unanswered. In unit tests, that closes the case, but it refuses every commit and fetch of a quorum outage
+  (`MetadataLagTest.asksTheQuorumAgainOnceItHasSentMetadata` fails), so it was left out.
+- **Not built:** the argument above covers only the coordinator. A Towline controller could refuse a deleted topic's name until every leader of `__consumer_offsets`
+  has applied the deletion. Snapshots have no deleted names, so after a failover one silent coordinator would block every creation. Stock controllers would keep the bug.
 - **Expected to fail:** `KnownMetadataLagBugsTest.refusesACommitWhileALiveQuorumIsUnreachableThroughEveryBroker` and
   `.servesDuringAnOutageThatBeganWithALagOfThreeRecords`.
