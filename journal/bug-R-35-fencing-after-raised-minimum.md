@@ -13,7 +13,7 @@
 - **Test:** `MinIsrChangeTest.stockBrokerLeadsBelowTheMinimumOnlyOnceItHasAppliedIt`, `.followerThatLeavesAStockLeaderJustAfterAFailoverStaysEligible`,
   `.eligibleStockBrokerIsElectedOnlyOnceItHasAppliedTheMinimum`, `.minimumOfAnotherTopicKeepsAStockLeadersFollowerEligible`
 - **Cost:** A stock broker's partition that falls below its minimum within a heartbeat interval of such a change or a controller failover has
-  no leader until that heartbeat. If a stock controller takes over in between, it elects at its next unfencing or periodic election.
+  no leader until that heartbeat. For a stock successor in that time, see [R-44](bug-R-44-deferred-election-at-handover.md).
 - **Rejected:** Keeping the fenced follower in the ISR until that heartbeat. If the leader then failed, a stock controller would wait for
   the follower, although the leader is eligible.
 - **Same kind:** A stock broker that is newly elected has the same gap, and the same rule covers it. Release 0.2.0 applies configs first.

@@ -7,3 +7,6 @@
 - **Test:** `ElectableReplicaTest.stoppingLeaderBelowTheMinimumIsrWaitsUntilTheOtherMemberHasItsBacklog`
 - **Cost:** Such a shutdown takes up to 5 s longer.
 - **Same kind:** A leader's removal already compares end offsets. For an ISR of one, see [R-31](bug-R-31-shutdown-elects-eligible-replica.md).
+- **Open:** A member that lags for over 5 s is still elected without those records. A shutdown must end, and the leader serves no follower
+  afterwards, so a longer wait only moves that limit. The alternative is to keep a partition offline beside live in-sync replicas, which would
+  stop `acks=all` clients after one planned stop; it is not built. Expected to fail: `KnownElectionBugsTest.shutdownElectsNoIsrMemberThatLacksABacklog`.

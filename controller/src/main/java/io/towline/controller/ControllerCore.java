@@ -168,6 +168,10 @@ public final class ControllerCore {
     return sessions;
   }
 
+  boolean hasDeferredElections(MetadataImage image) {
+    return elections.hasDeferredElections(image);
+  }
+
   ElectionRules getElectionRules() {
     return electionRules;
   }

@@ -46,7 +46,10 @@ import io.towline.raft.RaftNode;
 import io.towline.storage.MetaProperties;
 import java.security.SecureRandom;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +61,12 @@ import org.jspecify.annotations.Nullable;
 public final class ControllerServer implements AutoCloseable {
   private static final long HISTOGRAM_INTERVAL_MS = 10_000;
 
+  /** Exceeds two heartbeat intervals of a stock broker. */
+  private static final long DEFERRED_ELECTION_TIMEOUT_MS = 5_000;
+
+  private static final long DEFERRED_ELECTION_CHECK_INTERVAL_MS = 20;
+
+  private final Supplier<MetadataImage> imageSource;
   private final ControllerCore core;
   private final ControllerThread thread;
   private final Server server;
@@ -103,6 +112,7 @@ public final class ControllerServer implements AutoCloseable {
     thread = new ControllerThread(core.getEngine());
     queueTimeMs = core.getEngine().getStatistics().queueTimeMs.getIntervalHistogram();
     processingTimeMicros = thread.getProcessingTimeMicros().getIntervalHistogram();
+    imageSource = publisher::getImage;
     histogramTimeMs = MonotonicClock.getMs() - HISTOGRAM_INTERVAL_MS;
     exitDetector =
         config.get(ClusterSettings.FAST_FENCING)
@@ -200,6 +210,31 @@ public final class ControllerServer implements AutoCloseable {
         core.getSessions().getHeartbeatAgesMs(nowMs),
         core.getFailureDetector().getSuspicionCount(),
         core.getFailureDetector().getSuspicions());
+  }
+
+  /**
+   * Waits for the elections that need a broker's next heartbeat, which a stock successor would not
+   * run. Call it before the Raft node hands leadership over.
+   */
+  public void waitForDeferredElections() {
+    var completion = new CompletableFuture<Boolean>();
+    if (isActive) {
+      thread.execute(() -> checkDeferredElections(completion));
+      var _ =
+          completion
+              .completeOnTimeout(false, DEFERRED_ELECTION_TIMEOUT_MS, TimeUnit.MILLISECONDS)
+              .join();
+    }
+  }
+
+  private void checkDeferredElections(CompletableFuture<Boolean> completion) {
+    if (!core.hasDeferredElections(imageSource.get())) {
+      completion.complete(true);
+    } else if (!completion.isDone()) {
+      CompletableFuture.delayedExecutor(
+              DEFERRED_ELECTION_CHECK_INTERVAL_MS, TimeUnit.MILLISECONDS, thread)
+          .execute(() -> checkDeferredElections(completion));
+    }
   }
 
   /** Closes the listeners. Close the Raft node first, which needs them to hand leadership over. */

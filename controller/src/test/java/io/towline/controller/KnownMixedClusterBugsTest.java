@@ -92,6 +92,15 @@ class KnownMixedClusterBugsTest {
     assertThatThrownBy(() -> assertThat(configs).isEmpty()).isInstanceOf(AssertionError.class);
   }
 
+  // journal/bug-R-44-deferred-election-at-handover.md
+  @Test
+  void stockSuccessorOfACrashedControllerInheritsALeader() {
+    DeferredElectionTest.deferElectionOfBrokerOne(controller);
+    int leaderId = controller.getPartition("a").leader();
+
+    assertThatThrownBy(() -> assertThat(leaderId).isOne()).isInstanceOf(AssertionError.class);
+  }
+
   /** Only broker 1 has offset 1, which is above the high watermark. */
   private void scriptBacklogOfBrokerOne() {
     controller.brokerLogs.setLog(1, 0, 1, 0, 0);

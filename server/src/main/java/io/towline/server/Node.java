@@ -142,6 +142,9 @@ public final class Node implements AutoCloseable {
     if (broker != null) {
       broker.close();
     }
+    if (controller != null) {
+      controller.waitForDeferredElections();
+    }
     monitoring.close();
     raft.close();
     // The last replayed records decide the controller's unfinished requests.

@@ -141,6 +141,18 @@ public final class LeaderElections {
     }
   }
 
+  /**
+   * Returns whether an election waits for the heartbeat of a broker that is active in {@code
+   * image}.
+   */
+  public boolean hasDeferredElections(MetadataView image) {
+    return image.getBrokers().stream()
+        .filter(Broker::isActive)
+        .map(Broker::id)
+        .anyMatch(id ->
+            rules.getDeferredLeaderIds().contains(id) || rules.getSilentBrokerIds().contains(id));
+  }
+
   /** Elects for the leaderless partitions of a broker that has just been unfenced. */
   public void electAfterUnfencing(ChangeSet changes, int brokerId) {
     if (changes.getImage().countPartitions(PartitionCondition.LEADERLESS) == 0) {

@@ -93,6 +93,22 @@ class KnownElectionBugsTest {
     return controller.getPartition("a").leaderEpoch();
   }
 
+  // journal/bug-R-42-shutdown-below-minimum.md
+  @Test
+  void shutdownElectsNoIsrMemberThatLacksABacklog() {
+    ControllerFixture fixture = new ControllerFixture().startBrokers(1, 2, 3);
+    fixture.createTopic("a", 1, 2, 3);
+    fixture.call(
+        fixture
+            .beginHeartbeat(1)
+            .setWantShutDown(true)
+            .setOfflineLogDirs(List.of(fixture.getTopic("a").id()))
+            .build());
+    int leaderId = fixture.getPartition("a").leader();
+
+    assertThatThrownBy(() -> assertThat(leaderId).isNotIn(2, 3)).isInstanceOf(AssertionError.class);
+  }
+
   // journal/bug-R-31-shutdown-elects-eligible-replica.md
   @Test
   void stockSuccessorKeepsABacklog() {
