@@ -16,7 +16,8 @@
   the others were seen, so that replica left a full ISR and did not count. It cannot count afterwards: a leader that applied the change, committed
   without it and was then restored gives the same answers. So `BrokerExitDetector` now fences only after 100 ms, and once another broker has sent a
   heartbeat or every Towline broker has exited; it waits at most 1 s. The delay alone would be a race, since a process with a large heap
-  closes its sockets late (`BrokerExitDetectorTest.fencesNoBrokerUntilAllThatWereKilledTogetherHaveExited`).
+  closes its sockets late (`BrokerExitDetectorTest.fencesNoBrokerUntilAllThatWereKilledTogetherHaveExited`,
+  `LeaderlessPartitionTest.partitionReturnsAfterACrashAndARebootOfAllBrokersUnderARunningController`).
   Brokers that crash over 100 ms apart can still leave the ISR in turn, and are then no longer in sync.
 - **Cost:** A killed Towline broker's failover takes 100 to 120 ms longer, and up to 1 s if no other broker sends a heartbeat in that time,
   as with `towline.controller.suspicion.timeout.ms=0`. Directly after a controller failover, such an election waits for the new leader's first heartbeat.
