@@ -10,3 +10,6 @@
 - **Test:** `SafeToStopTest`, `ListenerProbeTest`
 - **Cost:** The command needs a route to one advertised listener of each other replica. It reads the metadata twice, and waits 3 s for a
   listener that does not respond. A proxy that itself requests a client certificate still counts as its broker.
+- **Open:** An independent check reproduced the wrong answer behind such a proxy. Without a certificate, the probe cannot tell it from a broker
+  with `ssl.client.auth=required`. A fix needs credentials for the brokers' listeners, and was not tried.
+  Expected to fail: `ListenerProbeTest.proxyThatRequestsACertificateIsNoListeningBroker`.

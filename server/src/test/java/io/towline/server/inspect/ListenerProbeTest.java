@@ -1,6 +1,7 @@
 package io.towline.server.inspect;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.metadata.Broker;
 import io.towline.network.SecurityProtocol;
@@ -14,6 +15,7 @@ import java.nio.file.Path;
 import java.security.KeyStore;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Executors;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
@@ -48,6 +50,20 @@ class ListenerProbeTest {
   void tlsServerCountsIfItRespondsOrRequestsACertificate(
       boolean isResponding, boolean needsCertificate, int expectedCount, @TempDir Path directory)
       throws Exception {
+    assertThat(probeTlsServer(isResponding, needsCertificate, directory)).hasSize(expectedCount);
+  }
+
+  // Expected to fail: journal/bug-R-40-safe-to-stop-during-restart.md
+  @Test
+  void proxyThatRequestsACertificateIsNoListeningBroker(@TempDir Path directory) throws Exception {
+    Set<Integer> brokerIds =
+        probeTlsServer(/* isResponding= */ false, /* needsCertificate= */ true, directory);
+
+    assertThatThrownBy(() -> assertThat(brokerIds).isEmpty()).isInstanceOf(AssertionError.class);
+  }
+
+  private static Set<Integer> probeTlsServer(
+      boolean isResponding, boolean needsCertificate, Path directory) throws Exception {
     InetAddress address = InetAddress.getLoopbackAddress();
     try (var executor = Executors.newVirtualThreadPerTaskExecutor();
         var server =
@@ -70,8 +86,7 @@ class ListenerProbeTest {
           new RegisteredEndpoint(
               "SSL", address.getHostAddress(), server.getLocalPort(), SecurityProtocol.SSL.id());
 
-      assertThat(ListenerProbe.listListeningIds(List.of(createBroker(List.of(endpoint)))))
-          .hasSize(expectedCount);
+      return ListenerProbe.listListeningIds(List.of(createBroker(List.of(endpoint))));
     }
   }
 
