@@ -9,7 +9,7 @@
   adopted its followers' start offsets instead would spread the local retention of stock and 0.2.0 followers.
 - **Third fix:** A later test found that a former leader with an uncommitted tail won the comparison with its lower start offset. If the latest
   log is not complete and a complete one starts later, two complete Towline replicas now decide alone. Stock replicas do not, since one power
-  loss can take a committed tail from both. With fewer than two, that tail may be committed, so keeping records comes before deleting them.
+  loss can take a committed tail from both. For fewer than two, see [R-47](bug-R-47-comparison-undoes-deletion.md).
 - **Test:** `LogComparisonTest.uncommittedTailOfAFormerLeaderDoesNotUndoADeletion`, `LogComparisonTest.higherStartOffsetWinsAmongEqualLogs`, `ElectableReplicaTest.deletionWaitsForAFencedReplicaThatIsEligible`,
   `.followerJoinsOnlyWithTheLeadersStartOffset`, `.deletionWaitsUntilTheStartOffsetIsDurable`
 - **Cost:** Below the minimum ISR, DeleteRecords gets REQUEST_TIMED_OUT, although the leader deletes the records. A follower's fetch waits for

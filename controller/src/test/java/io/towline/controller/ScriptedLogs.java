@@ -21,7 +21,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** Brokers that answer log comparisons. Each has the same log for all of its partitions. */
 public final class ScriptedLogs implements BrokerChannel {
-  private record ScriptedLog(long startOffset, long highWatermark, List<Integer> recordEpochs) {}
+  private record ScriptedLog(
+      long startOffset, long highWatermark, List<Integer> recordEpochs, int deletedEpoch) {}
 
   private final Map<Integer, ScriptedLog> logs = new HashMap<>();
   private final ArrayDeque<Runnable> pendingResponses = new ArrayDeque<>();
@@ -36,7 +37,12 @@ public final class ScriptedLogs implements BrokerChannel {
 
   /** Sets a log that has one record for each element of {@code recordEpochs}. */
   public void setLog(int brokerId, long startOffset, long highWatermark, Integer... recordEpochs) {
-    logs.put(brokerId, new ScriptedLog(startOffset, highWatermark, List.of(recordEpochs)));
+    logs.put(brokerId, new ScriptedLog(startOffset, highWatermark, List.of(recordEpochs), -1));
+  }
+
+  /** Sets a Towline broker's empty log, whose last deleted record had {@code deletedEpoch}. */
+  public void setEmptiedLog(int brokerId, long endOffset, int deletedEpoch) {
+    logs.put(brokerId, new ScriptedLog(endOffset, endOffset, List.of(), deletedEpoch));
   }
 
   public void setLacksSegments(int brokerId) {
@@ -96,12 +102,16 @@ public final class ScriptedLogs implements BrokerChannel {
       ScriptedLog log, FetchRequest.Partition position, boolean lacksSegments) {
     var result = new FetchResponseBuilder.Partition().setPartitionIndex(position.partition());
     int queryEpoch = position.lastFetchedEpoch();
-    if (isStock && log.recordEpochs.stream().allMatch(epoch -> epoch < queryEpoch)) {
+    if (isStock
+        && log.deletedEpoch < 0
+        && log.recordEpochs.stream().allMatch(epoch -> epoch < queryEpoch)) {
       return result.setErrorCode(ErrorCode.OFFSET_OUT_OF_RANGE.code()).build();
     }
     List<Integer> prefix = log.recordEpochs.stream().filter(epoch -> epoch <= queryEpoch).toList();
     int lastEpoch =
-        log.recordEpochs.isEmpty() ? -1 : prefix.isEmpty() ? queryEpoch : prefix.getLast();
+        log.recordEpochs.isEmpty()
+            ? Math.min(queryEpoch, log.deletedEpoch)
+            : prefix.isEmpty() ? queryEpoch : prefix.getLast();
     return result
         .setLogStartOffset(
             lacksSegments ? FetchResponse.MISSING_SEGMENTS_START_OFFSET : log.startOffset)

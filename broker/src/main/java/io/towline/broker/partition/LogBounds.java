@@ -9,6 +9,7 @@ import io.towline.storage.EpochCache;
 import io.towline.storage.log.LogOrigin;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.segment.Segment;
+import io.towline.storage.wal.Revision;
 import java.util.List;
 import java.util.Optional;
 
@@ -89,10 +90,14 @@ final class LogBounds {
   static ReadBounds computeWholeLogBounds(ReplicaLog replicaLog, FetchRequest.Partition position) {
     PartitionLog log = replicaLog.get();
     if (position.lastFetchedEpoch() >= 0) {
+      Revision extent = log.getRevision();
+      int epoch = position.lastFetchedEpoch();
+      var atLogEnd =
+          new EpochCache.EpochEnd(Math.min(epoch, extent.lastEpoch()), extent.endOffset());
       EpochCache.EpochEnd end =
-          log.getEpochs()
-              .findEnd(position.lastFetchedEpoch(), log.getEndOffset())
-              .orElse(new EpochCache.EpochEnd(EpochCache.NO_EPOCH, log.getEndOffset()));
+          extent.startOffset() == extent.endOffset()
+              ? atLogEnd
+              : log.getEpochs().findEnd(epoch, extent.endOffset()).orElse(atLogEnd);
       if (isDiverged(position, end)) {
         ReadBounds bounds = createDivergence(replicaLog, PartitionReplica.ANY_EPOCH, end);
         return log.getOrigin() == LogOrigin.MISSING_SEGMENTS

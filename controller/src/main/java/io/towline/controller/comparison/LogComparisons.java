@@ -169,10 +169,11 @@ public final class LogComparisons {
     } else if (probes.stream().noneMatch(LogProbe::needsAnswer)) {
       nextWarningMs = changes.getMonotonicMs() + WARNING_INTERVAL_MS;
       LOG.warn(
-          "{}-{} has no leader: the logs of brokers {} diverge and end at {}, and more than one may hold acknowledged records. See docs/controller.md#log-comparison",
+          "{}-{} has no leader: the logs of brokers {} start at {} and end at {}. Each choice may lose acknowledged records or restore deleted ones. See docs/controller.md#log-comparison",
           probes.getFirst().topicName,
           key.index(),
           Arrays.toString(partition.replicas()),
+          probes.stream().map(probe -> probe.startOffset).toList(),
           probes.stream().map(LogProbe::getEnd).toList());
     }
   }

@@ -45,6 +45,9 @@ final class LogProbe {
 
   long startOffset;
 
+  /** The epoch of the last record of an emptied log, if a Towline broker knows it. */
+  int deletedEpoch = NO_EPOCH;
+
   /** An upper bound of the last leader epoch in which the replica was in the ISR. */
   int lastIsrEpoch = Integer.MAX_VALUE;
 

@@ -48,10 +48,8 @@ final class LogRanking {
    */
   int findLatestLog() {
     LogProbe latest = findLatestProbe(probes);
-    List<LogProbe> complete =
-        probes.stream().filter(probe -> isComplete(probe) && probe.isDurable).toList();
-    if (latest != null && hasDeletedRecords(latest, complete)) {
-      latest = findLatestProbe(complete);
+    if (latest != null) {
+      latest = replaceIfDeletionMissed(latest);
     }
     if (latest != null && latest.lacksSegments) {
       List<LogProbe> substitutes = listSubstitutes(latest);
@@ -63,16 +61,39 @@ final class LogRanking {
   }
 
   /**
-   * Returns whether {@code latest} may have missed a DeleteRecords, and {@code complete} includes a
-   * log with every committed record that can replace it.
+   * Returns {@code latest}, unless it may have missed a DeleteRecords. Then the replicas that
+   * stayed in the ISR longer decide, and the result is null if they may all have lost a committed
+   * record.
    */
-  private boolean hasDeletedRecords(LogProbe latest, List<LogProbe> complete) {
-    return !isComplete(latest)
-        && complete.size() >= MIN_COMPLETE_REPLICA_COUNT
-        && complete.stream()
-            .anyMatch(probe ->
-                probe.startOffset > latest.startOffset
-                    && probe.getEnd().endOffset() >= latest.getHighWatermark());
+  private @Nullable LogProbe replaceIfDeletionMissed(LogProbe latest) {
+    List<LogProbe> successors =
+        probes.stream().filter(probe -> getIsrRank(probe) > getIsrRank(latest)).toList();
+    // A stock follower applies retention itself, and can lose a committed tail in a power loss.
+    List<LogProbe> durable = successors.stream().filter(probe -> probe.isDurable).toList();
+    if (durable.stream()
+        .noneMatch(probe ->
+            probe.startOffset > latest.startOffset
+                && probe.getEnd().endOffset() >= latest.getHighWatermark())) {
+      return latest;
+    }
+    boolean hasTail =
+        durable.stream().allMatch(probe -> probe.getHighWatermark() < latest.getEnd().endOffset());
+    if (!hasTail
+        || (successors.stream().anyMatch(this::isComplete)
+            && (isUnclean || durable.size() >= MIN_COMPLETE_REPLICA_COUNT))) {
+      LogProbe successor = findLatestProbe(successors);
+      return successor == null ? null : replaceIfDeletionMissed(successor);
+    }
+    // A log that lacks segments does not report its start offset.
+    return isUnclean || latest.lacksSegments ? latest : null;
+  }
+
+  /** Orders replicas by their departure from the ISR. An unknown one preceded the known ones. */
+  private int getIsrRank(LogProbe probe) {
+    if (isComplete(probe)) {
+      return Integer.MAX_VALUE;
+    }
+    return probe.lastIsrEpoch == Integer.MAX_VALUE ? LogProbe.NO_EPOCH : probe.lastIsrEpoch;
   }
 
   /** Returns the logs that have all their segments, and the committed records of {@code latest}. */
@@ -142,8 +163,8 @@ final class LogRanking {
   }
 
   /**
-   * Compares {@code log} with one whose deleted records reach beyond its high watermark. Those have
-   * no epoch, so {@code log} may have diverged from them.
+   * Compares {@code log} with one whose deleted records reach beyond its high watermark, so that
+   * {@code log} may have diverged from them.
    */
   private Verdict compareWithEmptiedLog(LogProbe log, LogProbe emptied) {
     long endOffset = emptied.getEnd().endOffset();
@@ -155,6 +176,21 @@ final class LogRanking {
     }
     if (isUncommitted(log, endOffset)) {
       return Verdict.LACKS_RECORDS;
+    }
+    if (log.getEnd().epoch() < emptied.deletedEpoch) {
+      return Verdict.LACKS_RECORDS;
+    }
+    if (emptied.deletedEpoch != LogProbe.NO_EPOCH) {
+      LogPosition prefixEnd =
+          log.getEnd().epoch() == emptied.deletedEpoch
+              ? log.getEnd()
+              : log.requestPrefixEnd(emptied.deletedEpoch);
+      if (prefixEnd == null) {
+        return Verdict.UNKNOWN;
+      }
+      if (prefixEnd.epoch() == emptied.deletedEpoch && prefixEnd.endOffset() >= endOffset) {
+        return Verdict.SUPERSEDES;
+      }
     }
     if (isComplete(log) && (isUnclean || !isComplete(emptied))) {
       return Verdict.SUPERSEDES;

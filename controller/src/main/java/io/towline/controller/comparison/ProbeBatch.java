@@ -112,8 +112,14 @@ final class ProbeBatch {
     if (error == ErrorCode.NONE && end.endOffset() >= 0) {
       probe.startOffset = result.logStartOffset();
       probe.lacksSegments = result.logStartOffset() == FetchResponse.MISSING_SEGMENTS_START_OFFSET;
+      // A stock broker can report an epoch in which it led without writing a record.
+      boolean isEmptied =
+          probe.isDurable && !probe.isEndKnown() && end.endOffset() == probe.startOffset;
+      if (isEmptied) {
+        probe.deletedEpoch = end.epoch();
+      }
       probe.recordEnd(
-          new LogPosition(end.endOffset(), end.epoch()),
+          new LogPosition(end.endOffset(), isEmptied ? LogProbe.NO_EPOCH : end.epoch()),
           Math.max(result.highWatermark(), result.logStartOffset()));
       answerCount++;
     } else if (error == ErrorCode.OFFSET_OUT_OF_RANGE && !probe.isEndKnown()) {

@@ -49,6 +49,61 @@ class KnownElectionBugsTest {
     assertThatThrownBy(() -> assertThat(leaderId).isEqualTo(2)).isInstanceOf(AssertionError.class);
   }
 
+  // journal/bug-R-46-emptied-log-waits.md
+  @Test
+  void comparisonWithAnEmptiedLogOfUnknownEpochNeedsNoOperator() {
+    ControllerFixture controller = createController(MetadataVersion.LATEST);
+    controller.killBrokers(2, 3, 1);
+    controller.restartBrokerCleanly(3);
+    assertThat(controller.getPartition("a").leader()).isEqualTo(3);
+    controller.killBrokers(3);
+    controller.brokerLogs.setLog(1, 0, 1, 0, 0, 0);
+    controller.brokerLogs.setLog(2, 0, 1, 0);
+    controller.brokerLogs.setLog(3, 2, 2);
+    controller.startBrokers(1, 2, 3);
+    int leaderId = controller.compareLogs("a");
+
+    assertThatThrownBy(() -> assertThat(leaderId).isNotEqualTo(Partition.NO_LEADER))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  // journal/bug-R-47-comparison-undoes-deletion.md
+  @Test
+  void comparisonKeepsADeletionOfStockReplicas() {
+    ControllerFixture controller = createController(MetadataVersion.LATEST);
+    controller.killBrokers(1, 3, 2);
+    controller.brokerLogs.setLog(1, 0, 3, 0, 0, 0, 0);
+    controller.brokerLogs.setLog(2, 2, 3, 0);
+    controller.brokerLogs.setLog(3, 2, 3, 0);
+    controller.startBrokers(1, 2, 3);
+    int leaderId = controller.compareLogs("a");
+    assertThat(leaderId).isPositive();
+
+    assertThatThrownBy(() -> assertThat(leaderId).isNotEqualTo(1))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  // journal/bug-R-47-comparison-undoes-deletion.md
+  @Test
+  void comparisonAfterAMissedDeletionNeedsNoOperator() {
+    ControllerFixture controller = createController(MetadataVersion.V4_0_IV3);
+    controller.killBrokers(1, 3, 2);
+    controller.startNewEpoch();
+    controller.brokerLogs.setLog(1, 0, 3, 0, 0, 0, 0);
+    controller.brokerLogs.setLog(2, 2, 3, 0);
+    controller.brokerLogs.setLog(3, 2, 3, 0);
+    for (int brokerId = 1; brokerId <= 3; brokerId++) {
+      controller.startBroker(
+          controller
+              .beginRegistration(brokerId)
+              .setIncarnationId(IncarnationIds.generate(new SplittableRandom(brokerId)))
+              .build());
+    }
+    int leaderId = controller.compareLogs("a");
+
+    assertThatThrownBy(() -> assertThat(leaderId).isIn(2, 3)).isInstanceOf(AssertionError.class);
+  }
+
   /** Returns the leader after all brokers have lost power and brokers 1 and 2 have restarted. */
   private static int compareTwoCompleteReplicas(boolean hasFailover) {
     ControllerFixture controller = createController(MetadataVersion.V4_0_IV3);

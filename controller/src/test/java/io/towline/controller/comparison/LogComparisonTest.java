@@ -298,6 +298,101 @@ class LogComparisonTest {
     assertThat(compareLogs()).isEqualTo(expectedLeaderId);
   }
 
+  /** Broker 1 is complete unless its disk was restored, and has three records. */
+  @ParameterizedTest
+  @CsvSource({"7, 7, 7, 1", "7, 9, 7, 1", "7, 7, 9, 3", "5, 9, 7, -1"})
+  void lastEpochOfAnEmptiedLogShowsWhetherALongerLogHasDiverged(
+      int prefixEpoch, int tailEpoch, int deletedEpoch, int expectedLeaderId) {
+    registerController(IncarnationIds.generate(new SplittableRandom(1)));
+    controller.killBrokers(2, 1, 3);
+    controller.startNewEpoch();
+    controller.brokerLogs.setEmptiedLog(3, 2, deletedEpoch);
+    startTowlineBrokers(3);
+    startBroker(1, 1, prefixEpoch, prefixEpoch, tailEpoch);
+    startBroker(2, 1, prefixEpoch);
+
+    assertThat(compareLogs()).isEqualTo(expectedLeaderId);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void twoReplicasThatLeftTheIsrLaterKeepADeletionIfALeaderMayCommitAlone(boolean hasElr) {
+    controller = createController(hasElr ? MetadataVersion.LATEST : MetadataVersion.V4_0_IV3);
+    controller.commitRecords(
+        new ConfigRecord(ConfigResource.TOPIC, "a", "min.insync.replicas", "1"));
+    crashAroundADeletion(/* hasFailover= */ false);
+
+    assertThat(compareLogs()).isEqualTo(2);
+  }
+
+  @Test
+  void successorThatMissedTheDeletionTooIsNotElected() {
+    controller = createController(MetadataVersion.V4_0_IV3);
+    controller.killBrokers(1, 3, 2);
+    controller.brokerLogs.setLog(1, 0, 3, 7, 7, 7, 7, 7);
+    controller.brokerLogs.setLog(3, 0, 3, 7, 7, 7, 7);
+    controller.brokerLogs.setLog(2, 2, 3, 7);
+    startTowlineBrokers(1, 2, 3);
+
+    assertThat(compareLogs()).isEqualTo(-1);
+  }
+
+  @Test
+  void waitsIfOneLogMissedADeletionAndTheOnlyCompleteOneMayHaveLostItsTail() {
+    controller = createController(MetadataVersion.V4_0_IV3);
+    crashAroundADeletion(/* hasFailover= */ true);
+    assertThat(compareLogs()).isEqualTo(-1);
+
+    assertThat(controller.electLeader(1, "a")).isEqualTo(ErrorCode.NONE);
+    assertThat(controller.getPartition("a").leader()).isEqualTo(2);
+  }
+
+  @Test
+  void emptiedLogWinsOverAnEquallyLongOneThatMissedTheDeletion() {
+    controller = createController(MetadataVersion.V4_0_IV3);
+    controller.killBrokers(1, 3, 2);
+    controller.startNewEpoch();
+    controller.brokerLogs.setLog(1, 0, 3, 7, 7, 7);
+    controller.brokerLogs.setEmptiedLog(2, 3, isStock ? 7 : LogProbe.NO_EPOCH);
+    controller.brokerLogs.setLog(3, 3, 3);
+    startTowlineBrokers(1, 2, 3);
+
+    assertThat(compareLogs()).isEqualTo(2);
+  }
+
+  @Test
+  void restoredLogWithAHigherStartOffsetDoesNotHideACommittedTail() {
+    controller = createController(MetadataVersion.V4_0_IV3);
+    // Brokers 1 and 2 commit offset 3 after broker 3 has left the ISR.
+    controller.killBrokers(3, 1, 2);
+    controller.brokerLogs.setLog(1, 0, 3, 7, 7, 7, 7);
+    controller.brokerLogs.setLog(2, 2, 3, 7);
+    controller.brokerLogs.setLog(3, 2, 3, 7);
+    startTowlineBrokers(1, 2, 3);
+
+    assertThat(compareLogs()).isNotIn(2, 3);
+  }
+
+  /** Broker 1 crashes with an uncommitted record, and the others after a DeleteRecords. */
+  private void crashAroundADeletion(boolean hasFailover) {
+    controller.killBrokers(1, 3, 2);
+    if (hasFailover) {
+      controller.startNewEpoch();
+    }
+    controller.brokerLogs.setLog(1, 0, 3, 7, 7, 7, 7);
+    controller.brokerLogs.setLog(2, 2, 3, 7);
+    controller.brokerLogs.setLog(3, 2, 3, 7);
+    startTowlineBrokers(1, 2, 3);
+  }
+
+  private void startTowlineBrokers(int... brokerIds) {
+    for (int brokerId : brokerIds) {
+      Uuid incarnationId = IncarnationIds.generate(new SplittableRandom(brokerId));
+      controller.startBroker(
+          controller.beginRegistration(brokerId).setIncarnationId(incarnationId).build());
+    }
+  }
+
   @Test
   void completeLogWithAStaleHighWatermarkWinsOverTheEmptyLogOfANewReplica() {
     controller.killBrokers(3, 2, 1);

@@ -6,10 +6,15 @@ import io.towline.broker.lifecycle.ControllerClock;
 import io.towline.broker.partition.PartitionReplica;
 import io.towline.metadata.MetadataImage;
 import io.towline.node.follower.MetadataUpdate;
+import io.towline.protocol.message.fetch.FetchRequest;
+import io.towline.protocol.message.fetch.FetchRequestBuilder;
+import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.metadata.RegisterBrokerRecordBuilder;
 import java.io.IOException;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RetentionTest {
   private final ScriptedCluster cluster = ScriptedCluster.createWithTopic(1);
@@ -53,6 +58,36 @@ class RetentionTest {
     cluster.getBroker(2).isDiskStalled = false;
     cluster.runFor(ScriptedCluster.EXCHANGE_MS);
     assertThat(leader.getLowWatermark()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void emptiedLogReportsItsLastEpochAfterRestarts(boolean losesPower) throws IOException {
+    cluster.electLeader(1, 1, 2, 3);
+    int epoch = cluster.getPartition().leaderEpoch();
+    cluster.writeAndCommit("b");
+    cluster.electLeader(1, 1, 2, 3);
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+    ScriptedBroker broker = cluster.getBroker(1);
+    broker.getReplica(0).deleteRecords(2);
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+    cluster.electLeader(-1, 1);
+    FetchRequest.Partition probe =
+        new FetchRequestBuilder.Partition()
+            .setLastFetchedEpoch(epoch + 1)
+            .setFetchOffset(Long.MAX_VALUE)
+            .build();
+
+    for (int count = 0; count < 3; count++) {
+      if (losesPower) {
+        broker.losePower();
+      } else {
+        broker.shutDown();
+      }
+      cluster.start(1);
+      assertThat(broker.getReplica(0).getLogBounds(probe).divergingEpoch())
+          .isEqualTo(new FetchResponse.DivergingEpoch(epoch, 2));
+    }
   }
 
   @Test

@@ -335,10 +335,7 @@ public sealed class Log implements Closeable permits PartitionLog {
 
   public final synchronized Revision getRevision() {
     return new Revision(
-        version,
-        segments.getStartOffset(),
-        segments.getEndOffset(),
-        segments.getEpochs().getEpochAt(segments.getEndOffset() - 1));
+        version, segments.getStartOffset(), segments.getEndOffset(), segments.getLastRecordEpoch());
   }
 
   private void recordRemoval(boolean isRestart) {

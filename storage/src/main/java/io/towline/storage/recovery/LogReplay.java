@@ -1,5 +1,6 @@
 package io.towline.storage.recovery;
 
+import io.towline.storage.EpochCache;
 import io.towline.storage.batch.Batches;
 import io.towline.storage.cache.FileCache;
 import io.towline.storage.log.CompactionProgress;
@@ -51,6 +52,7 @@ final class LogReplay {
   private long startOffset;
   private long keptEndOffset;
   private int keptEpoch;
+  private int deletedEpoch = EpochCache.NO_EPOCH;
   private final List<WalRegion> batches = new ArrayList<>();
 
   /** Why the log lacks durable records. */
@@ -157,6 +159,10 @@ final class LogReplay {
       log.restartAt(startOffset);
     }
     log.deletePrefix(startOffset);
+    synchronized (log) {
+      boolean isKnown = flushed != null && log.getStartOffset() == startOffset;
+      log.getSegments().setDeletedEpoch(isKnown ? deletedEpoch : EpochCache.NO_EPOCH);
+    }
     for (WalRegion region : startStates) {
       log.getStartState().restoreContent(region.readBytes(files));
     }
@@ -213,7 +219,7 @@ final class LogReplay {
   }
 
   private void foldChanges(FileCache files, Revision base) throws IOException {
-    startOffset = base.startOffset();
+    foldStart(base);
     keptEndOffset = base.endOffset();
     keptEpoch = base.lastEpoch();
     // Appends that bypassed the write-ahead log leave a gap in the versions. None of those after
@@ -231,8 +237,13 @@ final class LogReplay {
     }
   }
 
+  private void foldStart(Revision revision) {
+    startOffset = revision.startOffset();
+    deletedEpoch = startOffset == revision.endOffset() ? revision.lastEpoch() : EpochCache.NO_EPOCH;
+  }
+
   private void foldRemoval(FileCache files, Revision result, boolean isRestart) throws IOException {
-    startOffset = result.startOffset();
+    foldStart(result);
     if (isRestart) {
       keptEndOffset = startOffset;
       batches.clear();

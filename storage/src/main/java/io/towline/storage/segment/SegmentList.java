@@ -20,6 +20,9 @@ public final class SegmentList {
   volatile EpochCache epochs;
   long truncationCount;
 
+  /** The epoch of the record before the start offset, if it is known. */
+  private int deletedEpoch = EpochCache.NO_EPOCH;
+
   private long cachedBytes;
   private final AtomicLong replacementCount = new AtomicLong();
   private final Path directory;
@@ -48,6 +51,15 @@ public final class SegmentList {
 
   public EpochCache getEpochs() {
     return epochs;
+  }
+
+  /** Returns the epoch of the last record, which may have been deleted, if it is known. */
+  public int getLastRecordEpoch() {
+    return startOffset == endOffset ? deletedEpoch : epochs.getEpochAt(endOffset - 1);
+  }
+
+  public void setDeletedEpoch(int epoch) {
+    deletedEpoch = epoch;
   }
 
   public long getStartOffset() {
@@ -136,6 +148,7 @@ public final class SegmentList {
     startOffset = offset;
     endOffset = offset;
     epochs = EpochCache.EMPTY;
+    deletedEpoch = EpochCache.NO_EPOCH;
   }
 
   public void deletePrefix(long offset) {
@@ -146,6 +159,7 @@ public final class SegmentList {
       expired.add(releaseCache(segments.removeFirst()));
     }
     startOffset = offset;
+    deletedEpoch = epochs.getEpochAt(offset - 1);
     epochs = epochs.truncateFromStart(offset);
   }
 

@@ -274,7 +274,9 @@ record StockPartition(Disk disk, Path directory) {
         0,
         startOffset,
         Math.max(startOffset, last.getEndOffset()),
-        loader.getEpochs().getLastEpoch());
+        startOffset < last.getEndOffset()
+            ? loader.getEpochs().getLastEpoch()
+            : EpochCache.NO_EPOCH);
   }
 
   /** Deletes stock's indexes, producer snapshots and leader epochs, which would go stale. */

@@ -8,7 +8,8 @@ import io.towline.storage.EpochCache;
  * The extent of a log after a number of changes.
  *
  * @param version the number of changes
- * @param lastEpoch the epoch of the last record
+ * @param lastEpoch the epoch of the last record. An empty log has that of its last deleted record,
+ *     if it is known
  */
 public record Revision(long version, long startOffset, long endOffset, int lastEpoch) {
   public static final Revision INITIAL = new Revision(0, 0, 0, EpochCache.NO_EPOCH);
