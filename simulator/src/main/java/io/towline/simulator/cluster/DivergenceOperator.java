@@ -2,24 +2,44 @@ package io.towline.simulator.cluster;
 
 import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.PartitionReplica;
+import io.towline.metadata.Partition;
 import io.towline.metadata.PartitionCondition;
 import io.towline.metadata.PartitionEntry;
 import io.towline.protocol.message.topic.ElectLeadersRequest;
-import io.towline.protocol.record.RecordBatch;
 import io.towline.simulator.quorum.QuorumNode;
+import io.towline.storage.EpochCache;
 import io.towline.storage.log.PartitionLog;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
- * Runs the unclean election that a partition awaits if its logs diverge above every high watermark.
- * It leaves any other leaderless partition offline, and the checks of its records stay in force.
+ * Runs the unclean election that a partition awaits if either of two diverged tails may be
+ * committed. It leaves any other leaderless partition offline, and the checks of its records stay
+ * in force.
  */
 final class DivergenceOperator {
   private static final int INTERVAL_MS = 30_000;
+
+  /** The {@code epochs} are those that have a record. */
+  record LogSummary(EpochCache epochs, long highWatermark, long endOffset) {
+    private long findCommonEnd(LogSummary other) {
+      long offset = 0;
+      while (offset < Math.min(endOffset, other.endOffset)
+          && epochs.getEpochAt(offset) == other.epochs.getEpochAt(offset)) {
+        offset++;
+      }
+      return offset;
+    }
+
+    /** One disk may have lost records, so at most one complete log lacks a committed record. */
+    private boolean mayHaveCommitted(long offset, List<LogSummary> completeLogs) {
+      return offset < endOffset
+          && completeLogs.stream().filter(log -> findCommonEnd(log) <= offset).count() < 2;
+    }
+  }
 
   private DivergenceOperator() {}
 
@@ -35,7 +55,7 @@ final class DivergenceOperator {
                       .getHistory()
                       .getLatestImage()
                       .getPartitions(PartitionCondition.LEADERLESS)) {
-                if (controller != null && hasDivergedTails(cluster, entry)) {
+                if (controller != null && needsOperator(cluster, entry)) {
                   cluster.getScheduler().countEvent("unclean election between diverged logs");
                   var topic =
                       new ElectLeadersRequest.Topic(
@@ -48,41 +68,51 @@ final class DivergenceOperator {
             });
   }
 
-  private static boolean hasDivergedTails(SimulatedCluster cluster, PartitionEntry entry) {
-    var logs = new ArrayList<PartitionLog>();
-    long highWatermark = 0;
-    long endOffset = 0;
+  private static boolean needsOperator(SimulatedCluster cluster, PartitionEntry entry) {
+    var logs = new HashMap<Integer, LogSummary>();
     for (int brokerId : entry.partition().replicas()) {
       PartitionReplica replica =
           cluster.findReplica(brokerId, new PartitionId(entry.topic().id(), entry.index()));
       if (replica == null) {
         return false;
       }
-      logs.add(replica.getLog());
-      highWatermark = Math.max(highWatermark, replica.getLog().getHighWatermark());
-      endOffset = Math.max(endOffset, replica.getLog().getEndOffset());
+      PartitionLog log = replica.getLog();
+      logs.put(
+          brokerId,
+          new LogSummary(
+              log.getEpochs().truncateFromEnd(log.getEndOffset()),
+              log.getHighWatermark(),
+              log.getEndOffset()));
     }
-    for (long offset = highWatermark; offset < endOffset; offset++) {
-      var epochs = new HashSet<Integer>();
-      for (PartitionLog log : logs) {
-        if (offset >= log.getStartOffset() && offset < log.getEndOffset()) {
-          epochs.add(readEpoch(log, offset));
+    return isUndecidable(entry.partition(), logs);
+  }
+
+  /**
+   * Returns whether two of {@code logsByBrokerId} diverge, and neither the logs nor {@code
+   * partition} prove that one of the two tails is uncommitted. It shares no code with the
+   * controller's ranking, whose omissions it must detect.
+   */
+  static boolean isUndecidable(Partition partition, Map<Integer, LogSummary> logsByBrokerId) {
+    Collection<LogSummary> logs = logsByBrokerId.values();
+    // An eligible replica, or a log that ends in the last leader's epoch, has every commit.
+    if (partition.elr().length > 0
+        || logs.stream()
+            .anyMatch(log -> log.epochs.getLastEpoch() == partition.leaderEpoch() - 1)) {
+      return false;
+    }
+    long highWatermark = logs.stream().mapToLong(LogSummary::highWatermark).max().orElseThrow();
+    List<LogSummary> completeLogs =
+        Arrays.stream(partition.lastKnownElr()).mapToObj(logsByBrokerId::get).toList();
+    for (LogSummary first : logs) {
+      for (LogSummary second : logs) {
+        long offset = first.findCommonEnd(second);
+        if (offset >= highWatermark
+            && first.mayHaveCommitted(offset, completeLogs)
+            && second.mayHaveCommitted(offset, completeLogs)) {
+          return true;
         }
-      }
-      if (epochs.size() > 1) {
-        return true;
       }
     }
     return false;
-  }
-
-  private static int readEpoch(PartitionLog log, long offset) {
-    try {
-      return RecordBatch.split(log.read(offset, log.getEndOffset(), 1, true))
-          .getFirst()
-          .leaderEpoch();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 }
