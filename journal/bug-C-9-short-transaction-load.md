@@ -5,4 +5,5 @@
 - **Cause:** the load stopped with the last fault, however few transactions it had run.
 - **Fix:** the load continues until each transactional id has committed, aborted, and tried a commit after its fencing. A run that does not get there fails.
 - **Test:** that test, on those three cores.
+- **Regression:** the longer load could hide a hanging transaction ([C-10](bug-C-10-load-ends-hanging-transaction.md)).
 - **Cost:** none for the product. The faults, seeds and assertions are unchanged.

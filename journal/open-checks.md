@@ -7,7 +7,7 @@ The `leads-*.md` files have the verdicts on the other suspicions, and [changed-t
 | U-13 | A live quorum leader was replaced once at 1.2 million partitions | [Not reproduced](leads-quorum.md); it loses nothing |
 | C-2 | The "Nul character" failure, and one failure of `./build verify` on 2 cores | [No cause found](bug-C-2-nul-character.md) |
 
-The simulator's `DivergenceOperator` accepts R-8's wait also with intact disks. `RandomFaultTest` runs no transactions with stock brokers, because of T-36.
+`RandomFaultTest` runs no transactions with stock brokers, because of T-36.
 
 Leads of independent tests that are neither reproduced nor refuted:
 
@@ -18,4 +18,3 @@ Leads of independent tests that are neither reproduced nor refuted:
 - A newer Sarama may reuse sequence 0, which [T-44](bug-T-44-sarama-first-batch.md) would confirm without storing it.
 - The fillers of middle segments may cause the false divergence of D-36, and `lacksFirstSegment` writes none if the remaining records are only in the write-ahead log.
 - A held transaction request that is refused after a failed leadership confirmation may still take effect.
-- In a slow fault run, the extended load of [C-9](bug-C-9-short-transaction-load.md) could end a hanging transaction before the final check.

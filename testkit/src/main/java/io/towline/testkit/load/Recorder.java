@@ -122,11 +122,10 @@ public final class Recorder implements AutoCloseable {
 
   /** Stops the load and records the final reads. Every fault must have ended. */
   public void finishRecording() throws InterruptedException {
+    loadThreads.stopClients();
     try {
-      try {
-        transactionLoad.ifPresent(TransactionLoad::waitForEachCase);
-      } finally {
-        loadThreads.stopClients();
+      if (transactionLoad.isPresent()) {
+        transactionLoad.get().runRemainingCases(Waits.TIMEOUT);
       }
       quorumChanger.ifPresent(QuorumChanger::restoreVoters);
       int lastIndex =

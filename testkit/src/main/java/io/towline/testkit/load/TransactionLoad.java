@@ -36,6 +36,13 @@ final class TransactionLoad implements AutoCloseable {
   static final List<TopicPartition> PARTITIONS =
       TOPICS.stream().flatMap(topic -> listPartitions(topic, PARTITION_COUNT)).toList();
 
+  private record EndOffsets(
+      Map<TopicPartition, Long> stableOffsets, Map<TopicPartition, Long> highWatermarks) {
+    boolean isStable() {
+      return stableOffsets.equals(highWatermarks);
+    }
+  }
+
   private final Target target;
   private final HistoryWriter history;
   private final Admin admin;
@@ -46,6 +53,12 @@ final class TransactionLoad implements AutoCloseable {
     this.target = target;
     this.history = history;
     admin = target.createAdmin();
+    var transactionCount = new AtomicLong();
+    TRANSACTIONAL_IDS.forEach(
+        id -> producers.add(new TransactionalProducer(id, transactionCount, target, history)));
+    readers.add(new CommittedReader("tail", "", target, history));
+    String rack = Target.getRack(target.brokers().keySet().iterator().next());
+    readers.add(new CommittedReader("tail in " + rack, rack, target, history));
   }
 
   static void createTopics(Admin admin) throws ExecutionException, InterruptedException {
@@ -71,21 +84,25 @@ final class TransactionLoad implements AutoCloseable {
   }
 
   void startClients(ClientThreads threads) {
-    var transactionCount = new AtomicLong();
-    TRANSACTIONAL_IDS.forEach(
-        id -> producers.add(new TransactionalProducer(id, transactionCount, target, history)));
     producers.forEach(threads::startOwnedClient);
-    readers.add(new CommittedReader("tail", "", target, history));
-    String rack = Target.getRack(target.brokers().keySet().iterator().next());
-    readers.add(new CommittedReader("tail in " + rack, rack, target, history));
     readers.forEach(threads::startSharedClient);
   }
 
-  /** On a slow machine, the faults can end before a producer has run each case. */
-  void waitForEachCase() {
-    Waits.waitUntil(
-        "a commit, an abort and a fencing of each transactional id",
-        () -> producers.stream().allMatch(TransactionalProducer::hasRunEachCase));
+  /**
+   * Resumes the stopped clients if the faults have ended before each producer has run each case, as
+   * on a slow machine. A producer's next marker would end its hanging transaction, so the open
+   * transactions must first end by themselves within {@code endTimeout}.
+   */
+  void runRemainingCases(Duration endTimeout) throws InterruptedException {
+    if (hasRunEachCase() || !recordEndOffsets(endTimeout).isStable()) {
+      return;
+    }
+    try (var threads = new ClientThreads(history)) {
+      startClients(threads);
+      Waits.waitUntil(
+          "a commit, an abort and a fencing of each transactional id", this::hasRunEachCase);
+      threads.stopClients();
+    }
   }
 
   @Override
@@ -96,21 +113,7 @@ final class TransactionLoad implements AutoCloseable {
 
   /** Waits for the open transactions to time out, and reads the topics again from each rack. */
   void recordFinalState() {
-    long deadlineNanos = System.nanoTime() + Waits.TIMEOUT.toNanos();
-    Map<TopicPartition, Long> stableOffsets;
-    Map<TopicPartition, Long> endOffsets;
-    do {
-      Waits.sleep(INTERVAL);
-      stableOffsets = listOffsets(IsolationLevel.READ_COMMITTED);
-      endOffsets = listOffsets(IsolationLevel.READ_UNCOMMITTED);
-    } while (!stableOffsets.equals(endOffsets) && System.nanoTime() - deadlineNanos < 0);
-    for (var end : endOffsets.entrySet()) {
-      history.append(
-          new FinalOffsets(
-              end.getKey().toString(),
-              requireNonNull(stableOffsets.get(end.getKey())),
-              end.getValue()));
-    }
+    Map<TopicPartition, Long> stableOffsets = recordEndOffsets(Waits.TIMEOUT).stableOffsets();
     target.brokers().keySet().stream()
         .map(Target::getRack)
         .forEach(
@@ -120,6 +123,31 @@ final class TransactionLoad implements AutoCloseable {
     for (CommittedReader reader : readers) {
       reader.readUpTo(readEndOffsets);
     }
+  }
+
+  private boolean hasRunEachCase() {
+    return producers.stream().allMatch(TransactionalProducer::hasRunEachCase);
+  }
+
+  /** Records the offsets once no transaction is open, or after {@code timeout}. */
+  private EndOffsets recordEndOffsets(Duration timeout) {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    EndOffsets offsets;
+    do {
+      Waits.sleep(INTERVAL);
+      offsets =
+          new EndOffsets(
+              listOffsets(IsolationLevel.READ_COMMITTED),
+              listOffsets(IsolationLevel.READ_UNCOMMITTED));
+    } while (!offsets.isStable() && System.nanoTime() - deadlineNanos < 0);
+    for (var end : offsets.highWatermarks().entrySet()) {
+      history.append(
+          new FinalOffsets(
+              end.getKey().toString(),
+              requireNonNull(offsets.stableOffsets().get(end.getKey())),
+              end.getValue()));
+    }
+    return offsets;
   }
 
   private Map<TopicPartition, Long> listOffsets(IsolationLevel isolationLevel) {
