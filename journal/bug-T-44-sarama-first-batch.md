@@ -7,6 +7,6 @@
   has the maximum timestamp -1, or it passes for kafkajs.
 - **Regression:** the first fix recognized Sarama by leader epoch 0 in the batch header. A check with real clients showed that kafka-python sends 0 too, and reuses the
   sequence of a failed batch, so its next record was acknowledged and not stored (`RestartedSequenceTest.refusesAnotherFirstBatchOfKafkaPython`).
-- **Test:** `RestartedSequenceTest.confirmsTheRetryOfSaramaWithItsNewTimestamp`, `DelayedRequestTest.confirmsTheFirstRetryOfSaramaWithACustomClientId`.
+- **Test:** `RestartedSequenceTest.confirmsTheRetryOfSaramaWithItsNewTimestamp`, `DelayedRequestTest.confirmsTheFirstRetryOfSarama*`.
 - **Cost:** none.
 - **Of the same kind:** kafkajs also renews timestamps, and has [its own comparison](bug-T-37-kafkajs-reused-sequence.md).

@@ -1,6 +1,6 @@
 # Tests that changed since 0.2.0
 
-An independent review compared these tests and checkers with release 0.2.0, or with their first version, up to commit 135b606f.
+An independent review compared these tests and checkers with release 0.2.0, or with their first version, up to commit 097d3841.
 "As strict" allows for a behavior
 that the named fix changed on purpose and that a test now asserts. The review read the changes, and ran only the tests that it restored.
 
@@ -24,7 +24,7 @@ that the named fix changed on purpose and that a test now asserts. The review re
 | `RecordedState` | Let every leader sync before it answered a Fetch | Was weaker. Its author has limited that to an uncommitted addition of a voter: as strict |
 | `ScriptedReplica`, `ReplicaFactory` | Generation probes are answered only on request | As strict: `GenerationProbeTest` covers the other answers |
 | `ControllerDifferentialTest` | Asserts each intended difference (R-2, R-3, R-6, R-18, R-22, R-35, R-37, R-38), and only then deletes that topic; sends no SET with a null value (N-11) | As strict, except that a deferred election (R-35) is checked by its members, replicas and leader, not by its whole state |
-| `DivergenceOperator` | Elects uncleanly between diverged logs, also with intact disks (R-8) | **Weaker for availability,** which is that fix's open cost and has an expected-to-fail test. Every check of records stays in force |
+| `DivergenceOperator` | Elects uncleanly between diverged logs, also with intact disks (R-8) | Was weaker. **Narrowed** ([C-11](bug-C-11-operator-ends-needless-wait.md)) to the wait that is R-8's open cost and has an expected-to-fail test. Every check of records stays in force |
 | `PlantedBugTest` | The bug in the epoch floor is caught by a scripted history, not by random seeds | As strict for the checker. It no longer shows that `disk-loss` forms that history |
 | `PlantedClusterBugTest`, `RecoverySearchTest`, `PlantedTransactionBugTest` | Patches follow the code; a stall no longer counts as a catch | Stricter |
 | `CleanupCheck`, `NodeVersions`, `TopicChannel`, `RecoveryOperator` | Narrower exemptions | Stricter |
@@ -37,3 +37,23 @@ that the named fix changed on purpose and that a test now asserts. The review re
 | `RaftDriverTest`, `VoterChangeTest`, `ForgottenAcknowledgementTest` | Three bootstrap servers (Q-4, whose refusal has a test); no fixed leader id; more histories | As strict |
 | `ForwarderTest`, `StockConversionTest`, `StockToolsTest`, `TransactionTest`, `ReleasedDataTest` | A final refusal (U-7), the new repair instruction, a wait for stock's shell (C-1), more assertions | As strict |
 | `Known*BugsTest` | Cases of fixed bugs became ordinary tests | As strict. D-31, U-1 and T-15 keep a narrower open case |
+| `Recorder`, `TransactionLoad` | The load continued after the last fault (C-9) | Was weaker. **Restored** ([C-10](bug-C-10-load-ends-hanging-transaction.md)) |
+| `RestartedSequenceTest`, `ScriptedBroker` | The test declares its client as Sarama, so none covered the recognition of Sarama's default client id (T-44) | Was weaker. **Restored** in `DelayedRequestTest` |
+| `SimulatedBroker`, `SimulatedCoordinators`, `PlantedTransactionBugTest` | Follow a renamed method (R-42), a constructor and a changed line | As strict |
+| `DelayedRequestTest`, `KnownKafkaPythonBugsTest`, `ListenerProbeTest`, `StockLeaderEpochsTest`, `TombstoneReplicationTest` | Extracted methods, and more cases | As strict: the earlier cases keep their requests and assertions |
+| `LaggingCoordinatorTest`, `RecreatedTopicFixture` | A stock leader that registers during the lag; the first topics are created through the coordinators' broker | Stricter |
+| `BrokerExitDetectorTest` | Advances the same 100 ms in steps of 1 ms | As strict |
+| `KnownStorageBugsTest`, the case of D-31 | The key in the gap is deleted instead of overwritten | As strict: the former history must now pass, in `keepsNoStrayForAGapThatStockHasCompacted` |
+| `KnownCompatibilityBugsTest`, the case of M-31 | Moved to `StockLeaderEpochsTest` | Stricter: it must pass on a compacted topic, and the open case must fail on the uncommitted record |
+| `KnownElectionBugsTest`, the third case of R-21 | Removed: its fix delays the fencing that the case scripted | As strict: `BrokerExitDetectorTest` and `LeaderlessPartitionTest` require the right behavior |
+| `known-bugs/clients/kafkajs_commit.py` | Prints the word that `KnownBugsTest` requires | As strict |
+
+## Regression tests that were run without their fix
+
+| Commit | Test | Failure |
+|---|---|---|
+| 34f8b5dc (T-15) | `LaggingCoordinatorTest`, with a late leader | The transaction stays open |
+| 1d3ae4e8 (T-7) | `OutdatedLookupTest` | The lookup is never refused |
+| 1a34cbb3 (T-43) | `TransactionCoordinatorTest.abortsAtTheTimeoutAfterAStepOfOneClock` | An early abort in the four cases with a forward step |
+| 25f29b56 (T-44) | `RestartedSequenceTest.refusesAnotherFirstBatchOfKafkaPython` | The batch is not refused |
+| c5c7d2db (T-44) | `DelayedRequestTest.confirmsTheFirstRetryOfSaramaWithACustomClientId` | OUT_OF_ORDER_SEQUENCE_NUMBER |

@@ -370,7 +370,6 @@ class ReplicationTest {
     assertThat(answer).isEqualTo(new VoteResponse.Partition(0, (short) 0, -1, 1, false));
   }
 
-  /** Returns the leader of epoch 2, whose log has two records of epoch 1 and its own first. */
   @Test
   void haltsIfItsLeaderLacksTheEpochOfItsFirstSnapshot() {
     var follower =
@@ -388,6 +387,7 @@ class ReplicationTest {
         .hasMessageContaining("Cannot truncate committed records");
   }
 
+  /** Returns the leader of epoch 2, whose log has two records of epoch 1 and its own first. */
   private static ScriptedReplica startLeader(boolean isStrict) {
     ScriptedReplica replica = start(new ElectionState(1, -1, null), isStrict);
     replica.grantVotes(_ -> true);

@@ -236,8 +236,18 @@ class DelayedRequestTest {
   }
 
   @Test
+  void confirmsTheFirstRetryOfSaramaWithItsDefaultClientId() throws Exception {
+    assertFirstRetryOfSaramaIsConfirmed("sarama");
+  }
+
+  @Test
   void confirmsTheFirstRetryOfSaramaWithACustomClientId() throws Exception {
+    assertFirstRetryOfSaramaIsConfirmed("orders");
+  }
+
+  private void assertFirstRetryOfSaramaIsConfirmed(String clientId) throws Exception {
     connections.add(new WireConnection(cluster.getNode(BROKER_ID)));
+    connections.getLast().setClientId(clientId);
     long timestamp = System.currentTimeMillis();
     for (int attemptIndex = 0; attemptIndex < 2; attemptIndex++) {
       ByteBuffer batch =
