@@ -21,3 +21,4 @@ that base timestamp.
 then leave the same files. Towline aborts, since a reader can notice missing records but not aborted ones.
 `KnownStorageBugsTest.conversionKeepsACommitWhoseSegmentAndIndexesAreMissing`. Likewise, a `.txnindex` that was deleted with its segment but
 without the `.index` looks like a segment that had no abort.
+That transaction is then read as committed. Expected to fail: `KnownConversionBugsTest.keepsAnAbortWhoseSegmentAndTransactionIndexAreMissing`.

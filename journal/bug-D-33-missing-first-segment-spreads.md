@@ -13,3 +13,4 @@
 **Cost:** Deleting the oldest segments by hand no longer raises the earliest offset, and consumers skip the gap instead of getting OFFSET_OUT_OF_RANGE.
 
 **Of the same kind:** Stock's files show the former start only in their leader epochs, so the loss is missed if that file is gone too.
+Expected to fail: `KnownConversionBugsTest.detectsAMissingFirstSegmentWithoutTheEpochCheckpoint`.

@@ -7,3 +7,4 @@
 - **Test:** `ReplicaExpansionTest.storesNoKeyInAClusterOfStockBrokers`
 - **Cost:** None.
 - **Same kind:** With both kinds of broker the key is still stored, and that tool must then repeat it on a stock broker.
+  No fix has been tried: 0.2.0 reads the key there. Expected to fail: `ReplicaExpansionTest.storesNoClusterDefaultBesideAStockBroker`.

@@ -14,7 +14,8 @@ now also have expired by the controller's clock, which `ControllerClock` derives
 **Cost:** A follower keeps up to one more segment, and ignores its broker's own retention defaults. Files are removed at the next
 checkpoint, up to 60 s later. A slow controller clock delays retention.
 
-**Of the same kind:** A node that is both the active controller and the partition's leader has only one clock.
+**Of the same kind:** A node that is both the active controller and the partition's leader has only one clock. On real processes, with both 2 hours ahead and a
+retention of 1 hour, all replicas deleted 10 fresh records; with only the leader ahead they kept them. That is open, and no fix has been tried. Expected to fail: `KnownRetentionBugsTest`.
 
 **Found by the test of this fix:** A leader of release 0.2.0 does not announce the new start offset of an idle partition, so its follower kept
 the expired records. A follower now lists all its partitions every 5 s for a leader of another build, which then reports them

@@ -16,3 +16,4 @@
   A later test of clients showed the same loss after at most five batches, also on stock: a cached batch was confirmed by its sequences alone. The checksum now
   applies to a cached first batch too, except for kafkajs, whose retries have new timestamps. So do [Sarama's](bug-T-44-sarama-first-batch.md).
   Above sequence 0, a cached batch's sequences still define a retry.
+- **Expected to fail:** `KnownConversionBugsTest.refusesAnotherFirstBatchOfAProducerThatStockHasServed`, for the state without a checksum.

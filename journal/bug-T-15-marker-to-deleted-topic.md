@@ -14,6 +14,7 @@
 - **A stock leader without verification** (`transaction.partition.verification.enable=false`) asks nobody below `transaction.version` 2. So a coordinator
   sends such a marker only once its image is current (`BrokerClusterAccess.sendMarker`; `LaggingCoordinatorTest`). That costs a round trip to the controller, and
   those transactions do not end while the coordinator's metadata lags by over 1 s. Sparing clusters without a stock broker was wrong: the first one can register
-  during the same lag. A coordinator that reaches the quorum through no broker [assumes an outage](bug-T-16-lagging-coordinator.md), and sends the marker.
+  during the same lag. A coordinator that reaches the quorum through no broker [assumes an outage](bug-T-16-lagging-coordinator.md), and sends the marker
+  (expected to fail: `KnownMarkerBugsTest.commitsInTheRecreatedTopicUnderACoordinatorThatReachesNoOtherNode`).
 - **Open:** a stock coordinator with lagging metadata, expected to fail in `KnownMarkerBugsTest`. It chooses the marker's destination, as in an all-stock
   cluster. The new topic's leader gets no request from it, and its verification response is the same with and without the lag.

@@ -12,3 +12,4 @@
   timeout (`TransactionCoordinatorTest.abortsAtTheTimeoutAfterAStepOfOneClock`).
 - **Of the same kind:** a slow clock stored old commit times, which the next coordinator expired. A step of a day expired producers, whose
   retries were then stored again; their expiry now ignores forward steps too. A node that is both the active controller and the coordinator has only one clock.
+  That is open, and no fix has been tried. Expected to fail: `KnownClockBugsTest`.

@@ -14,4 +14,5 @@
   re-created before any Towline coordinator loaded it, cannot be told from a current one: the log and the image are the same as after a
   commit to the new topic, and the image has no creation time. Likewise, a stock coordinator that takes over between a deletion and its
   tombstones serves the offset. An all-stock cluster has both windows.
-- **Expected to fail:** `KnownCoordinatorBugsTest.dropsAnOffsetWithoutATopicIdWhoseTopicWasRecreatedBeforeTheLoad`.
+- **Expected to fail:** `KnownCoordinatorBugsTest.dropsAnOffsetWithoutATopicIdWhoseTopicWasRecreatedBeforeTheLoad` and
+  `KnownStockCoordinatorBugsTest.dropsAnOffsetWhoseTopicWasRecreatedBeforeTheStockCoordinatorLoadedIt`.

@@ -37,3 +37,4 @@
 - **Test:** `OutdatedLookupTest`.
 - **Cost:** in a quorum outage, a round trip for each lookup, and a disconnect instead of an answer if the coordinator cannot serve.
 - **Not covered:** a lookup of several keys, which only admin clients send; and a reachable former coordinator that denies the broker's principal Describe on that key.
+  No fix has been tried for the second. Expected to fail: `KnownProbeBugsTest`.

@@ -153,7 +153,7 @@ does not fix the timing: in the repeated run, one broker registered twice under 
 
 **A deposed partition leader reports an old end offset.** With a broker cut off from the controllers for 16 s, 48 of
 91,364 end offsets in the static cluster and 412 of 76,796 in the dynamic one lacked an acknowledged record. None came from a
-leader that showed the record later in the same epoch. The guarantees now name this limit. It is not fixed.
+leader that showed the record later in the same epoch. [Leadership confirmation](leadership-confirmation.md) has fixed it since.
 
 **Starved voters with TLS elect nobody.** At a load average near 80, on 16 shared cores, a JVM took 15 to 30 s to start. After a
 kill of all controllers, a starting broker reached its registration timeout of 60 s and exited, in two of three runs. With TLS,

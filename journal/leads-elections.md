@@ -23,5 +23,5 @@
 | A stock replica leads with a restored disk | W2 | Fixed earlier, after an unclean shutdown | [M-7](bug-M-7-restored-stock-broker.md) |
 | Elections lose `acks=1` records | W2 | Fixed for reassignments and a sole member's shutdown | [R-9](bug-R-9-acks-one-backlog.md), [R-31](bug-R-31-shutdown-elects-eligible-replica.md). After a failure, no other replica has them |
 | Partitions wait for an absent broker | W12 | Open in two cases | [R-21](bug-R-21-offline-after-power-loss.md), [R-8](bug-R-8-diverged-tail-wins.md) |
-| An unclean election leaves a hanging transaction | W12 | Not attempted | The operator has given up the log with the marker; `kafka-transactions.sh` aborts it |
+| An unclean election leaves a hanging transaction | W12 | [No correct fix exists](leads-coordinators.md) | The operator has given up the log with the marker; `kafka-transactions.sh` aborts it |
 | A retargeted reassignment of stock ends on the earlier target | M-15 | Real; no fix possible | [Two targets have equal metadata](bug-M-15-inherited-reassignment.md) |

@@ -143,7 +143,7 @@ a review found a loss that 05c2871 did not have. Remove voter 5, add voter 6, an
 volumes from before the removal, and 6 is absent: a leader without that commit is elected. 9bb9385 fixes this, and `RebootTest` has the script.
 
 **With volumes from between the removal and the addition, the commit is lost at all three commits.** No running voter knows of voter 6.
-Only a minority was restored, so this violates P6. It is documented and not fixed.
+Only a minority was restored, so this violates P6. [Q-6](bug-Q-6-restored-before-voter-change.md) has fixed it since.
 
 The runs on separate machines were not repeated for these fixes. At 9bb9385, on one machine:
 

@@ -1,6 +1,7 @@
 package io.towline.controller.partition;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.controller.ControllerFixture;
 import io.towline.metadata.ConfigResource;
@@ -83,6 +84,15 @@ class ReplicaExpansionTest {
     stockCluster.reassignPartition(TOPIC, 1, 3);
 
     assertThat(BrokerConfigs.listFixedReplicationTopics(stockCluster.getImage())).isEmpty();
+  }
+
+  // Expected to fail: journal/bug-M-19-towline-key-breaks-tool.md
+  @Test
+  void storesNoClusterDefaultBesideAStockBroker() {
+    reassignPartition(TOPIC, 2);
+    var topicNames = BrokerConfigs.listFixedReplicationTopics(controller.getImage());
+
+    assertThatThrownBy(() -> assertThat(topicNames).isEmpty()).isInstanceOf(AssertionError.class);
   }
 
   @Test

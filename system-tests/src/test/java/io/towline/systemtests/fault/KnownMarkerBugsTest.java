@@ -29,4 +29,20 @@ class KnownMarkerBugsTest {
       assertThatThrownBy(() -> assertThat(isOpen).isFalse()).isInstanceOf(AssertionError.class);
     }
   }
+
+  // journal/bug-T-15-marker-to-deleted-topic.md
+  @Test
+  void commitsInTheRecreatedTopicUnderACoordinatorThatReachesNoOtherNode() throws Exception {
+    try (var topic =
+        new RecreatedTopicFixture(directory, Distribution.TOWLINE, Distribution.STOCK_4_4, false)) {
+      topic.recreateOnOtherBroker();
+      topic.blockRelayedQueries();
+      topic.cluster.waitUntil("the record", () -> topic.writeRecord() == ErrorCode.NONE);
+      topic.commitTransaction();
+      topic.waitForMarkers();
+      boolean isOpen = topic.hasOpenTransaction();
+
+      assertThatThrownBy(() -> assertThat(isOpen).isFalse()).isInstanceOf(AssertionError.class);
+    }
+  }
 }

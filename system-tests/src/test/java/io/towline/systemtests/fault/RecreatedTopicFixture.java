@@ -79,6 +79,9 @@ final class RecreatedTopicFixture implements AutoCloseable {
             .setProperty("min.insync.replicas", "1")
             .setProperty("offsets.topic.num.partitions", "1")
             .setProperty("transaction.state.log.num.partitions", "1")
+            // Otherwise the coordinators' broker adds replicas at a random moment.
+            .setProperty("offsets.topic.replication.factor", "1")
+            .setProperty("transaction.state.log.replication.factor", "1")
             .setProperty("transaction.partition.verification.enable", String.valueOf(isVerifying))
             .setProperty("broker.session.timeout.ms", "120000")
             .format();
@@ -119,6 +122,12 @@ final class RecreatedTopicFixture implements AutoCloseable {
       connection.send(ApiVersionsRequest.DEFAULT, 0);
     }
     return new WireConnection(cluster.getNode(LEADER_ID));
+  }
+
+  /** Keeps the new topic's broker from relaying the coordinators' queries of the quorum. */
+  void blockRelayedQueries() {
+    var link = new ProxyNetwork.Link(cluster.getNode(LEADER_ID), cluster.getNode(COORDINATOR_ID));
+    network.addImpairment(new ProxyNetwork.Impairment(Set.of(link), Optional.empty()));
   }
 
   void reconnectCoordinator() {

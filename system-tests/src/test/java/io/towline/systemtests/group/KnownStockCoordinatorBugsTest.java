@@ -8,15 +8,19 @@ import io.towline.coordinator.transaction.TransactionCoordinator;
 import io.towline.testkit.Cluster;
 import io.towline.testkit.ClusterBuilder;
 import io.towline.testkit.Distribution;
+import io.towline.testkit.Waits;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -80,6 +84,41 @@ class KnownStockCoordinatorBugsTest {
 
       assertThatThrownBy(() -> assertThat(values).containsExactly("committed"))
           .isInstanceOf(AssertionError.class);
+    }
+  }
+
+  // journal/bug-T-6-inherited-offsets.md
+  @Test
+  void dropsAnOffsetWhoseTopicWasRecreatedBeforeTheStockCoordinatorLoadedIt() throws Exception {
+    try (Cluster cluster =
+        new ClusterBuilder(directory)
+            .addControllers(1, Distribution.TOWLINE)
+            .addBrokers(2, Distribution.TOWLINE)
+            .setProperty("min.insync.replicas", "1")
+            .setProperty("offsets.topic.num.partitions", "1")
+            .setProperty("offsets.topic.replication.factor", "1")
+            .start()) {
+      Admin admin = cluster.getAdmin();
+      var topic = new NewTopic(NAME, Map.of(0, List.of(LEADER_ID)));
+      var offsetsTopic = new NewTopic(GroupCoordinator.TOPIC, Map.of(0, List.of(STOCK_BROKER_ID)));
+      admin.createTopics(List.of(topic, offsetsTopic)).all().get();
+      var offsets = Map.of(new TopicPartition(NAME, 0), new OffsetAndMetadata(7));
+      Waits.retryUntilSuccess(
+          "the commit",
+          () -> {
+            admin.alterConsumerGroupOffsets(NAME, offsets).all().get();
+            return true;
+          });
+      cluster.getNode(STOCK_BROKER_ID).terminate();
+      admin.deleteTopics(List.of(NAME)).all().get();
+      admin.createTopics(List.of(topic)).all().get();
+      cluster.getNode(STOCK_BROKER_ID).start(Distribution.STOCK_4_4);
+      Map<TopicPartition, OffsetAndMetadata> inherited =
+          Waits.retryUntilSuccess(
+              "the group's offsets",
+              () -> admin.listConsumerGroupOffsets(NAME).partitionsToOffsetAndMetadata().get());
+
+      assertThatThrownBy(() -> assertThat(inherited).isEmpty()).isInstanceOf(AssertionError.class);
     }
   }
 }

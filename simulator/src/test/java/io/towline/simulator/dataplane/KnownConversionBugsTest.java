@@ -1,0 +1,91 @@
+package io.towline.simulator.dataplane;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.record.RecordBatchBuilder;
+import io.towline.storage.log.PartitionLog;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Open bugs. The final assertion of each test is the correct behavior, and is expected to fail. */
+class KnownConversionBugsTest {
+  private final ScriptedCluster cluster = ScriptedCluster.createWithTopic(1);
+  private final ScriptedBroker first = cluster.getBroker(1);
+  private final PartitionLog log = first.getReplica(0).getLog();
+
+  KnownConversionBugsTest() throws IOException {}
+
+  // journal/bug-D-29-gap-aborts-committed-transaction.md
+  @Test
+  void keepsAnAbortWhoseSegmentAndTransactionIndexAreMissing() throws IOException {
+    var transactions = new ScriptedTransactions(cluster);
+    transactions.writeRecord(1, 0, 0, "aborted");
+    log.roll();
+    transactions.abortTransaction(1, 0);
+    log.roll();
+    cluster.writeAndCommit("later");
+    StockFiles.stopAsStock(first);
+    deleteSegmentFiles(1, ".log", ".txnindex");
+    convertAndElect();
+    List<String> values = transactions.readCommitted(0);
+    assertThat(values).contains("later");
+
+    assertThatThrownBy(() -> assertThat(values).doesNotContain("aborted"))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  // journal/bug-D-33-missing-first-segment-spreads.md
+  @Test
+  void detectsAMissingFirstSegmentWithoutTheEpochCheckpoint() throws IOException {
+    cluster.writeAndCommit("lost");
+    log.roll();
+    cluster.writeAndCommit("later");
+    StockFiles.stopAsStock(first);
+    deleteSegmentFiles(0, ".log", ".index", ".timeindex");
+    first.disk.delete(log.getDirectory().resolve("leader-epoch-checkpoint"));
+    convertAndElect();
+    long startOffset = first.getReplica(0).getLog().getStartOffset();
+
+    assertThatThrownBy(() -> assertThat(startOffset).isZero()).isInstanceOf(AssertionError.class);
+  }
+
+  // journal/bug-T-1-reused-sequences.md
+  @Test
+  void refusesAnotherFirstBatchOfAProducerThatStockHasServed() throws IOException {
+    cluster.writeAndCommit(createFirstBatch("old"));
+    assertThat(cluster.awaitError(first.produce(-1, createFirstBatch("new"))))
+        .isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
+    StockFiles.stopAsStock(first);
+    convertAndElect();
+    ErrorCode error = cluster.awaitError(first.produce(-1, createFirstBatch("new")));
+    assertThat(first.readLog()).containsExactly("old");
+
+    assertThatThrownBy(() -> assertThat(error).isNotEqualTo(ErrorCode.NONE))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  private void deleteSegmentFiles(long baseOffset, String... suffixes) throws IOException {
+    for (String suffix : suffixes) {
+      first.disk.delete(StockFiles.getPath(log.getDirectory(), baseOffset, suffix));
+    }
+  }
+
+  private void convertAndElect() throws IOException {
+    StockFiles.convertDirectory(first);
+    cluster.start(1);
+    cluster.electLeader(1, 1);
+    cluster.electLeaderOnceInSync(1);
+  }
+
+  private static ByteBuffer createFirstBatch(String value) {
+    return new RecordBatchBuilder()
+        .setProducer(7, (short) 0, 0)
+        .append(Batches.TIMESTAMP, null, UTF_8.encode(value))
+        .build(0, -1);
+  }
+}

@@ -1,0 +1,44 @@
+package io.towline.simulator.quorum;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.towline.raft.core.io.QuorumReplica;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Open bugs. The final assertion of each test is the correct behavior, and is expected to fail. */
+class KnownSlowDiskBugsTest {
+  private static final int SEED_COUNT = 10;
+  private static final int TIMEOUT_MS = 30_000;
+
+  // journal/bug-Q-29-slow-disks-prevent-election.md
+  @Test
+  void commitsAfterAHandoverWithSyncsOf800Ms() {
+    assertThat(listStalledSeeds(200)).isEmpty();
+    List<Integer> stalledSeeds = listStalledSeeds(800);
+
+    assertThatThrownBy(() -> assertThat(stalledSeeds).isEmpty()).isInstanceOf(AssertionError.class);
+  }
+
+  private static List<Integer> listStalledSeeds(int syncMs) {
+    return IntStream.range(0, SEED_COUNT)
+        .filter(seed -> !commitsAfterHandover(seed, syncMs))
+        .boxed()
+        .toList();
+  }
+
+  private static boolean commitsAfterHandover(int seed, int syncMs) {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(3), seed);
+    quorum.waitForConvergence();
+    // The election state takes two syncs.
+    quorum.cluster.getNodes().forEach(node -> node.getMachine().setDiskLatencyUs(2000L * syncMs));
+    long commitOffset = quorum.getCommitOffset();
+
+    quorum.getLeader().getHost().submit(QuorumReplica::beginShutdown);
+    quorum.runFor(TIMEOUT_MS);
+
+    return quorum.getCommitOffset() > commitOffset;
+  }
+}
