@@ -6,8 +6,10 @@ import io.towline.storage.batch.AbortedTransactions;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.segment.FillerSegments;
 import io.towline.storage.store.LogStore;
+import io.towline.storage.store.StrayComparison;
 import io.towline.storage.store.StrayCopy;
 import io.towline.storage.wal.Revision;
+import java.util.Map;
 
 /**
  * The stray of a log that a follower has discarded because of its leader's compaction. It is
@@ -15,8 +17,7 @@ import io.towline.storage.wal.Revision;
  *
  * @param store holds the stray, also after the log has moved
  * @param leaderEpoch the epoch in which the discarded log was a prefix of the leader's
- * @param needsComparison whether the new copy has a gap that may hide a segment which stock has
- *     lost
+ * @param openOffsets the first offset of each open transaction, by producer id
  */
 record DiscardedLog(
     LogStore store,
@@ -24,21 +25,16 @@ record DiscardedLog(
     Revision end,
     EpochCache epochs,
     AbortedTransactions aborted,
-    int leaderEpoch,
-    boolean needsComparison) {
+    Map<Long, Long> openOffsets,
+    int leaderEpoch) {
   /** Returns whether the leader may have lost records of this log, which {@code batch} replaces. */
   boolean mayHaveOnlyCopy(RecordBatch batch, long previousEndOffset) {
     return previousEndOffset < end.endOffset() && FillerSegments.replacesLostRecords(batch);
   }
 
-  /** Returns the state once the new copy has {@code batch}. */
-  DiscardedLog recordBatch(RecordBatch batch, long previousEndOffset, boolean isLeaderStock) {
-    boolean isStockGap =
-        FillerSegments.isFiller(batch) || (isLeaderStock && batch.baseOffset() > previousEndOffset);
-    return isStockGap && previousEndOffset < end.endOffset()
-        ? new DiscardedLog(
-            store, stray, end, epochs, aborted, leaderEpoch, /* needsComparison= */ true)
-        : this;
+  /** Requires that {@code copy} has reached its leader's high watermark. */
+  void startComparison(PartitionLog copy) {
+    store.compareStray(new StrayComparison(stray, end.endOffset(), aborted, openOffsets, copy));
   }
 
   /** Returns whether the unfinished {@code copy} needs no stray of its own. */
@@ -52,7 +48,7 @@ record DiscardedLog(
   }
 
   /** Requires that {@code copy} has reached the end offset. */
-  boolean isRedundant(PartitionLog copy, int currentEpoch) {
+  boolean matchesHistory(PartitionLog copy, int currentEpoch) {
     return currentEpoch == leaderEpoch
         || copy.getEpochs().getEpochAt(end.endOffset() - 1) == end.lastEpoch();
   }

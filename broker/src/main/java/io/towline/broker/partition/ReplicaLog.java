@@ -17,15 +17,17 @@ import io.towline.storage.log.StateSnapshot;
 import io.towline.storage.log.TransactionOutcomes;
 import io.towline.storage.segment.FillerSegments;
 import io.towline.storage.store.LogStore;
-import io.towline.storage.store.StrayComparison;
 import io.towline.storage.store.StrayCopy;
 import io.towline.storage.wal.Revision;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,8 +52,10 @@ public final class ReplicaLog {
   private @Nullable TransactionRebuild rebuild;
   private @Nullable StrayCopy strayCopy;
   private @Nullable DiscardedState discarded;
-  private @Nullable DiscardedLog discardedLog;
   private boolean isWaitingForSpace;
+
+  /** More than one if a leader change has restarted a copy that had passed the earlier logs. */
+  private final List<DiscardedLog> discardedLogs = new ArrayList<>();
 
   private final LogCopy logCopy = new LogCopy();
 
@@ -140,9 +144,10 @@ public final class ReplicaLog {
   public void releaseStrays(boolean isRedundant) {
     replaceStrayCopy(null);
     if (isRedundant) {
-      removeDiscardedLog();
+      discardedLogs.forEach(former -> former.store().removeStray(former.stray()));
+      discardedLogs.clear();
     } else {
-      keepDiscardedLog();
+      keepDiscardedLogs(_ -> true);
     }
   }
 
@@ -180,8 +185,8 @@ public final class ReplicaLog {
     deletePrefix(
         source.log.getStartOffset(), source.encodeStateBefore(source.log.getStartOffset()));
     source.replaceStrayCopy(null);
-    discardedLog = source.discardedLog;
-    source.discardedLog = null;
+    discardedLogs.addAll(source.discardedLogs);
+    source.discardedLogs.clear();
     // The source keeps a state that matches its own end, in case a crash leaves it as the longer
     // copy.
     producers = source.producers;
@@ -347,11 +352,8 @@ public final class ReplicaLog {
         // The leader's log starts inside this batch.
         restartWithProducers(batch.baseOffset());
       }
-      if (discardedLog != null && discardedLog.mayHaveOnlyCopy(batch, log.getEndOffset())) {
-        keepDiscardedLog();
-      } else if (discardedLog != null) {
-        discardedLog =
-            discardedLog.recordBatch(batch, log.getEndOffset(), broker.isStockBroker(leaderId));
+      if (!discardedLogs.isEmpty()) {
+        keepDiscardedLogs(former -> former.mayHaveOnlyCopy(batch, log.getEndOffset()));
       }
       if (LogCopy.hasGap(log.getEndOffset(), batch)
           && !logCopy.allowsGap(log.getEndOffset(), leaderEpoch, response.highWatermark())) {
@@ -377,7 +379,9 @@ public final class ReplicaLog {
       log.setHighWatermark(highWatermark);
     }
     advanceStartOffset(Math.min(response.logStartOffset(), log.getHighWatermark()));
-    resolveDiscardedLog(leaderEpoch, log.getEndOffset() >= response.highWatermark());
+    if (!discardedLogs.isEmpty()) {
+      resolveDiscardedLogs(leaderEpoch, log.getEndOffset() >= response.highWatermark());
+    }
     if (strayCopy != null && !strayCopy.includesOffset(Long.MAX_VALUE)) {
       replaceStrayCopy(null);
     }
@@ -390,11 +394,10 @@ public final class ReplicaLog {
     if (FillerSegments.replacesLostRecords(batch) || !log.getPolicy().compacts()) {
       return saveCommittedRecords(log.getStartOffset(), "its leader has a gap");
     }
-    resolveDiscardedLog(leaderEpoch, /* isCopyComplete= */ false);
-    if (discardedLog != null && !discardedLog.includesCopy(log, leaderEpoch)) {
-      keepDiscardedLog();
-    }
-    if (discardedLog != null || !hasCommittedRecords(log.getStartOffset())) {
+    resolveDiscardedLogs(leaderEpoch, /* isCopyComplete= */ false);
+    keepDiscardedLogs(former -> !hasReachedEnd(former) && !former.includesCopy(log, leaderEpoch));
+    if (discardedLogs.stream().anyMatch(former -> former.includesCopy(log, leaderEpoch))
+        || !hasCommittedRecords(log.getStartOffset())) {
       return true;
     }
     boolean lacksSpace = strayCopy != null && strayCopy.lacksSpace();
@@ -414,15 +417,19 @@ public final class ReplicaLog {
     }
     isWaitingForSpace = false;
     if (copy.isTemporary()) {
-      discardedLog =
+      discardedLogs.add(
           new DiscardedLog(
               store,
               copy,
               log.getRevision(),
               log.getEpochs(),
               producers.getTransactions().getAborted(),
-              leaderEpoch,
-              /* needsComparison= */ false);
+              producers.getTransactions().listOpen().stream()
+                  .collect(
+                      Collectors.toMap(
+                          PartitionTransactions.Open::producerId,
+                          PartitionTransactions.Open::firstOffset)),
+              leaderEpoch));
       strayCopy = null;
     }
     return true;
@@ -436,34 +443,29 @@ public final class ReplicaLog {
     strayCopy = next;
   }
 
-  private void resolveDiscardedLog(int leaderEpoch, boolean isCopyComplete) {
-    if (discardedLog == null || log.getEndOffset() < discardedLog.end().endOffset()) {
-      return;
-    }
-    if (!discardedLog.isRedundant(log, leaderEpoch)) {
-      keepDiscardedLog();
-    } else if (!discardedLog.needsComparison()) {
-      removeDiscardedLog();
-    } else if (isCopyComplete) {
-      discardedLog
-          .store()
-          .compareStray(new StrayComparison(discardedLog.stray(), discardedLog.aborted(), log));
-      discardedLog = null;
+  /**
+   * No leader can tell its own compaction from a segment that stock lost before it, so only a
+   * comparison of the records removes a stray.
+   */
+  private void resolveDiscardedLogs(int leaderEpoch, boolean isCopyComplete) {
+    keepDiscardedLogs(former -> hasReachedEnd(former) && !former.matchesHistory(log, leaderEpoch));
+    if (isCopyComplete) {
+      discardedLogs.stream()
+          .filter(this::hasReachedEnd)
+          .forEach(former -> former.startComparison(log));
+      discardedLogs.removeIf(this::hasReachedEnd);
     }
   }
 
-  private void removeDiscardedLog() {
-    if (discardedLog != null) {
-      discardedLog.store().removeStray(discardedLog.stray());
-      discardedLog = null;
-    }
+  private boolean hasReachedEnd(DiscardedLog former) {
+    return log.getEndOffset() >= former.end().endOffset();
   }
 
-  private void keepDiscardedLog() {
-    if (discardedLog != null) {
-      discardedLog.store().keepStray(discardedLog.stray());
-      discardedLog = null;
-    }
+  private void keepDiscardedLogs(Predicate<DiscardedLog> filter) {
+    discardedLogs.stream()
+        .filter(filter)
+        .forEach(former -> former.store().keepStray(former.stray()));
+    discardedLogs.removeIf(filter);
   }
 
   /**
@@ -575,7 +577,7 @@ public final class ReplicaLog {
     if (!hasCommittedRecords(offset)) {
       return true;
     }
-    keepDiscardedLog();
+    keepDiscardedLogs(_ -> true);
     if (strayCopy == null || !strayCopy.includesOffset(offset) || strayCopy.isTemporary()) {
       replaceStrayCopy(store.copyToStray(log, offset, reason));
     }

@@ -385,6 +385,85 @@ class TombstoneReplicationTest {
     assertThat(listStrays()).hasSize(expectedStrayCount);
   }
 
+  @Test
+  void keepsADiscardedLogIfItsLeaderHasCompactedAGapInWhichStockLostARecord() throws IOException {
+    ScriptedBroker first = cluster.getBroker(1);
+    PartitionLog log = first.getReplica(0).getLog();
+    writeBatch("kept=1");
+    log.roll();
+    writeBatch("lost=1");
+    log.roll();
+    disconnectThird();
+    writeBatch("later=1");
+    writeBatch("later=2");
+    StockFiles.stopAsStock(first);
+    for (String suffix : List.of(".log", ".index", ".timeindex")) {
+      first.disk.delete(StockFiles.getPath(log.getDirectory(), 1, suffix));
+    }
+    first.disk.replace(
+        first.paths.getFirst().resolve("cleaner-offset-checkpoint"),
+        "0\n1\n%s 0 4\n".formatted(ScriptedCluster.TOPIC).getBytes(StandardCharsets.UTF_8));
+    StockFiles.convertDirectory(first);
+    cluster.start(1);
+    cluster.electLeader(1, 1, 2);
+    cluster.runFor(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
+    first.compactLog(Duration.ofDays(2));
+    third.isIsolated = false;
+    waitUntilInSync();
+
+    assertThat(readKeys(3)).containsExactly("kept", "later");
+    assertThat(listStrays()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsNoStrayForATransactionThatEndedDuringTheOutage(boolean isCommitted) throws IOException {
+    var transactions = new ScriptedTransactions(cluster);
+    writeBatch("k=1");
+    transactions.writeRecord(1, 0, 0, "k2");
+    disconnectThird();
+    if (isCommitted) {
+      transactions.commitTransaction(1, 0);
+    } else {
+      transactions.abortTransaction(1, 0);
+    }
+    writeBatch("later=1");
+    writeBatch("later=2");
+    cluster.getBroker(1).compactLog(Duration.ofDays(2));
+    third.isIsolated = false;
+    waitUntilInSync();
+
+    assertThat(readKeys(3)).filteredOn("k"::equals).hasSize(1);
+    assertThat(listStrays()).isEmpty();
+  }
+
+  @Test
+  void keepsNoStrayIfAnElectionRestartsACopyThatHasPassedTheDiscardedLog() throws IOException {
+    writeBatch("key=1");
+    disconnectThird();
+    writeBatch("other=1");
+    writeBatch("large=" + LARGE_VALUE);
+    writeBatch("gap=1");
+    writeBatch("gap=" + LARGE_VALUE);
+    writeBatch("other=2");
+    writeBatch("key=2");
+    cluster.runFor(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
+    cluster.getBroker(1).compactLog(Duration.ofDays(2));
+    cluster.getBroker(2).compactLog(Duration.ofDays(2));
+    throttleThird();
+    third.isIsolated = false;
+    for (int step = 0; step < 200 && !readKeys(3).contains("large"); step++) {
+      cluster.runFor(ScriptedCluster.FETCH_TIMEOUT_MS);
+    }
+    assertThat(readKeys(3)).containsExactly("large");
+    cluster.electLeader(2, 1, 2);
+    cluster.setTopicConfig("follower.replication.throttled.replicas", "");
+    waitUntilInSync();
+
+    assertThat(readKeys(3)).containsExactly("large", "gap", "other", "key");
+    assertThat(listStrays()).isEmpty();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void keepsNoStrayForAGapThatStockHasCompacted(boolean endsInGap) throws IOException {
@@ -442,15 +521,26 @@ class TombstoneReplicationTest {
     cluster.runFor(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
     third.isIsolated = true;
     cluster.electLeader(1, 1, 2);
+    writeBatch("deleted=2");
     writeBatch("deleted");
     writeBatch("later=1");
-    expireTombstones(1);
+    cluster.getBroker(1).compactLog(Duration.ofDays(2));
+    throttleThird();
+    third.isIsolated = false;
+    cluster.runFor(2 * ScriptedCluster.MAX_LAG_MS);
+  }
+
+  private void disconnectThird() {
+    cluster.runFor(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
+    third.isIsolated = true;
+    cluster.electLeader(1, 1, 2);
+  }
+
+  private void throttleThird() {
     cluster.setTopicConfig("follower.replication.throttled.replicas", "*");
     cluster.applyRecord(
         new ConfigRecord(
             ConfigResource.BROKER, "3", "follower.replication.throttled.rate", "1000"));
-    third.isIsolated = false;
-    cluster.runFor(2 * ScriptedCluster.MAX_LAG_MS);
   }
 
   private List<Path> listStrays() throws IOException {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.towline.protocol.MalformedInputException;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordCursor;
+import io.towline.protocol.record.TransactionMarker;
 import io.towline.storage.batch.AbortedTransactions;
 import io.towline.storage.batch.Boundary;
 import io.towline.storage.disk.Disk;
@@ -25,7 +26,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Checks that a new copy of a compacted log has or supersedes every value in the stray of the
- * former log. A gap in a log of stock does not show whether compaction or a lost segment left it.
+ * former log. A gap does not show whether compaction or a segment that stock lost has left it.
  */
 public final class StrayComparison {
   private static final Logger LOG = LoggerFactory.getLogger(StrayComparison.class);
@@ -36,14 +37,22 @@ public final class StrayComparison {
   /** Bounds the reads of both logs. Each shard of the keys must fit in the buffer. */
   private static final int MAX_SHARD_COUNT = 64;
 
+  /** Bounds the reads of a log whose compaction keeps replacing segments during them. */
+  private static final int MAX_SCAN_COUNT = 3;
+
   /** A key's last record in the stray, and whether the log has lost its effect. */
   private record LastRecord(long offset, boolean isMissing) {}
 
   private final StrayCopy stray;
+  private final long strayEndOffset;
   private final AbortedTransactions strayAborts;
+  private final Map<Long, Long> openOffsets;
   private final PartitionLog log;
-  private final TransactionOutcomes outcomes;
   private final long startOffset;
+  private final long truncationCount;
+
+  /** Those of {@code openOffsets} whose transactions were aborted after the stray's end. */
+  private final Map<Long, Long> abortedOffsets = new HashMap<>();
 
   /** By the key's bytes, or by the offset of a record without a key. */
   private final Map<Object, LastRecord> lastRecords = new HashMap<>();
@@ -51,13 +60,27 @@ public final class StrayComparison {
   private long keyBytes;
   private long validBytes;
 
-  /** Requires that {@code log} has reached its leader's high watermark. */
-  public StrayComparison(StrayCopy stray, AbortedTransactions strayAborts, PartitionLog log) {
+  /**
+   * Requires that {@code log} has reached its leader's high watermark.
+   *
+   * @param openOffsets the first offset of each transaction that is open in the stray, by producer
+   *     id
+   */
+  public StrayComparison(
+      StrayCopy stray,
+      long strayEndOffset,
+      AbortedTransactions strayAborts,
+      Map<Long, Long> openOffsets,
+      PartitionLog log) {
     this.stray = stray;
+    this.strayEndOffset = strayEndOffset;
     this.strayAborts = strayAborts;
+    this.openOffsets = openOffsets;
     this.log = log;
-    outcomes = log.getTransactionOutcomes();
-    startOffset = log.getStartOffset();
+    synchronized (log) {
+      startOffset = log.getStartOffset();
+      truncationCount = log.getSegments().getTruncationCount();
+    }
   }
 
   StrayCopy getStray() {
@@ -67,6 +90,7 @@ public final class StrayComparison {
   /** Returns false if the stray may have the only copy of a record, also after any failure. */
   boolean isRedundant(Disk disk, long bufferBytes, BooleanSupplier isStopping) {
     try {
+      findLaterAborts(isStopping);
       int shardCount = 1;
       for (int shardIndex = 0; shardIndex < shardCount; ) {
         if (shardCount > MAX_SHARD_COUNT || isStopping.getAsBoolean()) {
@@ -87,6 +111,28 @@ public final class StrayComparison {
     }
   }
 
+  private void findLaterAborts(BooleanSupplier isStopping) throws IOException {
+    var undecided = new HashMap<>(openOffsets);
+    var batches = new BatchCursor(log, strayEndOffset, log.getEndOffset());
+    while (!undecided.isEmpty() && !isStopping.getAsBoolean()) {
+      ByteBuffer bytes = batches.next();
+      if (bytes == null) {
+        return;
+      }
+      RecordBatch batch = RecordBatch.wrap(bytes);
+      Long firstOffset = batch.isControl() ? undecided.remove(batch.producerId()) : null;
+      TransactionMarker marker = TransactionMarker.parse(batch);
+      if (firstOffset != null && marker != null && !marker.isCommit()) {
+        abortedOffsets.put(batch.producerId(), firstOffset);
+      }
+    }
+  }
+
+  private boolean isAbortedInStray(RecordBatch batch) {
+    return strayAborts.contains(batch)
+        || batch.baseOffset() >= abortedOffsets.getOrDefault(batch.producerId(), Long.MAX_VALUE);
+  }
+
   /** Returns whether all keys of the shard were read within {@code bufferBytes}. */
   private boolean readStray(
       Disk disk, int shardIndex, int shardCount, long bufferBytes, BooleanSupplier isStopping)
@@ -102,7 +148,7 @@ public final class StrayComparison {
         new SegmentScanner(file, path, new Boundary(0, 0), file.getSize(), Log.SCAN_BYTES)
             .forEachValidBatch(batch -> {
               validBytes += batch.toBuffer().remaining();
-              if (keyBytes <= bufferBytes && !batch.isControl() && !strayAborts.contains(batch)) {
+              if (keyBytes <= bufferBytes && !batch.isControl() && !isAbortedInStray(batch)) {
                 addStrayBatch(batch, shardIndex, shardCount);
               }
             });
@@ -138,20 +184,42 @@ public final class StrayComparison {
   }
 
   private boolean hasLastRecords(BooleanSupplier isStopping) throws IOException {
-    var batches = new BatchCursor(log, startOffset, log.getEndOffset());
-    for (ByteBuffer bytes = batches.next(); bytes != null; bytes = batches.next()) {
-      if (isStopping.getAsBoolean()) {
-        return false;
+    for (int scanCount = 0; scanCount < MAX_SCAN_COUNT; scanCount++) {
+      long replacementCount = log.getSegments().getReplacementCount();
+      TransactionOutcomes outcomes = log.getTransactionOutcomes();
+      var batches = new BatchCursor(log, startOffset, log.getEndOffset());
+      for (ByteBuffer bytes = batches.next(); bytes != null; bytes = batches.next()) {
+        if (isStopping.getAsBoolean()) {
+          return false;
+        }
+        RecordBatch batch = RecordBatch.wrap(bytes);
+        if (!batch.isControl()) {
+          matchBatch(batch, outcomes);
+        }
       }
-      RecordBatch batch = RecordBatch.wrap(bytes);
-      if (!batch.isControl()) {
-        matchBatch(batch);
+      long retainedOffset = getRetainedOffset();
+      if (lastRecords.values().stream()
+          .noneMatch(last -> last.isMissing && last.offset >= retainedOffset)) {
+        return true;
+      }
+      // A compaction during the scan may have used records above the scanned offsets.
+      if (replacementCount == log.getSegments().getReplacementCount()) {
+        break;
       }
     }
-    return lastRecords.values().stream().noneMatch(LastRecord::isMissing);
+    return false;
   }
 
-  private void matchBatch(RecordBatch batch) {
+  /** Only retention and DeleteRecords raise the start offset without a truncation. */
+  private long getRetainedOffset() {
+    synchronized (log) {
+      return truncationCount == log.getSegments().getTruncationCount()
+          ? log.getStartOffset()
+          : startOffset;
+    }
+  }
+
+  private void matchBatch(RecordBatch batch, TransactionOutcomes outcomes) {
     boolean isCommitted =
         batch.endOffset() <= outcomes.lastStableOffset() && !outcomes.aborted().contains(batch);
     for (RecordCursor record = batch.openCursor(); record.next(); ) {
