@@ -57,3 +57,4 @@ that the named fix changed on purpose and that a test now asserts. The review re
 | 1a34cbb3 (T-43) | `TransactionCoordinatorTest.abortsAtTheTimeoutAfterAStepOfOneClock` | An early abort in the four cases with a forward step |
 | 25f29b56 (T-44) | `RestartedSequenceTest.refusesAnotherFirstBatchOfKafkaPython` | The batch is not refused |
 | c5c7d2db (T-44) | `DelayedRequestTest.confirmsTheFirstRetryOfSaramaWithACustomClientId` | OUT_OF_ORDER_SEQUENCE_NUMBER |
+| `LeaderElectionTest.waitsForTheOperatorWhenNoReplicaIsKnownToBeComplete` | Lets the unclean election wait 10 s for brokers that never answer (D-38) | As strict |

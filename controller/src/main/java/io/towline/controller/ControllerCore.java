@@ -115,7 +115,7 @@ public final class ControllerCore {
                 electionRules, failureDetector.getPartitions(), minIsrChanges, refusedExpansions),
             new AlterReassignmentsHandler(electionRules, automaticMinIsr),
             new ListReassignmentsHandler(),
-            new ElectLeadersHandler(electionRules),
+            new ElectLeadersHandler(electionRules, comparisons::awaitsAnswer),
             new AssignReplicasToDirsHandler(electionRules));
 
     engine.scheduleTask(

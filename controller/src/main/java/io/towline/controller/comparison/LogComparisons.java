@@ -98,6 +98,19 @@ public final class LogComparisons {
     return comparison.findLatestLog(elections.getCompleteReplicas(image, key, partition));
   }
 
+  /** Returns whether the choice between a leaderless partition's live logs needs another answer. */
+  public boolean awaitsAnswer(PartitionKey key, MetadataView image) {
+    Partition partition = image.getPartition(key.topicId(), key.index());
+    if (partition == null || partition.hasLeader()) {
+      return false;
+    }
+    PartitionComparison comparison = comparisons.computeIfAbsent(key, PartitionComparison::new);
+    // The ranking can request further answers.
+    findLatestLog(key, image);
+    List<LogProbe> probes = comparison.getProbes();
+    return probes.size() > 1 && probes.stream().anyMatch(LogProbe::needsAnswer);
+  }
+
   private void handleResponse(List<PartitionKey> completedKeys) {
     pendingKeys.addAll(completedKeys);
     submitTask();

@@ -62,11 +62,22 @@ final class PartitionComparison {
         : Partition.NO_LEADER;
   }
 
-  /** Returns the broker with the latest log among the electable ones, or -1 if not yet known. */
+  /**
+   * Returns the broker with the latest log among those that have answered, or -1 if not yet known.
+   * A complete replica that has not answered precedes an incomplete one that has.
+   */
   int findLatestLog(int[] completeIds) {
-    return probes.stream().allMatch(LogProbe::isEndKnown)
-        ? new LogRanking(probes, completeIds, /* isUnclean= */ true).findLatestLog()
-        : Partition.NO_LEADER;
+    List<LogProbe> answered = probes.stream().filter(LogProbe::isEndKnown).toList();
+    int brokerId = new LogRanking(answered, completeIds, /* isUnclean= */ true).findLatestLog();
+    if (brokerId == Partition.NO_LEADER
+        || answered.stream().anyMatch(probe -> BrokerIds.contains(completeIds, probe.brokerId))) {
+      return brokerId;
+    }
+    return probes.stream()
+        .mapToInt(probe -> probe.brokerId)
+        .filter(id -> BrokerIds.contains(completeIds, id))
+        .findFirst()
+        .orElse(brokerId);
   }
 
   private LogProbe getOrCreateProbe(MetadataView image, Partition partition, Broker broker) {

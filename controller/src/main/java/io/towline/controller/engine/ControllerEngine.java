@@ -39,6 +39,8 @@ public final class ControllerEngine {
 
   private static final int MAX_RECORDS_PER_POLL = 1_000;
 
+  private static final long STEP_DELAY_MS = 100;
+
   private record QueuedOperation(Operation operation, Consumer<ChangeSet> step, long arrivalMs) {}
 
   private final ReplicatedLog log;
@@ -53,6 +55,10 @@ public final class ControllerEngine {
   private final ArrayDeque<QueuedOperation> normalQueue = new ArrayDeque<>();
   private final ArrayDeque<QueuedOperation> completionQueue = new ArrayDeque<>();
   private final ArrayDeque<QueuedOperation> bulkQueue = new ArrayDeque<>();
+
+  /** Steps that enter their queue at their {@code arrivalMs}. */
+  private final ArrayDeque<QueuedOperation> delayedSteps = new ArrayDeque<>();
+
   private final DeposedWrites deposedWrites = new DeposedWrites();
   private final TaskSchedule schedule = new TaskSchedule();
   private final EngineStatistics statistics = new EngineStatistics();
@@ -130,6 +136,8 @@ public final class ControllerEngine {
       getQueue(priority).forEach(queued -> operations.add(queued.operation()));
       getQueue(priority).clear();
     }
+    delayedSteps.forEach(queued -> operations.add(queued.operation()));
+    delayedSteps.clear();
     deposedWrites.addEpoch(deposed, operations);
   }
 
@@ -198,7 +206,7 @@ public final class ControllerEngine {
     long nowMs = time.monotonicMs();
     lastPollMs = nowMs;
     getAdmission().updateWindows(nowMs);
-    long nextTaskMs = schedule.submitDueTasks(this, nowMs);
+    long nextTaskMs = Math.min(schedule.submitDueTasks(this, nowMs), queueDueSteps(nowMs));
     boolean hasSmallWork = executeSmallOperations(active, time);
     // Decided first, so that completions cannot take all the capacity from bulk operations.
     boolean admitsBulkBatch = !isQuorumBehind(active) && getAdmission().canAdmitBulkBatch();
@@ -219,6 +227,15 @@ public final class ControllerEngine {
             && !getAdmission().hasUnfetchedBulkBatch()
         ? Math.min(nextTaskMs, getIdleDeadlineMs(active))
         : nowMs + 1;
+  }
+
+  /** Returns when the next delayed step is due. */
+  private long queueDueSteps(long nowMs) {
+    while (!delayedSteps.isEmpty() && delayedSteps.element().arrivalMs() <= nowMs) {
+      QueuedOperation queued = delayedSteps.remove();
+      getQueue(queued.operation().getPriority()).add(queued);
+    }
+    return delayedSteps.isEmpty() ? Long.MAX_VALUE : delayedSteps.element().arrivalMs();
   }
 
   private AdmissionControl getAdmission() {
@@ -373,7 +390,10 @@ public final class ControllerEngine {
       }
     }
     Consumer<ChangeSet> nextStep = changes.getNextStep();
-    if (nextStep != null) {
+    if (nextStep != null && changes.isNextStepDelayed() && delayedSteps.size() < MAX_QUEUE_LENGTH) {
+      delayedSteps.add(
+          new QueuedOperation(operation, nextStep, time.monotonicMs() + STEP_DELAY_MS));
+    } else if (nextStep != null) {
       getQueue(changes.isCompletion() ? Priority.COMPLETION : operation.getPriority())
           .add(new QueuedOperation(operation, nextStep, time.monotonicMs()));
     } else if (changes.getRecordCount() > 0 || changes.needsConfirmation()) {

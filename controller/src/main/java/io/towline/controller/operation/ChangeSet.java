@@ -26,6 +26,7 @@ public final class ChangeSet {
   private final List<MetadataRecord> records = new ArrayList<>();
   private boolean isAtomic = true;
   private boolean isCompletion;
+  private boolean isNextStepDelayed;
   private boolean needsConfirmation = true;
   private @Nullable Consumer<ChangeSet> nextStep;
 
@@ -96,6 +97,16 @@ public final class ChangeSet {
   public void continueAsCompletion(Consumer<ChangeSet> step) {
     nextStep = step;
     isCompletion = true;
+  }
+
+  /** Like {@link #continueWith}, but after a short delay, for a step that polls. */
+  public void continueAfterDelay(Consumer<ChangeSet> step) {
+    nextStep = step;
+    isNextStepDelayed = true;
+  }
+
+  public boolean isNextStepDelayed() {
+    return isNextStepDelayed;
   }
 
   public boolean isCompletion() {

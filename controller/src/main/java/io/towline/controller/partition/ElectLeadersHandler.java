@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,14 +31,20 @@ public final class ElectLeadersHandler
   private static final byte PREFERRED_TYPE = 0;
   private static final byte UNCLEAN_TYPE = 1;
 
+  /** How long an unclean election waits for the logs of live replicas. */
+  private static final long LOG_ANSWER_TIMEOUT_MS = 10_000;
+
   /** A partition to elect for, and the list of the response that receives its result. */
   private record Target(
       String topicName, int index, List<ElectLeadersResponse.Partition> results) {}
 
   private final ElectionRules rules;
+  private final BiPredicate<PartitionKey, MetadataView> awaitsLogAnswer;
 
-  public ElectLeadersHandler(ElectionRules rules) {
+  public ElectLeadersHandler(
+      ElectionRules rules, BiPredicate<PartitionKey, MetadataView> awaitsLogAnswer) {
     this.rules = rules;
+    this.awaitsLogAnswer = awaitsLogAnswer;
   }
 
   @Override
@@ -84,28 +91,64 @@ public final class ElectLeadersHandler
             : request.topicPartitions();
     var targets = new ArrayList<Target>();
     ElectLeadersResponse response = beginResponse(selection, targets::add);
-    runStep(changes, targets.iterator(), election);
+    new ElectionPass(
+            targets,
+            election,
+            changes.getMonotonicMs() + LOG_ANSWER_TIMEOUT_MS,
+            /* isRetry= */ false)
+        .runStep(changes);
     return response;
   }
 
-  private void runStep(ChangeSet changes, Iterator<Target> targets, Election election) {
-    changes.allowSplit();
-    for (int count = 0;
-        count < LeaderElections.MAX_PARTITIONS_PER_STEP && targets.hasNext();
-        count++) {
-      Target target = targets.next();
-      try {
-        electLeader(
-            changes,
-            Lookups.requirePartition(changes.getImage(), target.topicName(), target.index()),
-            election);
-        addResult(target, ErrorCode.NONE, null);
-      } catch (ApiException e) {
-        addResult(target, e.error(), e.getMessage());
+  /** One pass over the targets. Those that await an answer about a log get another. */
+  private final class ElectionPass {
+    private final Iterator<Target> targets;
+    private final Election election;
+    private final long deadlineMs;
+    private final boolean isRetry;
+    private final List<Target> waitingTargets = new ArrayList<>();
+
+    ElectionPass(List<Target> targets, Election election, long deadlineMs, boolean isRetry) {
+      this.targets = targets.iterator();
+      this.election = election;
+      this.deadlineMs = deadlineMs;
+      this.isRetry = isRetry;
+    }
+
+    void runStep(ChangeSet changes) {
+      changes.allowSplit();
+      for (int count = 0;
+          count < LeaderElections.MAX_PARTITIONS_PER_STEP && targets.hasNext();
+          count++) {
+        Target target = targets.next();
+        try {
+          visitTarget(changes, target);
+        } catch (ApiException e) {
+          addResult(target, e.error(), e.getMessage());
+        }
+      }
+      if (targets.hasNext()) {
+        changes.continueWith(this::runStep);
+      } else if (!waitingTargets.isEmpty()) {
+        changes.continueAfterDelay(
+            new ElectionPass(waitingTargets, election, deadlineMs, /* isRetry= */ true)::runStep);
       }
     }
-    if (targets.hasNext()) {
-      changes.continueWith(nextChanges -> runStep(nextChanges, targets, election));
+
+    private void visitTarget(ChangeSet changes, Target target) {
+      MetadataView image = changes.getImage();
+      PartitionEntry entry = Lookups.requirePartition(image, target.topicName(), target.index());
+      if (election == Election.UNCLEAN
+          && changes.getMonotonicMs() < deadlineMs
+          && awaitsLogAnswer.test(new PartitionKey(entry.topic().id(), entry.index()), image)) {
+        waitingTargets.add(target);
+        return;
+      }
+      // The log comparison may have elected a leader during the wait.
+      if (!isRetry || !entry.partition().hasLeader()) {
+        electLeader(changes, entry, election);
+      }
+      addResult(target, ErrorCode.NONE, null);
     }
   }
 

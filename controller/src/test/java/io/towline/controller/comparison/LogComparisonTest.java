@@ -1,7 +1,6 @@
 package io.towline.controller.comparison;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.controller.ControllerFixture;
 import io.towline.metadata.ConfigResource;
@@ -15,6 +14,7 @@ import io.towline.protocol.Uuid;
 import io.towline.protocol.message.cluster.AssignReplicasToDirsRequest;
 import io.towline.protocol.message.cluster.ControllerRegistrationRequest;
 import io.towline.protocol.message.topic.ElectLeadersRequest;
+import io.towline.protocol.message.topic.ElectLeadersResponse;
 import io.towline.protocol.metadata.ConfigRecord;
 import io.towline.protocol.metadata.MetadataRecord;
 import io.towline.protocol.metadata.PartitionChangeRecordBuilder;
@@ -23,6 +23,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -445,18 +446,64 @@ class LogComparisonTest {
     assertThat(controller.getPartition("a").leader()).isEqualTo(3);
   }
 
-  // Expected to fail: journal/bug-D-38-unclean-election-before-answers.md
-  @Test
-  void uncleanElectionTakesNoShorterLogWhoseProbeIsUnanswered() {
+  @ParameterizedTest
+  @CsvSource({"1, 3", "3, 2"})
+  void uncleanElectionWaitsForTheAnswerOfEveryLiveReplica(int recordCount, int expectedLeaderId) {
     controller.killBrokers(2, 3, 1);
     startBroker(3, 1, 7, 7);
     assertThat(compareLogs()).isEqualTo(-1);
-    startBroker(2, 1, 7);
-    controller.call(new ElectLeadersRequest((byte) 1, null, 0));
-    int leaderId = controller.getPartition("a").leader();
+    startBroker(2, 1, Collections.nCopies(recordCount, 7).toArray(Integer[]::new));
+    var response = controller.submit(new ElectLeadersRequest((byte) 1, null, 0));
 
-    assertThatThrownBy(() -> assertThat(leaderId).isNotEqualTo(2))
-        .isInstanceOf(AssertionError.class);
+    assertThat(compareLogs()).isEqualTo(expectedLeaderId);
+    assertElected(response);
+  }
+
+  @Test
+  void uncleanElectionSucceedsIfTheComparisonElectsDuringItsWait() {
+    controller.killBrokers(2, 3, 1);
+    startBroker(1, 1, 7);
+    startBroker(3, 1, 7, 7);
+    var response = controller.submit(new ElectLeadersRequest((byte) 1, null, 0));
+
+    assertThat(compareLogs()).isEqualTo(3);
+    assertElected(response);
+  }
+
+  /** Brokers 1 and 3 are complete, and 1 is absent. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void uncleanElectionTakesTheCompleteReplicaIfOneNeverAnswers(int answeringId) {
+    controller.killBrokers(2, 3, 1);
+    controller.brokerLogs.setLog(answeringId, 0, 1, 7);
+    controller.startBrokers(2, 3);
+    assertThat(compareLogs()).isEqualTo(-1);
+    var response = controller.submit(new ElectLeadersRequest((byte) 1, null, 0));
+    controller.runFor(9_000, 2, 3);
+    assertThat(response).isNotDone();
+
+    controller.runFor(2_000, 2, 3);
+    assertThat(controller.getPartition("a").leader()).isEqualTo(3);
+    assertElected(response);
+  }
+
+  @Test
+  void waitingUncleanElectionEndsWithTheControllersTerm() {
+    controller.killBrokers(2, 3, 1);
+    controller.startBrokers(2, 3);
+    var response = controller.submit(new ElectLeadersRequest((byte) 1, null, 0));
+    controller.runUntilIdle();
+    controller.startNewEpoch();
+
+    assertThat(controller.awaitResponse(response).errorCode())
+        .isEqualTo(ErrorCode.NOT_CONTROLLER.code());
+  }
+
+  private void assertElected(CompletableFuture<ElectLeadersResponse> future) {
+    ElectLeadersResponse response = controller.awaitResponse(future);
+    assertThat(response.replicaElectionResults().getFirst().partitionResult())
+        .singleElement()
+        .matches(result -> result.errorCode() == ErrorCode.NONE.code());
   }
 
   @Test

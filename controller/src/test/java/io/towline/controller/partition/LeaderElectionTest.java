@@ -141,7 +141,17 @@ class LeaderElectionTest {
     controller.killBrokers(3, 1, 2);
     controller.startBrokers(1, 2, 3);
     assertThat(describePartition()).isEqualTo("leader=-1 isr=[] elr=[] last=[2] recovery=0");
-    assertThat(controller.electLeader(1, "a")).isEqualTo(ErrorCode.NONE);
+    var response = controller.submit(new ElectLeadersRequest((byte) 1, null, 0));
+    controller.runFor(11_000, 1, 2, 3);
+    assertThat(
+            controller
+                .awaitResponse(response)
+                .replicaElectionResults()
+                .getFirst()
+                .partitionResult()
+                .getFirst()
+                .errorCode())
+        .isZero();
     assertThat(describePartition()).isEqualTo("leader=2 isr=[2] elr=[] last=[] recovery=1");
   }
 
