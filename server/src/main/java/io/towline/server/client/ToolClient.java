@@ -5,10 +5,13 @@ import io.towline.config.NodeSettings;
 import io.towline.network.Client;
 import io.towline.network.Network;
 import io.towline.network.RequestSender;
+import io.towline.network.SecurityProtocol;
 import io.towline.network.transport.ClientNetwork;
 import io.towline.network.transport.NettyNetwork;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
+import io.towline.protocol.message.common.ApiVersionsRequest;
+import io.towline.protocol.metadata.RegisteredEndpoint;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Map;
@@ -16,24 +19,33 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Sends requests to any address, keeping one connection to each. */
 public final class ToolClient implements AutoCloseable {
   private static final int REQUEST_TIMEOUT_MS = 5000;
+  private static final String CLIENT_ID = "towline-cli";
 
   private final Client client;
+  private final Function<SecurityProtocol, @Nullable Client> brokerClients;
   private final Runnable networkCloser;
   private final Map<InetSocketAddress, RequestSender> senders = new ConcurrentHashMap<>();
 
-  private ToolClient(Client client, Runnable networkCloser) {
+  private ToolClient(
+      Client client,
+      Function<SecurityProtocol, @Nullable Client> brokerClients,
+      Runnable networkCloser) {
     this.client = client;
+    this.brokerClients = brokerClients;
     this.networkCloser = networkCloser;
   }
 
   /** Connects with the security settings of a Kafka client's properties. */
   public static ToolClient openWithClientConfig(Config config) {
     var network = new ClientNetwork(config);
-    return new ToolClient(network.createClient("towline-cli"), network::close);
+    Client client = network.createClient(CLIENT_ID);
+    return new ToolClient(client, _ -> client, network::close);
   }
 
   /** Connects without TLS or SASL. */
@@ -45,7 +57,9 @@ public final class ToolClient implements AutoCloseable {
   public static ToolClient openWithNodeConfig(Config config) {
     Network network = new NettyNetwork(config);
     return new ToolClient(
-        network.createClient(NodeSettings.Role.CONTROLLER, "towline-cli"), network::close);
+        network.createClient(NodeSettings.Role.CONTROLLER, CLIENT_ID),
+        protocol -> network.findBrokerClient(protocol, CLIENT_ID),
+        network::close);
   }
 
   public <R extends Response> CompletableFuture<R> sendAsync(
@@ -59,6 +73,20 @@ public final class ToolClient implements AutoCloseable {
   public <R extends Response> R send(InetSocketAddress address, Request<R> request)
       throws IOException {
     return waitForResponse(address, sendAsync(address, request));
+  }
+
+  /** Returns whether a broker's listener answers ApiVersions to this client's credentials. */
+  public boolean isBrokerResponding(RegisteredEndpoint endpoint, SecurityProtocol protocol) {
+    Client brokerClient = brokerClients.apply(protocol);
+    if (brokerClient == null) {
+      return false;
+    }
+    RequestSender sender = brokerClient.createSender(endpoint.host(), endpoint.port());
+    return sender
+        .send(ApiVersionsRequest.DEFAULT, REQUEST_TIMEOUT_MS)
+        .whenComplete((_, _) -> sender.close())
+        .handle((_, failure) -> failure == null)
+        .join();
   }
 
   /** Returns the result of {@link #sendAsync}, or throws with the address in the message. */

@@ -15,24 +15,31 @@ import java.util.Collection;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
+import java.util.function.BiPredicate;
 
 /**
  * Tells a serving broker from its restarted process, which fetches metadata under the same id but
- * opens its listeners only once it is registered and unfenced. It needs no credentials.
+ * opens its listeners only once it is registered and unfenced.
  */
 final class ListenerProbe {
   private static final int TIMEOUT_MS = 3_000;
 
   private ListenerProbe() {}
 
-  /** Returns the ids of those {@code brokers} of which a registered listener responds. */
-  static Set<Integer> listListeningIds(Collection<Broker> brokers) {
+  /**
+   * Returns the ids of those {@code brokers} of which a registered listener responds.
+   *
+   * @param authenticatedProbe asks a listener that requests a client certificate
+   */
+  static Set<Integer> listListeningIds(
+      Collection<Broker> brokers,
+      BiPredicate<RegisteredEndpoint, SecurityProtocol> authenticatedProbe) {
     Set<Integer> brokerIds = ConcurrentHashMap.newKeySet();
     try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
       for (Broker broker : brokers) {
         for (RegisteredEndpoint endpoint : broker.endpoints()) {
           executor.execute(() -> {
-            if (isListening(endpoint)) {
+            if (isListening(endpoint, authenticatedProbe)) {
               brokerIds.add(broker.id());
             }
           });
@@ -42,25 +49,35 @@ final class ListenerProbe {
     return brokerIds;
   }
 
+  private static boolean isListening(
+      RegisteredEndpoint endpoint,
+      BiPredicate<RegisteredEndpoint, SecurityProtocol> authenticatedProbe) {
+    SecurityProtocol protocol =
+        Arrays.stream(SecurityProtocol.values())
+            .filter(candidate -> candidate.id() == endpoint.securityProtocol())
+            .findFirst()
+            .orElse(SecurityProtocol.PLAINTEXT);
+    var tlsClient = new AnonymousTlsClient();
+    return respondsAnonymously(endpoint, protocol, tlsClient)
+        || (tlsClient.isCertificateRequested() && authenticatedProbe.test(endpoint, protocol));
+  }
+
   /**
    * A proxy accepts connections and TLS handshakes also without its broker, so only a response
-   * counts. So does a request for a client certificate, without which no response can follow.
+   * counts.
    */
-  private static boolean isListening(RegisteredEndpoint endpoint) {
-    boolean usesTls =
-        Arrays.stream(SecurityProtocol.values())
-            .anyMatch(
-                protocol -> protocol.id() == endpoint.securityProtocol() && protocol.usesTls());
-    var tlsClient = new AnonymousTlsClient();
+  private static boolean respondsAnonymously(
+      RegisteredEndpoint endpoint, SecurityProtocol protocol, AnonymousTlsClient tlsClient) {
     try (var socket = new Socket()) {
       socket.connect(new InetSocketAddress(endpoint.host(), endpoint.port()), TIMEOUT_MS);
       socket.setSoTimeout(TIMEOUT_MS);
-      Socket transport = usesTls ? tlsClient.wrapSocket(socket, endpoint.host()) : socket;
+      Socket transport =
+          protocol.usesTls() ? tlsClient.wrapSocket(socket, endpoint.host()) : socket;
       Channels.newChannel(transport.getOutputStream()).write(createApiVersionsRequest().flip());
       // The size of an ApiVersions response starts with a zero byte.
-      return transport.getInputStream().read() == 0 || tlsClient.isCertificateRequested();
+      return transport.getInputStream().read() == 0;
     } catch (IOException | GeneralSecurityException _) {
-      return tlsClient.isCertificateRequested();
+      return false;
     }
   }
 

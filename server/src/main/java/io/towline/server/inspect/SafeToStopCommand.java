@@ -128,7 +128,8 @@ public final class SafeToStopCommand implements Callable<Integer> {
             .mapToObj(image::getBroker)
             .filter(Objects::nonNull)
             .toList();
-    Set<Integer> listeningIds = ListenerProbe.listListeningIds(peers);
+    Set<Integer> listeningIds =
+        ListenerProbe.listListeningIds(peers, quorum.getClient()::isBrokerResponding);
     // A broker that has restarted and opened its listeners meanwhile has left its ISRs.
     MetadataImage laterImage = peers.isEmpty() ? image : ImageReader.readRemote(quorum);
     try {
@@ -146,7 +147,7 @@ public final class SafeToStopCommand implements Callable<Integer> {
       throw unreachableIds.isEmpty()
           ? e
           : new RequestException(
-              "%s No advertised listener of brokers %s responds to this host."
+              "%s No advertised listener of brokers %s responds to this host. If it requires a client certificate, pass a broker's file as --config."
                   .formatted(e.getMessage(), unreachableIds));
     }
   }

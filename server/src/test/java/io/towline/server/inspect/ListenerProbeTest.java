@@ -1,7 +1,6 @@
 package io.towline.server.inspect;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.metadata.Broker;
 import io.towline.network.SecurityProtocol;
@@ -40,26 +39,18 @@ class ListenerProbeTest {
                       protocol.id()))
               .toList();
 
-      assertThat(ListenerProbe.listListeningIds(List.of(createBroker(endpoints)))).isEmpty();
+      assertThat(ListenerProbe.listListeningIds(List.of(createBroker(endpoints)), (_, _) -> true))
+          .isEmpty();
     }
   }
 
-  /** The first server is a proxy that terminates TLS, and whose broker is down. */
+  /** A server that does not respond is a proxy that terminates TLS, and whose broker is down. */
   @ParameterizedTest
-  @CsvSource({"false, false, 0", "true, false, 1", "false, true, 1"})
-  void tlsServerCountsIfItRespondsOrRequestsACertificate(
+  @CsvSource({"false, false, 0", "true, false, 1", "false, true, 0", "true, true, 1"})
+  void tlsServerCountsOnlyIfItResponds(
       boolean isResponding, boolean needsCertificate, int expectedCount, @TempDir Path directory)
       throws Exception {
     assertThat(probeTlsServer(isResponding, needsCertificate, directory)).hasSize(expectedCount);
-  }
-
-  // Expected to fail: journal/bug-R-40-safe-to-stop-during-restart.md
-  @Test
-  void proxyThatRequestsACertificateIsNoListeningBroker(@TempDir Path directory) throws Exception {
-    Set<Integer> brokerIds =
-        probeTlsServer(/* isResponding= */ false, /* needsCertificate= */ true, directory);
-
-    assertThatThrownBy(() -> assertThat(brokerIds).isEmpty()).isInstanceOf(AssertionError.class);
   }
 
   private static Set<Integer> probeTlsServer(
@@ -86,7 +77,8 @@ class ListenerProbeTest {
           new RegisteredEndpoint(
               "SSL", address.getHostAddress(), server.getLocalPort(), SecurityProtocol.SSL.id());
 
-      return ListenerProbe.listListeningIds(List.of(createBroker(List.of(endpoint))));
+      return ListenerProbe.listListeningIds(
+          List.of(createBroker(List.of(endpoint))), (_, _) -> needsCertificate && isResponding);
     }
   }
 
