@@ -47,6 +47,7 @@ that the named fix changed on purpose and that a test now asserts. The review re
 | `KnownCompatibilityBugsTest`, the case of M-31 | Moved to `StockLeaderEpochsTest` | Stricter: it must pass on a compacted topic, and the open case must fail on the uncommitted record |
 | `KnownElectionBugsTest`, the third case of R-21 | Removed: its fix delays the fencing that the case scripted | As strict: `BrokerExitDetectorTest` and `LeaderlessPartitionTest` require the right behavior |
 | `known-bugs/clients/kafkajs_commit.py` | Prints the word that `KnownBugsTest` requires | As strict |
+| `LeaderElectionTest.waitsForTheOperatorWhenNoReplicaIsKnownToBeComplete` | Lets the unclean election wait 10 s for brokers that never answer (D-38) | As strict |
 
 ## Regression tests that were run without their fix
 
@@ -57,4 +58,3 @@ that the named fix changed on purpose and that a test now asserts. The review re
 | 1a34cbb3 (T-43) | `TransactionCoordinatorTest.abortsAtTheTimeoutAfterAStepOfOneClock` | An early abort in the four cases with a forward step |
 | 25f29b56 (T-44) | `RestartedSequenceTest.refusesAnotherFirstBatchOfKafkaPython` | The batch is not refused |
 | c5c7d2db (T-44) | `DelayedRequestTest.confirmsTheFirstRetryOfSaramaWithACustomClientId` | OUT_OF_ORDER_SEQUENCE_NUMBER |
-| `LeaderElectionTest.waitsForTheOperatorWhenNoReplicaIsKnownToBeComplete` | Lets the unclean election wait 10 s for brokers that never answer (D-38) | As strict |
