@@ -48,6 +48,7 @@ final class TransactionLoad implements AutoCloseable {
   private final Admin admin;
   private final List<TransactionalProducer> producers = new ArrayList<>();
   private final List<CommittedReader> readers = new ArrayList<>();
+  private boolean hasHangingTransaction;
 
   TransactionLoad(Target target, HistoryWriter history) {
     this.target = target;
@@ -94,7 +95,11 @@ final class TransactionLoad implements AutoCloseable {
    * transactions must first end by themselves within {@code endTimeout}.
    */
   void runRemainingCases(Duration endTimeout) throws InterruptedException {
-    if (hasRunEachCase() || !recordEndOffsets(endTimeout).isStable()) {
+    if (hasRunEachCase()) {
+      return;
+    }
+    hasHangingTransaction = !recordEndOffsets(endTimeout).isStable();
+    if (hasHangingTransaction) {
       return;
     }
     try (var threads = new ClientThreads(history)) {
@@ -113,7 +118,8 @@ final class TransactionLoad implements AutoCloseable {
 
   /** Waits for the open transactions to time out, and reads the topics again from each rack. */
   void recordFinalState() {
-    Map<TopicPartition, Long> stableOffsets = recordEndOffsets(Waits.TIMEOUT).stableOffsets();
+    Map<TopicPartition, Long> stableOffsets =
+        recordEndOffsets(hasHangingTransaction ? Duration.ZERO : Waits.TIMEOUT).stableOffsets();
     target.brokers().keySet().stream()
         .map(Target::getRack)
         .forEach(
