@@ -9,3 +9,4 @@
 - **Test:** `LeaderlessPartitionTest.comparisonSkipsAListenerAtWhichAnotherBrokerAnswers`
 - **Cost:** One or two more round trips for each request of a comparison.
 - **Same kind:** An older stock broker that denies DescribeConfigs is still trusted at an address that only one broker has registered.
+  That denial is the same from any broker. Refusing it was not tried: every comparison would then need that permission. Expected to fail: `KnownIdentityBugsTest`.
