@@ -13,7 +13,7 @@ it: stock also describes uncommitted batches, and accepts any first sequence. Re
 **Test:** `LateRetryTest.refusesRetryOfBatchThatStockDeletedBeforeTheCopy`.
 
 **Cost:** One round trip for each restart at a stock leader's start offset, and 48 bytes for each producer without a record in the log. The retry fails, although its batch is stored.
-kafkajs repeats a refused sequence, so that producer needs a restart.
+kafkajs and kafka-python reuse the refused sequence, which caused [M-35](bug-M-35-refused-retry-repeats.md).
 
 **Still open:**
 - The request needs `Read` on the topic. If it is denied or fails, the copy continues as before: a broker needs only cluster permissions to replicate. The new replica then

@@ -15,5 +15,5 @@
 - **Of its kind.** State from 0.2.0, from stock, or from a log whose first batch was compacted has no checksum, so only timestamps decide.
   A later test of clients showed the same loss after at most five batches, also on stock: a cached batch was confirmed by its sequences alone. The checksum now
   applies to a cached first batch too, except for kafkajs, whose retries have new timestamps. So do [Sarama's](bug-T-44-sarama-first-batch.md).
-  Above sequence 0, a cached batch's sequences still define a retry.
+  Other cached batches are [compared with the log](bug-T-48-reused-cached-sequence.md).
 - **Expected to fail:** `KnownConversionBugsTest.refusesAnotherFirstBatchOfAProducerThatStockHasServed`, for the state without a checksum.

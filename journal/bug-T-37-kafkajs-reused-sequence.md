@@ -12,8 +12,8 @@
 - **Cost.** One log read for each retry. The failed `send` is stored twice, as before. With the forwarding of [T-33](bug-T-33-kafkajs-after-leader-move.md), since removed, the rolling restart lost none of 48,761 records; 20 were stored twice, and 11 calls
   failed with OUT_OF_ORDER_SEQUENCE_NUMBER.
 - **Three more cases were confirmed without a comparison.** Batches above 4 MiB are now hashed as they are decompressed. Other records with an earlier timestamp can be a delayed request,
-  and a deleted or compacted batch cannot be compared. Appending those could store a retry twice, so they get UNKNOWN_SERVER_ERROR. In the second case a true retry fails too, and its producer
-  must be replaced.
+  and a deleted or compacted batch cannot be compared. Appending those could store a retry twice, so they get UNKNOWN_SERVER_ERROR. In the second case a true retry fails too, but
+  [later records are accepted](bug-M-35-refused-retry-repeats.md).
 - **No fix is possible** if the new `send` has exactly the records of the failed one. It equals the retry, and its records are stored once.
 - **Test.** `RestartedSequenceTest`: `storesOtherRecordsOfKafkajsThatReuseItsLastSequence`, `refusesARetryWithFurtherRecords`, `refusesTheSequenceOfADeletedBatchOfKafkajs` and
   `comparesLargeBatchesOfKafkajs`; `TransactionalAppendTest.storesTheRepetitionOfAnAbortedBatchOfKafkajsButNoDelayedRetry`.

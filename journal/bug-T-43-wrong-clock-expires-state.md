@@ -8,8 +8,8 @@
   `ProduceTest.expiresAProducerOnlyByAllClocks`.
 - **Cost:** one wrong clock delays expiry by its error. After a forward step, a broker's producers expire late by that step until it restarts.
 - **Regression:** the first fix timed open transactions by the later clock. A check with real clients showed that a failover to a controller with a fast clock aborted them all.
-  A coordinator now keeps a transaction's monotonic deadline, and its successor uses the earlier clock. With one wrong clock, a move can thus restart the
-  timeout (`TransactionCoordinatorTest.abortsAtTheTimeoutAfterAStepOfOneClock`).
+  A coordinator now keeps a transaction's monotonic deadline, and its successor [compares both clocks](bug-T-47-move-restarts-timeout.md)
+  (`TransactionCoordinatorTest.abortsAtTheTimeoutAfterAStepOfOneClock`).
 - **Of the same kind:** a slow clock stored old commit times, which the next coordinator expired. A step of a day expired producers, whose
   retries were then stored again; their expiry now ignores forward steps too. A node that is both the active controller and the coordinator has only one clock.
   That is open, and no fix has been tried. Expected to fail: `KnownClockBugsTest`.

@@ -9,4 +9,5 @@
   sequence of a failed batch, so its next record was acknowledged and not stored (`RestartedSequenceTest.refusesAnotherFirstBatchOfKafkaPython`).
 - **Test:** `RestartedSequenceTest.confirmsTheRetryOfSaramaWithItsNewTimestamp`, `DelayedRequestTest.confirmsTheFirstRetryOfSarama*`.
 - **Cost:** none.
+- **Second regression:** Sarama can reuse sequence 0 for other records ([T-48](bug-T-48-reused-cached-sequence.md)).
 - **Of the same kind:** kafkajs also renews timestamps, and has [its own comparison](bug-T-37-kafkajs-reused-sequence.md).

@@ -21,4 +21,5 @@
 | `NOT_LEADER_OR_FOLLOWER` from a leader without contact, or a transaction's verification during a coordinator's move, makes kafkajs retry | Clients 1 | Fixed for 10 s | T-33 |
 | The decompression budget, or the scan of a converted log, refuses part of a kafkajs request | Clients 1 | Real by reading; not reproduced | The first needs over 128 MiB of decompressed records in one request or exhausted memory. The second needs a retry that is older than the producer's last batch |
 | Aborted ranges in an uncompacted topic, when a fetch starts between the last aborted record and the markers | Clients 5 | Fixed | T-5 |
+| A newer Sarama reuses sequence 0 | Review of T-44 | Real, fixed | [T-48](bug-T-48-reused-cached-sequence.md) |
 | A client restarts at sequence 0 in the same epoch | Replication | Fixed | T-1, now also while the first batch is cached |

@@ -14,7 +14,4 @@ Leads of independent tests that are neither reproduced nor refuted:
 - With stock brokers under Towline controllers, two committed transactions of one history were unread. No delayed EndTxn or skipped marker explains them.
 - With mixed brokers, Towline brokers gave 334 answers that violate RR5 in one history, perhaps from producer state that stock had lost.
 - `ReplicaLog.applyFetch` may make no progress if a stock leader's start offset has decreased and a batch overlaps the follower's end.
-- After request timeouts, kafkajs got thousands of OUT_OF_ORDER_SEQUENCE_NUMBER errors, and dozens on stock, which lost records.
-- A newer Sarama may reuse sequence 0, which [T-44](bug-T-44-sarama-first-batch.md) would confirm without storing it.
 - The fillers of middle segments may cause the false divergence of D-36, and `lacksFirstSegment` writes none if the remaining records are only in the write-ahead log.
-- A held transaction request that is refused after a failed leadership confirmation may still take effect.

@@ -59,6 +59,8 @@ class TransactionCoordinatorTest implements ClusterAccess {
       new TransactionCoordinator(new Config("test", Map.of("node.id", "1")), harness, this, pool);
   private long nextProducerId = 100;
   private long metadataOffset = -1;
+  private final Deque<LongConsumer> allocations = new ArrayDeque<>();
+  private boolean isAllocationDelayed;
 
   @BeforeEach
   void electCoordinator() {
@@ -249,6 +251,64 @@ class TransactionCoordinatorTest implements ClusterAccess {
     assertThat(describeState()).isEqualTo("PrepareAbort");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "0, 0, 600, 600",
+    "0, 0, 5, 5",
+    "0, 0, -600, -600",
+    "0, 0, 600, 0",
+    "0, 0, 0, 600",
+    "0, 0, 0, -600",
+    "600, 0, 0, 0",
+    "-600, 0, 0, 0",
+    "0, 600, 0, 0",
+    "0, -600, 0, 0"
+  })
+  void keepsTheDeadlineAcrossMovesWithOneWrongClock(
+      int errorSeconds,
+      int laterErrorSeconds,
+      int controllerErrorSeconds,
+      int laterControllerErrorSeconds) {
+    harness.clockErrorMs = errorSeconds * 1_000L;
+    harness.controllerClockErrorMs = controllerErrorSeconds * 1_000L;
+    ProducerIdentity producer = beginTransaction();
+    harness.advance(TIMEOUT_MS / 3);
+    harness.clockErrorMs = laterErrorSeconds * 1_000L;
+    harness.controllerClockErrorMs = laterControllerErrorSeconds * 1_000L;
+    failOver();
+    assertThat(
+            runOperation(shard ->
+                shard.addPartitions(NAME, producer, List.of(new NamedPartition(TOPIC, 1)), true)))
+        .isCompletedWithValue(ErrorCode.NONE);
+    harness.advance(TIMEOUT_MS / 3);
+    failOver();
+
+    harness.advance(TIMEOUT_MS / 3 - 1);
+    assertThat(describeState()).isEqualTo("Ongoing");
+    harness.advance(1);
+    assertThat(describeState()).isEqualTo("PrepareAbort");
+  }
+
+  @Test
+  void letsNoRetryOvertakeARefusedRequestThatWaitsForAProducerId() {
+    isAllocationDelayed = true;
+    var other = runOperation(shard -> shard.initProducer("other", TIMEOUT_MS, null));
+    var otherRetry = runOperation(shard -> shard.initProducer("other", TIMEOUT_MS, null));
+    var refused = initProducer(null);
+    harness.isDeposed = true;
+    harness.advance(3_000);
+    assertThat(List.of(other, otherRetry, refused))
+        .allSatisfy(result -> assertThat(getError(result)).isEqualTo(ErrorCode.NOT_COORDINATOR));
+    harness.isDeposed = false;
+
+    // The second id is left over, and the third is in the broker's next block.
+    completeAllocations(2);
+    var retry = initProducer(null);
+    completeAllocations(allocations.size());
+
+    assertThat(addPartition(retry.resultNow())).isCompletedWithValue(ErrorCode.NONE);
+  }
+
   @Test
   void expiresNoIdByAFastClock() {
     ProducerIdentity producer = initProducer(null).resultNow();
@@ -360,7 +420,11 @@ class TransactionCoordinatorTest implements ClusterAccess {
 
   @Override
   public void allocateProducerId(LongConsumer callback) {
-    callback.accept(nextProducerId++);
+    if (isAllocationDelayed) {
+      allocations.add(callback);
+    } else {
+      callback.accept(nextProducerId++);
+    }
   }
 
   @Override
@@ -386,6 +450,13 @@ class TransactionCoordinatorTest implements ClusterAccess {
     for (int epoch = 0; epoch < Short.MAX_VALUE - 1; epoch++) {
       assertThat(initProducer(null)).isCompleted();
     }
+  }
+
+  private void completeAllocations(int count) {
+    for (int index = 0; index < count; index++) {
+      allocations.removeFirst().accept(nextProducerId++);
+    }
+    harness.advance(0);
   }
 
   private void failOver() {

@@ -146,7 +146,7 @@ public final class RequestOrigins {
         || (handshake != null && handshake.software == Software.SARAMA);
   }
 
-  static boolean isJavaOrLibrdkafka(Connection connection) {
+  public static boolean isJavaOrLibrdkafka(Connection connection) {
     Handshake handshake = connection.attributes().attr(HANDSHAKE).get();
     return handshake != null
         && (handshake.software == Software.JAVA || handshake.software == Software.LIBRDKAFKA);

@@ -57,7 +57,8 @@ final class ProduceEndpoint {
             && KafkajsRequest.tryCreate(exchange.request(), exchange.version()) != null,
         RequestOrigins.isSarama(exchange)
             || (RequestOrigins.mayBeKafkajsProducer(exchange)
-                && KafkajsRequest.hasSaramaEncoding(exchange.request(), exchange.version())));
+                && KafkajsRequest.hasSaramaEncoding(exchange.request(), exchange.version())),
+        !RequestOrigins.isJavaOrLibrdkafka(exchange.connection()));
   }
 
   private static void respond(

@@ -11,8 +11,9 @@ import java.util.function.Consumer;
  *     only on the leader's
  * @param callback runs on {@code executor}, in the order of the appends
  * @param isKafkajs whether the batch may be from kafkajs, which can lose records in any retry
- * @param isSarama whether the client is recognized as Sarama, which reuses no sequence within an
- *     epoch
+ * @param isSarama whether the client is recognized as Sarama, which renews a retry's timestamps
+ * @param mayReuseSequences whether the client may send other records with a stored batch's
+ *     sequences
  * @param comparison the result for the stored batch that has this batch's sequence
  */
 public record AppendRequest(
@@ -23,6 +24,7 @@ public record AppendRequest(
     Consumer<ErrorCode> callback,
     boolean isKafkajs,
     boolean isSarama,
+    boolean mayReuseSequences,
     ReusedSequences.Comparison comparison) {
   public AppendRequest(
       int expectedLeaderEpoch,
@@ -38,6 +40,7 @@ public record AppendRequest(
         callback,
         /* isKafkajs= */ false,
         /* isSarama= */ false,
+        /* mayReuseSequences= */ false,
         ReusedSequences.Comparison.NONE);
   }
 }

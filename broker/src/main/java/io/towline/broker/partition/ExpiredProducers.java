@@ -1,7 +1,5 @@
 package io.towline.broker.partition;
 
-import io.towline.protocol.ApiException;
-import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.data.DescribeProducersResponse;
 import io.towline.protocol.record.RecordBatch;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
@@ -55,22 +53,16 @@ final class ExpiredProducers {
   }
 
   /**
-   * Throws {@link ApiException} if {@code batch} precedes a described producer's position. That
-   * does not prove it stored: stock also describes uncommitted batches, and accepts any first
-   * sequence.
+   * Whether {@code batch} precedes a described producer's position. That does not prove it stored:
+   * stock also describes uncommitted batches, and accepts any first sequence.
    */
-  void requireNewBatch(RecordBatch batch) {
+  boolean mayBeRetry(RecordBatch batch) {
     long position = positions.get(batch.producerId());
     int nextSequence = (int) position;
     int distance = (nextSequence - batch.baseSequence()) & Integer.MAX_VALUE;
-    if (position == (DESCRIBED_FLAG | packPosition(batch.producerEpoch(), nextSequence))
+    return position == (DESCRIBED_FLAG | packPosition(batch.producerEpoch(), nextSequence))
         && distance > 0
-        && distance <= ProducerEntry.MAX_WRITTEN_COUNT) {
-      throw new ApiException(
-          ErrorCode.UNKNOWN_SERVER_ERROR,
-          "The batch may already be stored: it has producerId=%d and sequence=%d, and a stock leader expected sequence %d before this replica was copied"
-              .formatted(batch.producerId(), batch.baseSequence(), nextSequence));
-    }
+        && distance <= ProducerEntry.MAX_WRITTEN_COUNT;
   }
 
   void evictDownTo(long maxBytes) {

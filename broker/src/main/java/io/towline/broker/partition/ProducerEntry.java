@@ -193,14 +193,15 @@ final class ProducerEntry {
   /** Returns the outcome of an earlier append of {@code batch}, or null if it is not a retry. */
   @Nullable AppendResult findDuplicate(RecordBatch batch) {
     long sequences = packSequences(batch);
-    for (int index = 0; index < batches.length; index += STRIDE) {
+    int runStart = findRunStart();
+    for (int index = runStart; index < batches.length; index += STRIDE) {
       if (batches[index] == sequences) {
         return new AppendResult(batches[index + OFFSET], batches[index + TIMESTAMP]);
       }
     }
     // A producer can send five more batches to a new leader while five are unanswered by the old
     // one. Refusing the late retries as out of order would make it write them again in a new epoch.
-    int oldestCached = batches.length == 0 ? nextSequence : getBaseSequence(0);
+    int oldestCached = batches.length == 0 ? nextSequence : getBaseSequence(runStart);
     int distance = countSequencesSince(batch.baseSequence());
     return distance <= writtenCount
             && distance - batch.lastOffsetDelta() > countSequencesSince(oldestCached)
@@ -209,7 +210,7 @@ final class ProducerEntry {
         : null;
   }
 
-  /** See {@link ReusedSequences#findLastBatchOffset}. */
+  /** Returns the offset of the last batch if {@code batch} starts at its sequence. */
   long findLastBatchOffset(RecordBatch batch) {
     int index = batches.length - STRIDE;
     return index >= 0
@@ -246,7 +247,7 @@ final class ProducerEntry {
         epoch,
         nextSequence,
         writtenCount,
-        batches.length == 0 ? Long.MAX_VALUE : batches[OFFSET],
+        batches.length == 0 ? Long.MAX_VALUE : batches[findRunStart() + OFFSET],
         markerOffset);
   }
 
@@ -259,8 +260,11 @@ final class ProducerEntry {
       firstBatchFingerprint = BatchFingerprints.computeFingerprint(batch);
     }
     if (batch.baseSequence() != nextSequence) {
-      // findDuplicate relies on the cached batches' being consecutive.
-      batches = EmptyArrays.LONGS;
+      // The truncation of a reused sequence restores the earlier batches. A gap can be
+      // compaction's.
+      if (findLastBatchOffset(batch) == ReusedSequences.NO_OFFSET) {
+        batches = EmptyArrays.LONGS;
+      }
       writtenCount = 0;
     }
     int start = 0;
@@ -298,7 +302,12 @@ final class ProducerEntry {
     while (length > 0 && batches[length - STRIDE + OFFSET] >= endOffset) {
       length -= STRIDE;
     }
-    if (length < batches.length) {
+    if (length > 0 && length <= findRunStart()) {
+      batches = Arrays.copyOf(batches, length);
+      nextSequence = getEndSequence(length - STRIDE);
+      writtenCount =
+          Math.min(MAX_WRITTEN_COUNT, countSequencesSince(getBaseSequence(findRunStart())));
+    } else if (length < batches.length) {
       writtenCount = Math.max(0, writtenCount - countSequencesSince(getBaseSequence(length)));
       nextSequence = getBaseSequence(length);
       batches = Arrays.copyOf(batches, length);
@@ -331,6 +340,19 @@ final class ProducerEntry {
 
   private int getBaseSequence(int index) {
     return (int) (batches[index] >>> Integer.SIZE);
+  }
+
+  private int getEndSequence(int index) {
+    return ((int) batches[index] + 1) & Integer.MAX_VALUE;
+  }
+
+  /** Returns the index from which the cached batches have consecutive sequences. */
+  private int findRunStart() {
+    int index = Math.max(0, batches.length - STRIDE);
+    while (index > 0 && getEndSequence(index - STRIDE) == getBaseSequence(index)) {
+      index -= STRIDE;
+    }
+    return index;
   }
 
   private int countSequencesSince(int sequence) {

@@ -228,9 +228,12 @@ final class ProducerStates {
       // A coordinator's batch, which is never resent.
       return null;
     }
+    boolean hasNewRecords = hasNewRecords(batch, request);
     if (entry == null) {
-      if (!expired.isNextBatch(batch)) {
-        expired.requireNewBatch(batch);
+      if (!hasNewRecords && !expired.isNextBatch(batch)) {
+        if (expired.mayBeRetry(batch)) {
+          throw ReusedSequences.createUnknownBatchRefusal(batch);
+        }
         evicted.requireNewBatch(batch);
       }
       return null;
@@ -239,18 +242,13 @@ final class ProducerStates {
     if (batch.producerEpoch() > entry.getEpoch()) {
       expectedSequence = 0;
     } else {
-      long lastBatchOffset =
-          request.isKafkajs() ? entry.findLastBatchOffset(batch) : ReusedSequences.NO_OFFSET;
-      if (lastBatchOffset != ReusedSequences.NO_OFFSET) {
-        if (lastBatchOffset != request.comparison().offset()) {
-          throw new ReusedSequences.StaleComparisonException();
-        }
-        if (request.comparison().hasNewRecords()) {
-          return null;
-        }
+      if (hasNewRecords
+          && request.isKafkajs()
+          && entry.findLastBatchOffset(batch) != ReusedSequences.NO_OFFSET) {
+        return null;
       }
       expectedSequence = entry.getNextSequence();
-      AppendResult duplicate = findRetriedBatch(entry, batch);
+      AppendResult duplicate = hasNewRecords ? null : findRetriedBatch(entry, batch);
       // kafkajs and Sarama renew the timestamps of a retry, which changes its fingerprint.
       if (duplicate != null
           && (request.isKafkajs()
@@ -266,6 +264,37 @@ final class ProducerStates {
               .formatted(batch.producerId(), batch.baseSequence(), expectedSequence));
     }
     return null;
+  }
+
+  /** Returns the result of the comparison in {@code request}, which must still apply. */
+  private boolean hasNewRecords(RecordBatch batch, AppendRequest request) {
+    long offset =
+        request.mayReuseSequences()
+            ? findComparedOffset(batch, request.isKafkajs())
+            : ReusedSequences.NO_OFFSET;
+    if (offset == ReusedSequences.NO_OFFSET) {
+      return false;
+    }
+    if (offset != request.comparison().offset()) {
+      throw new ReusedSequences.StaleComparisonException();
+    }
+    return request.comparison().hasNewRecords();
+  }
+
+  /** See {@link ReusedSequences#findComparedOffset}. */
+  long findComparedOffset(RecordBatch batch, boolean isKafkajs) {
+    ProducerEntry entry = entries.get(batch.producerId());
+    if (entry == null) {
+      return expired.mayBeRetry(batch) ? ReusedSequences.UNKNOWN_OFFSET : ReusedSequences.NO_OFFSET;
+    }
+    long offset = isKafkajs ? entry.findLastBatchOffset(batch) : ReusedSequences.NO_OFFSET;
+    if (offset != ReusedSequences.NO_OFFSET || batch.producerEpoch() != entry.getEpoch()) {
+      return offset;
+    }
+    AppendResult stored = findRetriedBatch(entry, batch);
+    return stored == null || stored.equals(AppendResult.FORGOTTEN)
+        ? ReusedSequences.NO_OFFSET
+        : stored.baseOffset();
   }
 
   /**

@@ -7,14 +7,19 @@ import io.towline.protocol.record.RecordDigests;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Tells a retry of a producer's last batch from other records with its sequence. kafkajs rolls its
- * sequence back after any error, and the next {@code send} takes it, even if the batch was stored.
+ * Tells a retry of a stored batch from other records with its sequence. kafkajs and kafka-python
+ * give the sequence of a failed batch to the next one, even if the batch was stored. Sarama before
+ * 1.61.1 can number two batches alike when its epoch changes.
  */
 public final class ReusedSequences {
   /** The offset that stands for no batch. */
   public static final long NO_OFFSET = -1;
+
+  /** The offset that stands for a batch that may be stored, but that this replica does not know. */
+  static final long UNKNOWN_OFFSET = -2;
 
   /** The result of {@link #hasNewRecords} for the stored batch at {@code offset}. */
   public record Comparison(long offset, boolean hasNewRecords) {
@@ -32,12 +37,13 @@ public final class ReusedSequences {
 
   private ReusedSequences() {}
 
-  /** Returns the offset of the producer's last batch if {@code batch} starts at its sequence. */
-  public static long findLastBatchOffset(PartitionReplica replica, RecordBatch batch) {
-    return replica.accessProducers(producers -> {
-      ProducerEntry entry = producers.findEntry(batch.producerId());
-      return entry == null ? NO_OFFSET : entry.findLastBatchOffset(batch);
-    });
+  /**
+   * Returns the offset of the cached batch that has the sequences of {@code batch}. For kafkajs,
+   * the first sequence of its last batch suffices.
+   */
+  public static long findComparedOffset(
+      PartitionReplica replica, RecordBatch batch, boolean isKafkajs) {
+    return replica.accessProducers(producers -> producers.findComparedOffset(batch, isKafkajs));
   }
 
   /**
@@ -46,14 +52,27 @@ public final class ReusedSequences {
    *
    * @throws ApiException if a confirmation could lose its records, and an append duplicate them
    */
-  public static boolean hasNewRecords(PartitionReplica replica, long offset, RecordBatch batch)
+  public static boolean hasNewRecords(
+      PartitionReplica replica,
+      long offset,
+      RecordBatch batch,
+      AppendRequest request,
+      RefusedRetries refusals)
       throws IOException {
-    ByteBuffer bytes = replica.getLog().read(offset, Long.MAX_VALUE, 1, true);
-    RecordBatch stored = bytes.hasRemaining() ? RecordBatch.wrap(bytes) : null;
-    if (stored == null
-        || stored.baseOffset() != offset
-        || stored.recordCount() != stored.lastOffsetDelta() + 1) {
-      throw createRefusal(batch, offset, "has been deleted or compacted");
+    RecordBatch stored = offset == UNKNOWN_OFFSET ? null : readCompleteBatch(replica, offset);
+    if (offset == UNKNOWN_OFFSET || (stored == null && request.isKafkajs())) {
+      if (refusals.supersedesRefusal(replica, offset, batch)) {
+        return true;
+      }
+      throw offset == UNKNOWN_OFFSET
+          ? createUnknownBatchRefusal(batch)
+          : createRefusal(batch, offset, "has been deleted or compacted");
+    }
+    if (stored == null) {
+      return !request.isSarama() && batch.baseTimestamp() > getMaxTimestamp(replica, batch);
+    }
+    if (!request.isKafkajs()) {
+      return !haveEqualPrefix(stored, batch);
     }
     // A delete horizon replaces the base timestamp.
     boolean isLater = !stored.hasDeleteHorizon() && stored.baseTimestamp() <= batch.baseTimestamp();
@@ -65,6 +84,33 @@ public final class ReusedSequences {
       throw createRefusal(batch, offset, "has other records and may be later");
     }
     return true;
+  }
+
+  static ApiException createUnknownBatchRefusal(RecordBatch batch) {
+    return new ApiException(
+        ErrorCode.UNKNOWN_SERVER_ERROR,
+        "The batch may already be stored: it has producerId=%d and sequence=%d, and a stock leader expected a later sequence before this replica was copied"
+            .formatted(batch.producerId(), batch.baseSequence()));
+  }
+
+  /** Returns null if records of the batch at {@code offset} have been deleted or compacted. */
+  private static @Nullable RecordBatch readCompleteBatch(PartitionReplica replica, long offset)
+      throws IOException {
+    ByteBuffer bytes = replica.getLog().read(offset, Long.MAX_VALUE, 1, true);
+    RecordBatch stored = bytes.hasRemaining() ? RecordBatch.wrap(bytes) : null;
+    return stored != null
+            && stored.baseOffset() == offset
+            && stored.recordCount() == stored.lastOffsetDelta() + 1
+        ? stored
+        : null;
+  }
+
+  /** Returns the largest timestamp that the producer of {@code batch} has written. */
+  private static long getMaxTimestamp(PartitionReplica replica, RecordBatch batch) {
+    return replica.accessProducers(producers -> {
+      ProducerEntry entry = producers.findEntry(batch.producerId());
+      return entry == null ? Long.MAX_VALUE : entry.getMaxTimestamp();
+    });
   }
 
   private static ApiException createRefusal(RecordBatch batch, long offset, String reason) {

@@ -7,6 +7,7 @@ import io.towline.broker.partition.AppendResult;
 import io.towline.broker.partition.LeaderHint;
 import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.PartitionReplica;
+import io.towline.broker.partition.RefusedRetries;
 import io.towline.broker.partition.Replicas;
 import io.towline.broker.partition.ReusedSequences;
 import io.towline.broker.partition.Scheduler;
@@ -48,6 +49,7 @@ public final class ProduceHandler {
   private final TransactionalAppends transactionalAppends;
 
   private final DiskBacklogs backlogs = new DiskBacklogs();
+  private final RefusedRetries refusedRetries = new RefusedRetries();
   private final TrafficCounters traffic;
 
   public ProduceHandler(Replicas replicas) {
@@ -252,18 +254,19 @@ public final class ProduceHandler {
       void startOnceCompared() {
         PartitionReplica replica = target;
         RecordBatch batch = validBatch;
-        if (!producer.isKafkajs()
+        if (!producer.mayReuseSequences()
             || validationFailure != null
             || replica == null
             || batch == null) {
           start();
           return;
         }
-        long offset = ReusedSequences.findLastBatchOffset(replica, batch);
+        long offset = ReusedSequences.findComparedOffset(replica, batch, producer.isKafkajs());
         if (offset == ReusedSequences.NO_OFFSET) {
           start();
           return;
         }
+        AppendRequest appendRequest = createRequest(batch);
         replicas
             .getBroker()
             .getDiskExecutor()
@@ -271,7 +274,9 @@ public final class ProduceHandler {
               try {
                 comparison =
                     new ReusedSequences.Comparison(
-                        offset, ReusedSequences.hasNewRecords(replica, offset, batch));
+                        offset,
+                        ReusedSequences.hasNewRecords(
+                            replica, offset, batch, appendRequest, refusedRetries));
               } catch (ApiException e) {
                 executor.execute(() -> refuse(e));
                 return;
@@ -388,6 +393,7 @@ public final class ProduceHandler {
             error -> complete(error, batchRecordCount, batchBytes),
             producer.isKafkajs(),
             producer.isSarama(),
+            producer.mayReuseSequences(),
             comparison);
       }
 

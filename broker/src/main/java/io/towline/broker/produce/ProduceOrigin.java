@@ -15,8 +15,9 @@ import java.util.function.Consumer;
  *     the thread that replaces {@code executor}
  * @param responder called once
  * @param isKafkajs whether the batches may be from kafkajs, which can lose records in any retry
- * @param isSarama whether the client is recognized as Sarama, which reuses no sequence within an
- *     epoch
+ * @param isSarama whether the client is recognized as Sarama, which renews a retry's timestamps
+ * @param mayReuseSequences whether the client may send other records with a stored batch's
+ *     sequences
  */
 public record ProduceOrigin(
     Caller caller,
@@ -28,7 +29,8 @@ public record ProduceOrigin(
     Consumer<Consumer<Executor>> bulkExecutor,
     Consumer<ProduceResponse> responder,
     boolean isKafkajs,
-    boolean isSarama) {
+    boolean isSarama,
+    boolean mayReuseSequences) {
   /** Creates the origin of a request whose client handles its own retries. */
   public ProduceOrigin(
       Caller caller,
@@ -49,6 +51,7 @@ public record ProduceOrigin(
         bulkExecutor,
         responder,
         /* isKafkajs= */ false,
-        /* isSarama= */ false);
+        /* isSarama= */ false,
+        /* mayReuseSequences= */ false);
   }
 }

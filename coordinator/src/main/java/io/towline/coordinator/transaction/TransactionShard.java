@@ -49,6 +49,11 @@ public final class TransactionShard implements Shard {
   private final Map<String, TransactionalId> ids = new LinkedHashMap<>();
   private final Deque<Long> unusedProducerIds = new ArrayDeque<>();
 
+  /**
+   * Empty while there are {@code unusedProducerIds}, so that no request overtakes a waiting one.
+   */
+  private final Deque<CompletableFuture<Boolean>> producerIdWaiters = new ArrayDeque<>();
+
   TransactionShard(ShardContext context, ClusterAccess cluster, LatestRecords records) {
     this.context = context;
     this.cluster = cluster;
@@ -307,7 +312,10 @@ public final class TransactionShard implements Shard {
     id.hasRefusedEmptyCommit = false;
     id.producer = producer;
     id.state = state;
-    id.updateTimestamp = context.getWallClockMs();
+    if (!keepsTimer) {
+      id.updateTimestamp =
+          state == TransactionState.ONGOING ? context.getExpiryClockMs() : context.getWallClockMs();
+    }
     boolean hasTags =
         getFeatureLevel() > 0
             || id.storesRetryIdentity()
@@ -329,17 +337,32 @@ public final class TransactionShard implements Shard {
     if (id.state.isPrepared()) {
       id.timer.restart(MARKER_WAIT_MS);
     } else if (id.state == TransactionState.ONGOING) {
-      id.timer.restart(getRemainingMs(id.startTimestamp, id.timeoutMs));
+      id.timer.restart(getRemainingMs(getTransactionAgeMs(id), id.timeoutMs));
     } else {
       id.timer.restart(
           getRemainingMs(
-              id.updateTimestamp, context.getNumber(TransactionSettings.ID_EXPIRATION_MS)));
+              context.getExpiryClockMs() - id.updateTimestamp,
+              context.getNumber(TransactionSettings.ID_EXPIRATION_MS)));
     }
   }
 
-  /** {@code startTimestamp} may be in the future if another broker's clock gave it. */
-  private long getRemainingMs(long startTimestamp, long durationMs) {
-    return Math.max(0, durationMs - Math.max(0, context.getExpiryClockMs() - startTimestamp));
+  /**
+   * An open transaction's record has its start by the later and by the earlier of two clocks. With
+   * one wrong clock, one of the two ages is exact, and the one nearer to zero does not exceed it.
+   */
+  private long getTransactionAgeMs(TransactionalId id) {
+    long laterClockAgeMs = context.getWallClockMs() - id.startTimestamp;
+    // Stock and 0.2.0 store the time of the last change as updateTimestamp.
+    long earlierClockAgeMs =
+        context.getExpiryClockMs() - Math.min(id.startTimestamp, id.updateTimestamp);
+    return Math.abs(laterClockAgeMs) < Math.abs(earlierClockAgeMs)
+        ? laterClockAgeMs
+        : earlierClockAgeMs;
+  }
+
+  /** {@code ageMs} may be negative if another broker's clock gave the start. */
+  private static long getRemainingMs(long ageMs, long durationMs) {
+    return Math.max(0, durationMs - Math.max(0, ageMs));
   }
 
   private void handleTimer(TransactionalId id) {
@@ -387,15 +410,21 @@ public final class TransactionShard implements Shard {
 
   private CompletableFuture<Boolean> allocateProducerId() {
     var isAllocated = new CompletableFuture<Boolean>();
-    cluster.allocateProducerId(producerId ->
-        context
-            .getHost()
-            .submitTask(() -> {
-              if (producerId >= 0) {
-                unusedProducerIds.add(producerId);
-              }
-              isAllocated.complete(producerId >= 0);
-            }));
+    producerIdWaiters.add(isAllocated);
+    cluster.allocateProducerId(
+        producerId -> context.getHost().submitTask(() -> acceptProducerId(producerId)));
     return isAllocated;
+  }
+
+  /** {@code producerId} is negative if the allocation has failed. */
+  private void acceptProducerId(long producerId) {
+    if (producerId >= 0) {
+      unusedProducerIds.add(producerId);
+      while (!unusedProducerIds.isEmpty() && !producerIdWaiters.isEmpty()) {
+        producerIdWaiters.removeFirst().complete(true);
+      }
+    } else if (!producerIdWaiters.isEmpty()) {
+      producerIdWaiters.removeFirst().complete(false);
+    }
   }
 }

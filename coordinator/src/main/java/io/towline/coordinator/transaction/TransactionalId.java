@@ -58,7 +58,12 @@ final class TransactionalId {
   long nextProducerId = -1;
   int timeoutMs;
   long startTimestamp = -1;
+
+  /**
+   * For an open transaction, its start by the earlier of this broker's and the controller's clock.
+   */
   long updateTimestamp;
+
   short transactionVersion;
 
   /** Whether operations are refused instead of waiting for the markers. */

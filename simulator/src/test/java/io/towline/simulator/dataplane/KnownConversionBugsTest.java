@@ -57,15 +57,19 @@ class KnownConversionBugsTest {
   // journal/bug-T-1-reused-sequences.md
   @Test
   void refusesAnotherFirstBatchOfAProducerThatStockHasServed() throws IOException {
+    first.mayClientReuseSequences = true;
     cluster.writeAndCommit(createFirstBatch("old"));
+    for (int sequence = 1; sequence < 10; sequence++) {
+      cluster.writeAndCommit(Batches.createIdempotentBatch(0, sequence, "old"));
+    }
     assertThat(cluster.awaitError(first.produce(-1, createFirstBatch("new"))))
         .isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
     StockFiles.stopAsStock(first);
     convertAndElect();
     ErrorCode error = cluster.awaitError(first.produce(-1, createFirstBatch("new")));
-    assertThat(first.readLog()).containsExactly("old");
+    assertThat(first.readLog()).containsOnly("old");
 
-    assertThatThrownBy(() -> assertThat(error).isNotEqualTo(ErrorCode.NONE))
+    assertThatThrownBy(() -> assertThat(error).isNotEqualTo(ErrorCode.DUPLICATE_SEQUENCE_NUMBER))
         .isInstanceOf(AssertionError.class);
   }
 

@@ -3,12 +3,16 @@ package io.towline.simulator.dataplane;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.towline.broker.partition.ReplicaLog;
 import io.towline.protocol.ErrorCode;
+import io.towline.protocol.message.data.DescribeProducersResponse;
+import io.towline.protocol.message.fetch.FetchResponseBuilder;
 import io.towline.protocol.record.Compression;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordBatchBuilder;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -115,6 +119,110 @@ class RestartedSequenceTest {
         .containsExactly("first", "unanswered", "other", "next");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsTheSequenceOfKafkajsAfterTheTruncationOfItsReuse(boolean sendsRetry)
+      throws IOException {
+    ScriptedBroker first = cluster.getBroker(1);
+    first.isClientKafkajs = true;
+    cluster.writeAndCommit(createBatch(0, 0, "first"));
+    cluster.writeAndCommit(createBatch(1, 1, "unanswered"));
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+    first.isIsolated = true;
+    var _ = first.produce(-1, createBatch(1, 2, "truncated"));
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+    assertThat(first.getReplica(0).getLog().getEndOffset()).isEqualTo(3);
+    cluster.electLeader(2, 2, 3);
+    first.isIsolated = false;
+    cluster.electLeaderOnceInSync(1);
+
+    if (sendsRetry) {
+      assertThat(cluster.writeAndCommit(createBatch(1, 3, "unanswered"))).isOne();
+    }
+    cluster.writeAndCommit(createBatch(2, 4, "next"));
+    assertThat(first.readLog()).containsExactly("first", "unanswered", "next");
+  }
+
+  /** Sarama can number two batches alike when its epoch changes. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void refusesOtherRecordsOfSaramaWithACachedSequence(int sequence) {
+    cluster.getBroker(1).isClientSarama = true;
+    cluster.writeAndCommit(createBatch(0, 0, "old"));
+    cluster.writeAndCommit(createBatch(1, 0, "old"));
+    assertThat(produce(createBatch(sequence, 1, "new")))
+        .isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
+    assertThat(cluster.writeAndCommit(createBatch(sequence, 1, "old"))).isEqualTo(sequence);
+  }
+
+  /** kafka-python gives the sequence of a failed batch to the next one. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesOtherRecordsWithTheSequenceOfAFailedBatch(boolean isDeleted) {
+    cluster.getBroker(1).mayClientReuseSequences = true;
+    cluster.writeAndCommit(createBatch(0, 0, "first"));
+    cluster.writeAndCommit(createBatch(1, 1, "failed"));
+    if (isDeleted) {
+      deleteRecords(2);
+    }
+    assertThat(produce(createBatch(1, 2, "new"))).isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
+    assertThat(cluster.writeAndCommit(createBatch(1, 1, "failed"))).isOne();
+  }
+
+  @Test
+  void confirmsTheRetryOfADeletedBatchOfSarama() {
+    cluster.getBroker(1).isClientSarama = true;
+    cluster.writeAndCommit(createBatch(0, 0, "unanswered"));
+    deleteRecords(1);
+    assertThat(cluster.writeAndCommit(createBatch(0, 1, "unanswered"))).isZero();
+  }
+
+  @Test
+  void storesOtherRecordsOfKafkajsAfterARefusalOfTheirSequence() {
+    cluster.getBroker(1).isClientKafkajs = true;
+    cluster.writeAndCommit(createBatch(0, 0, "unanswered"));
+    deleteRecords(1);
+    assertThat(produce(createBatch(0, 2, "unanswered"))).isEqualTo(ErrorCode.UNKNOWN_SERVER_ERROR);
+    assertThat(produce(createBatch(0, 3, "unanswered"))).isEqualTo(ErrorCode.UNKNOWN_SERVER_ERROR);
+    assertThat(produce(createBatch(0, 1, "delayed"))).isEqualTo(ErrorCode.UNKNOWN_SERVER_ERROR);
+    assertThat(cluster.writeAndCommit(createBatch(0, 4, "other"))).isOne();
+
+    deleteRecords(2);
+    assertThat(produce(createBatch(0, 5, "other")))
+        .as("its retry")
+        .isEqualTo(ErrorCode.UNKNOWN_SERVER_ERROR);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void storesOtherRecordsAfterTheRefusedRetryOfABatchThatStockDeleted(boolean isKafkajs)
+      throws IOException {
+    ScriptedBroker third = cluster.getBroker(3);
+    third.isIsolated = true;
+    cluster.electLeader(1, 1, 2);
+    cluster.writeAndCommit(createBatch(0, 0, "unanswered"));
+    deleteRecords(1);
+    var described = new DescribeProducersResponse.Producer(7, 0, 0, Batches.TIMESTAMP, -1, -1);
+    third.responseEditor =
+        response ->
+            response.errorCode() == ErrorCode.OFFSET_OUT_OF_RANGE.code()
+                ? new FetchResponseBuilder.Partition(response)
+                    .setRecords(ReplicaLog.encodeDescribedProducers(List.of(described)))
+                    .build()
+                : response;
+    third.isIsolated = false;
+    cluster.electLeaderOnceInSync(3);
+    third.isClientKafkajs = isKafkajs;
+    third.mayClientReuseSequences = true;
+
+    assertThat(produce(createBatch(0, 0, "unanswered"))).isEqualTo(ErrorCode.UNKNOWN_SERVER_ERROR);
+    assertThat(produce(createBatch(0, 0, "unanswered"))).isEqualTo(ErrorCode.UNKNOWN_SERVER_ERROR);
+    assertThat(cluster.writeAndCommit(createBatch(0, 1, "other"))).isOne();
+    assertThat(cluster.writeAndCommit(createBatch(0, 1, "other"))).as("its retry").isOne();
+    cluster.writeAndCommit(createBatch(1, 2, "next"));
+    assertThat(third.readLog()).containsExactly("other", "next");
+  }
+
   @Test
   void refusesTheSequenceOfADeletedBatchOfKafkajs() {
     cluster.getBroker(1).isClientKafkajs = true;
@@ -159,6 +267,11 @@ class RestartedSequenceTest {
     for (int sequence = 0; sequence < BATCH_COUNT; sequence++) {
       cluster.writeAndCommit(createBatch(sequence, 0, "old"));
     }
+  }
+
+  private void deleteRecords(long offset) {
+    cluster.getBroker(1).getReplica(0).deleteRecords(offset);
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
   }
 
   private ErrorCode produce(ByteBuffer batch) {

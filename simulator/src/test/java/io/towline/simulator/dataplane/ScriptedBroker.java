@@ -78,6 +78,7 @@ final class ScriptedBroker {
   boolean isMetadataDelayed;
   boolean isClientKafkajs;
   boolean isClientSarama;
+  boolean mayClientReuseSequences;
   int followerFetchCount;
 
   /** Changes each partition of the fetch responses that this broker receives. */
@@ -249,7 +250,8 @@ final class ScriptedBroker {
                     result.complete(
                         response.responses().getFirst().partitionResponses().getFirst()),
                 isClientKafkajs,
-                isClientSarama));
+                isClientSarama,
+                isClientKafkajs || isClientSarama || mayClientReuseSequences));
     return result;
   }
 

@@ -124,7 +124,7 @@ class PlantedTransactionBugTest {
                 "no transaction hangs",
                 new Mutation(
                     TransactionShard.class,
-                    "getRemainingMs(id.startTimestamp, id.timeoutMs)",
+                    "getRemainingMs(getTransactionAgeMs(id), id.timeoutMs)",
                     "Integer.MAX_VALUE")));
     PlantedBug.assertCaught(bugs, SeedSearch.class, directory);
   }

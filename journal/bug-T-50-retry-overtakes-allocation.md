@@ -1,0 +1,11 @@
+# T-50: a refused InitProducerId could fence its own retry
+
+- **Found by:** a check of the lead that a held transaction request takes effect after its refusal. It was reproduced in a unit test only.
+- **Symptom:** a request waited for a producer id, and got NOT_COORDINATOR after a failed leadership confirmation. Its retry succeeded, and then got PRODUCER_FENCED.
+- **Cause:** each request waited for its own allocation. The retry took an id that another request had left over, so the first attempt ran after it. That needs a pause between two
+  allocations, as at the end of a block of 1,000 ids.
+- **Fix:** the requests of a partition wait in one queue, which takes every free id.
+- **Test:** `TransactionCoordinatorTest.letsNoRetryOvertakeARefusedRequestThatWaitsForAProducerId`.
+- **Cost:** none.
+- **Of the same kind:** requests that wait for markers already share a queue. A refused request can thus take effect, but only before its retry. That equals a lost response or a failed append,
+  which NOT_COORDINATOR also stands for.
