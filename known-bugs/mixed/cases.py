@@ -69,6 +69,95 @@ def check_stock_follower_keeps_deleted_key():
         return values.get("deleted") is not None, f"the swapped replica has {values}"
 
 
+RELEASE = get_release("4.4.0")
+METADATA = "__cluster_metadata-0"
+
+
+def back_up_controller(cluster):
+    cluster.stop_nodes(101)
+    shutil.copytree(cluster.nodes[101].log_directories[0], cluster.directory / "backup")
+    cluster.start_nodes(101)
+    wait_until(cluster.find_quorum_leader, 40, "a quorum leader")
+
+
+def restore_controller(cluster):
+    """Follows "Backup and restore" and steps 1 to 4 of "Lost majority" in docs/recovery.md, for a quorum of one."""
+    cluster.kill_nodes(101)
+    directory = cluster.nodes[101].log_directories[0]
+    shutil.rmtree(directory)
+    shutil.copytree(cluster.directory / "backup", directory)
+    result = cluster.run_towline("quorum", "recover", "--execute", node_id=101)
+    assert result.returncode == 0, result.stdout
+    cluster.start_nodes(101)
+
+
+def restart_without_metadata(cluster, *broker_ids):
+    """Step 5 of "Lost majority"."""
+    for broker_id in broker_ids:
+        node = cluster.nodes[broker_id]
+        if node.kind == TOWLINE:
+            node.process.wait(60)
+        cluster.kill_nodes(broker_id)
+        shutil.rmtree(node.log_directories[0] / METADATA)
+        cluster.start_nodes(broker_id)
+
+
+def add_partition(cluster, topic, count, replicas):
+    assignments = replicas and [{"brokerIds": replicas}]
+    result = cluster.send_request(1, "CreatePartitions", 2, {"timeoutMs": 10000, "validateOnly": False, "topics": [{"name": topic, "count": count, "assignments": assignments}]})["results"][0]
+    assert result["errorCode"] == 0, result
+
+
+def move_leader(cluster, topic, replicas, partition=0):
+    assert cluster.reassign_partition(1, topic, replicas, partition) == 0
+    wait_until(lambda: cluster.elect_leader(1, topic, partition) in (0, 84), 30, "a preferred election")
+    cluster.wait_for_state(replicas[0], topic, partition, leader=replicas[0])
+
+
+@register_case
+def check_partition_added_again_under_stock():
+    """After a restore and a swap back, a stock controller adds a lost partition again while one of its former replicas is down."""
+    with Cluster(RELEASE, [TOWLINE], [TOWLINE] * 4, properties=["min.insync.replicas=2"]) as cluster:
+        cluster.create_topic(1, "orders", [[1, 2, 4]])
+        back_up_controller(cluster)
+        add_partition(cluster, "orders", 2, [1, 2, 3])
+        for index in range(10):
+            cluster.commit_batch(1, "orders", [f"old{index}"], 1)
+        cluster.kill_nodes(101)
+        cluster.kill_nodes(3)
+        restore_controller(cluster)
+        restart_without_metadata(cluster, 1, 2, 4)
+        cluster.wait_for_brokers(1, 2, 4)
+        cluster.wait_for_state(1, "orders", isr=[1, 2, 4])
+        wait_until(lambda: cluster.list_brokers(1) == {1, 2, 4}, 30, "the fencing of broker 3")
+        cluster.swap_node(101, TOWLINE if IS_CONTROL else RELEASE)
+        wait_until(cluster.find_quorum_leader, 60, "a quorum leader")
+        add_partition(cluster, "orders", 2, [1, 2, 3])
+        log("added again:", wait_until(lambda: cluster.describe_topic(1, "orders")[1:], 10, "the partition"))
+        expected = [(cluster.commit_batch(1, "orders", [f"new{index}"], 1), f"new{index}") for index in range(20)]
+        restart_without_metadata(cluster, 3)
+        cluster.wait_for_state(1, "orders", 1, isr=[1, 2, 3])
+        move_leader(cluster, "orders", [3, 1, 2], 1)
+        found = wait_until(lambda: [(offset, value) for offset, _, value in cluster.read_partition(3, "orders", 1)], 20, "records")
+        return found != expected, f"broker 3 serves {found}, expected {expected}"
+
+
+@register_case
+def check_restore_reverts_retention_on_stock():
+    """The backup has a shorter retention than the topic had at the failure, and a stock broker applies it."""
+    with Cluster(RELEASE, [TOWLINE], [TOWLINE if IS_CONTROL else RELEASE], properties=[*FAST_CLEANER, "min.insync.replicas=1"]) as cluster:
+        cluster.create_topic(1, "orders", [[1]], {"retention.ms": 5000})
+        back_up_controller(cluster)
+        assert cluster.set_configs(1, "orders", {"retention.ms": -1})[0] == 0
+        cluster.commit_batch(1, "orders", ["a"])
+        restore_controller(cluster)
+        restart_without_metadata(cluster, 1)
+        cluster.wait_for_brokers(1)
+        cluster.commit_batch(1, "orders", ["b"])
+        is_deleted = poll_until(lambda: cluster.fetch_partition(1, "orders", 2)["logStartOffset"] > 0, 20)
+        return bool(is_deleted), f"records were deleted: {bool(is_deleted)}"
+
+
 def run_case(name):
     try:
         has_bug, verdict = CASES[name]()

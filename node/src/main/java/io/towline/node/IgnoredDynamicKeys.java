@@ -24,6 +24,7 @@ public final class IgnoredDynamicKeys implements MetadataListener {
           BrokerConfigs.CORDONED_LOG_DIRS,
           BrokerConfigs.FIXED_REPLICATION_TOPICS,
           BrokerConfigs.EXPANDABLE_TOPIC_IDS,
+          BrokerConfigs.RETENTION_PAUSED,
           BrokerConfigs.TWO_REPLICA_MIN_ISR_ENABLE,
           "follower.replication.throttled.rate",
           "leader.replication.throttled.rate",

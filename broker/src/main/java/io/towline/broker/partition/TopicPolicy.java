@@ -1,6 +1,7 @@
 package io.towline.broker.partition;
 
 import io.towline.metadata.MetadataImage;
+import io.towline.metadata.config.BrokerConfigs;
 import io.towline.metadata.config.ConfigKey;
 import io.towline.metadata.config.EffectiveConfigs;
 import io.towline.metadata.config.TopicConfigs;
@@ -42,17 +43,18 @@ public record TopicPolicy(
     var values = new Values(configs, image, overrides);
     List<String> cleanupPolicy = values.get(TopicConfigs.CLEANUP_POLICY);
     String compression = values.get(TopicConfigs.COMPRESSION_TYPE);
+    boolean isPaused = BrokerConfigs.isRetentionPaused(image);
     return new TopicPolicy(
         getSegmentBytes(values),
         new LogPolicy(
             computeSegmentBytes(values),
             values.get(TopicConfigs.SEGMENT_MS),
             cleanupPolicy.contains("delete"),
-            values.get(TopicConfigs.RETENTION_MS),
-            values.get(TopicConfigs.RETENTION_BYTES),
+            isPaused ? -1 : values.get(TopicConfigs.RETENTION_MS),
+            isPaused ? -1 : values.get(TopicConfigs.RETENTION_BYTES),
             cleanupPolicy.contains("compact"),
             values.get(TopicConfigs.DELETE_RETENTION_MS),
-            values.get(TopicConfigs.MIN_COMPACTION_LAG_MS),
+            isPaused ? Long.MAX_VALUE : values.get(TopicConfigs.MIN_COMPACTION_LAG_MS),
             values.get(TopicConfigs.MAX_COMPACTION_LAG_MS),
             values.get(TopicConfigs.MIN_CLEANABLE_DIRTY_RATIO)),
         values.get(TopicConfigs.MIN_INSYNC_REPLICAS),

@@ -36,6 +36,12 @@ public final class BrokerConfigs {
    */
   public static final String EXPANDABLE_TOPIC_IDS = "towline.expandable.topic.ids";
 
+  /**
+   * A cluster default that suspends retention and compaction. {@code towline quorum recover} sets
+   * it, because the topic configs that it keeps can be outdated.
+   */
+  public static final String RETENTION_PAUSED = "towline.retention.paused";
+
   private static final String LISTENER_PREFIX = "listener.name.";
   private static final Set<String> STATIC_SYNONYMS =
       Set.of(
@@ -146,6 +152,7 @@ public final class BrokerConfigs {
         sasl.kerberos.principal.to.local.rules ssl.cipher.suites ssl.enabled.protocols
         """);
     addKeys(Setting.Type.BOOLEAN, TWO_REPLICA_MIN_ISR_ENABLE);
+    addKeys(Setting.Type.BOOLEAN, RETENTION_PAUSED);
     addKeys(Setting.Type.LIST, FIXED_REPLICATION_TOPICS);
     addKeys(Setting.Type.LIST, EXPANDABLE_TOPIC_IDS);
     addKeys(Setting.Type.CLASS, "principal.builder.class ssl.engine.factory.class");
@@ -177,6 +184,16 @@ public final class BrokerConfigs {
             .get(ConfigResource.CLUSTER_DEFAULT)
             .getOrDefault(FIXED_REPLICATION_TOPICS, "");
     return Setting.parseList(value);
+  }
+
+  /** Returns the cluster default of {@link #RETENTION_PAUSED}. */
+  public static boolean isRetentionPaused(MetadataView image) {
+    return Boolean.parseBoolean(
+        image
+            .configs()
+            .get(ConfigResource.CLUSTER_DEFAULT)
+            .getOrDefault(RETENTION_PAUSED, "")
+            .strip());
   }
 
   /** Returns the broker keys that supply the defaults of topic configs. */

@@ -1,5 +1,6 @@
 package io.towline.server.inspect;
 
+import io.towline.metadata.config.BrokerConfigs;
 import io.towline.server.status.ClusterStatus;
 import io.towline.server.status.ClusterStatus.BrokerStatus;
 import io.towline.server.status.ClusterStatus.Lag;
@@ -77,6 +78,11 @@ final class StatusText {
       lines.add(
           "Topics with min.insync.replicas=1, which acknowledge one copy: %,d, such as %s"
               .formatted(topicNames.size(), topicNames.stream().limit(MAX_LISTED_TOPICS).toList()));
+    }
+    if (status.retentionPaused()) {
+      lines.add(
+          "Retention and compaction are paused, so disks fill up. Check the topic configs, then delete the cluster default "
+              + BrokerConfigs.RETENTION_PAUSED);
     }
     return lines.toString();
   }

@@ -6,6 +6,7 @@ import io.towline.config.Config;
 import io.towline.config.ConfigException;
 import io.towline.config.ConfigFile;
 import io.towline.metadata.MetadataImage;
+import io.towline.metadata.config.BrokerConfigs;
 import io.towline.metadata.log.SnapshotBatches;
 import io.towline.raft.QuorumSettings;
 import io.towline.raft.core.model.Endpoint;
@@ -106,6 +107,9 @@ public final class RecoverCommand implements Callable<Integer> {
         formatVoters(dynamicVoters == null ? config.staticVoters() : dynamicVoters, config));
     System.out.println(
         "Leader epochs and producer ids are raised. A replicated partition has no leader until the controller has compared the logs of all its replicas.");
+    System.out.printf(
+        "Towline brokers pause retention and compaction until you have checked the topic configs and deleted the cluster default %s.%n",
+        BrokerConfigs.RETENTION_PAUSED);
     if (!isExecuted) {
       System.out.println("Nothing was changed. Add --execute to apply the plan.");
       return;

@@ -1,10 +1,13 @@
 package io.towline.server.recover;
 
 import io.towline.metadata.BrokerIds;
+import io.towline.metadata.ConfigResource;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Partition;
 import io.towline.metadata.Topic;
+import io.towline.metadata.config.BrokerConfigs;
 import io.towline.metadata.log.MetadataBatchBuilder;
+import io.towline.protocol.metadata.ConfigRecord;
 import io.towline.protocol.metadata.MetadataRecord;
 import io.towline.protocol.metadata.ProducerIdsRecord;
 import java.nio.ByteBuffer;
@@ -16,7 +19,8 @@ import java.util.stream.Gatherers;
 /**
  * The records that make outdated metadata safe beside the brokers' newer logs. They raise the
  * counters that those logs contain, and withdraw the leaders and ISRs, which the controller then
- * restores by comparing logs. See journal/restored-metadata.md.
+ * restores by comparing logs. They also pause retention, whose settings can be outdated. See
+ * journal/restored-metadata.md.
  */
 final class RecoveryRecords {
 
@@ -64,6 +68,8 @@ final class RecoveryRecords {
       return records;
     }
     records.add(new ProducerIdsRecord(-1, -1, minProducerId));
+    records.add(
+        new ConfigRecord(ConfigResource.BROKER, "", BrokerConfigs.RETENTION_PAUSED, "true"));
     for (Topic topic : image.getTopics()) {
       for (int index = 0; index < topic.partitionCount(); index++) {
         Partition partition = topic.requirePartition(index);

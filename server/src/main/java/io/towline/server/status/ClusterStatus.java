@@ -6,6 +6,7 @@ import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Partition;
 import io.towline.metadata.PartitionCondition;
 import io.towline.metadata.Topic;
+import io.towline.metadata.config.BrokerConfigs;
 import io.towline.metadata.config.TopicConfigs;
 import io.towline.node.BuildId;
 import io.towline.node.IncarnationIds;
@@ -40,7 +41,8 @@ public record ClusterStatus(
     List<Voter> voters,
     List<BrokerStatus> brokers,
     Partitions partitions,
-    List<String> topicsWithMinIsrOne) {
+    List<String> topicsWithMinIsrOne,
+    boolean retentionPaused) {
   /**
    * A replica that has not reached the commit point for this long is lagging. Healthy ones fetch at
    * least twice a second.
@@ -151,7 +153,8 @@ public record ClusterStatus(
         next,
         brokers,
         partitions,
-        topicsWithMinIsrOne);
+        topicsWithMinIsrOne,
+        retentionPaused);
   }
 
   /** Creates the status without suspicions, handovers and offline directories. */
@@ -210,7 +213,8 @@ public record ClusterStatus(
                     offlineDirectories.getOrDefault(broker.id(), Set.of())))
             .toList(),
         Partitions.countPartitions(image),
-        listTopicsWithMinIsrOne(image));
+        listTopicsWithMinIsrOne(image),
+        BrokerConfigs.isRetentionPaused(image));
   }
 
   private static List<String> listTopicsWithMinIsrOne(MetadataImage image) {

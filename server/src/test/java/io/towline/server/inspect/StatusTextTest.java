@@ -22,7 +22,7 @@ class StatusTextTest {
   void countsFurtherUnhealthyBrokers() {
     assertThat(formatWithFencedBrokers(300))
         .contains("300 registered, 0 active", "  10     fenced", "290 more", "--json")
-        .doesNotContain("  11     fenced");
+        .doesNotContain("  11     fenced", "paused");
   }
 
   @Test
@@ -43,13 +43,15 @@ class StatusTextTest {
                     List.of(),
                     brokers,
                     new Partitions(1, 9, 0, 0, 3, 4),
-                    List.of("pair"))))
+                    List.of("pair"),
+                    true)))
         .contains(
             "2 registered, 1 active",
             "offline directories [AAAAAAAAAAAAAAAAAAAAAQ]",
             "Brokers on towline 00abcd: 1",
             "Brokers on stock: 2",
             "acknowledge one copy: 1, such as [pair]",
+            "delete the cluster default towline.retention.paused",
             "3 partitions left, 4 new replicas still copying");
   }
 
@@ -62,6 +64,14 @@ class StatusTextTest {
             .toList();
     return StatusText.formatStatus(
         new ClusterStatus(
-            1, 1, 0, "4.4-IV2", List.of(), brokers, new Partitions(0, 0, 0, 0, 0, 0), List.of()));
+            1,
+            1,
+            0,
+            "4.4-IV2",
+            List.of(),
+            brokers,
+            new Partitions(0, 0, 0, 0, 0, 0),
+            List.of(),
+            false));
   }
 }

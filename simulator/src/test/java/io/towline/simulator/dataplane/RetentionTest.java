@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.broker.lifecycle.ControllerClock;
 import io.towline.broker.partition.PartitionReplica;
+import io.towline.metadata.ConfigResource;
 import io.towline.metadata.MetadataImage;
+import io.towline.metadata.config.BrokerConfigs;
 import io.towline.node.follower.MetadataUpdate;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchRequestBuilder;
 import io.towline.protocol.message.fetch.FetchResponse;
+import io.towline.protocol.metadata.ConfigRecord;
 import io.towline.protocol.metadata.RegisterBrokerRecordBuilder;
 import java.io.IOException;
 import java.time.Duration;
@@ -171,6 +174,25 @@ class RetentionTest {
   void acceptsABatchAboveTheSizeAtWhichTheIndexRollsASegment() {
     cluster.setTopicConfig("segment.index.bytes", "48");
     assertThat(cluster.writeAndCommit("x".repeat(500_000))).isNotNegative();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"retention.ms", "retention.bytes"})
+  void deletesNothingWhileRetentionIsPaused(String key) throws IOException {
+    cluster.setTopicConfig("retention.ms", "-1");
+    cluster.setTopicConfig(key, "0");
+    setRetentionPaused("true");
+    applyRetention(1);
+    assertStartOffsets(0);
+
+    setRetentionPaused(null);
+    applyRetention(1);
+    assertStartOffsets(1);
+  }
+
+  private void setRetentionPaused(String value) {
+    cluster.applyRecord(
+        new ConfigRecord(ConfigResource.BROKER, "", BrokerConfigs.RETENTION_PAUSED, value));
   }
 
   private void applyRetention(int brokerId) throws IOException {

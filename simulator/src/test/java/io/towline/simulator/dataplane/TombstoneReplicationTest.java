@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.metadata.ConfigResource;
+import io.towline.metadata.config.BrokerConfigs;
 import io.towline.protocol.Records;
 import io.towline.protocol.message.fetch.FetchResponseBuilder;
 import io.towline.protocol.metadata.ConfigRecord;
@@ -58,6 +59,20 @@ class TombstoneReplicationTest {
     cluster.start(3);
     waitUntilInSync();
     assertThat(readKeys(3)).containsExactly("kept", "later");
+  }
+
+  @Test
+  void compactsNothingWhileRetentionIsPaused() throws IOException {
+    String key = BrokerConfigs.RETENTION_PAUSED;
+    cluster.applyRecord(new ConfigRecord(ConfigResource.BROKER, "", key, "true"));
+    writeBatch("a=1", "a=2");
+    waitUntilInSync();
+    expireTombstones(1);
+    assertThat(readKeys(1)).containsExactly("a", "a");
+
+    cluster.applyRecord(new ConfigRecord(ConfigResource.BROKER, "", key, null));
+    expireTombstones(1);
+    assertThat(readKeys(1)).containsExactly("a");
   }
 
   @Test

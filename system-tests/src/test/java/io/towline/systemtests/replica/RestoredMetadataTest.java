@@ -14,6 +14,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -72,25 +75,7 @@ class RestoredMetadataTest {
         AdminOperations.reassignPartition(cluster.getAdmin(), "single", 0, List.of(103));
       }
       singleReplicaTopic.sendRecords(1);
-      cluster.getNodes().stream().filter(Node::isStarted).forEach(Node::kill);
-
-      backup.restore();
-      ChildProcess.run(
-              Distribution.TOWLINE.createCommand(
-                  "quorum",
-                  "recover",
-                  "--config",
-                  controller.getConfigFile().toString(),
-                  "--execute"),
-              directory)
-          .requireSuccess();
-      for (Node broker : cluster.getBrokers()) {
-        Files.move(
-            broker.getDataDirectory().resolve("__cluster_metadata-0"),
-            broker.getDirectory().resolve("lost"));
-      }
-      cluster.getNodes().forEach(Node::start);
-      cluster.waitUntilServing();
+      restoreQuorum(cluster, backup);
 
       topic.waitForIsrSize(3);
       // With a reused producer id, this first batch would be dropped as a duplicate.
@@ -101,5 +86,74 @@ class RestoredMetadataTest {
       singleReplicaTopic.assertRecords();
       assertThat(cluster.findStockFaults()).isEmpty();
     }
+  }
+
+  @Test
+  void outdatedConfigsDeleteNoRecordsUntilRetentionResumes() throws Exception {
+    try (Cluster cluster =
+        new ClusterBuilder(directory)
+            .addControllers(1, Distribution.TOWLINE)
+            .addBrokers(1, Distribution.TOWLINE)
+            .setProperty("log.retention.check.interval.ms", "100")
+            .setProperty("log.initial.task.delay.ms", "100")
+            .start()) {
+      var topic =
+          new TopicFixture(
+              cluster, new NewTopic("events", 1, (short) 1).configs(Map.of("retention.ms", "1")));
+      cluster.getNode(1).pause();
+      VolumeSnapshot backup = VolumeSnapshot.create(cluster.getNode(1));
+      cluster.getNode(1).resume();
+      AdminOperations.setConfig(
+          cluster.getAdmin(),
+          new ConfigResource(ConfigResource.Type.TOPIC, "events"),
+          "retention.ms",
+          "-1");
+      topic.sendRecords(2);
+
+      restoreQuorum(cluster, backup);
+      topic.waitForIsrSize(1);
+      Thread.sleep(3_000);
+      assertThat(readStartOffset(cluster)).isZero();
+      topic.assertRecords();
+
+      AdminOperations.setConfig(
+          cluster.getAdmin(),
+          new ConfigResource(ConfigResource.Type.BROKER, ""),
+          "towline.retention.paused",
+          null);
+      cluster.waitUntil("retention", () -> readStartOffset(cluster) == 2);
+    }
+  }
+
+  private static long readStartOffset(Cluster cluster) throws Exception {
+    var partition = new TopicPartition("events", 0);
+    return cluster
+        .getAdmin()
+        .listOffsets(Map.of(partition, OffsetSpec.earliest()))
+        .partitionResult(partition)
+        .get()
+        .offset();
+  }
+
+  private void restoreQuorum(Cluster cluster, VolumeSnapshot backup) throws Exception {
+    cluster.getNodes().stream().filter(Node::isStarted).forEach(Node::kill);
+
+    backup.restore();
+    ChildProcess.run(
+            Distribution.TOWLINE.createCommand(
+                "quorum",
+                "recover",
+                "--config",
+                cluster.getNode(1).getConfigFile().toString(),
+                "--execute"),
+            directory)
+        .requireSuccess();
+    for (Node broker : cluster.getBrokers()) {
+      Files.move(
+          broker.getDataDirectory().resolve("__cluster_metadata-0"),
+          broker.getDirectory().resolve("lost"));
+    }
+    cluster.getNodes().forEach(Node::start);
+    cluster.waitUntilServing();
   }
 }
