@@ -13,4 +13,4 @@
 key has no later record on the leader. Either its tombstone has expired, or the stray is its only copy. So the stray stays, and the error says that the leader may lack records.
 Since any log may descend from one of stock, that holds [under every leader](bug-D-34-stray-removed-under-stock-leader.md).
 
-**Test:** `KnownStorageBugsTest.followerThatHasADeletedKeyInAGapThatStockHasCompactedKeepsNoStray`.
+**Test:** `KnownStorageBugsTest.followerThatHasADeletedKeyInAGapThatStockHasCompactedKeepsNoStray` and `TombstoneReplicationTest.keepsNoStrayForAValueWhoseTombstoneATowlineLeaderHasExpired`.

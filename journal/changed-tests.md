@@ -48,6 +48,9 @@ that the named fix changed on purpose and that a test now asserts. The review re
 | `KnownElectionBugsTest`, the third case of R-21 | Removed: its fix delays the fencing that the case scripted | As strict: `BrokerExitDetectorTest` and `LeaderlessPartitionTest` require the right behavior |
 | `known-bugs/clients/kafkajs_commit.py` | Prints the word that `KnownBugsTest` requires | As strict |
 | `LeaderElectionTest.waitsForTheOperatorWhenNoReplicaIsKnownToBeComplete` | Lets the unclean election wait 10 s for brokers that never answer (D-38) | As strict |
+| `TombstoneReplicationTest.restartCopyUnderThrottle` | The tombstone no longer expires, since that now leaves a stray (D-34) | **Weaker,** which is that fix's open cost. The former history is back as an expected-to-fail test |
+| `ListenerProbeTest` | A request for a certificate no longer counts (R-40), and the probe with credentials is a stub | Stricter: `SafeToStopTest` runs that probe on listeners that require a certificate |
+| `LogComparisonTest`, `ScriptedLogs` | The case of D-38 must pass; emptied logs can have an epoch (R-46) | Stricter |
 
 ## Regression tests that were run without their fix
 

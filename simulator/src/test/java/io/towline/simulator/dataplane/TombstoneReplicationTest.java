@@ -2,6 +2,7 @@ package io.towline.simulator.dataplane;
 
 import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.metadata.ConfigResource;
 import io.towline.metadata.config.BrokerConfigs;
@@ -233,6 +234,23 @@ class TombstoneReplicationTest {
 
     assertThat(third.disk.list(third.paths.getFirst()))
         .noneMatch(path -> path.toString().contains(ScriptedCluster.TOPIC + "-0."));
+  }
+
+  // Expected to fail: journal/bug-D-31-false-stray-at-a-filler.md
+  @Test
+  void keepsNoStrayForAValueWhoseTombstoneATowlineLeaderHasExpired() throws IOException {
+    writeBatch("kept=1");
+    writeBatch("deleted=1");
+    disconnectThird();
+    writeBatch("deleted");
+    writeBatch("later=1");
+    expireTombstones(1);
+    third.isIsolated = false;
+    waitUntilInSync();
+    assertThat(readKeys(3)).containsExactly("kept", "later");
+    List<Path> strays = listStrays();
+
+    assertThatThrownBy(() -> assertThat(strays).isEmpty()).isInstanceOf(AssertionError.class);
   }
 
   @ParameterizedTest
