@@ -7,4 +7,4 @@
 - **Test:** `ReassignmentTest.completesAnInheritedReassignmentThatAddsAndRemovesOneReplica`
 - **Cost:** None.
 - **Same kind:** After [1] to [2] to [1,2], stock still lists 1 as removing. The metadata then equals that of a move to [2], so no
-  controller can recover the target.
+  controller can recover the target. Expected to fail: `KnownBugsTest`, case `inherited-reassignment`.

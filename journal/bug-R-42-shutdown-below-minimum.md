@@ -8,5 +8,6 @@
 - **Cost:** Such a shutdown takes up to 5 s longer.
 - **Same kind:** A leader's removal already compares end offsets. For an ISR of one, see [R-31](bug-R-31-shutdown-elects-eligible-replica.md).
 - **Open:** A member that lags for over 5 s is still elected without those records. A shutdown must end, and the leader serves no follower
-  afterwards, so a longer wait only moves that limit. The alternative is to keep a partition offline beside live in-sync replicas, which would
-  stop `acks=all` clients after one planned stop; it is not built. Expected to fail: `KnownElectionBugsTest.shutdownElectsNoIsrMemberThatLacksABacklog`.
+  afterwards, so a longer wait only moves that limit. Once the leader has stopped, only it has those records, so the controller either elects a replica
+  without them or elects none. The latter breaks the guarantee that `acks=all` records stay fetchable without any one broker, for records that no guarantee
+  covers. Expected to fail: `KnownElectionBugsTest.shutdownElectsNoIsrMemberThatLacksABacklog`.

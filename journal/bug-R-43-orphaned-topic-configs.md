@@ -8,6 +8,7 @@
   drops them when it replays the TopicRecord, if every registered controller is Towline.
 - **Test:** `OrphanedConfigTest`, `OrphanedConfigSwapTest`
 - **Cost:** None.
-- **Open:** Beside a stock controller, or below `metadata.version` 3.7, a broker keeps them, as a stock broker does. A stock controller that has
+- **Same kind:** A broker that is swapped after the re-creation, or beside a stock controller: [R-48](bug-R-48-orphaned-config-survives-swap.md).
+- **Open:** Beside a stock controller, or below `metadata.version` 3.7, a controller or combined node keeps them, as a stock node does. A stock controller that has
   the same config writes no record for an equal value, so dropping it could remove the new topic's `cleanup.policy=compact`. The log is the same in
   both cases. Expected to fail: `KnownMixedClusterBugsTest.topicThatAStockControllerCreatesInheritsNoConfig`.

@@ -115,6 +115,17 @@ class FailureDetectorTest {
     assertPartition("led", 2, 2, 3);
   }
 
+  // Expected to fail: journal/bug-R-49-exempt-broker-stalls-producers.md
+  @Test
+  void movesTheLeadershipsOfASilentBrokerThatIsExempt() {
+    controller.exemptions.put(1, SuspicionExemption.SENDER);
+    controller.runFor(1_000, ALL_IDS);
+    controller.runFor(5_000, OTHER_IDS);
+    int leaderId = controller.getPartition("led").leader();
+
+    assertThatThrownBy(() -> assertThat(leaderId).isEqualTo(2)).isInstanceOf(AssertionError.class);
+  }
+
   @Test
   void learnsOfASilentBrokersExemptionFromOthersAfterEachFailover() {
     controller.exemptions.put(1, SuspicionExemption.SENDER);

@@ -5,12 +5,19 @@ import io.towline.broker.lifecycle.StockFeatureCheck;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
 import io.towline.metadata.Broker;
+import io.towline.metadata.ConfigResource;
 import io.towline.metadata.MetadataImage;
+import io.towline.metadata.Topic;
 import io.towline.network.Network;
+import io.towline.raft.disk.MetadataPaths;
 import io.towline.server.client.QuorumClient;
 import io.towline.server.client.ToolClient;
+import io.towline.storage.disk.LocalDisk;
+import io.towline.storage.segment.DirectoryNames;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -23,7 +30,8 @@ public final class ConversionCheck {
   private ConversionCheck() {}
 
   /**
-   * Throws if the cluster uses what only stock brokers serve or enforce.
+   * Throws if the cluster uses what only stock brokers serve or enforce. Otherwise it discards a
+   * broker's copy of the metadata if that has orphaned topic configs.
    *
    * @return this broker's latest registration in its own copy of the metadata, if any
    */
@@ -37,7 +45,56 @@ public final class ConversionCheck {
       // The stored copy lacks what the operator has deleted since the broker stopped.
       checkImage(config, readQuorumImage(config, clusterId).orElseThrow(() -> refusal), network);
     }
+    discardOrphanedConfigs(config, clusterId, stored);
     return stored.getBroker(config.get(NodeSettings.NODE_ID));
+  }
+
+  /**
+   * Makes a broker copy the metadata again if {@code stored} has a topic config that the quorum
+   * lacks. A stock snapshot can keep those of a deleted topic, and no later record removes them.
+   */
+  private static void discardOrphanedConfigs(Config config, String clusterId, MetadataImage stored)
+      throws IOException {
+    List<ConfigResource> topics =
+        stored.configs().byResource().keySet().stream()
+            .filter(resource -> resource.type() == ConfigResource.TOPIC)
+            .toList();
+    // A voter's log is not a cache.
+    if (topics.isEmpty()
+        || config.get(NodeSettings.PROCESS_ROLES).contains(NodeSettings.Role.CONTROLLER)) {
+      return;
+    }
+    Optional<ConfigResource> affected =
+        readQuorumImage(config, clusterId)
+            // A quorum that is behind this copy may have lost records, which start-up reports.
+            .filter(current -> current.endOffset() >= stored.endOffset())
+            .flatMap(current ->
+                topics.stream()
+                    .filter(topic -> hasOrphanedConfig(topic, stored, current))
+                    .findFirst());
+    if (affected.isPresent()) {
+      Path metadataDirectory = NodeSettings.getMetadataDirectory(config);
+      Path path = MetadataPaths.getPartitionDirectory(metadataDirectory);
+      LOG.warn(
+          "Deleting {} to copy it again: it has a config of topic {} that the quorum lacks",
+          path,
+          affected.get().name());
+      Path deleted = DirectoryNames.renameToDeleted(LocalDisk.INSTANCE, path);
+      LocalDisk.INSTANCE.syncDirectory(metadataDirectory);
+      LocalDisk.INSTANCE.deleteDirectory(deleted);
+    }
+  }
+
+  private static boolean hasOrphanedConfig(
+      ConfigResource resource, MetadataImage stored, MetadataImage current) {
+    Topic topic = stored.getTopic(resource.name());
+    // The replay of a topic's deletion removes all its configs.
+    return (topic == null || current.getTopic(topic.id()) != null)
+        && !current
+            .configs()
+            .get(resource)
+            .keySet()
+            .containsAll(stored.configs().get(resource).keySet());
   }
 
   private static void checkImage(Config config, MetadataImage image, Network network)

@@ -6,6 +6,7 @@ import io.towline.testkit.Cluster;
 import io.towline.testkit.ClusterBuilder;
 import io.towline.testkit.Distribution;
 import io.towline.testkit.Node;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,18 +16,22 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.config.ConfigResource;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A stock node that replays a topic's creation and deletion together keeps the topic's configs. */
 class OrphanedConfigSwapTest {
   private static final String RETENTION_MS = "123456789";
 
-  @Test
-  void recreatedTopicInheritsNoConfigFromAStockSnapshot(@TempDir Path directory) throws Exception {
+  @ParameterizedTest
+  @CsvSource({"TOWLINE, false", "TOWLINE, true", "STOCK_4_4, false"})
+  void recreatedTopicInheritsNoConfigFromAStockSnapshot(
+      Distribution controller, boolean isRecreatedBeforeSwap, @TempDir Path directory)
+      throws Exception {
     try (Cluster cluster =
         new ClusterBuilder(directory)
-            .addControllers(1, Distribution.TOWLINE)
+            .addControllers(1, controller)
             .addBrokers(1, Distribution.STOCK_4_4)
             .start()) {
       Admin admin = cluster.getAdmin();
@@ -39,18 +44,33 @@ class OrphanedConfigSwapTest {
       broker.start();
       cluster.waitUntilServing();
       cluster.waitUntil("a snapshot", () -> !broker.listMetadataFiles(".checkpoint").isEmpty());
+      NewTopic recreated = topic.configs(Map.of());
+      if (isRecreatedBeforeSwap) {
+        admin.createTopics(List.of(recreated)).all().get();
+        cluster.waitUntil("a snapshot with the topic", () -> hasTopicInSnapshot(broker));
+      }
       broker.terminate();
       Path snapshot = broker.listMetadataFiles(".checkpoint").getLast();
       assertThat(Files.readString(snapshot, StandardCharsets.ISO_8859_1)).contains(RETENTION_MS);
       broker.start(Distribution.TOWLINE);
       cluster.waitUntilServing();
 
-      admin.createTopics(List.of(topic.configs(Map.of()))).all().get();
+      if (!isRecreatedBeforeSwap) {
+        admin.createTopics(List.of(recreated)).all().get();
+      }
 
       cluster.waitUntil("the topic", () -> admin.listTopics().names().get().contains("events"));
       var resource = new ConfigResource(ConfigResource.Type.TOPIC, "events");
       Config config = admin.describeConfigs(List.of(resource)).all().get().get(resource);
       assertThat(config.get("retention.ms").value()).isEqualTo("604800000");
     }
+  }
+
+  /** The name occurs once in the orphaned config, and again in the TopicRecord. */
+  private static boolean hasTopicInSnapshot(Node broker) throws IOException {
+    String content =
+        Files.readString(
+            broker.listMetadataFiles(".checkpoint").getLast(), StandardCharsets.ISO_8859_1);
+    return content.indexOf("events") != content.lastIndexOf("events");
   }
 }
