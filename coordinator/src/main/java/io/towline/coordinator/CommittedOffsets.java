@@ -282,13 +282,14 @@ final class CommittedOffsets {
   }
 
   /**
-   * Deletes the committed and pending offsets of those {@code candidateIds} that the image lacks.
+   * Deletes the committed and pending offsets of those {@code candidateIds} whose topic or
+   * partition the image lacks.
    */
   void deleteTopics(Set<Uuid> candidateIds) {
     var keys = new LinkedHashSet<OffsetKey>();
     BiConsumer<OffsetKey, OffsetValue> collector =
         (key, value) -> {
-          if (candidateIds.contains(value.topicId()) && isTopicDeleted(key, value)) {
+          if (candidateIds.contains(value.topicId()) && isPartitionAbsent(key, value)) {
             keys.add(key);
           }
         };
@@ -296,7 +297,7 @@ final class CommittedOffsets {
     pending.forEach((_, key, value) -> collector.accept(key, value));
     pending.forEach((_, key, value) -> {
       // A tombstone would also cancel an open transaction's offset in the re-created topic.
-      if (!isTopicDeleted(key, value)) {
+      if (!isPartitionAbsent(key, value)) {
         keys.remove(key);
       }
     });
@@ -371,6 +372,12 @@ final class CommittedOffsets {
     Topic topic = context.getMetadata().getTopic(key.topic());
     return topic == null
         || (!value.topicId().equals(Uuid.ZERO) && !value.topicId().equals(topic.id()));
+  }
+
+  /** A restore of the metadata can remove a partition from its topic. */
+  private boolean isPartitionAbsent(OffsetKey key, OffsetValue value) {
+    Topic topic = context.getMetadata().getTopic(key.topic());
+    return topic == null || key.partition() >= topic.partitionCount() || isTopicDeleted(key, value);
   }
 
   private static long estimateBytes(OffsetKey key, String metadata) {

@@ -30,7 +30,10 @@ final class OffsetTopics {
   /** The keys whose stored offset lacks the topic id that it has in memory. */
   private final List<OffsetKey> boundKeys = new ArrayList<>();
 
-  /** The loaded ids that the image lacked. The previous coordinator's image may have been later. */
+  /**
+   * The loaded ids of which the image lacked the topic or a partition. The previous coordinator's
+   * image may have been later.
+   */
   private final Set<Uuid> unknownIds = new HashSet<>();
 
   private final Set<Uuid> deletedIds = new HashSet<>();
@@ -47,6 +50,9 @@ final class OffsetTopics {
   /** Returns a loaded offset with the id of its topic, which stock up to 4.0 does not store. */
   OffsetValue bindOffset(OffsetKey key, OffsetValue stored) {
     Topic topic = context.getMetadata().getTopic(key.topic());
+    if (topic != null && key.partition() >= topic.partitionCount()) {
+      unknownIds.add(topic.id());
+    }
     if (topic != null && stored.topicId().equals(Uuid.ZERO)) {
       boundKeys.add(key);
       return new OffsetValueBuilder(stored).setTopicId(topic.id()).build();

@@ -56,6 +56,23 @@ class OffsetTopicsTest {
     assertThat(harness.readValues(RecordType.OFFSET)).hasSize(1);
   }
 
+  /** A restore of the metadata loses the partitions that were added after its backup. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void deletesTheOffsetOfAnAbsentPartitionOnceTheImageIsCurrent(boolean isImageLagging) {
+    assertThat(harness.commit("", -1, 0, 7)).isCompleted();
+    harness.metadataLag = isImageLagging ? 1 : 0;
+    harness.writeRecord(
+        RecordType.OFFSET,
+        new OffsetKey(GROUP, TOPIC, 1_000),
+        new OffsetValue(9, -1, "", harness.getWallClockMs(), -1, TOPIC_ID));
+    harness.failOver();
+    harness.advance(1000);
+
+    assertThat(harness.readValues(RecordType.OFFSET)).hasSize(isImageLagging ? 2 : 1);
+    assertThat(harness.fetchOffset()).isCompletedWithValue(7L);
+  }
+
   @Test
   void storesTheTopicIdOfACommitWithARetentionTime() {
     commitWithRetention(Long.MAX_VALUE);

@@ -2,6 +2,7 @@ package io.towline.broker.group;
 
 import io.towline.broker.coordinator.RequestOrigins;
 import io.towline.broker.coordinator.Responses;
+import io.towline.broker.partition.TransactionWatch;
 import io.towline.coordinator.shard.RequestOrder;
 import io.towline.coordinator.transaction.ProducerIdentity;
 import io.towline.metadata.MetadataImage;
@@ -156,13 +157,14 @@ record CommitHandlers(
         RequestOrigins.createOrigin(
             exchange,
             new ProducerIdentity(request.producerId(), sharesEpoch ? request.producerEpoch() : -1));
+    TransactionWatch watch = sharesEpoch ? transactions.watchTransaction(request) : null;
     Supplier<CompletableFuture<List<ErrorCode>>> attempt =
         () ->
             requests
                 .runWithCurrentTopics(
                     exchange,
                     request.groupId(),
-                    () -> transactions.verifyProducer(request, sharesEpoch))
+                    () -> transactions.verifyProducer(request, sharesEpoch, watch))
                 .thenCompose(writer ->
                     requests
                         .coordinator()
@@ -179,7 +181,10 @@ record CommitHandlers(
       return attempt.get();
     }
     BooleanSupplier mayRepeat =
-        () -> exchange.connection().isOpen() && !origin.connection().hasRefused(origin.api());
+        () ->
+            exchange.connection().isOpen()
+                && !origin.connection().hasRefused(origin.api())
+                && (watch == null || !watch.mayHaveEnded());
     if (exchange.version() < LOADING_ERROR_VERSION || RequestOrigins.isSarama(exchange)) {
       return transactions.repeatWhileLeading(request.groupId(), mayRepeat, attempt);
     }

@@ -6,6 +6,7 @@ import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.Replicas;
 import io.towline.broker.partition.Scheduler;
+import io.towline.broker.partition.TransactionWatch;
 import io.towline.broker.partition.VerificationGuard;
 import io.towline.broker.produce.TransactionVerifier;
 import io.towline.coordinator.GroupCoordinator;
@@ -24,6 +25,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes the partitions of {@code __consumer_offsets} take part in transactions, through their
@@ -57,18 +59,28 @@ final class OffsetTransactions {
     this.timeoutMs = timeoutMs;
   }
 
+  /** Returns null unless this broker leads: another log can lack the previous marker. */
+  @Nullable TransactionWatch watchTransaction(TxnOffsetCommitRequest request) {
+    try {
+      return isLeading(request.groupId())
+          ? new TransactionWatch(
+              requireGroupReplica(request.groupId()), request.producerId(), request.producerEpoch())
+          : null;
+    } catch (ApiException _) {
+      return null;
+    }
+  }
+
   /**
    * Makes sure that the transaction of {@code request} includes its group's partition. The future
    * fails only with {@link ApiException}.
    */
   CompletableFuture<TransactionalWriter> verifyProducer(
-      TxnOffsetCommitRequest request, boolean verifyOnly) {
+      TxnOffsetCommitRequest request, boolean verifyOnly, @Nullable TransactionWatch watch) {
     PartitionReplica replica;
     VerificationGuard guard;
     try {
-      replica =
-          requireReplica(
-              Coordinator.getPartitionIndex(request.groupId(), requireTopic().partitionCount()));
+      replica = requireGroupReplica(request.groupId());
       guard = replica.startVerification(request.producerId(), request.producerEpoch());
     } catch (ApiException e) {
       return CompletableFuture.failedFuture(e);
@@ -88,6 +100,9 @@ final class OffsetTransactions {
           @Override
           public void appendBatch(
               RecordBatch batch, int leaderEpoch, Consumer<ErrorCode> callback) {
+            if (watch != null) {
+              watch.requireOpenTransaction();
+            }
             replica.append(batch, createAppendRequest(leaderEpoch, callback), guard);
           }
         };
@@ -105,6 +120,9 @@ final class OffsetTransactions {
             replica.getId().index()),
         scheduler,
         error -> {
+          if (watch != null) {
+            watch.recordVerification(error);
+          }
           if (error == ErrorCode.NONE) {
             verified.complete(writer);
           } else {
@@ -127,11 +145,7 @@ final class OffsetTransactions {
       String groupId, BooleanSupplier mayRepeat, Supplier<CompletableFuture<T>> attempt) {
     long deadlineMs = scheduler.getNowMs() + timeoutMs;
     return repeatAttempt(
-        () ->
-            scheduler.getNowMs() < deadlineMs
-                && matchesPartition(
-                    groupId, partition -> partition.leader() == replicas.getBroker().getId())
-                && mayRepeat.getAsBoolean(),
+        () -> scheduler.getNowMs() < deadlineMs && isLeading(groupId) && mayRepeat.getAsBoolean(),
         attempt);
   }
 
@@ -168,6 +182,11 @@ final class OffsetTransactions {
           }
           return CompletableFuture.failedFuture(failure);
         });
+  }
+
+  private boolean isLeading(String groupId) {
+    return matchesPartition(
+        groupId, partition -> partition.leader() == replicas.getBroker().getId());
   }
 
   private boolean matchesPartition(String groupId, Predicate<Partition> condition) {
@@ -207,6 +226,10 @@ final class OffsetTransactions {
       throw new ApiException(ErrorCode.NOT_COORDINATOR);
     }
     return topic;
+  }
+
+  private PartitionReplica requireGroupReplica(String groupId) {
+    return requireReplica(Coordinator.getPartitionIndex(groupId, requireTopic().partitionCount()));
   }
 
   private PartitionReplica requireReplica(int partitionIndex) {

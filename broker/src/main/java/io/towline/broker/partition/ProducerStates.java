@@ -309,10 +309,14 @@ final class ProducerStates {
 
   /** Whether a marker from {@code offset} on may have ended the transaction of {@code batch}. */
   boolean mayHaveEndedSince(RecordBatch batch, long offset) {
-    ProducerEntry entry = entries.get(batch.producerId());
+    return mayHaveEndedSince(batch.producerId(), batch.producerEpoch(), offset);
+  }
+
+  boolean mayHaveEndedSince(long producerId, short epoch, long offset) {
+    ProducerEntry entry = entries.get(producerId);
     return entry == null
         ? forgottenMarkerOffset >= offset
-        : entry.getEpoch() >= batch.producerEpoch() && entry.getTransactionEndOffset() >= offset;
+        : entry.getEpoch() >= epoch && entry.getTransactionEndOffset() >= offset;
   }
 
   /** Throws {@link ApiException} if a later producer or coordinator has fenced {@code marker}. */

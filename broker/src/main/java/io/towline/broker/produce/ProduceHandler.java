@@ -13,6 +13,7 @@ import io.towline.broker.partition.ReusedSequences;
 import io.towline.broker.partition.Scheduler;
 import io.towline.broker.partition.TopicPolicy;
 import io.towline.broker.partition.TrafficCounters;
+import io.towline.broker.partition.TransactionWatch;
 import io.towline.broker.partition.VerificationGuard;
 import io.towline.metadata.Topic;
 import io.towline.metadata.TopicNames;
@@ -211,6 +212,7 @@ public final class ProduceHandler {
       private @Nullable RecordBatch received;
       private @Nullable RecordBatch validBatch;
       private @Nullable ApiException validationFailure;
+      private @Nullable TransactionWatch watch;
       private boolean usesLogAppendTime;
       private ReusedSequences.Comparison comparison = ReusedSequences.Comparison.NONE;
 
@@ -239,6 +241,9 @@ public final class ProduceHandler {
           }
           target = replicas.require(topic, index);
           targetEpoch = target.getLeaderEpoch();
+          if (received.isTransactional()) {
+            watch = new TransactionWatch(target, received.producerId(), received.producerEpoch());
+          }
           TopicPolicy policy = target.getPolicy();
           usesLogAppendTime = policy.usesLogAppendTime();
           logStartOffset = target.getLog().getStartOffset();
@@ -311,6 +316,7 @@ public final class ProduceHandler {
                     requireNonNull(request.transactionalId()),
                     producer.version(),
                     producer.isKafkajs(),
+                    requireNonNull(watch),
                     executor,
                     guard -> append(replica, batch, guard),
                     this::refuse));

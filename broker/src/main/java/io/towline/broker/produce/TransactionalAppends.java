@@ -6,6 +6,7 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.Scheduler;
+import io.towline.broker.partition.TransactionWatch;
 import io.towline.broker.partition.VerificationGuard;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
@@ -49,9 +50,18 @@ final class TransactionalAppends {
       String transactionalId,
       short version,
       boolean isKafkajs,
+      TransactionWatch watch,
       Executor executor,
       Consumer<@Nullable VerificationGuard> appender,
-      Consumer<ApiException> failureHandler) {}
+      Consumer<ApiException> failureHandler) {
+    boolean sharesEpoch() {
+      return version < FIRST_IMPLICIT_ADD_VERSION;
+    }
+
+    boolean mayHaveEnded() {
+      return sharesEpoch() && watch.mayHaveEnded();
+    }
+  }
 
   private record Key(PartitionId partitionId, long producerId, short producerEpoch) {
     Key(Submission submission) {
@@ -117,7 +127,7 @@ final class TransactionalAppends {
             submission.transactionalId,
             batch.producerId(),
             batch.producerEpoch(),
-            submission.version < FIRST_IMPLICIT_ADD_VERSION,
+            submission.sharesEpoch(),
             replica.getTopic(),
             replica.getId().index()),
         submission.executor,
@@ -130,6 +140,7 @@ final class TransactionalAppends {
       ErrorCode verificationError,
       long deadlineMs) {
     ApiException failure = null;
+    submission.watch.recordVerification(verificationError);
     try {
       if (verificationError != ErrorCode.NONE) {
         throw new ApiException(
@@ -137,9 +148,12 @@ final class TransactionalAppends {
             "The coordinator did not confirm that the transaction includes the partition: "
                 + verificationError);
       }
+      if (submission.sharesEpoch()) {
+        submission.watch.requireOpenTransaction();
+      }
       // With implicit additions, each transaction has an epoch of its own and starts at sequence 0.
       if (guard != null
-          && submission.version >= FIRST_IMPLICIT_ADD_VERSION
+          && !submission.sharesEpoch()
           && submission.replica.lacksPredecessor(submission.batch)) {
         throw new ApiException(
             ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER,
@@ -155,7 +169,7 @@ final class TransactionalAppends {
               || (submission.isKafkajs
                   && verificationError != ErrorCode.NONE
                   && failure.error().isRetriable());
-      if (isRetried && scheduler.getNowMs() < deadlineMs) {
+      if (isRetried && scheduler.getNowMs() < deadlineMs && !submission.mayHaveEnded()) {
         scheduler.schedule(
             () -> submission.executor.execute(() -> attemptAppend(submission, deadlineMs)),
             submission.isKafkajs ? KAFKAJS_RETRY_BACKOFF_MS : RETRY_BACKOFF_MS);
@@ -167,15 +181,18 @@ final class TransactionalAppends {
 
   /**
    * Starts the next submission. If the client will resend this one, the later ones fail with it.
+   * They may belong to the next transaction if this one's has ended.
    */
   private void complete(Submission submission, @Nullable ApiException failure) {
     if (failure != null) {
       submission.failureHandler.accept(failure);
     }
+    boolean isResent =
+        failure != null && failure.error().isRetriable() && !submission.mayHaveEnded();
     var key = new Key(submission);
     synchronized (this) {
       ArrayDeque<Submission> queue = requireNonNull(queues.get(key));
-      if (failure != null && failure.error().isRetriable()) {
+      if (failure != null && isResent) {
         queue.forEach(later -> later.executor.execute(() -> later.failureHandler.accept(failure)));
         queue.clear();
       }

@@ -59,17 +59,18 @@ class KnownConversionBugsTest {
   void refusesAnotherFirstBatchOfAProducerThatStockHasServed() throws IOException {
     first.mayClientReuseSequences = true;
     cluster.writeAndCommit(createFirstBatch("old"));
-    for (int sequence = 1; sequence < 10; sequence++) {
-      cluster.writeAndCommit(Batches.createIdempotentBatch(0, sequence, "old"));
-    }
     assertThat(cluster.awaitError(first.produce(-1, createFirstBatch("new"))))
         .isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
     StockFiles.stopAsStock(first);
     convertAndElect();
+    assertThat(cluster.awaitError(first.produce(-1, createFirstBatch("new"))))
+        .isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
+    first.getReplica(0).deleteRecords(1);
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
     ErrorCode error = cluster.awaitError(first.produce(-1, createFirstBatch("new")));
-    assertThat(first.readLog()).containsOnly("old");
+    assertThat(first.getReplica(0).getLog().getEndOffset()).isOne();
 
-    assertThatThrownBy(() -> assertThat(error).isNotEqualTo(ErrorCode.DUPLICATE_SEQUENCE_NUMBER))
+    assertThatThrownBy(() -> assertThat(error).isNotEqualTo(ErrorCode.NONE))
         .isInstanceOf(AssertionError.class);
   }
 

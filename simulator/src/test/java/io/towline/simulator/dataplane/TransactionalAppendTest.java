@@ -124,6 +124,38 @@ class TransactionalAppendTest {
     assertThat(cluster.awaitError(result)).isEqualTo(ErrorCode.NONE);
   }
 
+  /** kafkajs keeps its connection and its epoch when it aborts after a request's timeout. */
+  @ParameterizedTest
+  @CsvSource({"NONE", "NOT_COORDINATOR", "CONCURRENT_TRANSACTIONS"})
+  void addsNoWaitingBatchOfAnAbortedTransactionToTheNextOne(ErrorCode verificationError) {
+    leader.isClientKafkajs = true;
+    delayVerifications();
+    var aborted = leader.produce(0, -1, createBatch(1, 0, 0, "aborted"), 7);
+    var abortedRetry = leader.produce(0, -1, createBatch(1, 0, 0, "aborted"), 7);
+    transactions.abortTransaction(1, 0);
+    var next = leader.produce(0, -1, createBatch(1, 0, 0, "next"), 7);
+    transactions.setVerificationResult(ErrorCode.NONE);
+    verifications.remove().accept(verificationError);
+
+    assertThat(cluster.awaitError(next)).isEqualTo(ErrorCode.NONE);
+    transactions.commitTransaction(1, 0);
+    assertThat(transactions.readCommitted(0)).containsExactly("next");
+    assertThat(List.of(aborted, abortedRetry))
+        .map(cluster::awaitError)
+        .containsOnly(ErrorCode.NOT_ENOUGH_REPLICAS);
+  }
+
+  @Test
+  void repeatsNoVerificationOfABatchThatArrivedAfterItsMarker() {
+    leader.isClientKafkajs = true;
+    transactions.abortTransaction(1, 0);
+    delayVerifications();
+    var aborted = leader.produce(0, -1, createBatch(1, 0, 0, "aborted"), 7);
+    transactions.setVerificationResult(ErrorCode.NONE);
+    verifications.remove().accept(ErrorCode.CONCURRENT_TRANSACTIONS);
+    assertThat(cluster.awaitError(aborted)).isEqualTo(ErrorCode.NOT_ENOUGH_REPLICAS);
+  }
+
   @Test
   void endsAPollOnceTheMarkerIsCommitted() {
     transactions.writeRecord(1, 0, 0, "a");
@@ -180,7 +212,7 @@ class TransactionalAppendTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void repeatsAVerificationThatAMarkerOvertakes(boolean expiresProducer) {
+  void refusesABatchWhoseVerificationAMarkerOvertakes(boolean expiresProducer) {
     delayVerifications();
     var late = leader.produce(0, -1, createBatch(1, 0, 0, "late"), 11);
     transactions.abortTransaction(1, 0);
@@ -189,7 +221,9 @@ class TransactionalAppendTest {
     }
     transactions.setVerificationResult(ErrorCode.TRANSACTION_ABORTABLE);
     verifications.remove().accept(ErrorCode.NONE);
-    assertThat(cluster.awaitError(late)).isEqualTo(ErrorCode.TRANSACTION_ABORTABLE);
+    assertThat(cluster.awaitError(late)).isEqualTo(ErrorCode.NOT_ENOUGH_REPLICAS);
+    var retry = leader.produce(0, -1, createBatch(1, 0, 0, "late"), 11);
+    assertThat(cluster.awaitError(retry)).isEqualTo(ErrorCode.TRANSACTION_ABORTABLE);
     assertThat(listOffset(ListOffsetsRequest.LATEST, 0)).isOne();
   }
 

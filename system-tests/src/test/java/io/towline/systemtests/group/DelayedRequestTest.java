@@ -216,6 +216,30 @@ class DelayedRequestTest {
     assertThat(group.readCommittedOffsets()).isEqualTo(Map.of(0, 2L));
   }
 
+  /** The coordinator holds the offset for 1 s after its verification. */
+  @Test
+  void heldOffsetOfKafkajsDoesNotJoinTheNextTransaction() throws Exception {
+    movePartition(GroupCoordinator.TOPIC, OTHER_BROKER_ID);
+    try (var held = new WireConnection(cluster.getNode(OTHER_BROKER_ID));
+        ExecutorService executor = Executors.newSingleThreadExecutor()) {
+      assertThat(group.readCommittedOffsets()).isEmpty();
+      writeRecord("aborted");
+      sendWithRetries(createGroupAddition(), AddOffsetsToTxnResponse::errorCode);
+      double previousCount = countPartitionAdditions();
+      var response = executor.submit(() -> held.send(createOffsetCommit(1), 1));
+      cluster.waitUntil("the verification", () -> countPartitionAdditions() > previousCount);
+      endTransaction(false);
+      sendWithRetries(createGroupAddition(), AddOffsetsToTxnResponse::errorCode);
+      response.get();
+
+      endTransaction(true);
+      cluster.waitUntil("the markers", () -> readState() == TransactionState.COMPLETE_COMMIT);
+      assertThat(group.readCommittedOffsets()).isEmpty();
+    } finally {
+      movePartition(GroupCoordinator.TOPIC, BROKER_ID);
+    }
+  }
+
   /** kafka-python hangs after any error of TxnOffsetCommit, and retries after a disconnect. */
   @Test
   void formerCoordinatorDisconnectsKafkaPython() throws Exception {
@@ -717,6 +741,10 @@ class DelayedRequestTest {
                 List.of(new WriteTxnMarkersRequest.Topic(name, new int[] {0})),
                 coordinatorEpoch,
                 (byte) 0)));
+  }
+
+  private static double countPartitionAdditions() throws Exception {
+    return cluster.getNode(BROKER_ID).readMetric("requests_total{api=\"ADD_PARTITIONS_TO_TXN\"}");
   }
 
   private TransactionState readState() throws Exception {
