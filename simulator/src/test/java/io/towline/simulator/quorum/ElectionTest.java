@@ -395,6 +395,32 @@ class ElectionTest {
     quorum.commitRecord();
   }
 
+  /** The second write time exceeds the request timeout. */
+  @ParameterizedTest
+  @ValueSource(ints = {1600, 2400})
+  void commitsAfterAHandoverAlthoughEveryDiskIsSlow(int writeMs) {
+    for (int seed = 0; seed < 10; seed++) {
+      var quorum = new ScriptedQuorum(ClusterSpec.create(3), seed);
+      quorum.waitForConvergence();
+      quorum.runFor(1000);
+      quorum
+          .cluster
+          .getNodes()
+          .forEach(node -> node.getMachine().setDiskLatencyUs(1000L * writeMs));
+      int epoch = quorum.getEpoch();
+      long commitOffset = quorum.getCommitOffset();
+
+      quorum.cluster.sendRequest(
+          quorum.getLeader(),
+          AdminRequests.buildTransfer(epoch, quorum.getFollowers().getFirst().getId()),
+          _ -> {});
+      quorum.runFor(100);
+
+      assertThat(quorum.commitRecord()).as("seed %d", seed).isGreaterThan(commitOffset);
+      assertThat(quorum.getEpoch()).as("seed %d", seed).isGreaterThan(epoch);
+    }
+  }
+
   @Test
   void fiveVotersWithSlowDisksNeedFewElections() {
     for (int seed = 0; seed < 10; seed++) {

@@ -179,9 +179,20 @@ public final class Campaign {
               } else {
                 failures.put(
                     voterId, "%s:%d %s".formatted(endpoint.host(), endpoint.port(), failure));
-                tally.recordAnswer(voterId, false);
+                if (isPreVote || !mayBeWritingVote(failure)) {
+                  tally.recordAnswer(voterId, false);
+                }
               }
             });
+  }
+
+  /**
+   * Returns whether the voter's write may have exceeded the request timeout, because the local one
+   * was slow. The request is then repeated until the round ends.
+   */
+  private boolean mayBeWritingVote(OutboundRequest.Failure failure) {
+    return failure == OutboundRequest.Failure.UNREACHABLE
+        && context.disk().getLastWriteMs() >= SLOW_WRITE_MS;
   }
 
   private void handleVoteResponse(VoteTally tally, int voterId, VoteResponse response) {

@@ -124,7 +124,10 @@ public final class Leadership {
       beginHandover(leader, -1, "removed from the voter set");
     }
     Leader.Handover handover = leader.getHandover();
-    int checkQuorumMs = timeouts.fetchMs() * 3 / 2;
+    // A voter's first Fetch waits for the leader's and then its own write of the election state.
+    long checkQuorumMs =
+        timeouts.fetchMs() * 3L / 2
+            + (leader.getHighWatermark() < 0 ? replica.getTimer().getSlowWriteDelayMs() : 0);
     // A leader that cannot commit resigns once. Its successor accepts no writes until it can.
     int uncountedId = leader.getHighWatermark() < 0 ? -1 : log.findUncountedVoterId();
     long contactMs = leader.getMajorityContactMs(context.clock().getNowMs(), uncountedId);

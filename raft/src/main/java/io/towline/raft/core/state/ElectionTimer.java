@@ -124,12 +124,19 @@ public final class ElectionTimer {
         && clock.getNowMs() < disk.getLastWriteEndMs() + getDeferralMs();
   }
 
-  /** The other voters' disks may be as slow as this one. */
-  private long getDeferralMs() {
+  /**
+   * Returns how long an election's writes take if every disk is as slow as the local one; 0 if its
+   * last write was fast.
+   */
+  public long getSlowWriteDelayMs() {
     long writeMs = disk.getLastWriteMs();
     return writeMs < SLOW_WRITE_MS
-        ? DEFERRAL_MS
-        : Math.max(DEFERRAL_MS, Math.min(WRITES_PER_ELECTION * writeMs, 2L * timeouts.requestMs()));
+        ? 0
+        : Math.min(WRITES_PER_ELECTION * writeMs, 2L * timeouts.requestMs());
+  }
+
+  private long getDeferralMs() {
+    return Math.max(DEFERRAL_MS, getSlowWriteDelayMs());
   }
 
   void clearDeadline() {
