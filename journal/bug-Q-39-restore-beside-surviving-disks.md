@@ -6,5 +6,7 @@
 - **Fix:** The runbook formats the other controllers first, and repeats the command after any lost leadership. The code is unchanged: a log
   that has led since its recovery may lack commits of the formatted voters.
 - **Test:** `QuorumRecoveryTest.restoresStaticQuorumWithReformattedVoters` follows that order.
+  `LostMajorityTest.earlierForcedRecoveryDoesNotCoverLaterLoss` shows the wait, and that repeating the command ends it.
 - **Cost:** None.
-- **Same kind:** The runbook had no wording for a `broker,controller` node.
+- **Same kind:** The runbook had no wording for a `broker,controller` node, on which `format` refuses the remaining directory. On three such
+  nodes, static and dynamic, a replaced disk, a restored backup and a lost majority each kept every record of a topic.

@@ -127,6 +127,13 @@ class LostMajorityTest {
     quorum.cluster.startAll();
 
     assertWaitsForOperator(quorum, quorum.cluster.getNode(1));
+
+    // docs/recovery.md repeats the command in this state.
+    int epoch = quorum.getEpoch();
+    survivor.kill();
+    survivor.forceRecovery(epoch, false);
+    survivor.start();
+    quorum.waitForConvergence();
   }
 
   @ParameterizedTest
