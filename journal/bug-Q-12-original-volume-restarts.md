@@ -12,12 +12,14 @@
   voter that can reach no majority does not vote. A voter with a stalled disk does not answer a recovery.
 - **Same kind:** The former disk of a static voter that was replaced on another host; the same test covers it.
 - **Not covered:** Stock and 0.2.0 voters store no generation, and `quorum trust` on the copy skips the survey. An old dynamic log may have
-  no running voter's address, and only a leader can replace it, so its check ends 4 s after the first request for a vote. A virtual machine
+  no running voter's address, and only a leader can replace it, so its check ends 4 s after a request for a vote, unless that candidate
+  answers a probe with the same voter ids. Without that timeout, a voter that was down during a change of voters or addresses would never vote. A virtual machine
   that is restored with its memory does not start again, and has the same generation.
   Beside a stock voter no fix is possible: it and the original have the disks and messages of a plain restart of both, after which they must elect.
-- **Expected to fail:** `KnownQuorumBugsTest.supersededDirectoryElectsNoLaggingStockVoter`.
+- **Expected to fail:** `KnownQuorumBugsTest.supersededDirectoryElectsNoLaggingStockVoter` and
+  `.supersededDynamicDirectoryElectsNoCandidateThatItCannotReach`.
 
-An independent check of the fix found four gaps. `OutdatedWitnessTest` has a test for each.
+Checks of the fix found six gaps. `OutdatedWitnessTest` has a test for each.
 
 | Gap | Fix |
 |---|---|
@@ -25,6 +27,5 @@ An independent check of the fix found four gaps. `OutdatedWitnessTest` has a tes
 | `quorum trust` accepted that directory | It is marked as incomplete |
 | A removed directory with a dynamic voter's id superseded that voter | Only a directory in the voter set has a generation |
 | A voter that was upgraded from 0.2.0 knew no generation | It stores those in the answers to its own check |
-
-A voter that recovers from a lost disk while the copy is down does not learn the copy's generation. That needs five voters and was not fixed.
-Expected to fail: `KnownQuorumBugsTest.voterThatRecoveredWhileTheCopyWasDownConfirmsNoSupersededDirectory`.
+| A voter of five that recovered from a lost disk while the copy was down did not learn the copy's generation | An answer to a probe has every generation that its sender knows |
+| The 4 s timeout of a dynamic quorum also ran while the candidate was reachable and had the same voters | Its answer cancels the timeout. [Q-38](bug-Q-38-four-voters-beside-rebooted-one.md) therefore applies to dynamic quorums too |

@@ -24,3 +24,5 @@ answer is not INVALID_VOTER_KEY (`VoterKeyCheck`). Independent checks found thre
   new address counts once it has caught up, or with stock 3.9 or 4.0 once the leader reaches it.
 - **Not covered:** A stock leader, which makes the decision itself. A second controller while the voter's address has never answered for its
   key: it has the messages of that voter's replacement on another host, which must count.
+- **Failed attempt:** Counting only a key that the address has confirmed stopped the quorum at a rolling change of addresses (first row above).
+- **Expected to fail:** `KnownQuorumBugsTest.secondControllerWithIdOfUnreachableStaticVoterCompletesNoMajority`.

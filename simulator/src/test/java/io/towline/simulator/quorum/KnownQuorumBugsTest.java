@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.protocol.control.ControlRecords;
+import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.quorum.AddRaftVoterResponse;
 import io.towline.protocol.message.quorum.EndQuorumEpochResponse;
 import io.towline.raft.core.log.VoterRecords;
@@ -71,6 +72,29 @@ class KnownQuorumBugsTest {
     QuorumNode leader = quorum.cluster.findLeader();
 
     assertThatThrownBy(() -> assertThat(leader).isNotNull()).isInstanceOf(AssertionError.class);
+  }
+
+  // journal/bug-Q-3-broker-counts-as-voter.md
+  @Test
+  void secondControllerWithIdOfUnreachableStaticVoterCompletesNoMajority() {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(3));
+    quorum.waitForConvergence();
+    QuorumNode leader = quorum.getLeader();
+    QuorumNode voter = quorum.getFollowers().getFirst();
+    voter.kill();
+    Runnable sendFetch = VoterAddressTest.reportSecondController(quorum, voter);
+    quorum.getFollowers().getLast().kill();
+    long commitOffset = quorum.getCommitOffset();
+    quorum.appendRecord(leader);
+    quorum.runFor(10);
+
+    assertThatThrownBy(
+            () -> {
+              sendFetch.run();
+              quorum.runFor(300);
+              assertThat(quorum.getCommitOffset()).isEqualTo(commitOffset);
+            })
+        .isInstanceOfAny(AssertionError.class, SafetyViolation.class);
   }
 
   // journal/bug-Q-4-restored-standalone-voter.md
@@ -155,35 +179,20 @@ class KnownQuorumBugsTest {
 
   // journal/bug-Q-12-original-volume-restarts.md
   @Test
-  void voterThatRecoveredWhileTheCopyWasDownConfirmsNoSupersededDirectory() {
-    var quorum = new ScriptedQuorum(ClusterSpec.create(5));
+  void supersededDynamicDirectoryElectsNoCandidateThatItCannotReach() {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(3).withDynamicVoters(0, false));
     quorum.waitForConvergence();
-    List<QuorumNode> followers = quorum.getFollowers();
-    QuorumNode moved = followers.get(0);
-    QuorumNode reformatted = followers.get(1);
-    QuorumNode lagging = followers.get(2);
-    moved.kill();
-    MemoryDisk.Backup original = moved.createBackup(QuorumNode.METADATA_DIRECTORY);
-    MemoryDisk.Backup originalWitness = moved.createBackup(QuorumNode.WITNESS_DIRECTORY);
-
-    // The isolated voter does not learn the copy's generation.
-    quorum.isolate(lagging);
-    moved.deleteWitness();
-    moved.start();
-    quorum.waitUntil(() -> moved.getView().recoveryStatus() == null);
-    moved.kill();
-    quorum.network.heal();
-    reformatted.reformat(true);
-    reformatted.start();
-    quorum.waitUntil(() -> reformatted.getView().recoveryStatus() == null);
-
-    List.of(reformatted, lagging).forEach(QuorumNode::kill);
-    moved.start();
+    QuorumNode moved = quorum.getFollowers().getFirst();
+    QuorumNode lagging = quorum.getFollowers().getLast();
+    List<MemoryDisk.Backup> original = OutdatedWitnessTest.startOnCopy(quorum, moved);
+    quorum.waitForConvergence();
+    lagging.kill();
     quorum.commitRecord();
     quorum.cluster.getNodes().forEach(QuorumNode::kill);
-    moved.restore(original);
-    moved.restore(originalWitness);
-    List.of(moved, reformatted, lagging).forEach(QuorumNode::start);
+    original.forEach(moved::restore);
+    quorum.network.block(
+        message -> message.sourceId() == moved.getId() && message.body() instanceof FetchRequest);
+    List.of(moved, lagging).forEach(QuorumNode::start);
 
     assertThatThrownBy(() -> quorum.runFor(ABSTENTION_MS))
         .isInstanceOf(SafetyViolation.class)

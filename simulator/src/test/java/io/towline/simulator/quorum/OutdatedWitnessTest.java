@@ -206,6 +206,58 @@ class OutdatedWitnessTest {
   }
 
   @Test
+  void voterThatRecoveredWhileTheCopyWasDownConfirmsNoSupersededDirectory() {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(5));
+    quorum.waitForConvergence();
+    List<QuorumNode> followers = quorum.getFollowers();
+    QuorumNode moved = followers.get(0);
+    QuorumNode reformatted = followers.get(1);
+    QuorumNode lagging = followers.get(2);
+
+    // The isolated voter does not learn the copy's generation.
+    quorum.isolate(lagging);
+    List<MemoryDisk.Backup> original = startOnCopy(quorum, moved);
+    moved.kill();
+    quorum.network.heal();
+    reformatted.reformat(true);
+    reformatted.start();
+    quorum.waitUntil(() -> reformatted.getView().recoveryStatus() == null);
+
+    List.of(reformatted, lagging).forEach(QuorumNode::kill);
+    moved.start();
+    quorum.commitRecord();
+    quorum.cluster.getNodes().forEach(QuorumNode::kill);
+    original.forEach(moved::restore);
+    List.of(moved, reformatted, lagging).forEach(QuorumNode::start);
+    quorum.runFor(20_000);
+
+    assertThat(moved.getView().recoveryPhase().isRecovering()).isTrue();
+  }
+
+  @Test
+  void candidateThatAnswersStartsNoTimeoutOfASupersededDynamicDirectory() {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(5).withDynamicVoters(0, false));
+    quorum.waitForConvergence();
+    List<QuorumNode> followers = quorum.getFollowers();
+    QuorumNode moved = followers.get(0);
+    QuorumNode absent = followers.get(1);
+    QuorumNode lagging = followers.get(2);
+    absent.kill();
+    List<MemoryDisk.Backup> original = startOnCopy(quorum, moved);
+    lagging.kill();
+    quorum.commitRecord();
+    quorum.cluster.getNodes().forEach(QuorumNode::kill);
+    original.forEach(moved::restore);
+
+    List.of(absent, moved).forEach(QuorumNode::start);
+    quorum.runFor(10_000);
+    lagging.start();
+    quorum.runFor(20_000);
+
+    assertThat(moved.getView().recoveryPhase().isRecovering()).isTrue();
+  }
+
+  @Test
   void voterWithoutStoredGenerationsLearnsThemAtItsStart() {
     var quorum = new ScriptedQuorum(ClusterSpec.create(3));
     quorum.waitForConvergence();
@@ -283,7 +335,7 @@ class OutdatedWitnessTest {
   /**
    * Lets {@code node} recover without its witness, and returns its former directory and witness.
    */
-  private static List<MemoryDisk.Backup> startOnCopy(ScriptedQuorum quorum, QuorumNode node) {
+  static List<MemoryDisk.Backup> startOnCopy(ScriptedQuorum quorum, QuorumNode node) {
     node.kill();
     List<MemoryDisk.Backup> original =
         List.of(

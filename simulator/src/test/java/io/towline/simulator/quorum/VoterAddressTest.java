@@ -216,27 +216,13 @@ class VoterAddressTest {
     QuorumNode leader = quorum.getLeader();
     QuorumNode voter = quorum.getFollowers().getFirst();
     quorum.getFollowers().getLast().kill();
-    var secondKey = new ReplicaKey(voter.getId(), new Uuid(7, 7));
-    var requests = new QuorumRequests(quorum.cluster.createRaftConfig(voter));
-    Supplier<FetchRequest> buildFetch =
-        () -> requests.buildFetch(secondKey, quorum.getEpoch(), leader.getView().log().end(), 1);
-    quorum.cluster.sendRequest(leader, buildFetch.get(), _ -> {});
-    var report =
-        new UpdateRaftVoterRequest(
-            null,
-            quorum.getEpoch(),
-            secondKey.nodeId(),
-            secondKey.directoryId(),
-            Listeners.toListeners(List.of(voter.getEndpoint())),
-            new UpdateRaftVoterRequest.VersionRange((short) 0, (short) 1));
-    assertThat(quorum.call(leader, report, UpdateRaftVoterResponse.class).errorCode()).isZero();
-    quorum.runFor(100);
+    Runnable sendFetch = reportSecondController(quorum, voter);
     voter.kill();
     long commitOffset = quorum.getCommitOffset();
     quorum.appendRecord(leader);
     quorum.runFor(10);
 
-    quorum.cluster.sendRequest(leader, buildFetch.get(), _ -> {});
+    sendFetch.run();
     quorum.runFor(300);
 
     assertThat(quorum.getCommitOffset()).isEqualTo(commitOffset);
@@ -297,5 +283,29 @@ class VoterAddressTest {
     quorum.waitForConvergence();
     quorum.cluster.getNodes().forEach(QuorumNode::losePower);
     return quorum;
+  }
+
+  /**
+   * Sends the leader a Fetch and an UpdateRaftVoter with the id of {@code voter} and another
+   * directory id. Returns an action that sends that directory's Fetch at the leader's log end.
+   */
+  static Runnable reportSecondController(ScriptedQuorum quorum, QuorumNode voter) {
+    QuorumNode leader = quorum.getLeader();
+    var secondKey = new ReplicaKey(voter.getId(), new Uuid(7, 7));
+    var requests = new QuorumRequests(quorum.cluster.createRaftConfig(voter));
+    Supplier<FetchRequest> buildFetch =
+        () -> requests.buildFetch(secondKey, quorum.getEpoch(), leader.getView().log().end(), 1);
+    quorum.cluster.sendRequest(leader, buildFetch.get(), _ -> {});
+    var report =
+        new UpdateRaftVoterRequest(
+            null,
+            quorum.getEpoch(),
+            secondKey.nodeId(),
+            secondKey.directoryId(),
+            Listeners.toListeners(List.of(voter.getEndpoint())),
+            new UpdateRaftVoterRequest.VersionRange((short) 0, (short) 1));
+    assertThat(quorum.call(leader, report, UpdateRaftVoterResponse.class).errorCode()).isZero();
+    quorum.runFor(100);
+    return () -> quorum.cluster.sendRequest(leader, buildFetch.get(), _ -> {});
   }
 }

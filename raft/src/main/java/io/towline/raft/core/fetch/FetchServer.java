@@ -165,7 +165,10 @@ public final class FetchServer {
         .respond(
             inbound,
             ProbeAnswer.addGenerations(
-                reply.response(), generations.getLocalGeneration(), senderGeneration));
+                reply.response(),
+                generations.getLocalGeneration(),
+                senderGeneration,
+                generations.getAllGenerations()));
   }
 
   private void recordSender(QuorumView view, FetchCall call, FetchRequest request) {

@@ -10,7 +10,9 @@ import io.towline.raft.core.runtime.RequestTracker;
 import io.towline.raft.core.state.Replica;
 import io.towline.raft.core.state.ReplicaContext;
 import io.towline.raft.core.wire.ProbeAnswer;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -30,7 +32,8 @@ final class GenerationCheck {
   /** On the lane of {@link StartupCheck}, so that each voter answers this check first. */
   private final RequestTracker requests;
 
-  private long deadlineMs = Long.MAX_VALUE;
+  /** By id, the deadline of each candidate that has not since confirmed the local voter set. */
+  private final Map<Integer, Long> candidateDeadlinesMs = new HashMap<>();
 
   GenerationCheck(ReplicaContext context, Replica replica) {
     this.context = context;
@@ -45,7 +48,7 @@ final class GenerationCheck {
   boolean poll() {
     VoterSet voterSet = context.getVoterSet();
     if (replica.getRecoveryPhase().isRecovering()
-        || context.clock().hasExpired(deadlineMs)
+        || candidateDeadlinesMs.values().stream().anyMatch(context.clock()::hasExpired)
         || (voterSet.size() > 0 && answeredIds.containsAll(voterSet.listIds()))
         || voterSet.listIds().stream().filter(confirmingIds::contains).count()
             >= voterSet.getMajoritySize()) {
@@ -55,7 +58,8 @@ final class GenerationCheck {
     for (Voter voter : voterSet.voters()) {
       int voterId = voter.nodeId();
       Endpoint endpoint = context.findPeerEndpoint(voter);
-      if (endpoint != null && !confirmingIds.contains(voterId) && requests.isReady(voterId)) {
+      boolean isDue = !confirmingIds.contains(voterId) || candidateDeadlinesMs.containsKey(voterId);
+      if (endpoint != null && isDue && requests.isReady(voterId)) {
         long generation = context.generations().getLocalGeneration();
         requests.send(
             voterId,
@@ -71,12 +75,14 @@ final class GenerationCheck {
 
   /**
    * Notes that a candidate needs this node's vote. An old dynamic log may lack the address of every
-   * running voter, and only a leader can replace it, so the check then has a timeout.
+   * running voter, and only a leader can replace it, so the check then has a timeout, unless the
+   * candidate answers a probe and has the same voters.
    */
-  void handleVoteRequest() {
+  void handleVoteRequest(int candidateId) {
     requests.clearDelays();
     if (context.log().getVoterHistory().kraftVersion() > 0 || !context.isVoter()) {
-      deadlineMs = Math.min(deadlineMs, context.clock().getNowMs() + DYNAMIC_TIMEOUT_MS);
+      candidateDeadlinesMs.putIfAbsent(
+          candidateId, context.clock().getNowMs() + DYNAMIC_TIMEOUT_MS);
     }
   }
 
@@ -87,11 +93,14 @@ final class GenerationCheck {
       return;
     }
     requests.delayNextRequest(targetId, Prober.RETRY_INTERVAL_MS);
-    context.recordSenderGeneration(answer);
+    context.recordGenerations(answer);
     int senderId = answer.senderId() < 0 ? targetId : answer.senderId();
     long localGeneration = context.generations().getLocalGeneration();
     if (answer.receiverGeneration() <= localGeneration) {
       answeredIds.add(senderId);
+      if (answer.hasVoterIds(context.getVoterSet())) {
+        candidateDeadlinesMs.remove(senderId);
+      }
       if (!answer.isRecovering()) {
         confirmingIds.add(senderId);
       }

@@ -169,7 +169,7 @@ final class Prober {
       return;
     }
     requests.delayNextRequest(nodeId, RETRY_INTERVAL_MS);
-    context.recordSenderGeneration(answer);
+    context.recordGenerations(answer);
     scope.recordAnswer(answer);
     onAnswer.accept(answer);
     replica.observeLeader(answer.hint());

@@ -60,7 +60,7 @@ public final class Recovery {
   /** Records the evidence in {@code vote}, and returns whether the disk lets this node grant it. */
   public boolean evaluateVoteRequest(VoteRequest.Partition vote) {
     if (generationCheck != null) {
-      generationCheck.handleVoteRequest();
+      generationCheck.handleVoteRequest(vote.replicaId());
       return false;
     }
     SurveyScope scope = findScope();

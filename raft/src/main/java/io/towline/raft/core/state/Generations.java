@@ -38,6 +38,10 @@ public final class Generations {
     return latest.getOrDefault(nodeId, 0L);
   }
 
+  public Map<Integer, Long> getAllGenerations() {
+    return Collections.unmodifiableMap(latest);
+  }
+
   public long getLocalGeneration() {
     return getGeneration(localId);
   }
@@ -58,7 +62,24 @@ public final class Generations {
       return;
     }
     latest.merge(nodeId, generation, Math::max);
-    if (latest.size() > MAX_NODE_COUNT) {
+    writeGenerations(onDurable);
+  }
+
+  /** Raises the generations of the other nodes in {@code reported}, with at most one write. */
+  void recordGenerations(Map<Integer, Long> reported) {
+    var raised = new TreeMap<>(reported);
+    raised
+        .entrySet()
+        .removeIf(entry ->
+            entry.getKey() == localId || entry.getValue() <= getGeneration(entry.getKey()));
+    if (!raised.isEmpty()) {
+      latest.putAll(raised);
+      writeGenerations(() -> {});
+    }
+  }
+
+  private void writeGenerations(Runnable onDurable) {
+    while (latest.size() > MAX_NODE_COUNT) {
       var others = new TreeMap<>(latest);
       others.remove(localId);
       latest.remove(Collections.min(others.entrySet(), Map.Entry.comparingByValue()).getKey());

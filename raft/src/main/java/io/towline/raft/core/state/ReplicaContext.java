@@ -18,6 +18,7 @@ import io.towline.raft.core.runtime.RequestTracker;
 import io.towline.raft.core.wire.ProbeAnswer;
 import io.towline.raft.core.wire.QuorumRequests;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -67,11 +68,14 @@ public record ReplicaContext(
     return log.getVoterHistory().kraftVersion() == 0 || getVoterSet().contains(key);
   }
 
-  /** Stores the generation of the sender of {@code answer}, which this node may have lost. */
-  public void recordSenderGeneration(ProbeAnswer answer) {
+  /** Stores the generations in {@code answer}, which this node may have lost. */
+  public void recordGenerations(ProbeAnswer answer) {
+    var reported = new TreeMap<>(answer.knownGenerations());
+    reported.remove(answer.senderId());
     if (tracksGeneration(answer.getSenderKey())) {
-      generations.recordGeneration(answer.senderId(), answer.senderGeneration(), () -> {});
+      reported.put(answer.senderId(), answer.senderGeneration());
     }
+    generations.recordGenerations(reported);
   }
 
   /** Returns the address on which this node reaches {@code voter}; null for itself or if none. */

@@ -12,6 +12,8 @@ import io.towline.raft.core.model.Voter;
 import io.towline.raft.core.model.VoterSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param senderGeneration the sender's generation; -1 unless it has answered a {@link
  *     GenerationReport}
  * @param receiverGeneration the latest generation of the probing node that the sender knows, or -1
+ * @param knownGenerations by node id, every generation that the sender knows
  */
 public record ProbeAnswer(
     int senderId,
@@ -38,7 +41,8 @@ public record ProbeAnswer(
     long voterSetHash,
     VoterSet dynamicVoters,
     long senderGeneration,
-    long receiverGeneration) {
+    long receiverGeneration,
+    Map<Integer, Long> knownGenerations) {
   private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
   /** Distinguishes the voters in {@code nodeEndpoints} from the entry of the leader. */
@@ -74,7 +78,8 @@ public record ProbeAnswer(
         partition.lastStableOffset(),
         new VoterSet(voters),
         partition.snapshotId().epoch() < 0 ? -1 : partition.logStartOffset(),
-        partition.snapshotId().epoch() < 0 ? -1 : partition.snapshotId().endOffset());
+        partition.snapshotId().epoch() < 0 ? -1 : partition.snapshotId().endOffset(),
+        readGenerations(partition, voters.size() + 1));
   }
 
   /** Returns {@link #senderId}, which is -1 in the response to any other Fetch. */
@@ -125,15 +130,27 @@ public record ProbeAnswer(
         nodes);
   }
 
-  /** Returns {@code response} with both generations, unless it refuses the whole request. */
+  /** Returns {@code response} with the generations, unless it refuses the whole request. */
   public static FetchResponse addGenerations(
-      FetchResponse response, long senderGeneration, long receiverGeneration) {
+      FetchResponse response,
+      long senderGeneration,
+      long receiverGeneration,
+      Map<Integer, Long> knownGenerations) {
     if (response.responses().isEmpty()) {
       return response;
     }
     FetchResponse.Topic topic = response.responses().getFirst();
+    FetchResponse.Partition described = topic.partitions().getFirst();
+    List<FetchResponse.AbortedTransaction> entries = described.abortedTransactions();
+    if (entries != null && !entries.isEmpty()) {
+      entries = new ArrayList<>(entries);
+      for (Map.Entry<Integer, Long> known : knownGenerations.entrySet()) {
+        entries.add(new FetchResponse.AbortedTransaction(known.getKey(), known.getValue()));
+      }
+    }
     FetchResponse.Partition partition =
-        new FetchResponseBuilder.Partition(topic.partitions().getFirst())
+        new FetchResponseBuilder.Partition(described)
+            .setAbortedTransactions(entries)
             .setLogStartOffset(senderGeneration)
             .setSnapshotId(new FetchResponse.SnapshotId(receiverGeneration, 0))
             .build();
@@ -159,7 +176,8 @@ public record ProbeAnswer(
         -1,
         VoterSet.EMPTY,
         -1,
-        receiverGeneration);
+        receiverGeneration,
+        Map.of());
   }
 
   /** Returns whether the sender's log names the same node ids as {@code voterSet}. */
@@ -180,6 +198,17 @@ public record ProbeAnswer(
     return ids == null || index >= ids.size()
         ? Uuid.ZERO
         : new Uuid(ids.get(index).producerId(), ids.get(index).firstOffset());
+  }
+
+  /** Pairs of a node id and its generation follow the directory ids, from {@code startIndex}. */
+  private static Map<Integer, Long> readGenerations(
+      FetchResponse.Partition partition, int startIndex) {
+    List<FetchResponse.AbortedTransaction> entries = partition.abortedTransactions();
+    var generations = new TreeMap<Integer, Long>();
+    for (int index = startIndex; entries != null && index < entries.size(); index++) {
+      generations.put((int) entries.get(index).producerId(), entries.get(index).firstOffset());
+    }
+    return generations;
   }
 
   private static long hashVoterIds(VoterSet voterSet) {
