@@ -37,4 +37,4 @@
 | `safe-to-stop` behind a proxy that terminates TLS | Check of the elections' fixes | Reproduced, fixed | [R-40](bug-R-40-safe-to-stop-during-restart.md) |
 | A live leader was replaced once at 1.2 million partitions | U-13; [jvm-options.md](jvm-options.md) | Not reproduced; loses nothing | A majority must hear nothing for 500 ms, and the result is an ordinary election. What silenced that leader is unknown |
 | Cold brokers left ISRs for up to 49 s | U-13; [broker-swap.md](broker-swap.md) | Explained from reading | Leaders removed them as slow followers on a shared core, and the exclusion doubles at each repetition ([slow-brokers.md](../docs/slow-brokers.md)) |
-| No commit in 40 s after a planned handover with syncs of 800 ms | Check of the repairs | Reproduced, fixed | [Q-40](bug-Q-40-slow-disks-after-handover.md) |
+| No commit in 40 s after a planned handover with syncs of 800 ms | Check of the repairs | Reproduced, fixed | [Q-42](bug-Q-42-slow-disks-after-handover.md) |

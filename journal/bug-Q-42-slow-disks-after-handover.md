@@ -1,4 +1,4 @@
-# Q-40: with syncs of 800 ms, no leader commits after a handover (partly open)
+# Q-42: with syncs of 800 ms, no leader commits after a handover (partly open)
 
 - **Found by:** an independent check of the repairs of [Q-29](bug-Q-29-slow-disks-prevent-election.md).
 - **Symptom:** Each new leader resigned after 3 s. With syncs of 1.1 s, nobody was elected.
