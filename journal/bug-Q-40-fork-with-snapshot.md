@@ -1,7 +1,25 @@
-# Q-40: a restored sole voter with its own snapshot deposes the majority (open)
+# Q-40: a restored sole voter with its own snapshot deposes the majority
 
 - **Found by:** an independent test of the quorum's fixes.
 - **Symptom:** a cut-off voter was restored as in [Q-4](bug-Q-4-restored-standalone-voter.md), wrote a snapshot, restarted and reconnected. The intact voters installed
   that snapshot, and a broker deleted a topic with 300 acknowledged records, without a stray. 0.2.0 does the same. With a shorter log, the intact nodes halt.
-- **Cause:** after the restart, the voter history's offset is the snapshot's end, so `ForkCheck.isOtherHistory` takes the cluster's leader for a former one.
-- **Why it stays open:** no fix has been tried yet.
+- **Cause:** after the restart, the voter history's offset is the snapshot's end, so `ForkCheck` took the cluster's leader for a former one. The answers to the
+  other requests gave the copy's epoch away without any check.
+- **Fix:** all logs of one history have the same voters at each committed offset. Each node stores since when its committed voters apply (`CommittedVotersTracker`),
+  and the requests that reach the copy get an error without an epoch:
+
+| Request | Refused if | Works for |
+|---|---|---|
+| Fetch, also a probe | Its sender has committed other voters at an offset in the receiver's range. This holds for any number of voters, and in both directions | Senders of this release |
+| Vote | A sole voter leads, and the candidate's log ends after that voter became the only one | Any sender |
+| EndQuorumEpoch | A sole voter leads, or would answer with a later epoch | Any sender |
+| BeginQuorumEpoch | A sole voter would answer with a later epoch. If the stored range rules the sender out, the voter halts as before | Any sender |
+
+- **Exception:** across 1,000 epochs nothing is refused, because the history that `quorum recover` discards must learn of the chosen one.
+- **Rejected:** halting on a Fetch. It proves a fork, but not which side is the copy: a broker of the copy would halt a valid sole voter.
+- **Test:** `ForkTest`. On real processes the majority and the topic survived with a leader at the healing, after a restart of the majority, and after its reboot.
+- **Cost:** one file, `towline-committed-voters`, which is written at each change of voters. In a dynamic quorum, a Fetch has one entry in `ForgottenTopicsData`
+  (about 22 bytes), which stock and 0.2.0 ignore. A majority that reboots beside the running copy waits until `quorum trust`.
+- **Same kind:** a static sole voter's copy from before the `kraft.version` upgrade, which `ForkCheck` skipped.
+- **Not covered:** a stock or 0.2.0 node that fetches from the copy before a leader has halted it, and a copy that runs stock or 0.2.0. Their messages have no voters,
+  and their code makes the decision.

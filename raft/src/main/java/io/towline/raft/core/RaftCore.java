@@ -13,6 +13,7 @@ import io.towline.raft.RaftListener;
 import io.towline.raft.core.election.Campaign;
 import io.towline.raft.core.election.CandidacyCheck;
 import io.towline.raft.core.election.EpochHandler;
+import io.towline.raft.core.election.ForkCheck;
 import io.towline.raft.core.election.Leadership;
 import io.towline.raft.core.election.Resignation;
 import io.towline.raft.core.election.VoteHandler;
@@ -94,9 +95,10 @@ public final class RaftCore extends AbstractReplica {
     leadership = new Leadership(context, replica);
     resignation = new Resignation(context, replica, leadership);
     campaign = new Campaign(context, replica, leadership);
-    voteHandler = new VoteHandler(context, replica, recovery);
+    var forkCheck = new ForkCheck(context, replica);
+    voteHandler = new VoteHandler(context, replica, recovery, forkCheck);
     candidacyCheck = new CandidacyCheck(context, replica, this::answerVote);
-    epochHandler = new EpochHandler(context, replica, leadership);
+    epochHandler = new EpochHandler(context, replica, leadership, forkCheck);
     confirmation = new LeaderConfirmation(replica);
     health = new LeaderHealth(context, replica, leadership, observers.getContacts(), effects);
     fetchServer = new FetchServer(context, replica, observers, health::handleReport);
@@ -117,6 +119,7 @@ public final class RaftCore extends AbstractReplica {
   @Override
   public long poll() {
     context.clock().beginPoll();
+    context.committedVoters().poll();
     // A new role may have work of its own at once.
     Role role;
     do {
@@ -136,6 +139,7 @@ public final class RaftCore extends AbstractReplica {
       leadership.poll();
       resignation.poll();
     } while (!role.equals(replica.getRole()));
+    context.committedVoters().poll();
     discovery.poll();
     membershipClient.poll();
     maintenance.poll();

@@ -100,6 +100,8 @@ final class DirectoryLoader {
       witnesses.beginRun(witness);
     }
     if (quorumState.isWrittenByStock()) {
+      // A snapshot can hide the voter changes of that run.
+      CommittedVotersFile.delete(disk, partitionDirectory);
       QuorumStateFile.markAsWrittenByTowline(disk, partitionDirectory);
     }
     repairFiles(log, snapshots);
@@ -114,6 +116,7 @@ final class DirectoryLoader {
             logControlBatches,
             LogMarkFiles.readOffset(disk, partitionDirectory, LogMark.COMMIT_POINT, log),
             LogMarkFiles.readOffset(disk, partitionDirectory, LogMark.OWN_ADDITION, log),
+            CommittedVotersFile.read(disk, partitionDirectory, log),
             GenerationFile.read(disk, partitionDirectory),
             witness);
     advanceWitness(witness, stored.log().end());

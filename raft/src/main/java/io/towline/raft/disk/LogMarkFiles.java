@@ -37,10 +37,13 @@ final class LogMarkFiles {
     }
     var position =
         new LogPosition(Long.parseLong(matcher.group(1)), Integer.parseInt(matcher.group(2)));
+    return isInHistory(log, position) ? position.endOffset() : 0;
+  }
+
+  /** Returns whether {@code log} has or had {@code position}. */
+  static boolean isInHistory(Log log, LogPosition position) {
     return position.endOffset() < log.getStartOffset()
-            || MetadataDirectory.continuesSnapshot(log, position)
-        ? position.endOffset()
-        : 0;
+        || MetadataDirectory.continuesSnapshot(log, position);
   }
 
   static void write(Disk disk, Path partitionDirectory, LogMark mark, LogPosition position)

@@ -3,6 +3,7 @@ package io.towline.raft.disk;
 import io.towline.raft.LogPosition;
 import io.towline.raft.core.io.RaftStore;
 import io.towline.raft.core.io.StoredState;
+import io.towline.raft.core.model.CommittedVoters;
 import io.towline.raft.core.model.ElectionState;
 import io.towline.raft.core.model.LogMark;
 import io.towline.raft.core.model.RaftConfig;
@@ -220,6 +221,11 @@ public final class MetadataDirectory implements RaftStore, Closeable {
   @Override
   public void writeMark(LogMark mark, LogPosition position) throws IOException {
     LogMarkFiles.write(disk, config.getPartitionDirectory(), mark, position);
+  }
+
+  @Override
+  public void writeCommittedVoters(CommittedVoters voters) throws IOException {
+    CommittedVotersFile.write(disk, config.getPartitionDirectory(), voters);
   }
 
   @Override

@@ -100,6 +100,7 @@ public final class RaftDriver implements RaftNode {
             /* highWatermark= */ -1,
             stored.log(),
             VoterHistory.createStatic(raftConfig.staticVoters()),
+            /* committedVoters= */ null,
             /* isCaughtUp= */ false,
             RecoveryPhase.VERIFYING,
             /* recoveryStatus= */ null,

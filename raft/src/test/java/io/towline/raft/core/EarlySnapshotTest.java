@@ -59,6 +59,7 @@ class EarlySnapshotTest {
             end.endOffset(),
             log,
             VoterHistory.createStatic(VOTERS),
+            /* committedVoters= */ null,
             true,
             RecoveryPhase.CURRENT,
             null,
@@ -76,7 +77,8 @@ class EarlySnapshotTest {
             new LogPosition(10, 1),
             highWatermark,
             1000,
-            500);
+            500,
+            /* committedVoters= */ null);
 
     FetchDecision decision = new FetchPolicy(createConfig(1)).decideResponse(view, call, -1, true);
 

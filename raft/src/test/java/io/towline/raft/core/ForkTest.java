@@ -3,26 +3,41 @@ package io.towline.raft.core;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.control.ControlRecords;
+import io.towline.protocol.message.fetch.FetchRequest;
+import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.message.quorum.BeginQuorumEpochRequest;
+import io.towline.protocol.message.quorum.BeginQuorumEpochResponse;
+import io.towline.protocol.message.quorum.EndQuorumEpochResponse;
+import io.towline.protocol.message.quorum.VoteResponse;
+import io.towline.protocol.record.RecordBatch;
+import io.towline.raft.LogPosition;
+import io.towline.raft.TestBatches;
+import io.towline.raft.core.io.DiskTask;
 import io.towline.raft.core.log.VoterRecords;
+import io.towline.raft.core.model.CommittedVoters;
 import io.towline.raft.core.model.ElectionState;
 import io.towline.raft.core.model.Endpoint;
 import io.towline.raft.core.model.RaftConfig;
 import io.towline.raft.core.model.ReplicaKey;
 import io.towline.raft.core.model.RoleName;
+import io.towline.raft.core.model.SnapshotFile;
 import io.towline.raft.core.model.Voter;
 import io.towline.raft.core.model.VoterSet;
+import io.towline.raft.core.wire.LeaderHint;
 import io.towline.raft.core.wire.QuorumRequests;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Node 1 has been the only voter since node 2's removal in epoch 2, and leads epoch 5. */
+/** Node 1 is the only voter in its own log, and leads epoch 5. */
 class ForkTest {
   @ParameterizedTest
   @ValueSource(ints = {3, 5, 6})
@@ -38,11 +53,168 @@ class ForkTest {
   void soleVoterIgnoresALeaderOfItsOwnHistory(int leaderId, int epoch) {
     ScriptedReplica voter = startSoleVoter();
 
-    voter.call(buildBeginEpoch(leaderId, epoch));
+    var response = (BeginQuorumEpochResponse) voter.call(buildBeginEpoch(leaderId, epoch));
 
+    assertThat(LeaderHint.read(response, ScriptedReplica.LISTENER_NAME)).isNull();
     assertThat(voter.getView().role()).isEqualTo(RoleName.LEADER);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2, 4})
+  void soleVoterThatHasRestartedOnItsSnapshotHaltsWhenAnotherNodeLeadsIt(int epoch) {
+    ScriptedReplica voter = restartOnSnapshot(4);
+
+    assertThatThrownBy(() -> voter.call(buildBeginEpoch(3, epoch)))
+        .hasMessageContaining("The log is a second history");
+  }
+
+  @Test
+  void staticSoleVoterHaltsWhenALeaderOfTheGrownQuorumNamesItsKey() {
+    var voter =
+        new ScriptedReplica(
+            createConfig(1, new VoterSet(List.of(createVoter(1)))),
+            new ElectionState(4, -1, null),
+            List.of(TestBatches.buildBatch(0, 1, "value")),
+            0,
+            List.of(),
+            List.of());
+    voter.waitUntil(() -> voter.getView().role() == RoleName.LEADER);
+
+    assertThatThrownBy(() -> voter.call(buildBeginEpoch(3, 3)))
+        .hasMessageContaining("The log is a second history");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, true", "3, false", "9, true", "9, false"})
+  void soleVoterExchangesNoEpochWithACandidateOfTheGrownQuorum(int epoch, boolean isPreVote) {
+    ScriptedReplica voter = restartOnSnapshot(4);
+
+    var response =
+        (VoteResponse)
+            voter.call(
+                new QuorumRequests(createConfig(2))
+                    .buildVote(createVoter(1).key(), epoch, new LogPosition(6, 2), isPreVote));
+
+    assertThat(LeaderHint.read(response, ScriptedReplica.LISTENER_NAME)).isNull();
+    assertThat(voter.getView().epoch()).isEqualTo(5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 9})
+  void soleVoterExchangesNoEpochWithAResignedLeaderOfTheGrownQuorum(int epoch) {
+    ScriptedReplica voter = restartOnSnapshot(4);
+
+    var response =
+        (EndQuorumEpochResponse)
+            voter.call(
+                new QuorumRequests(createConfig(2)).buildEndEpoch(epoch, List.of(), List.of()));
+
+    assertThat(LeaderHint.read(response, ScriptedReplica.LISTENER_NAME)).isNull();
+    assertThat(voter.getView().epoch()).isEqualTo(5);
+  }
+
+  @Test
+  void soleVoterNamesItselfToACandidateThatHasMissedItsRemoval() {
+    ScriptedReplica voter = startSoleVoter();
+
+    var response =
+        (VoteResponse)
+            voter.call(
+                new QuorumRequests(createConfig(2))
+                    .buildVote(createVoter(1).key(), 2, new LogPosition(2, 2), true));
+
+    assertThat(LeaderHint.read(response, ScriptedReplica.LISTENER_NAME).leaderId()).isOne();
+  }
+
+  /** In epoch 5, both histories have a leader with id 1. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 5})
+  void soleVoterRefusesTheFetchOfANodeOfTheGrownQuorum(int epoch) {
+    FetchRequest fetch = buildFetchAfterCommit(epoch, 1, 2, 3);
+
+    var response = (FetchResponse) restartOnSnapshot(4).call(fetch);
+
+    assertThat(response.errorCode()).isEqualTo(ErrorCode.INCONSISTENT_VOTER_SET.code());
+    assertThat(response.responses()).isEmpty();
+  }
+
+  @Test
+  void soleVoterAnswersTheFetchOfANodeThatHasMissedARemoval() {
+    var response = (FetchResponse) startSoleVoter().call(buildFetchAfterCommit(2, 2));
+
+    assertThat(LeaderHint.read(response, ScriptedReplica.LISTENER_NAME).leaderId()).isOne();
+  }
+
+  @Test
+  void soleVoterAfterAForcedRecoveryNamesItselfToTheDiscardedHistory() {
+    ScriptedReplica voter = restartOnSnapshot(40_000_000);
+
+    var fetchResponse = (FetchResponse) voter.call(buildFetchAfterCommit(2, 1, 2, 3));
+    var beginResponse = (BeginQuorumEpochResponse) voter.call(buildBeginEpoch(3, 2));
+
+    assertThat(LeaderHint.read(fetchResponse, ScriptedReplica.LISTENER_NAME).leaderId()).isOne();
+    assertThat(LeaderHint.read(beginResponse, ScriptedReplica.LISTENER_NAME).leaderId()).isOne();
+  }
+
+  @Test
+  void committedVotersStartAgainAfterAChangeThatWasUndone() {
+    ScriptedReplica follower = startFollower(2, 3, 2, 3);
+    follower.answerFetch(partition -> partition.setHighWatermark(2));
+
+    follower.answerFetch(partition -> partition.setHighWatermark(6));
+
+    assertThat(follower.listDiskTasks(DiskTask.WriteCommittedVoters.class))
+        .extracting(task -> task.voters().start().endOffset())
+        .containsExactly(2L, 6L);
+  }
+
+  /** Runs a node that has been the only voter since epoch 1, and restarts it on a snapshot. */
+  private static ScriptedReplica restartOnSnapshot(int snapshotEpoch) {
+    ByteBuffer voters = buildVotersBatch(0, 1);
+    var first =
+        new ScriptedReplica(
+            createConfig(1),
+            new ElectionState(0, -1, null),
+            List.of(),
+            0,
+            List.of(),
+            List.of(
+                ControlRecords.buildBatch(
+                    0, 0, 0, ControlRecords.readBatch(RecordBatch.wrap(voters)))));
+    first.waitUntil(() -> first.getView().highWatermark() > 0);
+    CommittedVoters stored =
+        first.listDiskTasks(DiskTask.WriteCommittedVoters.class).getLast().voters();
+    var restarted =
+        new ScriptedReplica(
+            createConfig(1),
+            new ElectionState(snapshotEpoch, -1, null),
+            List.of(TestBatches.buildBatch(100, snapshotEpoch, "value")),
+            100,
+            List.of(new SnapshotFile(new LogPosition(100, snapshotEpoch), 1000)),
+            List.of(voters),
+            stored);
+    restarted.waitUntil(() -> restarted.getView().highWatermark() > 0);
+    return restarted;
+  }
+
+  /** Returns the Fetch of node 2 once it has committed a voter set of each of these sizes. */
+  private static FetchRequest buildFetchAfterCommit(int epoch, int... voterCounts) {
+    ScriptedReplica follower = startFollower(epoch, voterCounts);
+    follower.answerFetch(partition -> partition.setHighWatermark(2L * voterCounts.length));
+    return (FetchRequest) follower.waitForRequests(FetchRequest.class).getLast().request();
+  }
+
+  private static ScriptedReplica startFollower(int epoch, int... voterCounts) {
+    var batches = new ArrayList<ByteBuffer>();
+    for (int voterCount : voterCounts) {
+      batches.add(buildVotersBatch(2L * batches.size(), voterCount));
+    }
+    return new ScriptedReplica(
+            createConfig(2), new ElectionState(epoch, 1, null), batches, 0, List.of(), List.of())
+        .answerGenerationProbes();
+  }
+
+  /** Starts a node that has been the only voter since node 2's removal in epoch 2. */
   private static ScriptedReplica startSoleVoter() {
     var voter =
         new ScriptedReplica(
@@ -75,13 +247,17 @@ class ForkTest {
   }
 
   private static RaftConfig createConfig(int nodeId) {
+    return createConfig(nodeId, VoterSet.EMPTY);
+  }
+
+  private static RaftConfig createConfig(int nodeId, VoterSet staticVoters) {
     Voter voter = createVoter(nodeId);
     return new RaftConfig(
         "cluster",
         voter.key(),
         voter.endpoints(),
         ScriptedReplica.LISTENER_NAME,
-        VoterSet.EMPTY,
+        staticVoters,
         List.of(),
         /* canVote= */ true,
         /* isAutoJoinEnabled= */ false,

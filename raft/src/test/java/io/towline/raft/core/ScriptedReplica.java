@@ -24,6 +24,7 @@ import io.towline.raft.core.io.ObserverRegistry;
 import io.towline.raft.core.io.OutboundRequest;
 import io.towline.raft.core.io.RaftEffects;
 import io.towline.raft.core.io.StoredState;
+import io.towline.raft.core.model.CommittedVoters;
 import io.towline.raft.core.model.ElectionState;
 import io.towline.raft.core.model.Endpoint;
 import io.towline.raft.core.model.LogTail;
@@ -57,6 +58,7 @@ public final class ScriptedReplica implements RaftEffects, RaftListener {
   private final RaftCore core;
   private final List<OutboundRequest> sentRequests = new ArrayList<>();
   private final Deque<DiskTask> diskTasks = new ArrayDeque<>();
+  private final List<DiskTask> submittedTasks = new ArrayList<>();
   private ByteBuffer snapshotBytes = ByteBuffer.allocate(0);
   private long syncLimitOffset = Long.MAX_VALUE;
   private QuorumView view;
@@ -76,6 +78,25 @@ public final class ScriptedReplica implements RaftEffects, RaftListener {
       long startOffset,
       List<SnapshotFile> snapshots,
       List<ByteBuffer> bootstrapBatches) {
+    this(
+        config,
+        election,
+        batches,
+        startOffset,
+        snapshots,
+        bootstrapBatches,
+        CommittedVoters.STATIC);
+  }
+
+  /** The same, with the {@code committedVoters} that a previous run has stored. */
+  public ScriptedReplica(
+      RaftConfig config,
+      ElectionState election,
+      List<ByteBuffer> batches,
+      long startOffset,
+      List<SnapshotFile> snapshots,
+      List<ByteBuffer> bootstrapBatches,
+      CommittedVoters committedVoters) {
     this.config = config;
     LogPosition end = LogPosition.ORIGIN;
     EpochCache epochs = EpochCache.EMPTY;
@@ -98,6 +119,7 @@ public final class ScriptedReplica implements RaftEffects, RaftListener {
             controlBatches,
             /* committedOffset= */ 0,
             /* ownAdditionOffset= */ 0,
+            committedVoters,
             /* generations= */ Map.of(),
             new Witness(0, -1, LogPosition.ORIGIN, Witness.Status.CURRENT));
     core = new RaftCore(config, stored, this, this, new ObserverRegistry(), 0, 0, 0);
@@ -116,6 +138,11 @@ public final class ScriptedReplica implements RaftEffects, RaftListener {
 
   public QuorumView getView() {
     return view;
+  }
+
+  /** Returns the disk tasks of {@code type} since the start, in order. */
+  public <T extends DiskTask> List<T> listDiskTasks(Class<T> type) {
+    return submittedTasks.stream().filter(type::isInstance).map(type::cast).toList();
   }
 
   /** Returns the high watermark of the last delivery to the listener. */
@@ -273,6 +300,7 @@ public final class ScriptedReplica implements RaftEffects, RaftListener {
   @Override
   public void submitDiskTask(DiskTask task) {
     diskTasks.add(task);
+    submittedTasks.add(task);
   }
 
   @Override

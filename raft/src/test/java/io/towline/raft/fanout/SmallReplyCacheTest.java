@@ -93,7 +93,8 @@ class SmallReplyCacheTest {
         new LogPosition(fetchOffset, 1),
         fetchOffset,
         maxBytes,
-        500);
+        500,
+        /* committedVoters= */ null);
   }
 
   private static QuorumView createView(long highWatermark) {
@@ -110,6 +111,7 @@ class SmallReplyCacheTest {
         highWatermark,
         new LogView(0, new LogPosition(highWatermark, 1), EpochCache.EMPTY, List.of(), tail),
         VoterHistory.createStatic(VoterSet.EMPTY),
+        /* committedVoters= */ null,
         true,
         RecoveryPhase.CURRENT,
         null,

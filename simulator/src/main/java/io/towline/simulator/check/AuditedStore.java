@@ -3,6 +3,7 @@ package io.towline.simulator.check;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.raft.LogPosition;
 import io.towline.raft.core.io.RaftStore;
+import io.towline.raft.core.model.CommittedVoters;
 import io.towline.raft.core.model.ElectionState;
 import io.towline.raft.core.model.LogMark;
 import io.towline.raft.core.model.VoterSet;
@@ -95,6 +96,11 @@ public final class AuditedStore implements RaftStore {
   @Override
   public void writeMark(LogMark mark, LogPosition position) throws IOException {
     store.writeMark(mark, position);
+  }
+
+  @Override
+  public void writeCommittedVoters(CommittedVoters voters) throws IOException {
+    store.writeCommittedVoters(voters);
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.towline.simulator.search;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.raft.LogPosition;
 import io.towline.raft.core.io.StoredState;
+import io.towline.raft.core.model.CommittedVoters;
 import io.towline.raft.core.model.ElectionState;
 import io.towline.raft.core.model.LogTail;
 import io.towline.raft.core.model.LogView;
@@ -47,6 +48,7 @@ record DiskImage(
         batches.stream().filter(batch -> RecordBatch.wrap(batch).isControl()).toList(),
         /* committedOffset= */ 0,
         /* ownAdditionOffset= */ 0,
+        CommittedVoters.STATIC,
         generations,
         witness);
   }

@@ -3,6 +3,7 @@ package io.towline.simulator.search;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.raft.LogPosition;
 import io.towline.raft.core.io.RaftStore;
+import io.towline.raft.core.model.CommittedVoters;
 import io.towline.raft.core.model.ElectionState;
 import io.towline.raft.core.model.LogMark;
 import io.towline.raft.core.model.VoterSet;
@@ -89,6 +90,11 @@ final class ImageStore implements RaftStore {
   public void writeMark(LogMark mark, LogPosition position) {
     // A static voter writes it only before it halts.
     throw new SafetyViolation("Durable: a leader lacks the committed " + position);
+  }
+
+  @Override
+  public void writeCommittedVoters(CommittedVoters voters) {
+    throw new UnsupportedOperationException("The search has only static voters");
   }
 
   @Override

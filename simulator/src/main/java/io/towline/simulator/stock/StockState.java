@@ -177,6 +177,7 @@ final class StockState {
         role == RoleName.LEADER ? leaderHighWatermark : log.getHighWatermark(),
         log.getView(),
         log.getVoterHistory(),
+        /* committedVoters= */ null,
         hasFetched || leaderHighWatermark >= 0,
         RecoveryPhase.CURRENT,
         /* recoveryStatus= */ null,

@@ -35,12 +35,13 @@ public final class EpochHandler {
   private final Leadership leadership;
   private final ForkCheck forkCheck;
 
-  public EpochHandler(ReplicaContext context, Replica replica, Leadership leadership) {
+  public EpochHandler(
+      ReplicaContext context, Replica replica, Leadership leadership, ForkCheck forkCheck) {
     this.context = context;
     this.replica = replica;
     this.leadership = leadership;
+    this.forkCheck = forkCheck;
     config = context.config();
-    forkCheck = new ForkCheck(context, replica);
   }
 
   public BeginQuorumEpochResponse handleBegin(
@@ -82,6 +83,10 @@ public final class EpochHandler {
     }
     List<ReplicaKey> successors = listSuccessors(end);
     boolean isTransfer = end.leaderId() == TRANSFER_LEADER_ID;
+    if (!isTransfer && !forkCheck.checkResignedLeader(end.leaderEpoch())) {
+      return new EndQuorumEpochResponse(
+          ErrorCode.BROKER_NOT_AVAILABLE.code(), List.of(), List.of());
+    }
     error =
         isTransfer
             ? leadership.beginTransfer(

@@ -32,12 +32,15 @@ public final class VoteHandler {
   private final ReplicaContext context;
   private final Replica replica;
   private final Recovery recovery;
+  private final ForkCheck forkCheck;
   private final WarningTimer warningTimer = new WarningTimer();
 
-  public VoteHandler(ReplicaContext context, Replica replica, Recovery recovery) {
+  public VoteHandler(
+      ReplicaContext context, Replica replica, Recovery recovery, ForkCheck forkCheck) {
     this.context = context;
     this.replica = replica;
     this.recovery = recovery;
+    this.forkCheck = forkCheck;
   }
 
   /** Answers {@code request}. Unless {@code mayGrant}, a binding vote is denied. */
@@ -52,6 +55,13 @@ public final class VoteHandler {
         RequestChecks.checkAddress(context.config(), request.clusterId(), isAddressed);
     if (vote == null || error != ErrorCode.NONE) {
       return new VoteResponse(error.code(), List.of(), List.of());
+    }
+    if (context
+            .config()
+            .localKey()
+            .equals(new ReplicaKey(request.voterId(), vote.voterDirectoryId()))
+        && !forkCheck.checkCandidate(vote.replicaEpoch(), vote.lastOffset())) {
+      return new VoteResponse(ErrorCode.BROKER_NOT_AVAILABLE.code(), List.of(), List.of());
     }
     error = checkVote(vote);
     boolean isIgnored = error == ErrorCode.NONE && isFromMisconfiguredNode(vote);

@@ -3,8 +3,10 @@ package io.towline.raft.core.fetch;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.raft.LogPosition;
+import io.towline.raft.core.model.CommittedVoters;
 import io.towline.raft.core.model.ReplicaKey;
 import io.towline.raft.core.wire.MetadataPartition;
+import io.towline.raft.core.wire.QuorumRequests;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param position the sender's log end
  * @param highWatermark the sender's; meaningful from {@link #HIGH_WATERMARK_VERSION}
+ * @param committedVoters the end of the sender's; null in a static quorum, and from stock or 0.2.0
  */
 public record FetchCall(
     short version,
@@ -24,7 +27,8 @@ public record FetchCall(
     LogPosition position,
     long highWatermark,
     int maxBytes,
-    int maxWaitMs) {
+    int maxWaitMs,
+    @Nullable CommittedVoters committedVoters) {
   public static final short HIGH_WATERMARK_VERSION = 18;
 
   private static final FetchRequest.Partition NO_PARTITION =
@@ -46,7 +50,8 @@ public record FetchCall(
         new LogPosition(partition.fetchOffset(), partition.lastFetchedEpoch()),
         partition.highWatermark(),
         request.maxBytes(),
-        request.maxWaitMs());
+        request.maxWaitMs(),
+        QuorumRequests.readCommittedVoters(request));
   }
 
   public long fetchOffset() {

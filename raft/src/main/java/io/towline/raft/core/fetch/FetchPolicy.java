@@ -7,6 +7,7 @@ import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.raft.LogPosition;
 import io.towline.raft.core.log.ForcedRecord;
+import io.towline.raft.core.model.CommittedVoters;
 import io.towline.raft.core.model.Endpoint;
 import io.towline.raft.core.model.LogView;
 import io.towline.raft.core.model.QuorumView;
@@ -53,6 +54,7 @@ public final class FetchPolicy {
         && call.replicaKey().nodeId() >= 0
         && !isVoter(view, call.replicaKey())
         && isAddressed(call)
+        && !isFromOtherHistory(view, call)
         && findDivergence(view.log(), call.position()) == null;
   }
 
@@ -101,6 +103,10 @@ public final class FetchPolicy {
     if (addressError != ErrorCode.NONE) {
       return rejectRequest(addressError);
     }
+    if (isFromOtherHistory(view, call)) {
+      // This error has no epoch, so the sender keeps its leader and its log.
+      return rejectRequest(ErrorCode.INCONSISTENT_VOTER_SET);
+    }
     LogPosition position = call.position();
     if (call.maxWaitMs() < 0
         || position.endOffset() < 0
@@ -143,6 +149,24 @@ public final class FetchPolicy {
       sent = new Records.Memory(batches.slice(batches.position(), sizeBytes));
     }
     return assembleResponse(view, call, ErrorCode.NONE, sent, null, null);
+  }
+
+  /** Returns whether the sender has committed other voters than this log has at that position. */
+  private static boolean isFromOtherHistory(QuorumView view, FetchCall call) {
+    CommittedVoters local = view.committedVoters();
+    CommittedVoters remote = call.committedVoters();
+    // After a forced recovery, the discarded history must learn of the chosen one.
+    if (local == null
+        || remote == null
+        || local.keysHash() == remote.keysHash()
+        || ForcedRecord.maySeparateEpochs(remote.end().epoch(), view.log().end().epoch())) {
+      return false;
+    }
+    // A leader has every committed record up to its epoch.
+    boolean coversEpoch =
+        view.role() == RoleName.LEADER && view.voterHistory().offset() < local.end().endOffset();
+    return (coversEpoch ? local.withEnd(new LogPosition(Long.MAX_VALUE, view.epoch())) : local)
+        .contradicts(remote);
   }
 
   private FetchDecision decideOnNonLeader(

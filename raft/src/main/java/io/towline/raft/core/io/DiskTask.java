@@ -1,6 +1,7 @@
 package io.towline.raft.core.io;
 
 import io.towline.raft.LogPosition;
+import io.towline.raft.core.model.CommittedVoters;
 import io.towline.raft.core.model.ElectionState;
 import io.towline.raft.core.model.LogMark;
 import io.towline.raft.core.model.VoterSet;
@@ -24,6 +25,9 @@ public sealed interface DiskTask {
 
   /** Syncs the log, and stores {@code position} as {@code mark}. */
   record WriteMark(LogMark mark, LogPosition position) implements DiskTask {}
+
+  /** Syncs the log, and stores the start and the hash of {@code voters}. */
+  record WriteCommittedVoters(CommittedVoters voters) implements DiskTask {}
 
   /** Replaces the generations, by node id. */
   record WriteGenerations(Map<Integer, Long> generations) implements DiskTask {}

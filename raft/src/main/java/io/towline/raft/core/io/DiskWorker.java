@@ -1,6 +1,7 @@
 package io.towline.raft.core.io;
 
 import io.towline.raft.LogPosition;
+import io.towline.raft.core.model.CommittedVoters;
 import io.towline.raft.core.model.ElectionState;
 import io.towline.raft.core.model.LogMark;
 import io.towline.raft.core.model.Witness;
@@ -83,6 +84,10 @@ public final class DiskWorker {
         case DiskTask.WriteMark(LogMark mark, LogPosition position) -> {
           store.syncLog();
           store.writeMark(mark, position);
+        }
+        case DiskTask.WriteCommittedVoters(CommittedVoters voters) -> {
+          store.syncLog();
+          store.writeCommittedVoters(voters);
         }
         case DiskTask.WriteGenerations(Map<Integer, Long> generations) ->
             store.writeGenerations(generations);

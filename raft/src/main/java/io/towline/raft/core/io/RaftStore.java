@@ -1,6 +1,7 @@
 package io.towline.raft.core.io;
 
 import io.towline.raft.LogPosition;
+import io.towline.raft.core.model.CommittedVoters;
 import io.towline.raft.core.model.ElectionState;
 import io.towline.raft.core.model.LogMark;
 import io.towline.raft.core.model.VoterSet;
@@ -51,6 +52,9 @@ public interface RaftStore {
 
   /** Durably replaces the position of {@code mark}. */
   void writeMark(LogMark mark, LogPosition position) throws IOException;
+
+  /** Durably replaces the start and the hash of the committed voters. */
+  void writeCommittedVoters(CommittedVoters voters) throws IOException;
 
   /** Durably replaces the generations, by node id. */
   void writeGenerations(Map<Integer, Long> generations) throws IOException;

@@ -1,5 +1,6 @@
 package io.towline.raft.core.io;
 
+import io.towline.raft.core.model.CommittedVoters;
 import io.towline.raft.core.model.ElectionState;
 import io.towline.raft.core.model.LogView;
 import io.towline.raft.core.model.Witness;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param logControlBatches the control batches after that snapshot, in order
  * @param committedOffset the end of the records that a previous run stored as committed, or 0
  * @param ownAdditionOffset the offset of {@code LogMark.OWN_ADDITION}, or 0
+ * @param committedVoters the stored range, which ends at its start; the static one if there is none
  * @param generations by node id, the generation of its latest known recovery
  * @param witness null if it is missing or invalid, or if stock has run on the directory since it
  *     was written
@@ -28,5 +30,6 @@ public record StoredState(
     List<ByteBuffer> logControlBatches,
     long committedOffset,
     long ownAdditionOffset,
+    CommittedVoters committedVoters,
     Map<Integer, Long> generations,
     @Nullable Witness witness) {}

@@ -24,6 +24,11 @@ public final class ForcedRecord {
     return epoch >= MIN_CLOCK_EPOCH && epoch - previousEpoch >= MIN_EPOCH_INCREMENT;
   }
 
+  /** Returns whether a forced recovery may lie between two epochs, given in any order. */
+  public static boolean maySeparateEpochs(int firstEpoch, int secondEpoch) {
+    return Math.abs((long) firstEpoch - secondEpoch) >= MIN_EPOCH_INCREMENT;
+  }
+
   public static LeaderChangeMessage create(int nodeId) {
     var voters = List.of(new LeaderChangeMessage.Voter(nodeId, Uuid.ZERO));
     return new LeaderChangeMessage((short) 0, nodeId, voters, voters);

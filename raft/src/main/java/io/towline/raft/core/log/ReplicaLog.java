@@ -101,6 +101,11 @@ public final class ReplicaLog {
     return Math.max(highWatermark, getSnapshotEndOffset());
   }
 
+  /** Returns {@link #getCommittedOffset}, or a later commit point that a previous run stored. */
+  long getKnownCommittedOffset() {
+    return Math.max(getCommittedOffset(), storedCommittedOffset);
+  }
+
   public long getDurableOffset() {
     return durableOffset;
   }
@@ -334,10 +339,6 @@ public final class ReplicaLog {
             durableOffset = endOffset;
           }
         });
-  }
-
-  private long getKnownCommittedOffset() {
-    return Math.max(getCommittedOffset(), storedCommittedOffset);
   }
 
   private long getSnapshotEndOffset() {

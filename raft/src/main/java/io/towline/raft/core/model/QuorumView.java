@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param hasLeaderContact whether the node follows a leader that has answered it and has not been
  *     suspected since
  * @param highWatermark -1 if unknown; on a leader, -1 until a record of its epoch commits
+ * @param committedVoters null until the core has run
  * @param isCaughtUp whether the node leads and has committed, or is in contact with the leader and
  *     holds everything that the leader last reported as committed
  * @param recoveryStatus what a recovering voter is waiting for; null if it is not recovering
@@ -29,6 +30,7 @@ public record QuorumView(
     long highWatermark,
     LogView log,
     VoterHistory voterHistory,
+    @Nullable CommittedVoters committedVoters,
     boolean isCaughtUp,
     RecoveryPhase recoveryPhase,
     @Nullable String recoveryStatus,

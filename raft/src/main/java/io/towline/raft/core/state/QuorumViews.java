@@ -43,6 +43,7 @@ final class QuorumViews {
         highWatermark,
         log.getView(),
         log.getVoterHistory(),
+        context.committedVoters().findRange(),
         isCaughtUp,
         replica.getRecoveryPhase(),
         recoveryStatus,

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.towline.raft.core.io.OutboundRequest;
 import io.towline.raft.core.io.RaftEffects;
 import io.towline.raft.core.io.StoredState;
+import io.towline.raft.core.log.CommittedVotersTracker;
 import io.towline.raft.core.log.ReplicaLog;
 import io.towline.raft.core.model.Endpoint;
 import io.towline.raft.core.model.RaftConfig;
@@ -31,20 +32,24 @@ public record ReplicaContext(
     Outbox outbox,
     QuorumRequests requests,
     ReplicaLog log,
+    CommittedVotersTracker committedVoters,
     Generations generations) {
 
   public static ReplicaContext create(
       RaftConfig config, StoredState stored, RaftEffects effects, long seed, ReplicaClock clock) {
     var disk = new DiskQueue(effects, clock);
     var outbox = new Outbox(effects, disk, config.timeouts().requestMs());
+    var log = new ReplicaLog(config, disk, clock, stored);
+    var committedVoters = new CommittedVotersTracker(config, log, disk, stored.committedVoters());
     return new ReplicaContext(
         config,
         clock,
         new SplittableRandom(seed),
         disk,
         outbox,
-        new QuorumRequests(config),
-        new ReplicaLog(config, disk, clock, stored),
+        new QuorumRequests(config, committedVoters::findRange),
+        log,
+        committedVoters,
         new Generations(config.localId(), stored.generations(), clock, disk, outbox));
   }
 

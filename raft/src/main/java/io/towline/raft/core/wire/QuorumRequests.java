@@ -9,10 +9,12 @@ import io.towline.protocol.message.quorum.FetchSnapshotRequest;
 import io.towline.protocol.message.quorum.SnapshotId;
 import io.towline.protocol.message.quorum.VoteRequest;
 import io.towline.raft.LogPosition;
+import io.towline.raft.core.model.CommittedVoters;
 import io.towline.raft.core.model.Endpoint;
 import io.towline.raft.core.model.RaftConfig;
 import io.towline.raft.core.model.ReplicaKey;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -47,9 +49,27 @@ public final class QuorumRequests {
   private static final int KEY_CHECK_SENDER_ID = Integer.MAX_VALUE;
 
   private final RaftConfig config;
+  private final Supplier<@Nullable CommittedVoters> committedVoters;
 
   public QuorumRequests(RaftConfig config) {
+    this(config, () -> null);
+  }
+
+  /** Creates a builder whose Fetch requests report the end of the {@code committedVoters}. */
+  public QuorumRequests(RaftConfig config, Supplier<@Nullable CommittedVoters> committedVoters) {
     this.config = config;
+    this.committedVoters = committedVoters;
+  }
+
+  /** Returns the end of the sender's committed voters, or null if {@code request} has none. */
+  public static @Nullable CommittedVoters readCommittedVoters(FetchRequest request) {
+    List<FetchRequest.ForgottenTopic> entries = request.forgottenTopicsData();
+    if (entries.size() != 1 || entries.getFirst().partitions().length != 1) {
+      return null;
+    }
+    Uuid fields = entries.getFirst().topicId();
+    return CommittedVoters.createAt(
+        fields.high(), new LogPosition(fields.low(), entries.getFirst().partitions()[0]));
   }
 
   public VoteRequest buildVote(ReplicaKey voter, int epoch, LogPosition logEnd, boolean isPreVote) {
@@ -222,9 +242,19 @@ public final class QuorumRequests {
         /* sessionId= */ 0,
         /* sessionEpoch= */ -1,
         List.of(new FetchRequest.Topic("", Uuid.METADATA_TOPIC_ID, List.of(partition))),
-        List.of(),
+        encodeCommittedVoters(),
         rackId,
         config.clusterId(),
         new FetchRequest.ReplicaState(sender.nodeId(), -1));
+  }
+
+  /** The quorum has no fetch sessions, so stock and earlier releases ignore this field. */
+  private List<FetchRequest.ForgottenTopic> encodeCommittedVoters() {
+    CommittedVoters voters = committedVoters.get();
+    if (voters == null || voters.keysHash() == 0) {
+      return List.of();
+    }
+    var fields = new Uuid(voters.keysHash(), voters.end().endOffset());
+    return List.of(new FetchRequest.ForgottenTopic("", fields, new int[] {voters.end().epoch()}));
   }
 }
