@@ -278,6 +278,19 @@ class VoterChangeTest {
   }
 
   @Test
+  void upgradesToTheVotersOwnKeyAfterTheReportOfASecondController() {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(3));
+    quorum.runFor(500);
+    QuorumNode voter = quorum.getFollowers().getFirst();
+    VoterAddressTest.reportSecondController(quorum, voter);
+    quorum.waitForConvergence();
+
+    assertThat(upgrade(quorum)).isNull();
+
+    assertThat(quorum.getLeader().getView().voterSet().listKeys()).contains(voter.getKey());
+  }
+
+  @Test
   void acknowledgesNoUpgradeThatHasNotCommitted() {
     var quorum = new ScriptedQuorum(ClusterSpec.create(3));
     quorum.runFor(500);

@@ -23,7 +23,7 @@ public final class Leader implements Role {
 
   private final ReplicaKey localKey;
   private final long epochStartOffset;
-  private final Map<Integer, Voter> reportedVoters = new HashMap<>();
+  private final Map<ReplicaKey, Voter> reportedVoters = new HashMap<>();
   private VoterSet voterSet = VoterSet.EMPTY;
   private List<VoterProgress> otherVoters = List.of();
   private long highWatermark = -1;
@@ -49,7 +49,7 @@ public final class Leader implements Role {
   }
 
   /** Returns the UpdateRaftVoter reports of a static quorum, which its log cannot store. */
-  public Map<Integer, Voter> getReportedVoters() {
+  public Map<ReplicaKey, Voter> getReportedVoters() {
     return reportedVoters;
   }
 

@@ -30,6 +30,7 @@ import org.slf4j.LoggerFactory;
 /** Keeps the voters' listeners and versions current, and upgrades a static quorum from them. */
 public final class VoterUpdates {
   private static final Logger LOG = LoggerFactory.getLogger(VoterUpdates.class);
+  private static final int MAX_REPORT_COUNT = 1024;
 
   /**
    * An appended upgrade, which commits once the high watermark of {@code leader} passes {@code
@@ -121,16 +122,26 @@ public final class VoterUpdates {
   private @Nullable String appendUpgrade(Leader leader, boolean isValidateOnly) {
     var voters = new ArrayList<Voter>();
     for (Voter listed : context.getVoterSet().voters()) {
-      Voter reported =
+      List<Voter> reports =
           listed.nodeId() == config.localId()
-              ? context.describeLocalVoter()
-              : leader.getReportedVoters().get(listed.nodeId());
-      if (reported == null || !reported.supports((short) 1)) {
+              ? List.of(context.describeLocalVoter())
+              : leader.getReportedVoters().values().stream()
+                  .filter(
+                      report -> report.nodeId() == listed.nodeId() && report.supports((short) 1))
+                  .toList();
+      if (reports.isEmpty()) {
         return "Voter %d has not reported support for kraft.version 1".formatted(listed.nodeId());
       }
-      // A report from a disk that has been replaced since would make a voter of a lost directory.
+      // The report of a replaced disk or of a second controller would make that directory a voter.
       VoterProgress progress = leader.findVoter(listed.key());
-      if (progress != null && !progress.isLastSender(reported.key())) {
+      Voter reported =
+          reports.stream()
+              .filter(report ->
+                  progress == null
+                      || (progress.isLastSender(report.key()) && progress.getMatchOffset() >= 0))
+              .findFirst()
+              .orElse(null);
+      if (reported == null) {
         return "Voter %d has not reported its current directory id".formatted(listed.nodeId());
       }
       voters.add(reported);
@@ -162,7 +173,10 @@ public final class VoterUpdates {
       return ErrorCode.VOTER_NOT_FOUND;
     }
     if (history.kraftVersion() == 0) {
-      leader.getReportedVoters().put(voter.nodeId(), voter);
+      if (leader.getReportedVoters().size() >= MAX_REPORT_COUNT) {
+        leader.getReportedVoters().clear();
+      }
+      leader.getReportedVoters().put(voter.key(), voter);
       VoterProgress progress = leader.findVoter(voter.key());
       if (progress != null) {
         progress.setReportedKey(voter.key());
