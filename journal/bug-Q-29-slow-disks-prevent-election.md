@@ -10,5 +10,4 @@
   for only 250 ms. After a write of over 100 ms it now defers for six times that, at most 4 s, and grants no pre-vote for as long after
   its own vote. Without that bound, a failed election blocked all later ones
   (`ElectionTest.fiveVotersWithSlowDisksNeedFewElections`). A failover right after a slow write can start that much later.
-- **Open:** With syncs of 800 ms, one of two rounds on real processes had no commit within 40 s of a planned handover. In the simulator, 6 of 10 seeds have none
-  within 30 s. No fix has been tried. Expected to fail: `KnownSlowDiskBugsTest`.
+- **Later:** With syncs of 800 ms, a handover could still stall: [Q-42](bug-Q-42-slow-disks-after-handover.md).

@@ -21,5 +21,6 @@
 - **Cost:** one file, `towline-committed-voters`, which is written at each change of voters. In a dynamic quorum, a Fetch has one entry in `ForgottenTopicsData`
   (about 22 bytes), which stock and 0.2.0 ignore. A majority that reboots beside the running copy waits until `quorum trust`.
 - **Same kind:** a static sole voter's copy from before the `kraft.version` upgrade, which `ForkCheck` skipped.
+  [Q-43](bug-Q-43-snapshot-erases-committed-records.md) is the second defense.
 - **Not covered:** a stock or 0.2.0 node that fetches from the copy before a leader has halted it, and a copy that runs stock or 0.2.0. Their messages have no voters,
-  and their code makes the decision.
+  and their code makes the decision. A voter with an empty or damaged log can pass the copy's epoch on, which costs an election.

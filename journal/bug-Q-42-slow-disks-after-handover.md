@@ -9,3 +9,4 @@
 - **Cost:** Such a leader resigns up to 4 s later if it is cut off before its first commit.
 - **Open, not attempted:** If the leader's first two writes take 3 s together, as with syncs of 1.1 s, it hands over because of a disk stall,
   and so do its successors. `towline.quorum.disk.stall.timeout.ms` sets that limit.
+- **Expected to fail:** `KnownSlowDiskBugsTest`.

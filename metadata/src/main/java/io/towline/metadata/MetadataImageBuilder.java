@@ -51,6 +51,12 @@ public final class MetadataImageBuilder extends MetadataView {
     endOffset = nextOffset;
   }
 
+  /** Records that the state so far is that of a snapshot which ends at {@code offset}. */
+  public void setSnapshotEndOffset(long offset) {
+    endOffset = offset;
+    snapshotEndOffset = offset;
+  }
+
   /**
    * Applies a record that the leader is about to append. Besides the checks of {@link #replay}, it
    * refuses what the metadata version cannot store and states on which a stock leader fails later.

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 public abstract sealed class MetadataView permits MetadataImage, MetadataImageBuilder {
   // Only a builder assigns these after construction.
   long endOffset;
+  long snapshotEndOffset;
   TopicTable topicTable;
   Features features = Features.EMPTY;
   Cluster cluster = Cluster.EMPTY;
@@ -35,6 +36,7 @@ public abstract sealed class MetadataView permits MetadataImage, MetadataImageBu
 
   /** Takes everything except the topics and the offset from {@code source}. */
   final void copyComponents(MetadataView source) {
+    snapshotEndOffset = source.snapshotEndOffset;
     features = source.features;
     cluster = source.cluster;
     configs = source.configs;
@@ -52,6 +54,11 @@ public abstract sealed class MetadataView permits MetadataImage, MetadataImageBu
   /** Returns the offset after the last record that this state includes. */
   public final long endOffset() {
     return endOffset;
+  }
+
+  /** Returns the end offset of the snapshot from which this state was replayed, or 0. */
+  public final long snapshotEndOffset() {
+    return snapshotEndOffset;
   }
 
   public final boolean isInTransaction() {

@@ -40,6 +40,8 @@ import org.slf4j.LoggerFactory;
 /** Places replicas in log directories, and tracks which directories are online. Thread-safe. */
 public final class LogDirectories {
   private static final Logger LOG = LoggerFactory.getLogger(LogDirectories.class);
+  private static final String UNKNOWN_PARTITION_REASON =
+      "the metadata has no such partition; remove it if its topic was deleted";
 
   /**
    * {@code towline quorum recover} raises leader epochs by more, so a larger gap may include one.
@@ -194,14 +196,16 @@ public final class LogDirectories {
    * Removes the logs of a partition that is no longer assigned to this broker.
    *
    * @param replica the closed replica, or null if none was opened
-   * @param current null if the topic was deleted
+   * @param current null if the metadata no longer has the partition
+   * @param isFromSnapshot whether a snapshot may have caused the change, and not a record
    */
   public synchronized void removeLogs(
       PartitionId id,
       String topic,
       @Nullable PartitionReplica replica,
       Partition previous,
-      @Nullable Partition current) {
+      @Nullable Partition current,
+      boolean isFromSnapshot) {
     var logs = new ArrayList<ReplicaLog>();
     if (replica != null) {
       logCounts.merge(getDirectory(replica.getStore()).id(), -1, Integer::sum);
@@ -209,7 +213,14 @@ public final class LogDirectories {
     }
     Optional.ofNullable(unclaimedLogs.remove(new LogName(id, topic))).ifPresent(logs::add);
     for (ReplicaLog log : logs) {
-      if (current == null) {
+      if (current == null && isFromSnapshot) {
+        // The snapshot of a history that has lost the topic looks the same as its deletion.
+        if (log.get().getSizeBytes() > 0) {
+          LOG.error(
+              "{} is missing from a metadata snapshot, and no record has deleted it here", log);
+        }
+        removeLog(log, false, UNKNOWN_PARTITION_REASON);
+      } else if (current == null) {
         log.releaseStrays(/* isRedundant= */ true);
         log.getStore().delete(log.get());
       } else {
@@ -287,10 +298,7 @@ public final class LogDirectories {
     Partition partition = image.getPartition(log.getTopicId(), log.getPartition());
     if (partition == null || topic == null || !topic.id().equals(log.getTopicId())) {
       // A deleted topic looks the same as one that the controllers have lost with their disks.
-      removeLog(
-          replicaLog,
-          false,
-          "the metadata has no such partition; remove it if its topic was deleted");
+      removeLog(replicaLog, false, UNKNOWN_PARTITION_REASON);
     } else if (!partition.hasReplica(brokerId)) {
       removeReassignedLog(replicaLog, partition, EpochCache.NO_EPOCH);
     } else {

@@ -58,6 +58,10 @@ final class ReplicaRoles {
 
   private final Set<Integer> expectedFollowers = new LinkedHashSet<>();
   private MetadataImage image = MetadataImage.EMPTY;
+
+  /** Whether a snapshot has replaced records between the previous image and {@link #image}. */
+  private boolean hasSkippedRecords;
+
   private int electionCount;
   private int resignationCount;
   private boolean isClosed;
@@ -107,6 +111,7 @@ final class ReplicaRoles {
     }
     long startMs = broker.getScheduler().getNowMs();
     var changes = new MetadataChanges(image, next);
+    hasSkippedRecords = next.snapshotEndOffset() > image.endOffset();
     image = next;
     broker.setImage(next);
     if (isFirst) {
@@ -227,7 +232,7 @@ final class ReplicaRoles {
         close(replica, ErrorCode.NOT_LEADER_OR_FOLLOWER);
         moves.cancel(replica.getId());
       }
-      directories.removeLogs(id, topic.name(), replica, previous, current);
+      directories.removeLogs(id, topic.name(), replica, previous, current, hasSkippedRecords);
     }
   }
 

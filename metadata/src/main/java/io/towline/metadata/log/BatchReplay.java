@@ -40,7 +40,7 @@ public final class BatchReplay {
         }
       }
     }
-    builder.setEndOffset(snapshotEndOffset);
+    builder.setSnapshotEndOffset(snapshotEndOffset);
   }
 
   private static void replayRecord(

@@ -16,6 +16,7 @@ import io.towline.storage.log.SegmentEnd;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -133,6 +134,26 @@ public final class MetadataDirectory implements RaftStore, Closeable {
     log.truncate(endOffset);
     updateLastEpochFile();
     log.flush();
+  }
+
+  @Override
+  public void copyLog(long fromOffset, int epoch) throws IOException {
+    syncLog();
+    Path directory = config.getPartitionDirectory();
+    String suffix = "." + epoch + ".discarded";
+    for (SnapshotStore.Entry entry : snapshots.getEntries()) {
+      if (entry.id().endOffset() > fromOffset) {
+        DamagedSegments.copyFile(
+            disk, MetadataPaths.getSnapshotPath(directory, entry.id()), suffix);
+      }
+    }
+    DamagedSegments.copySegments(disk, directory, fromOffset, suffix);
+    LOG.error(
+        "towline quorum recover may have discarded committed records of this log from offset {} to {}. They are kept as {}/*{}",
+        Math.max(fromOffset, log.getStartOffset()),
+        log.getEndOffset(),
+        directory,
+        suffix);
   }
 
   @Override

@@ -49,38 +49,8 @@ class EarlySnapshotTest {
             EpochCache.EMPTY.assign(1, 0),
             List.of(new SnapshotFile(end, 1000)),
             LogTail.EMPTY);
-    var view =
-        new QuorumView(
-            RoleName.LEADER,
-            new ElectionState(1, 1, null),
-            ENDPOINTS,
-            /* isLeaderAvailable= */ true,
-            /* hasLeaderContact= */ false,
-            end.endOffset(),
-            log,
-            VoterHistory.createStatic(VOTERS),
-            /* committedVoters= */ null,
-            true,
-            RecoveryPhase.CURRENT,
-            null,
-            /* canReportLog= */ true,
-            /* isEpochDurable= */ true,
-            /* isElectionStalled= */ false);
-    var call =
-        new FetchCall(
-            version,
-            ScriptedReplica.LISTENER_NAME,
-            "cluster",
-            true,
-            new ReplicaKey(100, Uuid.ZERO),
-            1,
-            new LogPosition(10, 1),
-            highWatermark,
-            1000,
-            500,
-            /* committedVoters= */ null);
 
-    FetchDecision decision = new FetchPolicy(createConfig(1)).decideResponse(view, call, -1, true);
+    FetchDecision decision = decideResponse(log, version, highWatermark);
 
     if (isSnapshotExpected) {
       assertThat(
@@ -95,6 +65,28 @@ class EarlySnapshotTest {
     } else {
       assertThat(decision).isEqualTo(new FetchDecision.Serve(end.endOffset()));
     }
+  }
+
+  /** The sender's log ends at offset 10 of epoch 1. */
+  @ParameterizedTest
+  @CsvSource({"9, 2, true", "10, 2, false", "9, 40000000, false"})
+  void leaderReportsADivergenceThatItsSnapshotWouldHide(
+      long epochEndOffset, int nextEpoch, boolean isDivergenceExpected) {
+    var end = new LogPosition(20, nextEpoch);
+    var log =
+        new LogView(
+            0,
+            end,
+            EpochCache.EMPTY.assign(1, 0).assign(nextEpoch, epochEndOffset),
+            List.of(new SnapshotFile(end, 1000)),
+            LogTail.EMPTY);
+
+    var reply = (FetchDecision.Reply) decideResponse(log, (short) 18, 10);
+
+    FetchResponse.Partition answer =
+        reply.response().responses().getFirst().partitions().getFirst();
+    assertThat(answer.divergingEpoch().endOffset()).isEqualTo(isDivergenceExpected ? 9 : -1);
+    assertThat(answer.snapshotId().endOffset()).isEqualTo(isDivergenceExpected ? -1 : 20);
   }
 
   @ParameterizedTest
@@ -114,6 +106,40 @@ class EarlySnapshotTest {
     var request = (FetchRequest) observer.waitForRequests(FetchRequest.class).getLast().request();
     assertThat(request.topics().getFirst().partitions().getFirst().highWatermark())
         .isEqualTo(expectedHighWatermark);
+  }
+
+  private static FetchDecision decideResponse(LogView log, short version, long highWatermark) {
+    var view =
+        new QuorumView(
+            RoleName.LEADER,
+            new ElectionState(log.end().epoch(), 1, null),
+            ENDPOINTS,
+            /* isLeaderAvailable= */ true,
+            /* hasLeaderContact= */ false,
+            log.endOffset(),
+            log,
+            VoterHistory.createStatic(VOTERS),
+            /* committedVoters= */ null,
+            true,
+            RecoveryPhase.CURRENT,
+            null,
+            /* canReportLog= */ true,
+            /* isEpochDurable= */ true,
+            /* isElectionStalled= */ false);
+    var call =
+        new FetchCall(
+            version,
+            ScriptedReplica.LISTENER_NAME,
+            "cluster",
+            true,
+            new ReplicaKey(100, Uuid.ZERO),
+            log.end().epoch(),
+            new LogPosition(10, 1),
+            highWatermark,
+            1000,
+            500,
+            /* committedVoters= */ null);
+    return new FetchPolicy(createConfig(1)).decideResponse(view, call, -1, true);
   }
 
   private static RaftConfig createConfig(int nodeId) {

@@ -7,8 +7,15 @@ import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Records;
 import io.towline.protocol.Response;
 import io.towline.protocol.Uuid;
+import io.towline.protocol.control.ControlRecords;
+import io.towline.protocol.control.SnapshotFooterRecord;
+import io.towline.protocol.control.SnapshotHeaderRecord;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchResponse;
+import io.towline.protocol.message.quorum.FetchSnapshotRequest;
+import io.towline.protocol.message.quorum.FetchSnapshotResponse;
+import io.towline.protocol.message.quorum.FetchSnapshotResponseBuilder;
+import io.towline.protocol.message.quorum.SnapshotId;
 import io.towline.protocol.message.quorum.VoteRequest;
 import io.towline.protocol.message.quorum.VoteResponse;
 import io.towline.protocol.record.RecordBatch;
@@ -16,6 +23,7 @@ import io.towline.protocol.record.RecordBatchBuilder;
 import io.towline.raft.LogPosition;
 import io.towline.raft.core.fetch.FetchCall;
 import io.towline.raft.core.fetch.FetchPolicy;
+import io.towline.raft.core.io.DiskTask;
 import io.towline.raft.core.model.ElectionState;
 import io.towline.raft.core.model.Endpoint;
 import io.towline.raft.core.model.RaftConfig;
@@ -262,6 +270,50 @@ class ReplicationTest {
             follower.answerFetch(
                 partition -> partition.setSnapshotId(new FetchResponse.SnapshotId(1, 2))))
         .hasMessageContaining("truncationOffset=1 < committedOffset=2");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 0", "2001, 1"})
+  void copiesItsLogBeforeATruncationOnlyAcrossAForcedRecovery(int epoch, int expectedCount) {
+    ScriptedReplica follower = start(new ElectionState(epoch, 2, null), false);
+
+    follower.answerFetch(
+        partition -> partition.setDivergingEpoch(new FetchResponse.DivergingEpoch(1, 1)));
+
+    assertThat(follower.getView().log().endOffset()).isOne();
+    assertThat(follower.listDiskTasks(DiskTask.CopyLog.class)).hasSize(expectedCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 0", "2001, 1"})
+  void copiesItsLogBeforeASnapshotOnlyAcrossAForcedRecovery(int epoch, int expectedCount) {
+    ScriptedReplica follower = start(new ElectionState(epoch, 2, null), false);
+    ByteBuffer header =
+        ControlRecords.buildBatch(0, epoch, 0, List.of(new SnapshotHeaderRecord((short) 0, 0)));
+    ByteBuffer footer =
+        ControlRecords.buildBatch(1, epoch, 0, List.of(new SnapshotFooterRecord((short) 0)));
+    ByteBuffer bytes =
+        ByteBuffer.allocate(header.remaining() + footer.remaining()).put(header).put(footer).flip();
+    FetchSnapshotResponse.Partition chunk =
+        new FetchSnapshotResponseBuilder.Partition()
+            .setSnapshotId(new SnapshotId(9, epoch))
+            .setCurrentLeader(new FetchSnapshotResponse.CurrentLeader(2, epoch))
+            .setSize(bytes.remaining())
+            .setUnalignedRecords(new Records.Memory(bytes))
+            .build();
+
+    follower.answerFetch(
+        partition -> partition.setSnapshotId(new FetchResponse.SnapshotId(9, epoch)));
+    follower.respond(
+        follower.waitForRequests(FetchSnapshotRequest.class).getLast(),
+        new FetchSnapshotResponse(
+            0,
+            (short) 0,
+            List.of(new FetchSnapshotResponse.Topic(MetadataPartition.TOPIC_NAME, List.of(chunk))),
+            List.of()));
+
+    assertThat(follower.getView().log().endOffset()).isEqualTo(9);
+    assertThat(follower.listDiskTasks(DiskTask.CopyLog.class)).hasSize(expectedCount);
   }
 
   @Test

@@ -11,6 +11,7 @@ import io.towline.protocol.record.RecordBatch;
 import io.towline.raft.LogPosition;
 import io.towline.raft.core.io.StoredState;
 import io.towline.raft.core.io.WitnessCheck;
+import io.towline.raft.core.model.CommittedVoters;
 import io.towline.raft.core.model.ElectionState;
 import io.towline.raft.core.model.Endpoint;
 import io.towline.raft.core.model.LogMark;
@@ -240,6 +241,41 @@ class MetadataDirectoryTest {
     assertThat(log.end()).isEqualTo(id);
     assertThat(log.startOffset()).isEqualTo(90);
     assertThat(log.snapshots()).containsExactly(new SnapshotFile(id, bytes.limit()));
+  }
+
+  @Test
+  void keepsTheCopyOfALogThatASnapshotHasReplaced() throws IOException {
+    writeLogWithSnapshots();
+    byte[] snapshotBytes = Files.readAllBytes(getSnapshotPath(20));
+    byte[] segmentBytes = Files.readAllBytes(getPartitionFile("00000000000000000020.log"));
+    var id = new LogPosition(90, 2000);
+    try (MetadataDirectory directory = openDirectory()) {
+      directory.writeSnapshotChunk(id, 0, ByteBuffer.wrap(snapshotBytes));
+      directory.copyLog(0, id.epoch());
+      directory.installSnapshot(id);
+    }
+
+    assertThat(loadState().log().end()).isEqualTo(id);
+    assertThat(getPartitionFile(getSnapshotPath(20).getFileName() + ".2000.discarded"))
+        .hasBinaryContent(snapshotBytes);
+    assertThat(getPartitionFile("00000000000000000020.log.2000.discarded"))
+        .hasBinaryContent(segmentBytes);
+  }
+
+  @Test
+  void readsCommittedVotersOnlyIfTheLogHasTheirStart() throws IOException {
+    writeLogWithSnapshots();
+    var voters = CommittedVoters.createAt(Long.MAX_VALUE, new LogPosition(25, 1));
+    try (MetadataDirectory directory = openDirectory()) {
+      directory.writeCommittedVoters(voters);
+    }
+    assertThat(loadState().committedVoters()).isEqualTo(voters);
+
+    try (MetadataDirectory directory = openDirectory()) {
+      directory.truncate(24);
+    }
+
+    assertThat(loadState().committedVoters()).isEqualTo(CommittedVoters.STATIC);
   }
 
   @Test

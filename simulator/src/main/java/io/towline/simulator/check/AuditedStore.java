@@ -55,6 +55,11 @@ public final class AuditedStore implements RaftStore {
   }
 
   @Override
+  public void copyLog(long fromOffset, int epoch) throws IOException {
+    store.copyLog(fromOffset, epoch);
+  }
+
+  @Override
   public void syncLog() throws IOException {
     if (isNextSyncLost) {
       isNextSyncLost = false;

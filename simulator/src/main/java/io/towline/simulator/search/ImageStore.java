@@ -53,6 +53,11 @@ final class ImageStore implements RaftStore {
   }
 
   @Override
+  public void copyLog(long fromOffset, int epoch) {
+    throw new UnsupportedOperationException("The search has no forced recovery");
+  }
+
+  @Override
   public void syncLog() {
     // No fault interrupts a group of disk tasks, so each append is already durable.
   }

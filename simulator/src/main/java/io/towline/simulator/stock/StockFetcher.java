@@ -132,7 +132,9 @@ final class StockFetcher {
     var snapshotId =
         new LogPosition(fetched.snapshotId().endOffset(), fetched.snapshotId().epoch());
     if (divergence.epoch() >= 0) {
-      log.truncateToLeader(new LogPosition(divergence.endOffset(), divergence.epoch()));
+      // Stock keeps no copy, which a later epoch would cause.
+      log.truncateToLeader(
+          log.getEnd().epoch(), new LogPosition(divergence.endOffset(), divergence.epoch()));
     } else if (snapshotId.epoch() >= 0) {
       if (!download.beginDownload(snapshotId)) {
         throw state.createFatalError(

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.towline.broker.directory.DataDirectory;
 import io.towline.metadata.ConfigResource;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.data.DescribeLogDirsRequest;
@@ -16,6 +17,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -92,6 +94,27 @@ class LogDirectoriesTest {
     assertThat(first.getDirectories().getPreviousBrokerEpoch()).isEqualTo(-1);
     cluster.runFor(ScriptedCluster.FETCH_TIMEOUT_MS);
     assertThat(first.readLog()).containsExactly("b");
+  }
+
+  @Test
+  void keepsTheFilesOfATopicThatVanishesThroughASnapshot() throws IOException {
+    cluster.writeAndCommit("a");
+    cluster.applyThroughSnapshot(new RemoveTopicRecord(cluster.getTopicId()));
+    cluster.createTopic(1, 1, 2, 3);
+    cluster.writeAndCommit("b");
+    cluster.applyRecord(new RemoveTopicRecord(cluster.getTopicId()));
+
+    var values = new ArrayList<String>();
+    for (DataDirectory directory : first.getDirectories().getAll()) {
+      requireNonNull(directory.store()).checkpoint();
+      for (Path path : first.disk.list(directory.store().getDirectory())) {
+        if (path.toString().endsWith("-stray")) {
+          byte[] bytes = first.disk.readAll(path.resolve("00000000000000000000.log"));
+          values.addAll(Batches.readValues(ByteBuffer.wrap(bytes)));
+        }
+      }
+    }
+    assertThat(values).containsExactly("a");
   }
 
   @Test

@@ -175,6 +175,13 @@ final class ScriptedCluster {
     publishImage();
   }
 
+  /** Publishes the state after {@code record} as that of a snapshot. */
+  void applyThroughSnapshot(MetadataRecord record) {
+    metadata.replay(record);
+    metadata.setSnapshotEndOffset(metadata.endOffset());
+    publishImage();
+  }
+
   void publishImage() {
     MetadataImage image = metadata.build();
     brokers.stream()

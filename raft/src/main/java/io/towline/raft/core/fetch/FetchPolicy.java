@@ -19,6 +19,7 @@ import io.towline.raft.core.model.SnapshotFile;
 import io.towline.raft.core.wire.MetadataPartition;
 import io.towline.raft.core.wire.ProbeAnswer;
 import io.towline.raft.core.wire.RequestChecks;
+import io.towline.storage.EpochCache;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -202,7 +203,9 @@ public final class FetchPolicy {
     LogView log = view.log();
     LogPosition position = call.position();
     SnapshotFile latest = log.findLatestSnapshot();
-    if (latest != null && (needsSnapshot(log, position) || prefersSnapshot(view, call))) {
+    if (latest != null
+        && (needsSnapshot(log, position) || prefersSnapshot(view, call))
+        && !mustTruncateFirst(log, position)) {
       // A snapshot that is not ahead of the sender is fatal to stock. Such a sender holds records
       // of an epoch that the committed log skips, so it truncates them first.
       return latest.id().compareTo(position) > 0
@@ -242,6 +245,20 @@ public final class FetchPolicy {
     return epochEnd.epoch() != position.epoch() || epochEnd.endOffset() < position.endOffset()
         ? epochEnd
         : null;
+  }
+
+  /**
+   * Returns whether {@code log} shows that it lacks records of the sender. A snapshot would replace
+   * them silently, whereas the sender refuses to truncate them if they are committed. After a
+   * forced recovery, the snapshot is meant to replace them.
+   */
+  private boolean mustTruncateFirst(LogView log, LogPosition position) {
+    List<EpochCache.Entry> epochs = log.epochs().entries();
+    return !config.isStrict()
+        && !epochs.isEmpty()
+        && epochs.getFirst().epoch() <= position.epoch()
+        && log.findEpochEnd(position.epoch()).endOffset() < position.endOffset()
+        && !ForcedRecord.maySeparateEpochs(position.epoch(), log.end().epoch());
   }
 
   private static boolean needsSnapshot(LogView log, LogPosition position) {

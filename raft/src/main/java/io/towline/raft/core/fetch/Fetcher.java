@@ -201,7 +201,8 @@ public final class Fetcher {
     follower.setLeaderHighWatermark(partition.highWatermark());
     delivery.recordLeaderHighWatermark(partition.highWatermark());
     if (divergence.epoch() >= 0) {
-      log.truncateToLeader(new LogPosition(divergence.endOffset(), divergence.epoch()));
+      log.truncateToLeader(
+          replica.getEpoch(), new LogPosition(divergence.endOffset(), divergence.epoch()));
     } else if (snapshotId.epoch() >= 0) {
       if (!download.beginDownload(new LogPosition(snapshotId.endOffset(), snapshotId.epoch()))) {
         follower.getFetches().backOff(follower.getLeaderId());

@@ -19,6 +19,9 @@ public sealed interface DiskTask {
 
   record Truncate(LogPosition logEnd) implements DiskTask {}
 
+  /** See {@link RaftStore#copyLog}. */
+  record CopyLog(long fromOffset, int epoch) implements DiskTask {}
+
   record WriteSnapshotChunk(LogPosition id, long position, ByteBuffer bytes) implements DiskTask {}
 
   record InstallSnapshot(LogPosition id) implements DiskTask {}

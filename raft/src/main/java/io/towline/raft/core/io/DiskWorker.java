@@ -71,6 +71,7 @@ public final class DiskWorker {
         }
         case DiskTask.WriteElection write -> writeElection(write);
         case DiskTask.Truncate(LogPosition logEnd) -> truncate(logEnd);
+        case DiskTask.CopyLog(long fromOffset, int epoch) -> store.copyLog(fromOffset, epoch);
         case DiskTask.WriteSnapshotChunk(LogPosition id, long position, ByteBuffer bytes) ->
             store.writeSnapshotChunk(id, position, bytes);
         case DiskTask.InstallSnapshot(LogPosition id) -> {

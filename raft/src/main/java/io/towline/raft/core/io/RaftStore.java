@@ -22,6 +22,12 @@ public interface RaftStore {
   /** Removes the records from {@code endOffset} on, durably. */
   void truncate(long endOffset) throws IOException;
 
+  /**
+   * Durably copies the segments and snapshots that have records from {@code fromOffset} on, before
+   * the leader of {@code epoch} replaces them, and logs an error.
+   */
+  void copyLog(long fromOffset, int epoch) throws IOException;
+
   /** Makes every append durable. */
   void syncLog() throws IOException;
 

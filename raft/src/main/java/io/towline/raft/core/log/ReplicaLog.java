@@ -214,8 +214,8 @@ public final class ReplicaLog {
     }
   }
 
-  /** Removes the records that are not in the leader's log, given where its epoch ends. */
-  public void truncateToLeader(LogPosition leaderEpochEnd) {
+  /** Removes the records that the leader of {@code epoch} lacks, given where their epoch ends. */
+  public void truncateToLeader(int epoch, LogPosition leaderEpochEnd) {
     LogPosition localEpochEnd = view.findEpochEnd(leaderEpochEnd.epoch());
     long endOffset = localEpochEnd.endOffset();
     if (leaderEpochEnd.epoch() == 0) {
@@ -229,6 +229,7 @@ public final class ReplicaLog {
     if (!checkTruncation(endOffset, leaderEpochEnd)) {
       return;
     }
+    copyIfDiscarded(endOffset, epoch);
     LOG.info(
         "Truncating the log from {} to offset {}: the leader's epoch ends at {}",
         view.end(),
@@ -250,6 +251,7 @@ public final class ReplicaLog {
   /** Replaces the whole log with a downloaded snapshot. */
   public void installSnapshot(SnapshotFile snapshot, List<ByteBuffer> controlBatches) {
     LogPosition id = snapshot.id();
+    copyIfDiscarded(0, id.epoch());
     LOG.info("Replacing the log that ends at {} with snapshot {}", view.end(), id);
     view = new LogView(id.endOffset(), id, EpochCache.EMPTY, List.of(snapshot), LogTail.EMPTY);
     voterHistory = readSnapshotVoters(controlBatches);
@@ -289,6 +291,14 @@ public final class ReplicaLog {
       consumer.accept(view.tail().read(fromOffset, toOffset, maxBytes));
     } else {
       disk.read(new DiskTask.ReadLog(fromOffset, toOffset, maxBytes), consumer);
+    }
+  }
+
+  /** Across a forced recovery, any record may be committed and missing from the leader's log. */
+  private void copyIfDiscarded(long fromOffset, int leaderEpoch) {
+    if (fromOffset < view.endOffset()
+        && ForcedRecord.maySeparateEpochs(view.end().epoch(), leaderEpoch)) {
+      disk.submit(new DiskTask.CopyLog(fromOffset, leaderEpoch));
     }
   }
 
