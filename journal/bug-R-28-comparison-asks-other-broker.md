@@ -4,9 +4,10 @@
 - **Symptom:** Every broker had registered `localhost:PORT`. The controller asked its own machine's broker three times and elected a lagging
   replica.
 - **Cause:** No response of a comparison names its broker.
-- **Fix:** `BrokerIdentityCheck` verifies each connection with ApiVersions v5, or with DescribeConfigs of the broker's id on older stock. If
-  that is denied, an address that another broker has registered is not used. After a failure the next listener is tried.
+- **Fix:** `BrokerIdentityCheck` verifies each connection with ApiVersions v5, or with DescribeConfigs of the broker's id on older stock.
+  After a failure the next listener is tried.
 - **Test:** `LeaderlessPartitionTest.comparisonSkipsAListenerAtWhichAnotherBrokerAnswers`
 - **Cost:** One or two more round trips for each request of a comparison.
-- **Same kind:** An older stock broker that denies DescribeConfigs is still trusted at an address that only one broker has registered.
-  That denial is the same from any broker. Refusing it was not tried: every comparison would then need that permission. Expected to fail: `KnownIdentityBugsTest`.
+- **Second fix:** A denial of DescribeConfigs counted as an identification unless two brokers had registered the address. An alias or a router defeats that,
+  and any broker gives the same denial. It now counts as a failure (`BrokerIdentityCheckTest`). So the controllers need DESCRIBE_CONFIGS on the cluster for
+  stock brokers below 4.4, whose partitions otherwise stay offline after a crash. `preflight` reports that.

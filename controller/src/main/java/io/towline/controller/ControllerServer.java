@@ -104,10 +104,7 @@ public final class ControllerServer implements AutoCloseable {
                 raft::getBootstrapBatches,
                 () -> raft.getStatus().kraftVersion()),
             new NetworkBrokerChannel(
-                network,
-                identity.clusterId(),
-                publisher::getImage,
-                this::executeOnControllerThread),
+                network, identity.clusterId(), this::executeOnControllerThread),
             random);
     thread = new ControllerThread(core.getEngine());
     queueTimeMs = core.getEngine().getStatistics().queueTimeMs.getIntervalHistogram();

@@ -14,13 +14,8 @@ import java.util.concurrent.CompletableFuture;
 record BrokerIdentityCheck(RequestSender sender, String clusterId, int brokerId, int timeoutMs) {
   private static final int FIRST_VERSION_WITH_NODE_ID = 5;
 
-  /**
-   * Returns a future of whether the peer may be taken for broker {@code brokerId}.
-   *
-   * @param isAddressShared whether another broker has registered the same address, which decides if
-   *     the peer is older than stock 4.4.0 and denies DescribeConfigs
-   */
-  CompletableFuture<Boolean> verifyPeer(boolean isAddressShared) {
+  /** Returns a future of whether the peer is broker {@code brokerId}. */
+  CompletableFuture<Boolean> verifyPeer() {
     ApiVersionsRequest defaults = ApiVersionsRequest.DEFAULT;
     var request =
         new ApiVersionsRequest(
@@ -30,7 +25,7 @@ record BrokerIdentityCheck(RequestSender sender, String clusterId, int brokerId,
         .thenCompose(response ->
             response.errorCode() != ErrorCode.NONE.code() || hasCheckedNodeId(response)
                 ? CompletableFuture.completedFuture(response.errorCode() == ErrorCode.NONE.code())
-                : describeOwnConfigs(isAddressShared));
+                : describeOwnConfigs());
   }
 
   private static boolean hasCheckedNodeId(ApiVersionsResponse response) {
@@ -40,8 +35,11 @@ record BrokerIdentityCheck(RequestSender sender, String clusterId, int brokerId,
                 && api.maxVersion() >= FIRST_VERSION_WITH_NODE_ID);
   }
 
-  /** A broker answers INVALID_REQUEST for the configs of another one. */
-  private CompletableFuture<Boolean> describeOwnConfigs(boolean isAddressShared) {
+  /**
+   * A broker answers INVALID_REQUEST for the configs of another one. Any broker can deny the
+   * request.
+   */
+  private CompletableFuture<Boolean> describeOwnConfigs() {
     var resource =
         new DescribeConfigsRequest.Resource(
             ConfigResource.BROKER, Integer.toString(brokerId), List.of("node.id"));
@@ -49,9 +47,6 @@ record BrokerIdentityCheck(RequestSender sender, String clusterId, int brokerId,
         .send(new DescribeConfigsRequest(List.of(resource), false, false), timeoutMs)
         .thenApply(response ->
             response.results().stream()
-                .map(result -> ErrorCode.forCode(result.errorCode()))
-                .anyMatch(error ->
-                    error == ErrorCode.NONE
-                        || (error == ErrorCode.CLUSTER_AUTHORIZATION_FAILED && !isAddressShared)));
+                .anyMatch(result -> result.errorCode() == ErrorCode.NONE.code()));
   }
 }

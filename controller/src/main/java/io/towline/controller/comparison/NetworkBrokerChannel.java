@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.towline.config.NodeSettings;
 import io.towline.metadata.Broker;
-import io.towline.metadata.MetadataImage;
 import io.towline.network.Client;
 import io.towline.network.Network;
 import io.towline.network.RequestSender;
@@ -19,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Supplier;
 
 /** Opens one connection for each request, since comparisons are rare and their requests large. */
 public final class NetworkBrokerChannel implements BrokerChannel {
@@ -30,15 +28,9 @@ public final class NetworkBrokerChannel implements BrokerChannel {
   private final String interBrokerListenerName;
   private final Executor controllerThread;
   private final String clusterId;
-  private final Supplier<MetadataImage> images;
 
-  public NetworkBrokerChannel(
-      Network network,
-      String clusterId,
-      Supplier<MetadataImage> images,
-      Executor controllerThread) {
+  public NetworkBrokerChannel(Network network, String clusterId, Executor controllerThread) {
     this.clusterId = clusterId;
-    this.images = images;
     this.controllerThread = controllerThread;
     interBrokerListenerName = network.listeners().getOutboundName(NodeSettings.Role.BROKER);
     for (SecurityProtocol protocol : SecurityProtocol.values()) {
@@ -75,22 +67,14 @@ public final class NetworkBrokerChannel implements BrokerChannel {
         requireNonNull(clientsByProtocolId.get(endpoint.securityProtocol()))
             .createSender(endpoint.host(), endpoint.port());
     return new BrokerIdentityCheck(sender, clusterId, broker.id(), TIMEOUT_MS)
-        .verifyPeer(isAddressShared(broker, endpoint))
+        .verifyPeer()
         .thenCompose(isVerified ->
             isVerified
                 ? sender.send(request, TIMEOUT_MS)
                 : CompletableFuture.failedFuture(
                     new IOException(
-                        "the process at %s:%d has not identified itself as broker %d"
+                        "the process at %s:%d has not identified itself as broker %d, for which stock below 4.4 requires DESCRIBE_CONFIGS on the cluster"
                             .formatted(endpoint.host(), endpoint.port(), broker.id()))))
         .whenComplete((_, _) -> sender.close());
-  }
-
-  private boolean isAddressShared(Broker broker, RegisteredEndpoint endpoint) {
-    return images.get().getBrokers().stream()
-        .filter(other ->
-            other.id() != broker.id() && (!other.isFenced() || other.epoch() > broker.epoch()))
-        .flatMap(other -> other.endpoints().stream())
-        .anyMatch(other -> other.host().equals(endpoint.host()) && other.port() == endpoint.port());
   }
 }

@@ -34,7 +34,7 @@ final class ComparisonCheck {
     List<Broker> brokers = image.getBrokers().stream().filter(Broker::isActive).toList();
     var problems = new ConcurrentSkipListMap<Integer, String>();
     try (var network = new NettyNetwork(config, new ClusterSecurity(config))) {
-      var channel = new NetworkBrokerChannel(network, clusterId, () -> image, Runnable::run);
+      var channel = new NetworkBrokerChannel(network, clusterId, Runnable::run);
       brokers.stream()
           .map(broker ->
               queryBroker(channel, broker, buildProbe(image, broker), 0)

@@ -1,7 +1,6 @@
 package io.towline.controller.comparison;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.network.RequestSender;
 import io.towline.network.VersionRange;
@@ -15,10 +14,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-/** Open bugs. The final assertion of each test is the correct behavior, and is expected to fail. */
-class KnownIdentityBugsTest {
+class BrokerIdentityCheckTest {
   /** A stock broker below 4.4.0, whose ApiVersions checks no node id. */
-  private record OtherBroker(ErrorCode configsError) implements RequestSender {
+  private record StockBroker(ErrorCode configsError) implements RequestSender {
     @Override
     @SuppressWarnings("unchecked") // The check sends only these two requests.
     public <R extends Response> CompletableFuture<R> send(
@@ -36,18 +34,16 @@ class KnownIdentityBugsTest {
     public void close() {}
   }
 
-  // journal/bug-R-28-comparison-asks-other-broker.md
   @Test
-  void otherBrokerThatDeniesDescribeConfigsIsNotTakenForTheRegisteredOne() {
-    assertThat(acceptsOtherBroker(ErrorCode.INVALID_REQUEST)).isFalse();
-    boolean isAccepted = acceptsOtherBroker(ErrorCode.CLUSTER_AUTHORIZATION_FAILED);
-
-    assertThatThrownBy(() -> assertThat(isAccepted).isFalse()).isInstanceOf(AssertionError.class);
+  void onlyABrokerThatDescribesTheRegisteredIdIsAccepted() {
+    assertThat(acceptsPeer(ErrorCode.NONE)).isTrue();
+    assertThat(acceptsPeer(ErrorCode.INVALID_REQUEST)).isFalse();
+    assertThat(acceptsPeer(ErrorCode.CLUSTER_AUTHORIZATION_FAILED)).isFalse();
   }
 
-  private static boolean acceptsOtherBroker(ErrorCode configsError) {
-    return new BrokerIdentityCheck(new OtherBroker(configsError), "cluster", 1, 1_000)
-        .verifyPeer(/* isAddressShared= */ false)
+  private static boolean acceptsPeer(ErrorCode configsError) {
+    return new BrokerIdentityCheck(new StockBroker(configsError), "cluster", 1, 1_000)
+        .verifyPeer()
         .resultNow();
   }
 }
