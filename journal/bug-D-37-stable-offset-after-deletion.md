@@ -1,4 +1,4 @@
-# D-37: the `read_committed` end offset decreases after an unreplicated deletion (open)
+# D-37: the `read_committed` end offset decreased after an unreplicated deletion
 
 **Found by:** an independent check of histories. Stock and 0.2.0 do the same.
 
@@ -6,7 +6,9 @@
 
 **Cause:** The last stable offset is at least the leader's start offset, which rises before the followers have it.
 
-**Why it stays open:** No fix was built. A lower answer would precede the earliest offset. A retriable refusal until the ISR has the start offset
-is possible, but needs a test with every client: with a hanging transaction, each retention pass would cause it.
+**Fix:** While an open transaction starts below the start offset, ListOffsets with `read_committed` gets the retriable error of a new leader, until every electable replica
+has synced that offset. A lower answer would precede the earliest offset. Retention never causes this, since it ends at the last stable offset.
 
-**Test:** `KnownStorageBugsTest.lastStableOffsetStaysAfterAnUnreplicatedDeletionAndAnElection`.
+**Test:** `StableOffsetTest`. Consumers of Java 4.4 and 2.8, librdkafka, kafka-python and kafkajs that start at the end during the refusal read the later records.
+
+**Cost:** Below the minimum ISR, such a lookup waits until the absent replicas return or the transaction ends.

@@ -21,3 +21,4 @@ as a value of the broker's file.
 **Of the same kind:** A broker with new directories, or one that an earlier release converted, has the default of 4.0. `preflight` advises setting the key on all brokers.
 No default is right for it. Once the last stock broker is gone, the metadata of a former 3.9 cluster equals that of a 4.x cluster at an older `metadata.version`, and
 the two need opposite limits. A new stock 4.x broker refuses the same records.
+`KnownSwapBugsTest.newBrokerOfA39ClusterAcceptsATimestampTwoHoursAhead` is expected to fail.

@@ -222,7 +222,10 @@ public final class OffsetLookups {
       return match.get();
     }
     // The remaining answers depend on the high watermark, and must not appear to move backward.
-    if (!isFollower && !leader.isHighWatermarkCurrent()) {
+    boolean mayDecrease =
+        !leader.isHighWatermarkCurrent()
+            || (request.isolationLevel() != 0 && !leader.isStableOffsetReplicated());
+    if (!isFollower && mayDecrease) {
       throw new ApiException(
           version >= FIRST_OFFSET_NOT_AVAILABLE_VERSION
               ? ErrorCode.OFFSET_NOT_AVAILABLE

@@ -62,12 +62,16 @@ public final class LeaderRole {
 
   LeaderView getView() {
     long highWatermark = getLog().getHighWatermark();
+    long startOffset = getLog().getStartOffset();
     return new LeaderView(
         getLog(),
         leaderEpoch,
         highWatermark,
         replica.getReplicaLog().getLastStableOffset(),
-        isHighWatermarkCurrent());
+        isHighWatermarkCurrent(),
+        getProducers().getTransactions().advanceFirstUnstableOffset(highWatermark) >= startOffset
+            || (replica.getDurableStartOffset() >= startOffset
+                && leadership.isStartOffsetReplicated(startOffset, replica.getMinIsrSize())));
   }
 
   /** See {@link PartitionReplica#startVerification}. */

@@ -273,11 +273,21 @@ final class Leadership {
   long getLowWatermark(long leaderStartOffset, int minIsrSize) {
     long offset = leaderStartOffset;
     for (FollowerProgress follower : followers) {
-      if (isUnfenced(follower) || mayBeInIsr(follower.brokerId) || isr.length < minIsrSize) {
+      if (isUnfenced(follower) || mayBeElected(follower, minIsrSize)) {
         offset = Math.min(offset, follower.startOffset);
       }
     }
     return offset;
+  }
+
+  /** Whether every electable follower starts at or above {@code offset}. */
+  boolean isStartOffsetReplicated(long offset, int minIsrSize) {
+    return Arrays.stream(followers)
+        .noneMatch(follower -> follower.startOffset < offset && mayBeElected(follower, minIsrSize));
+  }
+
+  private boolean mayBeElected(FollowerProgress follower, int minIsrSize) {
+    return mayBeInIsr(follower.brokerId) || isr.length < minIsrSize;
   }
 
   /** Whether a fenced replica keeps {@link #getLowWatermark} below {@code offset}. */

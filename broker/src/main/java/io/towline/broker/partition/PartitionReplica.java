@@ -456,6 +456,10 @@ public final class PartitionReplica {
         .getLowWatermark(durableStart.getOffset(), getMinIsrSize());
   }
 
+  long getDurableStartOffset() {
+    return durableStart.getOffset();
+  }
+
   /** Whether the low watermark cannot reach {@code offset} until a fenced broker returns. */
   public synchronized boolean isDeletionBlocked(long offset) {
     return leader != null && leader.getLeadership().isDeletionBlocked(offset, getMinIsrSize());

@@ -183,24 +183,6 @@ class KnownStorageBugsTest {
     assertThatThrownBy(() -> assertThat(offset).isZero()).isInstanceOf(AssertionError.class);
   }
 
-  // journal/bug-D-37-stable-offset-after-deletion.md
-  @Test
-  void lastStableOffsetStaysAfterAnUnreplicatedDeletionAndAnElection() {
-    var transactions = new ScriptedTransactions(cluster);
-    transactions.writeRecord(1, 0, 0, "open");
-    cluster.runFor(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
-    first.getReplica(0).deleteRecords(1);
-    long listedOffset = first.getReplica(0).getLog().getTransactionOutcomes().lastStableOffset();
-    first.losePower();
-    cluster.electLeader(2, 2, 3);
-    cluster.runFor(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
-    long laterOffset = transactions.fetchCommitted(1).lastStableOffset();
-    assertThat(laterOffset).isNotNegative();
-
-    assertThatThrownBy(() -> assertThat(laterOffset).isGreaterThanOrEqualTo(listedOffset))
-        .isInstanceOf(AssertionError.class);
-  }
-
   // journal/bug-U-2-damaged-offset-in-gap.md
   @Test
   void conversionDetectsABaseOffsetThatMovedWithinAGap() throws IOException {

@@ -2,6 +2,7 @@ package io.towline.systemtests.swap;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.towline.testkit.Cluster;
 import io.towline.testkit.Distribution;
@@ -11,6 +12,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -67,6 +69,26 @@ class KnownSwapBugsTest {
     long offset = RollbackTimestampTest.findOffset(directory, 1_000, "a", "b", "a", "b", "c");
 
     assertThatThrownBy(() -> assertThat(offset).isEqualTo(2)).isInstanceOf(AssertionError.class);
+  }
+
+  // journal/bug-M-23-timestamp-limits.md
+  @Test
+  void newBrokerOfA39ClusterAcceptsATimestampTwoHoursAhead() throws Exception {
+    try (Cluster cluster = CombinedNode.formatCluster(directory, Distribution.STOCK_3_9)) {
+      cluster.getNode(1).start(Distribution.TOWLINE);
+      CombinedNode.createTopic(cluster, TOPIC);
+      long timestamp = System.currentTimeMillis() + Duration.ofHours(2).toMillis();
+      try (var producer = CombinedNode.createProducer(cluster)) {
+        producer.send(new ProducerRecord<>(TOPIC, "current")).get();
+        Throwable failure =
+            catchThrowable(() ->
+                producer.send(new ProducerRecord<>(TOPIC, 0, timestamp, "key", "value")).get());
+
+        assertThatThrownBy(() -> assertThat(failure).isNull())
+            .isInstanceOf(AssertionError.class)
+            .hasMessageContaining("InvalidTimestampException");
+      }
+    }
   }
 
   // journal/bug-M-32-offset-commit-version-1.md
