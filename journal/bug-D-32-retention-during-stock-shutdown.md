@@ -7,6 +7,6 @@
 **Cause:** Stock stops its scheduler first. A running retention pass still renames segments, but the rewrite of `leader-epoch-checkpoint` is dropped, so that file
 starts below the first segment.
 
-**Fix:** The removal of the renamed files is dropped too. The conversion accepts the start if a `.log.deleted` file has offsets from the epochs' start on.
+**Fix:** The removal of the renamed files is dropped too. The conversion [restores](bug-D-35-cleaner-input-taken-for-retention.md) the `.log.deleted` files that have offsets from the epochs' start on.
 
 **Test:** `StockConversionTest.acceptsARetentionPassDuringStocksShutdown`.

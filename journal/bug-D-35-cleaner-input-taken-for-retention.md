@@ -13,4 +13,6 @@
 **Cost:** With `compact,delete`, a retention pass during stock's shutdown again leaves a stray, and the replica is fetched again.
 
 **Of the same kind:** If stock is killed during a log's first compaction, after it has replaced only the segment that is then lost, its files equal those of a retention pass.
-That is open: `StockConversionTest.detectsAMissingFirstSegmentAfterACrashInTheFirstCompaction` is expected to fail.
+In both cases the renamed files have the records, so the conversion now restores them (`StockConversionTest.detectsAMissingFirstSegmentAfterACrashInTheFirstCompaction`). Expired
+records then stay until the next retention pass. A segment with records below an uncheckpointed start offset is not restored, since those would return. After a clean shutdown it
+proves retention, and after a crash it counts as lost.

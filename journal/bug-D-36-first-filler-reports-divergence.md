@@ -6,11 +6,9 @@
 
 **Cause:** The filler has the next segment's leader epoch at the last lost offset, so every earlier epoch seemed to end one offset too early.
 
-**Fix:** The leader lets an earlier epoch end after that filler, as it does for a lost segment in the middle of a log.
+**Fix:** The fillers [keep the lost epoch starts](bug-D-39-divergence-in-lost-segment.md), so compaction and copies keep them too. Only if none were saved, the leader lets an
+earlier epoch end after the filler.
 
-**Test:** `ManualDirectoryChangesTest.reportsNoDivergenceToAFollowerThatEndsWithTheLostFirstSegments`.
+**Test:** `ManualDirectoryChangesTest`: `reportsNoDivergenceToAFollowerThatEndsWithTheLostFirstSegments` and `reportsTheEndOfALostEpochAfterCompactionHasMergedItsFiller`.
 
-**Cost:** A follower that has diverged within the lost offsets keeps its records there, since the leader has nothing to compare them with.
-
-**Of the same kind:** The leader recognizes the filler as a segment of its own, so not once compaction has merged it, or in a replica that has copied it.
-That is open: `ManualDirectoryChangesTest.reportsTheEndOfALostEpochAfterCompactionHasMergedItsFiller` is expected to fail.
+**Of the same kind:** [D-40](bug-D-40-middle-filler-reports-divergence.md).

@@ -11,4 +11,5 @@ has synced that offset. A lower answer would precede the earliest offset. Retent
 
 **Test:** `StableOffsetTest`. Consumers of Java 4.4 and 2.8, librdkafka, kafka-python and kafkajs that start at the end during the refusal read the later records.
 
-**Cost:** Below the minimum ISR, such a lookup waits until the absent replicas return or the transaction ends.
+**Cost:** Below the minimum ISR, such a lookup waits until the absent replicas return or the transaction ends. kafka-python 2.3 repeats any refused lookup at once only in `poll` with a timeout;
+its iterator waits for `metadata.max.age.ms`.

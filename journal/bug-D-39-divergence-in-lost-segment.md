@@ -1,7 +1,14 @@
-# D-39: a former leader keeps uncommitted records at the offsets of a lost first segment (open)
+# D-39: a former leader kept uncommitted records at the offsets of a lost segment (partly open)
 
 - **Found by:** an independent test of storage fixes.
 - **Symptom:** a leader crashed with unreplicated records. Its successor acknowledged others at those offsets, and lost its first segment. The former leader
   joined the ISR, and served its own records once it led. An all-stock cluster does not.
-- **Cause:** since the fix of D-36, `LogBounds.findLostPrefixEnd` reports the filler's end as the end of every earlier epoch.
-- **Why it stays open:** D-36 erased the only copy of acknowledged records, so its fix stays. Keeping the lost segment's epoch starts has not been tried.
+- **Cause:** only a segment's batches said where its epochs start. The first fix of D-36 reported the filler's end as the end of every earlier epoch, and a
+  middle segment's filler extended the previous epoch.
+- **Fix:** the checkpoint has each log's epochs, as stock's `leader-epoch-checkpoint` does. Recovery writes a filler that ends with the first offset of each lost epoch.
+  Compaction, followers and stock then derive the true epochs from the batches. Each filler is a segment of one batch, as `MissingMarkers` requires.
+- **Test:** `LostSegmentEpochsTest`: `keepsTheEpochStartsOfALostSegment` and `removesTheUncommittedRecordsOfAFormerLeaderAtTheOffsetsOfALostSegment`.
+- **Cost:** about 6 bytes in the checkpoint for each epoch of each log. Earlier releases ignore that part.
+- **Still open:** the checkpoint lacks the epochs if release 0.2.0 wrote it, and lacks those of the last 5 s before a crash. If their segment is lost before the next start, no
+  file of that broker has them. A follower that ends with the segment then sends the same Fetch whether its records are committed or diverged. For a first segment it keeps them.
+  `LostSegmentEpochsTest.removesTheUncommittedRecordsIfAnEarlierReleaseWroteTheCheckpoint` is expected to fail.

@@ -13,5 +13,3 @@ Leads of independent tests that are neither reproduced nor refuted:
 
 - With stock brokers under Towline controllers, two committed transactions of one history were unread. No delayed EndTxn or skipped marker explains them.
 - With mixed brokers, Towline brokers gave 334 answers that violate RR5 in one history, perhaps from producer state that stock had lost.
-- `ReplicaLog.applyFetch` may make no progress if a stock leader's start offset has decreased and a batch overlaps the follower's end.
-- The fillers of middle segments may cause the false divergence of D-36, and `lacksFirstSegment` writes none if the remaining records are only in the write-ahead log.

@@ -34,8 +34,9 @@ final class LogBounds {
   }
 
   /**
-   * Returns the end of the filler of a lost first segment if {@code epoch} precedes it, or -1. That
-   * filler has the next segment's epoch, which does not show where the lost ones ended.
+   * Returns the end of the filler of a lost first segment if {@code epoch} precedes it, or -1.
+   * Without saved epochs, one filler spans all lost offsets and has the next segment's epoch, which
+   * does not show where the lost ones ended.
    */
   private static long findLostPrefixEnd(PartitionLog log, int epoch) {
     synchronized (log) {
@@ -45,7 +46,9 @@ final class LogBounds {
       }
       Segment first = log.getSegments().find(log.getStartOffset());
       boolean isFiller =
-          first.getSizeBytes() == RecordBatch.HEADER_BYTES && first.getMaxTimestamp() < 0;
+          first.getSizeBytes() == RecordBatch.HEADER_BYTES
+              && first.getMaxTimestamp() < 0
+              && first.getEndOffset() - first.getBaseOffset() > 1;
       return isFiller && epochs.getFirst().startOffset() == first.getEndOffset() - 1
           ? first.getEndOffset()
           : -1;

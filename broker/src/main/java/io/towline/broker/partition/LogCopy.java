@@ -32,6 +32,10 @@ final class LogCopy {
     return isRunning;
   }
 
+  boolean hasStartedIn(int leaderEpoch) {
+    return epoch == leaderEpoch;
+  }
+
   void start(int leaderEpoch, long nowMs) {
     epoch = leaderEpoch;
     startMs = nowMs;

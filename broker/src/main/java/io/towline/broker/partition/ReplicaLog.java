@@ -345,18 +345,20 @@ public final class ReplicaLog {
         // No checksum covers the epoch, so the leader cannot see that its disk has changed it.
         return false;
       }
-      if (batch.baseOffset() < log.getEndOffset()) {
-        if (log.getStartOffset() < log.getEndOffset()) {
-          return false;
-        }
+      if (batch.baseOffset() < log.getEndOffset() && log.getStartOffset() == log.getEndOffset()) {
         // The leader's log starts inside this batch.
         restartWithProducers(batch.baseOffset());
+      }
+      boolean overlaps = batch.baseOffset() < log.getEndOffset();
+      if (overlaps && (logCopy.hasStartedIn(leaderEpoch) || !endsWithEpochStart())) {
+        return false;
       }
       if (!discardedLogs.isEmpty()) {
         keepDiscardedLogs(former -> former.mayHaveOnlyCopy(batch, log.getEndOffset()));
       }
-      if (LogCopy.hasGap(log.getEndOffset(), batch)
-          && !logCopy.allowsGap(log.getEndOffset(), leaderEpoch, response.highWatermark())) {
+      if (overlaps
+          || (LogCopy.hasGap(log.getEndOffset(), batch)
+              && !logCopy.allowsGap(log.getEndOffset(), leaderEpoch, response.highWatermark()))) {
         if (!saveLogBeforeNewCopy(batch, leaderEpoch)) {
           return false;
         }
@@ -386,6 +388,11 @@ public final class ReplicaLog {
       replaceStrayCopy(null);
     }
     return true;
+  }
+
+  /** The empty batch at an epoch's start in a gap can end inside a batch of another replica. */
+  private boolean endsWithEpochStart() {
+    return log.getEpochs().getEpochAt(log.getEndOffset() - 2) != log.getEpochs().getLastEpoch();
   }
 
   /** Returns whether the log may be discarded because of the gap in or before {@code batch}. */

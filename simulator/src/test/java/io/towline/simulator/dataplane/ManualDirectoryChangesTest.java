@@ -1,7 +1,6 @@
 package io.towline.simulator.dataplane;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.broker.directory.DataDirectory;
 import io.towline.metadata.DirectoryIds;
@@ -215,7 +214,6 @@ class ManualDirectoryChangesTest {
     assertThat(second.readLog()).containsExactly("a", "b", "c", "d", "e");
   }
 
-  // Expected to fail: journal/bug-D-36-first-filler-reports-divergence.md
   @Test
   void reportsTheEndOfALostEpochAfterCompactionHasMergedItsFiller() throws IOException {
     int lostEpoch = broker.getReplica(0).getLog().getEpochs().getLastEpoch();
@@ -234,8 +232,7 @@ class ManualDirectoryChangesTest {
             Long.MAX_VALUE);
     long divergingOffset = broker.getReplica(0).startRead(2, position).divergingEpoch().endOffset();
 
-    assertThatThrownBy(() -> assertThat(divergingOffset).isNegative())
-        .isInstanceOf(AssertionError.class);
+    assertThat(divergingOffset).isNegative();
   }
 
   @Test

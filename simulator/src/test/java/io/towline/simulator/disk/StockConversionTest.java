@@ -160,10 +160,27 @@ class StockConversionTest {
     }
   }
 
-  /** Retention has renamed offsets 0 and 1, so a start at offset 2 shows a missing segment. */
+  /** Retention has renamed offsets 0 to 3. DeleteRecords had raised the start offset before. */
   @ParameterizedTest
-  @CsvSource({"0, ADOPTED", "1, ADOPTED", "2, MISSING_SEGMENTS"})
-  void acceptsARetentionPassDuringStocksShutdown(long epochStartOffset, LogOrigin origin)
+  @CsvSource({"0, 0", "1, 4", "2, 2", "3, 4"})
+  void acceptsARetentionPassDuringStocksShutdown(long epochStartOffset, long expectedStartOffset)
+      throws IOException {
+    createDirectory(6);
+    writeText(PARTITION.resolve("leader-epoch-checkpoint"), "0\n1\n3 " + epochStartOffset + "\n");
+    writeSegment(0, ".log.deleted", 0, 1);
+    writeSegment(2, ".log.deleted", 2, 3);
+    writeSegment(4, ".log", 4, 5);
+    writeText(CLEAN_SHUTDOWN, "{\"version\":0,\"brokerEpoch\":9}");
+    try (LogStore store = openStore()) {
+      assertThat(store.getLogs().getFirst().getOrigin()).isEqualTo(LogOrigin.ADOPTED);
+      assertThat(store.getLogs().getFirst().getStartOffset()).isEqualTo(expectedStartOffset);
+      assertThat(store.getCleanShutdownEpoch()).hasValue(9);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void detectsAMissingSegmentAfterOneThatRetentionHasRenamed(long epochStartOffset)
       throws IOException {
     createDirectory(6);
     writeText(PARTITION.resolve("leader-epoch-checkpoint"), "0\n1\n3 " + epochStartOffset + "\n");
@@ -171,7 +188,8 @@ class StockConversionTest {
     writeSegment(4, ".log", 4, 5);
     writeText(CLEAN_SHUTDOWN, "{\"version\":0,\"brokerEpoch\":9}");
     try (LogStore store = openStore()) {
-      assertThat(store.getLogs().getFirst().getOrigin()).isEqualTo(origin);
+      assertThat(store.getLogs().getFirst().getOrigin()).isEqualTo(LogOrigin.MISSING_SEGMENTS);
+      assertThat(store.getLogs().getFirst().getStartOffset()).isEqualTo(epochStartOffset);
     }
   }
 
@@ -195,7 +213,6 @@ class StockConversionTest {
     }
   }
 
-  // Expected to fail: journal/bug-D-35-cleaner-input-taken-for-retention.md
   @Test
   void detectsAMissingFirstSegmentAfterACrashInTheFirstCompaction() throws IOException {
     createDirectory(6);
@@ -203,9 +220,7 @@ class StockConversionTest {
     writeSegment(0, ".log.deleted", 0, 1);
     writeSegment(4, ".log", 4, 5);
     try (LogStore store = openStore()) {
-      long startOffset = store.getLogs().getFirst().getStartOffset();
-
-      assertThatThrownBy(() -> assertThat(startOffset).isZero()).isInstanceOf(AssertionError.class);
+      assertThat(store.getLogs().getFirst().getStartOffset()).isZero();
     }
   }
 

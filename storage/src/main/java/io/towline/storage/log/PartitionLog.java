@@ -350,7 +350,7 @@ public final class PartitionLog extends Log {
   }
 
   public synchronized LogCheckpoint getCheckpointEntry() {
-    return new LogCheckpoint(identity, flushed, highWatermark, compaction, origin);
+    return new LogCheckpoint(identity, flushed, highWatermark, compaction, origin, getEpochs());
   }
 
   /**

@@ -3,6 +3,7 @@ package io.towline.storage.recovery;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.WireReader;
 import io.towline.protocol.WireWriter;
+import io.towline.storage.EpochCache;
 import io.towline.storage.disk.ChecksummedFile;
 import io.towline.storage.disk.Disk;
 import io.towline.storage.log.CompactionProgress;
@@ -76,6 +77,23 @@ public record Checkpoint(
     writer.writeInt(directoryIds.size());
     directoryIds.forEach(writer::writeUuid);
     writer.writeLong(previousBrokerEpoch);
+    entries.forEach(entry -> writeEpochs(writer, entry.epochs()));
+  }
+
+  private static void writeEpochs(WireWriter writer, EpochCache epochs) {
+    writer.writeVarint(epochs.entries().size());
+    for (EpochCache.Entry entry : epochs.entries()) {
+      writer.writeVarint(entry.epoch());
+      writer.writeVarlong(entry.startOffset());
+    }
+  }
+
+  private static EpochCache readEpochs(WireReader reader) {
+    var entries = new ArrayList<EpochCache.Entry>();
+    for (int count = reader.readVarint(); count > 0; count--) {
+      entries.add(new EpochCache.Entry(reader.readVarint(), reader.readVarlong()));
+    }
+    return new EpochCache(entries);
   }
 
   private static Checkpoint readBody(WireReader reader) {
@@ -90,18 +108,13 @@ public record Checkpoint(
               Revision.read(reader),
               reader.readLong(),
               new CompactionProgress(reader.readLong(), reader.readLong(), reader.readLong()),
-              LogOrigin.OWN));
+              LogOrigin.OWN,
+              EpochCache.EMPTY));
     }
     var deletedLogs = new ArrayList<LogIdentity>();
     // Release 0.1.0 ends the file here, and ignores what follows.
     if (reader.remaining() > 0) {
-      entries.replaceAll(entry ->
-          new LogCheckpoint(
-              entry.identity(),
-              entry.flushed(),
-              entry.highWatermark(),
-              entry.compaction(),
-              ORIGINS.get(reader.readByte())));
+      entries.replaceAll(entry -> entry.withOrigin(ORIGINS.get(reader.readByte())));
       for (int count = reader.readInt(); count > 0; count--) {
         deletedLogs.add(LogIdentity.read(reader));
       }
@@ -112,6 +125,9 @@ public record Checkpoint(
       directoryIds.add(reader.readUuid());
     }
     long previousBrokerEpoch = reader.remaining() > 0 ? reader.readLong() : NO_BROKER_EPOCH;
+    if (reader.remaining() > 0) {
+      entries.replaceAll(entry -> entry.withEpochs(readEpochs(reader)));
+    }
     return new Checkpoint(
         brokerEpoch, previousBrokerEpoch, isClosed, walStart, entries, deletedLogs, directoryIds);
   }

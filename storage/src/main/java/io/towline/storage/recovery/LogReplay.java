@@ -9,6 +9,7 @@ import io.towline.storage.log.LogOrigin;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.log.RecoveryFiles;
 import io.towline.storage.segment.LogLoader;
+import io.towline.storage.segment.Segment;
 import io.towline.storage.segment.StrayMarker;
 import io.towline.storage.wal.LogIdentity;
 import io.towline.storage.wal.Revision;
@@ -43,6 +44,11 @@ final class LogReplay {
   private final List<Change> changes = new ArrayList<>();
   private final List<WalRegion> startStates = new ArrayList<>();
   private CompactionProgress compaction;
+
+  /** The epochs at {@code savedVersion} or later, without those that a removal has outdated. */
+  private EpochCache savedEpochs = EpochCache.EMPTY;
+
+  private long savedVersion;
   private RecoveryFiles.@Nullable PendingCheckpoint checkpoint;
 
   /** Null if there is no checkpoint, and the segments are taken as they are. */
@@ -54,6 +60,9 @@ final class LogReplay {
   private int keptEpoch;
   private int deletedEpoch = EpochCache.NO_EPOCH;
   private final List<WalRegion> batches = new ArrayList<>();
+
+  /** Whether every segment below {@code keptEndOffset} is missing, but not every later one. */
+  private boolean lacksSyncedSegments;
 
   /** Why the log lacks durable records. */
   @Nullable String damage;
@@ -68,6 +77,8 @@ final class LogReplay {
     flushed = entry.flushed();
     highWatermark = entry.highWatermark();
     compaction = entry.compaction();
+    savedEpochs = entry.epochs();
+    savedVersion = entry.flushed().version();
   }
 
   /** Creates the replay of a log of which only the directory is known. */
@@ -89,7 +100,11 @@ final class LogReplay {
 
   void addRemoval(WalEntry.Remove removal) {
     changes.add(new Removal(removal.revision(), removal.isRestart()));
-    compaction = compaction.truncate(removal.isRestart() ? 0 : removal.revision().endOffset());
+    long endOffset = removal.isRestart() ? 0 : removal.revision().endOffset();
+    compaction = compaction.truncate(endOffset);
+    if (removal.revision().version() > savedVersion) {
+      savedEpochs = savedEpochs.truncateFromEnd(endOffset);
+    }
   }
 
   void addFlush(Revision revision) {
@@ -119,16 +134,14 @@ final class LogReplay {
     if (strayStartOffset.isPresent()) {
       // The checkpoint and the write-ahead log describe the log that this directory has replaced.
       flushed = null;
+      savedEpochs = EpochCache.EMPTY;
       startOffset = strayStartOffset.getAsLong();
       startStates.clear();
     }
     var missingSegments = new MissingSegments(files.getDisk(), directory);
     LogLoader loader = loadSegments(missingSegments);
     if (lacksFirstSegment(loader)) {
-      missingSegments.fillStart(
-          startOffset,
-          loader.getSegments().getFirst(),
-          loader.getEpochs().entries().getFirst().epoch());
+      fillStart(missingSegments, loader);
       loader = loadSegments(missingSegments);
     }
     var log = new PartitionLog(files, directory, identity, loader, null);
@@ -179,13 +192,20 @@ final class LogReplay {
   private LogLoader loadSegments(MissingSegments missingSegments) throws IOException {
     var loader = new LogLoader(missingSegments.disk(), missingSegments.directory(), true, 0);
     // Beyond the recovery point, a power loss can leave a gap between unsynced segments.
-    loader.setGapFiller((previous, endOffset) ->
-        flushed == null
-                || isUnchangedSinceClose()
-                || (endOffset > startOffset && endOffset < keptEndOffset)
-            ? missingSegments.fillGap(
-                previous, endOffset, /* markers= */ null, _ -> loader.getEpochs().getLastEpoch())
-            : null);
+    loader.setGapFiller((previous, endOffset) -> {
+      boolean isLost =
+          flushed == null
+              || isUnchangedSinceClose()
+              || (endOffset > startOffset && endOffset < keptEndOffset);
+      if (!isLost && !(lacksSyncedSegments && previous.getEndOffset() < keptEndOffset)) {
+        return null;
+      }
+      return missingSegments.fillToNextEpoch(
+          previous,
+          isLost ? endOffset : keptEndOffset,
+          loader.getEpochs().getLastEpoch(),
+          savedEpochs);
+    });
     if (missingSegments.disk().isDirectory(missingSegments.directory())) {
       loader.load(startOffset);
     }
@@ -193,11 +213,31 @@ final class LogReplay {
   }
 
   private boolean lacksFirstSegment(LogLoader loader) {
-    if (flushed == null || loader.getEpochs().entries().isEmpty()) {
+    if (flushed == null || loader.getSegments().isEmpty()) {
       return false;
     }
     long baseOffset = loader.getSegments().getFirst().getBaseOffset();
-    return startOffset < baseOffset && baseOffset < keptEndOffset;
+    // Segments that have grown since a clean shutdown are an operator's copy.
+    boolean isCopy =
+        isUnchangedSinceClose() && loader.getSegments().getLast().getEndOffset() > keptEndOffset;
+    return startOffset < Math.min(baseOffset, keptEndOffset)
+        && (baseOffset < keptEndOffset || !isCopy);
+  }
+
+  /** Fills one offset with its saved epoch, after which the rest is a gap between two segments. */
+  private void fillStart(MissingSegments missingSegments, LogLoader loader) throws IOException {
+    Segment first = loader.getSegments().getFirst();
+    List<EpochCache.Entry> saved = savedEpochs.truncateFromStart(startOffset).entries();
+    List<EpochCache.Entry> loaded = loader.getEpochs().entries();
+    lacksSyncedSegments = first.getBaseOffset() >= keptEndOffset;
+    int nextEpoch = lacksSyncedSegments || loaded.isEmpty() ? keptEpoch : loaded.getFirst().epoch();
+    if (saved.isEmpty()) {
+      missingSegments.fillStart(
+          startOffset, Math.min(first.getBaseOffset(), keptEndOffset), first, nextEpoch);
+    } else {
+      missingSegments.fillStart(
+          startOffset, startOffset + 1, first, Math.min(saved.getFirst().epoch(), nextEpoch));
+    }
   }
 
   /** Completes the log that {@link #recover} returned, once the volume is synced. */

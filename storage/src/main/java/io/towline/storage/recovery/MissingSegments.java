@@ -1,6 +1,7 @@
 package io.towline.storage.recovery;
 
 import io.towline.protocol.record.RecordBatch;
+import io.towline.storage.EpochCache;
 import io.towline.storage.disk.Disk;
 import io.towline.storage.segment.FillerSegments;
 import io.towline.storage.segment.Segment;
@@ -32,12 +33,39 @@ public record MissingSegments(Disk disk, Path directory) {
   }
 
   /**
+   * Fills a gap with unknown markers, but only up to the first offset of the next of {@code
+   * savedEpochs}. Every replica derives the epochs from the batches, and a wrong start would make a
+   * follower truncate committed records or keep diverged ones.
+   *
+   * @param lastEpoch the epoch at the end of {@code previous}
+   */
+  Segment fillToNextEpoch(Segment previous, long endOffset, int lastEpoch, EpochCache savedEpochs)
+      throws IOException {
+    long fillerEndOffset =
+        savedEpochs.entries().stream()
+            .filter(entry ->
+                entry.epoch() > lastEpoch && entry.startOffset() >= previous.getEndOffset())
+            .mapToLong(entry -> entry.startOffset() + 1)
+            .reduce(endOffset, Math::min);
+    return fillGap(
+        previous,
+        fillerEndOffset,
+        /* markers= */ null,
+        offset -> Math.max(lastEpoch, savedEpochs.getEpochAt(offset)));
+  }
+
+  /**
    * Closes the gap before {@code first}. Followers would take a higher start offset for retention,
    * and delete what may be the only copy of its records.
    */
   public void fillStart(long startOffset, Segment first, int epoch) throws IOException {
-    recordLoss(startOffset, first.getBaseOffset());
-    FillerSegments.writeFirstFiller(disk, startOffset, first, epoch);
+    fillStart(startOffset, first.getBaseOffset(), first, epoch);
+  }
+
+  /** Fills only the offsets before {@code endOffset}. */
+  void fillStart(long startOffset, long endOffset, Segment first, int epoch) throws IOException {
+    recordLoss(startOffset, endOffset);
+    FillerSegments.writeFirstFiller(disk, startOffset, endOffset, first, epoch);
   }
 
   private void recordLoss(long startOffset, long endOffset) throws IOException {

@@ -1,5 +1,6 @@
 package io.towline.storage.recovery;
 
+import io.towline.storage.EpochCache;
 import io.towline.storage.disk.Disk;
 import io.towline.storage.log.CompactionProgress;
 import io.towline.storage.log.LogCheckpoint;
@@ -66,7 +67,12 @@ final class StoreHistory {
               identity.logId(),
               new LogReplay(
                   new LogCheckpoint(
-                      identity, Revision.INITIAL, 0, CompactionProgress.NONE, LogOrigin.OWN),
+                      identity,
+                      Revision.INITIAL,
+                      0,
+                      CompactionProgress.NONE,
+                      LogOrigin.OWN,
+                      EpochCache.EMPTY),
                   false));
       case WalEntry.Delete(long logId) ->
           Optional.ofNullable(replays.remove(logId))

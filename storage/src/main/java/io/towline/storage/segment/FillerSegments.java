@@ -108,12 +108,10 @@ public final class FillerSegments {
     return writeSegment(disk, previous.getEndOffset(), previous, writer.toBuffer());
   }
 
-  /**
-   * Atomically writes a segment from {@code startOffset} to {@code first}, which has {@code epoch}.
-   */
-  public static void writeFirstFiller(Disk disk, long startOffset, Segment first, int epoch)
-      throws IOException {
-    ByteBuffer batch = createBatch(first.getBaseOffset() - 1, epoch, NO_MARKERS_FLAG);
+  /** Atomically writes a segment before {@code first}, whose last offset has {@code epoch}. */
+  public static void writeFirstFiller(
+      Disk disk, long startOffset, long endOffset, Segment first, int epoch) throws IOException {
+    ByteBuffer batch = createBatch(endOffset - 1, epoch, NO_MARKERS_FLAG);
     writeSegment(disk, startOffset, first, batch);
   }
 

@@ -2,6 +2,7 @@ package io.towline.storage.stock;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.towline.storage.EpochCache;
 import io.towline.storage.disk.Disk;
 import io.towline.storage.disk.Volume;
 import io.towline.storage.log.CompactionProgress;
@@ -166,7 +167,8 @@ public final class StockDirectory {
         extent,
         highWatermarks.getOrDefault(name, 0L),
         CompactionProgress.NONE,
-        LogOrigin.ADOPTED);
+        LogOrigin.ADOPTED,
+        EpochCache.EMPTY);
   }
 
   /** Returns whether {@code logs} reach every recovery point and high watermark of stock. */

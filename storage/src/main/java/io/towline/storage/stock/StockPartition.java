@@ -142,15 +142,23 @@ record StockPartition(Disk disk, Path directory) {
     boolean isCompacted =
         compactedOffset > startOffset
             || listFiles(".log.deleted").ceilingKey(segments.firstKey()) != null;
-    boolean lacksFirst =
-        startOffset < segments.firstKey()
-            && (isCompacted || !hasDeletedSegment(startOffset, segments.firstKey()));
-    if (lacksFirst) {
+    long firstOffset = segments.firstKey();
+    if (startOffset < firstOffset && !isCompacted) {
+      if (wasShutDown
+          && checkpointedStartOffset < startOffset
+          && isInsideDeletedSegment(startOffset)) {
+        // Stock checkpoints a start offset inside a segment, so retention has raised this one.
+        startOffset = firstOffset;
+      } else {
+        firstOffset = restoreDeletedSegments(checkpointedStartOffset, startOffset, firstOffset);
+      }
+    }
+    if (startOffset < firstOffset) {
       new MissingSegments(disk, directory)
           .fillStart(
               startOffset,
-              new Segment(directory, segments.firstKey()),
-              readEpochs().getEpochAt(segments.firstKey() - 1));
+              new Segment(directory, firstOffset),
+              readEpochs().getEpochAt(firstOffset - 1));
     } else if (wasShutDown && hasOrphanIndex(0, segments.lastKey())) {
       LOG.error("{} lacks a segment that its indexes describe", directory);
       new MissingSegments(disk, directory).writeMarker();
@@ -158,14 +166,54 @@ record StockPartition(Disk disk, Path directory) {
   }
 
   /**
-   * Returns whether stock has deleted a segment in a range of offsets. A retention pass during its
-   * shutdown renames the files, but no longer writes the leader epochs.
+   * Restores the renamed segments with offsets from {@code startOffset} to {@code firstOffset}, and
+   * returns the new first base offset. A retention pass during stock's shutdown no longer writes
+   * the leader epochs, and so leaves the same files as a first compaction whose output is lost.
    */
-  private boolean hasDeletedSegment(long startOffset, long endOffset) throws IOException {
-    var last = listFiles(".log.deleted").lowerEntry(endOffset);
-    return last != null
-        && (last.getKey() >= startOffset
-            || readEndOffset(last.getKey(), last.getValue()) > startOffset);
+  private long restoreDeletedSegments(
+      long checkpointedStartOffset, long startOffset, long firstOffset) throws IOException {
+    long nextOffset = firstOffset;
+    for (var file : listFiles(".log.deleted").headMap(firstOffset, false).reversed().entrySet()) {
+      long endOffset = readEndOffset(file.getKey(), file.getValue());
+      // Only the checkpoint keeps the records below the start offset deleted.
+      if (nextOffset <= startOffset
+          || endOffset <= startOffset
+          || (checkpointedStartOffset < startOffset
+              && readFirstOffset(file.getValue()) < startOffset)) {
+        break;
+      }
+      // A truncation can leave a file that overlaps a later segment.
+      if (endOffset <= nextOffset) {
+        restoreSegment(new Segment(directory, file.getKey()));
+        nextOffset = file.getKey();
+      }
+    }
+    return nextOffset;
+  }
+
+  private void restoreSegment(Segment segment) throws IOException {
+    LOG.info("Restoring {}, which stock had started to delete or replace", segment.getPath());
+    for (String suffix : List.of(".index", ".timeindex", ".txnindex", ".log")) {
+      disk.delete(segment.getSibling(suffix));
+      if (disk.exists(segment.getSibling(suffix + ".deleted"))) {
+        disk.rename(segment.getSibling(suffix + ".deleted"), segment.getSibling(suffix));
+      }
+      disk.syncDirectory(directory);
+    }
+  }
+
+  /** Returns whether a renamed segment has batches on both sides of {@code offset}. */
+  private boolean isInsideDeletedSegment(long offset) throws IOException {
+    var file = listFiles(".log.deleted").lowerEntry(offset);
+    return file != null
+        && readFirstOffset(file.getValue()) < offset
+        && readEndOffset(file.getKey(), file.getValue()) > offset;
+  }
+
+  private long readFirstOffset(Path path) throws IOException {
+    try (DiskFile file = disk.openForRead(path)) {
+      return file.getSize() < Long.BYTES ? Long.MAX_VALUE : file.read(0, Long.BYTES).getLong(0);
+    }
   }
 
   private long readEndOffset(long baseOffset, Path path) throws IOException {

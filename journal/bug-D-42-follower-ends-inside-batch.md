@@ -1,0 +1,8 @@
+# D-42: a follower stalled if its log ended inside a batch of its leader
+
+- **Found by:** an independent test of storage fixes, as a lead. It reproduces in the simulator.
+- **Symptom:** the follower refused every response, and never joined the ISR.
+- **Cause:** the empty batch that marks an epoch's start in a gap has one offset. A follower's log can end with it when the leader changes to a replica that has the original batch.
+- **Fix:** such a follower copies the log again, with a stray, at most once in each leader epoch. Any other overlap is damage on the leader, and is still refused.
+- **Test:** `LostSegmentEpochsTest.copiesAgainIfItEndsWithAFillerInsideABatchOfItsNextLeader`.
+- **Refuted:** the lead named a stock leader whose start offset has decreased. Only an empty log ends at a start offset inside a batch, and that restarts at the batch.

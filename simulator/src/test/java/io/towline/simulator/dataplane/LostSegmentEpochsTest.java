@@ -1,0 +1,188 @@
+package io.towline.simulator.dataplane;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.towline.protocol.Records;
+import io.towline.protocol.message.fetch.FetchResponseBuilder;
+import io.towline.storage.EpochCache;
+import io.towline.storage.log.PartitionLog;
+import io.towline.storage.recovery.Checkpoint;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A replica loses a segment in which leader epochs start, and then leads. */
+class LostSegmentEpochsTest {
+  private final ScriptedCluster cluster = ScriptedCluster.createWithTopic(1);
+  private final ScriptedBroker first = cluster.getBroker(1);
+  private final ScriptedBroker second = cluster.getBroker(2);
+  private final Path directory = second.getReplica(0).getLog().getDirectory();
+
+  LostSegmentEpochsTest() throws IOException {
+    cluster.setTopicConfig("min.insync.replicas", "1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void keepsTheEpochStartsOfALostSegment(long baseOffset) throws IOException {
+    cluster.writeAndCommit("first");
+    if (baseOffset > 0) {
+      getSecondLog().roll();
+    }
+    for (int epochCount = 0; epochCount < 3; epochCount++) {
+      cluster.electLeader(2, 2);
+      cluster.writeAndCommit("lost");
+      cluster.writeAndCommit("lost");
+    }
+    getSecondLog().roll();
+    cluster.writeAndCommit("last");
+    EpochCache expected = getSecondLog().getEpochs();
+    second.shutDown();
+    second.disk.delete(StockFiles.getPath(directory, baseOffset, ".log"));
+    for (int startCount = 0; startCount < 2; startCount++) {
+      cluster.start(2);
+      assertThat(getSecondLog().getEpochs()).isEqualTo(expected);
+      assertThat(second.readLog()).endsWith("last").doesNotContain("lost");
+      second.losePower();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void removesTheUncommittedRecordsOfAFormerLeaderAtTheOffsetsOfALostSegment(long baseOffset)
+      throws IOException {
+    loseSegmentOfDivergedOffset(baseOffset);
+    restartBothReplicas();
+    assertThat(first.readLog()).endsWith("later").doesNotContain("uncommitted");
+  }
+
+  // Expected to fail: journal/bug-D-39-divergence-in-lost-segment.md
+  @Test
+  void removesTheUncommittedRecordsIfAnEarlierReleaseWroteTheCheckpoint() throws IOException {
+    loseSegmentOfDivergedOffset(0);
+    Path store = second.paths.getFirst();
+    Checkpoint saved = Checkpoint.read(second.disk, store).orElseThrow();
+    new Checkpoint(
+            saved.brokerEpoch(),
+            saved.previousBrokerEpoch(),
+            saved.isClosed(),
+            saved.walStart(),
+            saved.entries().stream().map(entry -> entry.withEpochs(EpochCache.EMPTY)).toList(),
+            saved.deletedLogs(),
+            saved.directoryIds())
+        .write(second.disk, store);
+    restartBothReplicas();
+    List<String> values = first.readLog();
+    assertThat(values).startsWith("committed").endsWith("later");
+
+    assertThatThrownBy(() -> assertThat(values).doesNotContain("uncommitted"))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  @Test
+  void reportsNoDivergenceToAFollowerWhoseEpochIsOnlyInALostMiddleSegment() throws IOException {
+    cluster.writeAndCommit("first");
+    getSecondLog().roll();
+    cluster.electLeader(2, 1, 2);
+    cluster.writeAndCommit("lost");
+    first.losePower();
+    cluster.electLeader(2, 2);
+    getSecondLog().roll();
+    cluster.writeAndCommit("later");
+    second.shutDown();
+    second.disk.delete(StockFiles.getPath(directory, 1, ".log"));
+    restartBothReplicas();
+    assertThat(first.readLog()).containsExactly("first", "lost", "later");
+  }
+
+  /** The recovery point is the end of the lost segment, or inside it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsTheStartOffsetIfOnlyUnsyncedSegmentsRemain(boolean hasUnsyncedTail) throws IOException {
+    cluster.electLeader(2, 1, 2);
+    cluster.writeAndCommit("lost");
+    second.getReplica(0).getStore().checkpoint();
+    if (hasUnsyncedTail) {
+      cluster.writeAndCommit("replayed");
+    }
+    getSecondLog().roll();
+    long offset = cluster.writeAndCommit("later");
+    first.losePower();
+    cluster.electLeader(2, 2);
+    getSecondLog().shrinkCache(0);
+    Path remaining = StockFiles.getPath(directory, offset, ".log");
+    byte[] content = second.disk.readAll(remaining);
+    second.losePower();
+    second.disk.replace(remaining, content);
+    second.disk.delete(StockFiles.getPath(directory, 0, ".log"));
+    restartBothReplicas();
+    assertThat(second.readLog()).endsWith("later");
+    assertThat(first.readLog()).startsWith("lost");
+  }
+
+  @Test
+  void copiesAgainIfItEndsWithAFillerInsideABatchOfItsNextLeader() throws IOException {
+    ScriptedBroker third = cluster.getBroker(3);
+    third.losePower();
+    cluster.electLeader(2, 1, 2);
+    cluster.writeAndCommit(Batches.createBatch("a", "b"));
+    getSecondLog().roll();
+    cluster.writeAndCommit("c");
+    first.shutDown();
+    second.shutDown();
+    second.disk.delete(StockFiles.getPath(directory, 0, ".log"));
+    cluster.start(2);
+    cluster.electLeader(2, 2);
+    cluster.start(3);
+    third.responseEditor =
+        response ->
+            third.getReplica(0).getLog().getEndOffset() == 0
+                ? response
+                : new FetchResponseBuilder.Partition(response).setRecords(Records.EMPTY).build();
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+    assertThat(third.getReplica(0).getLog().getEndOffset()).isOne();
+    second.losePower();
+    third.losePower();
+    third.responseEditor = response -> response;
+    cluster.start(1);
+    cluster.electLeader(1, 1);
+    cluster.start(3);
+    cluster.runFor(2 * ScriptedCluster.MAX_LAG_MS);
+    assertThat(third.readLog()).containsExactly("a", "b", "c");
+  }
+
+  /** Broker 1 has another record at offset 1 than the segment at {@code baseOffset} had. */
+  private void loseSegmentOfDivergedOffset(long baseOffset) throws IOException {
+    cluster.writeAndCommit("committed");
+    if (baseOffset > 0) {
+      getSecondLog().roll();
+    }
+    first.isIsolated = true;
+    var _ = first.produce(-1, Batches.createKeyedBatch("key", 0, "uncommitted"));
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+    assertThat(first.readLog()).contains("uncommitted");
+    first.shutDown();
+    first.isIsolated = false;
+    cluster.electLeader(2, 2);
+    cluster.writeAndCommit("lost");
+    getSecondLog().roll();
+    cluster.writeAndCommit("later");
+    second.shutDown();
+    second.disk.delete(StockFiles.getPath(directory, baseOffset, ".log"));
+  }
+
+  private void restartBothReplicas() throws IOException {
+    cluster.start(2);
+    cluster.electLeader(2, 2);
+    cluster.start(1);
+    cluster.runFor(2 * ScriptedCluster.MAX_LAG_MS);
+  }
+
+  private PartitionLog getSecondLog() {
+    return second.getReplica(0).getLog();
+  }
+}
