@@ -50,7 +50,7 @@ class PlantedServerBugTest {
     var missingTimeout =
         new Mutation(
             TransactionShard.class,
-            "getRemainingMs(id.startTimestamp, id.timeoutMs)",
+            "getRemainingMs(getTransactionAgeMs(id), id.timeoutMs)",
             "Integer.MAX_VALUE");
     assertThat(findViolatedRules(missingTimeout)).contains(HANGING_RULE);
   }
