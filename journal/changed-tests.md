@@ -11,7 +11,6 @@ that the named fix changed on purpose and that a test now asserts. The review re
 | `TwoReplicaRestartTest` | Expects the refusal by default (R-7); adds a hung replica and a sole voter | As strict |
 | `RebootTest` | Four rebooted voters of five wait (Q-7); the leader may refuse an addition; new histories | As strict |
 | `DelayedRequestTest` | A retriable error replaces a closed connection (T-12); an older connection cannot undo a rewind (T-19) | As strict: a pool's raising commit has its own test |
-| `TransactionalAppendTest.refusesABatchWhoseVerificationAMarkerOvertakes` | The client's retry gets TRANSACTION_ABORTABLE, not the first attempt (T-51) | Not reviewed yet |
 | `ConvertedLogTest`, `StockFiles` | Several segments; a deleted transaction index | Stricter |
 | `SimulatedBroker`, `LogDirectoriesTest`, `NodeControl`, `TestQuorum`, `DiskLosses`, `ProxyNetwork`, `ScriptedCluster` | Moved code, reserved ports and more faults | As strict |
 | `TransactionalProducer` of the testkit | A fatal error needs a successor, a timeout or a stock broker | Stricter |
@@ -52,6 +51,14 @@ that the named fix changed on purpose and that a test now asserts. The review re
 | `TombstoneReplicationTest.restartCopyUnderThrottle` | The tombstone no longer expires, since that now leaves a stray (D-34) | **Weaker,** which is that fix's open cost. The former history is back as an expected-to-fail test |
 | `ListenerProbeTest` | A request for a certificate no longer counts (R-40), and the probe with credentials is a stub | Stricter: `SafeToStopTest` runs that probe on listeners that require a certificate |
 | `LogComparisonTest`, `ScriptedLogs` | The case of D-38 must pass; emptied logs can have an epoch (R-46) | Stricter |
+| `TransactionalAppendTest.refusesABatchWhoseVerificationAMarkerOvertakes` | The first attempt gets a retriable error, and the retry TRANSACTION_ABORTABLE (T-51) | As strict: neither is stored |
+| `RecordedRequestsTest` | Ignored the forgotten topics of a dynamic quorum's Fetch, which now carry the committed voters (Q-40) | Was weaker. **Narrowed** to that one entry, an intended difference from stock's bytes |
+| `PlantedServerBugTest`, `PlantedTransactionBugTest` | The timeout's patch follows the code (T-47) | As strict. The first no longer matched, and was corrected |
+| `StockConversionTest.acceptsARetentionPassDuringStocksShutdown` | Its renamed files have no gap, and it checks the start offset and the clean epoch (D-35) | Stricter: the former files, with their gap, must count as a missing segment |
+| `KnownConversionBugsTest`, the case of T-1 | Its client is one whose batches are compared with the log, and the first batch is deleted | As strict for such a client: the former history must now pass |
+| The cases of D-35, D-36, D-37, Q-12 and R-28 | Became ordinary tests | Stricter. `StableOffsetTest` checks D-37 through ListOffsets |
+| `ForkTest`, `EarlySnapshotTest`, `VoterAddressTest`, `LostMajorityTest`, `RestoredMetadataTest`, `OrphanedConfigSwapTest`, `StatusTextTest` | Extracted methods, more cases and more assertions | As strict or stricter |
+| `AuditedStore`, `QuorumChecker`, `ImageStore`, `DiskImage`, `StockFetcher`, `StockState`, `ScriptedReplica`, `ScriptedBroker` | Pass on new state and disk tasks; the model of stock has neither | As strict |
 
 ## Regression tests that were run without their fix
 
