@@ -15,7 +15,9 @@
 
 **Of the same kind, and open:** Segments from before this fix, or from before the value was lowered, can still overflow. Raise `segment.index.bytes`
 before the rollback. Stock exits and loses nothing. Stock does the same to its own segments after a crash. A fix would have to split those segments at every clean
-shutdown, since a broker cannot know that a rollback follows, and `checkpoint` has no topic settings. That rewrite of committed records has not been built
+shutdown, since a broker cannot know that a rollback follows, and `checkpoint` has no topic settings. Even that would be incomplete: the value can be lowered at the controller
+after the broker has stopped, and then no Towline process touches those files before stock does. Writing stock's indexes would not help after stock's next crash, when it rebuilds them.
+The rewrite of committed records at each shutdown risks more than this exit, so it was not built
 (`KnownSwapBugsTest.stockLoadsASegmentFromBeforeItsIndexSizeWasLowered`).
 
 An independent test of this fix found that the lowered segment size also refused larger batches. Only `segment.bytes` bounds them again

@@ -307,6 +307,11 @@ public final class ReplicaLog {
       int leaderId,
       int leaderEpoch,
       LocalBroker broker) {
+    if (mayHaveLostPrefix(response, leaderEpoch)
+        && !saveCommittedRecords(
+            log.getStartOffset(), "its leader starts later, but cleanup.policy deletes nothing")) {
+      return false;
+    }
     if (response.errorCode() == ErrorCode.OFFSET_OUT_OF_RANGE.code()) {
       return restartAtLeaderStart(
           response.logStartOffset(), batches, leaderEpoch, broker.isStockBroker(leaderId));
@@ -388,6 +393,17 @@ public final class ReplicaLog {
       replaceStrayCopy(null);
     }
     return true;
+  }
+
+  /**
+   * Stock restarts without a lost first segment, at a higher start offset. Within a leader epoch,
+   * only a policy that this broker has not applied yet can raise it.
+   */
+  private boolean mayHaveLostPrefix(FetchResponse.Partition response, int leaderEpoch) {
+    return matchedEpoch != leaderEpoch
+        && response.divergingEpoch().endOffset() < 0
+        && response.logStartOffset() > log.getStartOffset()
+        && !log.getPolicy().deletes();
   }
 
   /** The empty batch at an epoch's start in a gap can end inside a batch of another replica. */

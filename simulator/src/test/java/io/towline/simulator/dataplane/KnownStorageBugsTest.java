@@ -183,6 +183,25 @@ class KnownStorageBugsTest {
     assertThatThrownBy(() -> assertThat(offset).isZero()).isInstanceOf(AssertionError.class);
   }
 
+  // journal/bug-D-43-stock-leader-lacks-first-segment.md
+  @Test
+  void followerKeepsAFirstSegmentThatItsStockLeaderHasLost() throws IOException {
+    ScriptedBroker third = cluster.getBroker(3);
+    cluster.writeAndCommit("lost");
+    cluster.writeAndCommit("later");
+    cluster.runFor(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
+    registerFirstAsStock();
+    // Stock starts its log at the first segment that it finds.
+    first.getReplica(0).getLog().deletePrefix(1);
+    cluster.electLeader(1, 1, 2, 3);
+    cluster.runFor(2 * ScriptedCluster.MAX_LAG_MS);
+    boolean hasCopy =
+        third.readLog().contains("lost")
+            || third.disk.list(third.paths.getFirst()).stream().anyMatch(DirectoryNames::isStray);
+
+    assertThatThrownBy(() -> assertThat(hasCopy).isTrue()).isInstanceOf(AssertionError.class);
+  }
+
   // journal/bug-U-2-damaged-offset-in-gap.md
   @Test
   void conversionDetectsABaseOffsetThatMovedWithinAGap() throws IOException {

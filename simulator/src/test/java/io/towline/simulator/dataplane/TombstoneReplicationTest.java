@@ -532,6 +532,28 @@ class TombstoneReplicationTest {
     assertThat(listStrays()).isEmpty();
   }
 
+  /** Stock starts its log at the first segment that it finds. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void keepsAStrayIfItsLeaderStartsLaterWithoutDeletions(long startOffset) throws IOException {
+    writeBatch("lost=1");
+    writeBatch("second=1");
+    disconnectThird();
+    writeBatch("third=1");
+    writeBatch("later=1");
+    cluster.getBroker(1).getReplica(0).getLog().deletePrefix(startOffset);
+    third.isIsolated = false;
+    waitUntilInSync();
+
+    assertThat(readKeys(3)).doesNotContain("lost").endsWith("later");
+    assertThat(listStrays())
+        .singleElement()
+        .satisfies(stray ->
+            assertThat(third.disk.readAll(StockFiles.getPath(stray, 0, ".log")))
+                .asString(StandardCharsets.ISO_8859_1)
+                .contains("lost"));
+  }
+
   @Test
   void avoidsAFullCopyAfterAShortOutage() throws IOException {
     writeBatch("key=1");
