@@ -15,7 +15,12 @@ now also have expired by the controller's clock, which `ControllerClock` derives
 checkpoint, up to 60 s later. A slow controller clock delays retention.
 
 **Of the same kind:** A node that is both the active controller and the partition's leader has only one clock. On real processes, with both 2 hours ahead and a
-retention of 1 hour, all replicas deleted 10 fresh records; with only the leader ahead they kept them. That is open, and no fix has been tried. Expected to fail: `KnownRetentionBugsTest`.
+retention of 1 hour, all replicas deleted 10 fresh records; with only the leader ahead they kept them. A `broker,controller` node
+now continues its predecessor's clock while it leads the quorum (`deletesNothingByTheFastClockOfALeaderThatHasBecomeTheActiveController`). If that clock was slow, it delays retention on this broker until the next failover.
+
+**Open:** a node that has followed no other controller since its start, or a broker whose host has the active controller as another process, sees one clock only. No request
+between nodes carries a follower's time, and stored timestamps cannot tell a fast clock from an outage. Ignoring forward steps would stop retention on every host that boots with a slow clock.
+Expected to fail: `KnownRetentionBugsTest`.
 
 **Found by the test of this fix:** A leader of release 0.2.0 does not announce the new start offset of an idle partition, so its follower kept
 the expired records. A follower now lists all its partitions every 5 s for a leader of another build, which then reports them

@@ -11,5 +11,5 @@
   A coordinator now keeps a transaction's monotonic deadline, and its successor [compares both clocks](bug-T-47-move-restarts-timeout.md)
   (`TransactionCoordinatorTest.abortsAtTheTimeoutAfterAStepOfOneClock`).
 - **Of the same kind:** a slow clock stored old commit times, which the next coordinator expired. A step of a day expired producers, whose
-  retries were then stored again; their expiry now ignores forward steps too. A node that is both the active controller and the coordinator has only one clock.
-  That is open, and no fix has been tried. Expected to fail: `KnownClockBugsTest`.
+  retries were then stored again; their expiry now ignores forward steps too. A node that is both the active controller and the coordinator uses its predecessor's clock
+  as the second one. Without a predecessor that is open, [as for records](bug-R-15-follower-clock.md). Expected to fail: `KnownClockBugsTest`.

@@ -143,7 +143,11 @@ public final class BrokerServer implements Closeable {
     groups = startCoordinators(config, network, recorder, publisher::getImage, forwarder);
     var controllerClock =
         new ControllerClock(
-            replicas.getDataPlane().getReplicas().getBroker().getScheduler()::getNowMs);
+            replicas.getDataPlane().getReplicas().getBroker().getScheduler()::getNowMs,
+            () -> {
+              int leaderId = raft.getStatus().confirmedLeaderId();
+              return leaderId >= 0 && leaderId != identity.nodeId();
+            });
     replicas.setRetentionLimit(controllerClock::getTimeMs);
     replicas
         .getDataPlane()

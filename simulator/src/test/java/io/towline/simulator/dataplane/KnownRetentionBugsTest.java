@@ -16,13 +16,13 @@ import org.junit.jupiter.api.Test;
 class KnownRetentionBugsTest {
   // journal/bug-R-15-follower-clock.md
   @Test
-  void deletesNothingByTheFastClockOfALeaderThatIsAlsoTheActiveController() throws IOException {
+  void deletesNothingByTheFastClockOfALeaderThatHasFollowedNoOtherController() throws IOException {
     ScriptedCluster cluster = ScriptedCluster.createWithTopic(1);
     cluster.setTopicConfig("retention.ms", Long.toString(TimeUnit.HOURS.toMillis(1)));
     cluster.writeAndCommit("a");
     ScriptedBroker leader = cluster.getBroker(1);
     long wrongTimeMs = Batches.TIMESTAMP + TimeUnit.HOURS.toMillis(2);
-    var controllerClock = new ControllerClock(leader.getScheduler()::getNowMs);
+    var controllerClock = new ControllerClock(leader.getScheduler()::getNowMs, () -> false);
     controllerClock.handleUpdate(new MetadataUpdate(MetadataImage.EMPTY, wrongTimeMs, true));
     LogStore store = leader.getReplica(0).getStore();
     store.setRetentionLimit(controllerClock::getTimeMs);

@@ -15,6 +15,7 @@ import io.towline.protocol.metadata.ConfigRecord;
 import io.towline.protocol.metadata.RegisterBrokerRecordBuilder;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -102,7 +103,7 @@ class RetentionTest {
   @Test
   void deletesNothingOnALeaderWhoseClockIsAheadOfTheController() throws IOException {
     ScriptedBroker leader = cluster.getBroker(1);
-    var clock = new ControllerClock(leader.getScheduler()::getNowMs);
+    var clock = new ControllerClock(leader.getScheduler()::getNowMs, () -> true);
     leader.getReplica(0).getStore().setRetentionLimit(clock::getTimeMs);
     cluster.setTopicConfig("retention.ms", "1000");
     clock.handleUpdate(new MetadataUpdate(MetadataImage.EMPTY, Batches.TIMESTAMP, true));
@@ -186,6 +187,25 @@ class RetentionTest {
     assertStartOffsets(0);
 
     setRetentionPaused(null);
+    applyRetention(1);
+    assertStartOffsets(1);
+  }
+
+  @Test
+  void deletesNothingByTheFastClockOfALeaderThatHasBecomeTheActiveController() throws IOException {
+    ScriptedBroker leader = cluster.getBroker(1);
+    var followsOtherNode = new AtomicBoolean(true);
+    var clock = new ControllerClock(leader.getScheduler()::getNowMs, followsOtherNode::get);
+    leader.getReplica(0).getStore().setRetentionLimit(clock::getTimeMs);
+    clock.handleUpdate(new MetadataUpdate(MetadataImage.EMPTY, Batches.TIMESTAMP, true));
+    long laterTimeMs = Batches.TIMESTAMP + Duration.ofDays(8).toMillis();
+    followsOtherNode.set(false);
+    clock.handleUpdate(new MetadataUpdate(MetadataImage.EMPTY, laterTimeMs, true));
+    applyRetention(1);
+    assertStartOffsets(0);
+
+    followsOtherNode.set(true);
+    clock.handleUpdate(new MetadataUpdate(MetadataImage.EMPTY, laterTimeMs, true));
     applyRetention(1);
     assertStartOffsets(1);
   }
