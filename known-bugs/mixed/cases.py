@@ -158,6 +158,66 @@ def check_restore_reverts_retention_on_stock():
         return bool(is_deleted), f"records were deleted: {bool(is_deleted)}"
 
 
+def encode_transactional_batch(values, producer_id, producer_epoch):
+    batch = bytearray(encode_batch(values, producer_id, producer_epoch, sequence=0))
+    batch[22] |= 0x10
+    crc = 0xFFFFFFFF
+    for byte in batch[21:]:
+        crc = CRC_TABLE[(crc ^ byte) & 255] ^ crc >> 8
+    struct.pack_into(">I", batch, 17, crc ^ 0xFFFFFFFF)
+    return bytes(batch)
+
+
+@register_case
+def check_stock_coordinator_loads_uncommitted_abort():
+    """A stock coordinator sends the markers of an abort that the next election truncates, and the commit then succeeds (KAFKA-21349)."""
+    release, topic = get_release("4.4.0"), "__transaction_state"
+    # The timeouts keep the paused broker 3 unfenced and in the ISR.
+    properties = ["transaction.state.log.num.partitions=1", "auto.leader.rebalance.enable=false", "broker.session.timeout.ms=90000", "replica.lag.time.max.ms=90000"]
+    with Cluster(release, [TOWLINE], [release, release, release, TOWLINE], properties=properties) as cluster:
+        def move_coordinator(replicas):
+            cluster.reassign_partition(4, topic, replicas)
+            cluster.wait_for_state(4, topic, replicas=replicas, isr=[1, 2, 3])
+            cluster.elect_leader(4, topic)
+            cluster.wait_for_state(4, topic, leader=replicas[0])
+
+        def send_until_loaded(broker_id, api, version, body):
+            """Repeats the request after COORDINATOR_LOAD_IN_PROGRESS, COORDINATOR_NOT_AVAILABLE and NOT_COORDINATOR."""
+            return wait_until(lambda: (response := cluster.send_request(broker_id, api, version, body))["errorCode"] not in (14, 15, 16) and response, 30, api)
+
+        def fetch_committed():
+            return cluster.send_request(4, "Fetch", 4, {"replicaId": -1, "maxWaitMs": 0, "minBytes": 0, "maxBytes": 1 << 20, "isolationLevel": 1, "topics": [
+                {"topic": "orders", "partitions": [{"partition": 0, "fetchOffset": 0, "partitionMaxBytes": 1 << 20}]}]})["responses"][0]["partitions"][0]
+
+        cluster.create_topic(4, "orders", [[4]])
+        send_until_loaded(4, "FindCoordinator", 2, {"key": "writer", "keyType": 1})
+        move_coordinator([1, 2, 3])
+        start_request = {"transactionalId": "writer", "transactionTimeoutMs": 300000}
+        identity = send_until_loaded(1, "InitProducerId", 1, start_request)
+        producer = {"transactionalId": "writer", "producerId": identity["producerId"], "producerEpoch": identity["producerEpoch"]}
+        cluster.send_request(1, "AddPartitionsToTxn", 1, {"v3AndBelowTransactionalId": "writer", "v3AndBelowProducerId": identity["producerId"],
+                             "v3AndBelowProducerEpoch": identity["producerEpoch"], "v3AndBelowTopics": [{"name": "orders", "partitions": [0]}]})
+        records = base64.b64encode(encode_transactional_batch(["a"], identity["producerId"], identity["producerEpoch"])).decode()
+        request = {"transactionalId": "writer", "acks": -1, "timeoutMs": 5000, "topicData": [{"name": "orders", "partitionData": [{"index": 0, "records": records}]}]}
+        wait_until(lambda: cluster.send_request(4, "Produce", 9, request)["responses"][0]["partitionResponses"][0]["errorCode"] == 0, 20, "the record")
+
+        cluster.signal_nodes(signal.SIGSTOP, 3)
+        # The last Fetch of broker 3 must end before the abort is written.
+        time.sleep(2)
+        if not IS_CONTROL:
+            # A second instance starts to abort the transaction, and gives up since broker 3 does not acknowledge that.
+            poll_until(lambda: cluster.send_request(1, "InitProducerId", 1, start_request, timeout_ms=2000), 0.1)
+        move_coordinator([2, 1, 3])
+        poll_until(lambda: fetch_committed()["lastStableOffset"] > 0, 10)
+        move_coordinator([3, 1, 2])
+        cluster.wait_for_state(2, topic, leader=3)
+        cluster.signal_nodes(signal.SIGCONT, 3)
+
+        error_code = send_until_loaded(3, "EndTxn", 1, producer | {"committed": True})["errorCode"]
+        result = wait_until(lambda: (result := fetch_committed())["lastStableOffset"] > 0 and result, 20, "a marker")
+        return error_code == 0 and bool(result["abortedTransactions"]), f"the commit has error_code={error_code}, and the aborted ranges are {result['abortedTransactions']}"
+
+
 def run_case(name):
     try:
         has_bug, verdict = CASES[name]()

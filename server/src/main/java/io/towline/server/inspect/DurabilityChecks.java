@@ -43,7 +43,7 @@ final class DurabilityChecks {
     List<Integer> stockIds = listStockCoordinatorIds(image);
     if (!stockIds.isEmpty()) {
       weaknesses.add(
-          "%,d stock brokers can coordinate transactions, such as broker %d. Stock 4.3 and 4.4.0 skip the marker of a partition without a leader (KAFKA-20734); upgrade those to 4.4.1, or reassign __transaction_state to Towline brokers"
+          "%,d stock brokers can coordinate transactions, such as broker %d. Stock 4.3 and 4.4.0 skip the marker of a partition without a leader (KAFKA-20734), and all can lose a decision in two elections (KAFKA-21349); reassign __transaction_state to Towline brokers"
               .formatted(stockIds.size(), stockIds.getFirst()));
     }
     addTopics(
@@ -68,7 +68,6 @@ final class DurabilityChecks {
     return weaknesses;
   }
 
-  /** A registration does not name its release, so this includes unaffected ones. */
   private static List<Integer> listStockCoordinatorIds(MetadataImage image) {
     Topic topic = image.getTopic(TopicNames.TRANSACTION_STATE);
     return IncarnationIds.listStockBrokerIds(image).stream()

@@ -1,0 +1,55 @@
+package io.towline.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.towline.testkit.Cluster;
+import io.towline.testkit.ClusterBuilder;
+import io.towline.testkit.Distribution;
+import io.towline.testkit.Node;
+import java.nio.file.Path;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeFeaturesOptions;
+import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Open bugs. The final call of each test should succeed, and is expected to fail. */
+class KnownAdminClientBugsTest {
+  @TempDir Path directory;
+
+  // journal/bug-N-28-admin-client-without-leader.md
+  @Test
+  void describesFeaturesWithAClientThatConnectedWithoutALeader() throws Exception {
+    try (Cluster cluster =
+        new ClusterBuilder(directory).addControllers(2, Distribution.TOWLINE).start()) {
+      Node leader = cluster.findLeader();
+      Node follower = cluster.getNode(3 - leader.getId());
+      follower.pause();
+      cluster.waitUntil(
+          "the leader has resigned",
+          () -> leader.fetchHttp("/metrics").body().contains("towline_quorum_leader_id -1.0"));
+      try (Admin admin = cluster.createControllerAdmin(leader.getAddress())) {
+        assertThatThrownBy(describeFeatures(admin)::get).hasCauseInstanceOf(TimeoutException.class);
+        follower.resume();
+        cluster.waitUntilCaughtUp();
+
+        KafkaFuture<?> features = describeFeatures(admin);
+
+        assumeTrue(
+            features
+                .toCompletionStage()
+                .handle((_, error) -> error != null)
+                .toCompletableFuture()
+                .get(),
+            "A failed connection has refreshed the client's metadata");
+        assertThatThrownBy(features::get).hasCauseInstanceOf(TimeoutException.class);
+      }
+    }
+  }
+
+  private static KafkaFuture<?> describeFeatures(Admin admin) {
+    return admin.describeFeatures(new DescribeFeaturesOptions().timeoutMs(3_000)).featureMetadata();
+  }
+}
