@@ -7,6 +7,7 @@
   Copying the configs from a compared directory was rejected: the comparison is optional, and that directory can be outdated too.
 - **Test:** `RestoredMetadataTest.outdatedConfigsDeleteNoRecordsUntilRetentionResumes`, `RetentionTest.deletesNothingWhileRetentionIsPaused`,
   `TombstoneReplicationTest.compactsNothingWhileRetentionIsPaused`.
-- **Cost:** one more step in the runbook, also after a change of host names. Disks fill up until then.
+- **Cost:** one more step in the runbook, also after a change of host names. Disks fill up until then, and 3.9's `kafka-configs` changes cluster defaults
+  only through a controller or a current broker, as in [M-19](bug-M-19-towline-key-breaks-tool.md).
 - **Open:** stock and 0.2.0 brokers ignore the key. Only overwriting every topic's configs would stop them, which would destroy the values that the operator must check.
   Expected to fail: `KnownBugsTest`, case `restore-reverts-retention-on-stock`.

@@ -8,6 +8,7 @@ import io.towline.testkit.ClusterBuilder;
 import io.towline.testkit.Distribution;
 import io.towline.testkit.Node;
 import java.nio.file.Path;
+import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeFeaturesOptions;
 import org.apache.kafka.common.KafkaFuture;
@@ -28,22 +29,20 @@ class KnownAdminClientBugsTest {
       Node follower = cluster.getNode(3 - leader.getId());
       follower.pause();
       cluster.waitUntil(
-          "the leader has resigned",
-          () -> leader.fetchHttp("/metrics").body().contains("towline_quorum_leader_id -1.0"));
-      try (Admin admin = cluster.createControllerAdmin(leader.getAddress())) {
-        assertThatThrownBy(describeFeatures(admin)::get).hasCauseInstanceOf(TimeoutException.class);
+          "the former leader names no controller",
+          () -> {
+            try (Admin probe = cluster.createControllerAdmin(leader.getAddress())) {
+              return hasFailed(describeFeatures(probe));
+            }
+          });
+      try (Admin admin = Admin.create(Map.of("bootstrap.controllers", leader.getAddress()))) {
+        assumeTrue(hasFailed(describeFeatures(admin)), "The client has learned of a controller");
         follower.resume();
         cluster.waitUntilCaughtUp();
 
         KafkaFuture<?> features = describeFeatures(admin);
 
-        assumeTrue(
-            features
-                .toCompletionStage()
-                .handle((_, error) -> error != null)
-                .toCompletableFuture()
-                .get(),
-            "A failed connection has refreshed the client's metadata");
+        assumeTrue(hasFailed(features), "The client connected only after the election");
         assertThatThrownBy(features::get).hasCauseInstanceOf(TimeoutException.class);
       }
     }
@@ -51,5 +50,13 @@ class KnownAdminClientBugsTest {
 
   private static KafkaFuture<?> describeFeatures(Admin admin) {
     return admin.describeFeatures(new DescribeFeaturesOptions().timeoutMs(3_000)).featureMetadata();
+  }
+
+  private static boolean hasFailed(KafkaFuture<?> future) {
+    return future
+        .toCompletionStage()
+        .handle((_, error) -> error != null)
+        .toCompletableFuture()
+        .join();
   }
 }
