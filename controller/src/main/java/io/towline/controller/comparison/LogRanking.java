@@ -76,11 +76,10 @@ final class LogRanking {
                 && probe.getEnd().endOffset() >= latest.getHighWatermark())) {
       return latest;
     }
-    boolean hasTail =
-        durable.stream().allMatch(probe -> probe.getHighWatermark() < latest.getEnd().endOffset());
-    if (!hasTail
-        || (successors.stream().anyMatch(this::isComplete)
-            && (isUnclean || durable.size() >= MIN_COMPLETE_REPLICA_COUNT))) {
+    boolean hasSyncedCopy =
+        durable.size() >= MIN_COMPLETE_REPLICA_COUNT || durable.stream().anyMatch(this::isComplete);
+    if (successors.stream().anyMatch(this::isComplete)
+        && (isUnclean || (hasSyncedCopy && successors.size() >= MIN_COMPLETE_REPLICA_COUNT))) {
       LogProbe successor = findLatestProbe(successors);
       return successor == null ? null : replaceIfDeletionMissed(successor);
     }
@@ -130,7 +129,11 @@ final class LogRanking {
   private Verdict compareLogs(LogProbe later, LogProbe earlier) {
     long earlierEndOffset = earlier.getEnd().endOffset();
     if (later.getHighWatermark() >= earlierEndOffset) {
-      return Verdict.SUPERSEDES;
+      // An emptied log has no epoch, so it is ranked after one with the same end.
+      boolean isDeleted =
+          earlier.startOffset > later.startOffset
+              && earlier.startOffset >= later.getEnd().endOffset();
+      return isDeleted ? Verdict.LACKS_RECORDS : Verdict.SUPERSEDES;
     }
     if (earlier.getEnd().epoch() == LogProbe.NO_EPOCH && !earlier.lacksSegments) {
       return compareWithEmptiedLog(later, earlier);
@@ -140,10 +143,10 @@ final class LogRanking {
       return Verdict.UNKNOWN;
     }
     // If the logs differ from commonEndOffset on, at most one has committed records there.
-    if (commonEndOffset >= earlierEndOffset || later.getHighWatermark() > commonEndOffset) {
+    if (commonEndOffset >= earlierEndOffset || findCommittedEnd(later) > commonEndOffset) {
       return Verdict.SUPERSEDES;
     }
-    if (earlier.getHighWatermark() > commonEndOffset) {
+    if (findCommittedEnd(earlier) > commonEndOffset) {
       return Verdict.LACKS_RECORDS;
     }
     // Only a leader after the later log's last epoch can have committed the earlier one's tail.
@@ -180,22 +183,37 @@ final class LogRanking {
     if (log.getEnd().epoch() < emptied.deletedEpoch) {
       return Verdict.LACKS_RECORDS;
     }
-    if (emptied.deletedEpoch != LogProbe.NO_EPOCH) {
-      LogPosition prefixEnd =
-          log.getEnd().epoch() == emptied.deletedEpoch
-              ? log.getEnd()
-              : log.requestPrefixEnd(emptied.deletedEpoch);
-      if (prefixEnd == null) {
-        return Verdict.UNKNOWN;
-      }
-      if (prefixEnd.epoch() == emptied.deletedEpoch && prefixEnd.endOffset() >= endOffset) {
-        return Verdict.SUPERSEDES;
-      }
+    if (hasLastDeletedRecord(log, emptied)) {
+      return Verdict.SUPERSEDES;
     }
     if (isComplete(log) && (isUnclean || !isComplete(emptied))) {
       return Verdict.SUPERSEDES;
     }
     return isUnclean ? Verdict.LACKS_RECORDS : Verdict.UNKNOWN;
+  }
+
+  /**
+   * Returns whether the answers so far show that {@code log} has the last record of {@code
+   * emptied}.
+   */
+  private static boolean hasLastDeletedRecord(LogProbe log, LogProbe emptied) {
+    int epoch = emptied.deletedEpoch;
+    if (epoch == LogProbe.NO_EPOCH || log.getEnd().epoch() < epoch) {
+      return false;
+    }
+    LogPosition prefixEnd =
+        log.getEnd().epoch() == epoch ? log.getEnd() : log.requestPrefixEnd(epoch);
+    return prefixEnd != null
+        && prefixEnd.epoch() == epoch
+        && prefixEnd.endOffset() >= emptied.getEnd().endOffset();
+  }
+
+  /** Returns an offset below which {@code log} is committed, as deleted records are. */
+  private long findCommittedEnd(LogProbe log) {
+    return probes.stream()
+        .filter(other -> hasLastDeletedRecord(log, other))
+        .mapToLong(other -> other.getEnd().endOffset())
+        .reduce(log.getHighWatermark(), Math::max);
   }
 
   /**

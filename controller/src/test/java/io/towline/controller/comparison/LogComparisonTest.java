@@ -362,6 +362,44 @@ class LogComparisonTest {
   }
 
   @Test
+  void emptiedLogWinsOverAnEquallyLongCompleteOne() {
+    controller.runFor(10_000);
+    controller.brokerLogs.setLog(1, 0, 3, 7, 7, 7);
+    controller.brokerLogs.setEmptiedLog(2, 3, 7);
+    controller.brokerLogs.setEmptiedLog(3, 3, 7);
+    startTowlineBrokers(1, 2, 3);
+
+    assertThat(compareLogs()).isEqualTo(2);
+  }
+
+  @Test
+  void completeTowlineReplicaAndAStockOneKeepADeletion() {
+    controller.killBrokers(1, 3, 2);
+    startBroker(1, 3, 7, 7, 7, 7);
+    controller.brokerLogs.setLog(2, 2, 3, 7);
+    controller.brokerLogs.setLog(3, 2, 3, 7);
+    startTowlineBrokers(2);
+    controller.startBrokers(3);
+
+    assertThat(compareLogs()).isEqualTo(2);
+  }
+
+  /** Broker 3 has deleted offsets 0 to 2, of which the last had {@code deletedEpoch}. */
+  @ParameterizedTest
+  @CsvSource({"7, 3", "9, 2"})
+  void lastEpochOfAnEmptiedLogDecidesBetweenDivergedLogs(int deletedEpoch, int expectedLeaderId) {
+    registerController(IncarnationIds.generate(new SplittableRandom(1)));
+    controller.killBrokers(1, 2, 3);
+    controller.startNewEpoch();
+    controller.brokerLogs.setLog(1, 0, 1, 7, 7, 7, 7, 7);
+    controller.brokerLogs.setLog(2, 0, 1, 7, 7, 9, 9, 9, 9);
+    controller.brokerLogs.setEmptiedLog(3, 3, deletedEpoch);
+    startTowlineBrokers(1, 2, 3);
+
+    assertThat(compareLogs()).isEqualTo(expectedLeaderId);
+  }
+
+  @Test
   void restoredLogWithAHigherStartOffsetDoesNotHideACommittedTail() {
     controller = createController(MetadataVersion.V4_0_IV3);
     // Brokers 1 and 2 commit offset 3 after broker 3 has left the ISR.
