@@ -1,6 +1,6 @@
 # Tests that changed since 0.2.0
 
-An independent review compared these tests and checkers with release 0.2.0, or with their first version, up to commit 097d3841.
+An independent review compared these tests and checkers with release 0.2.0, or with their first version, up to commit 78737c51.
 "As strict" allows for a behavior
 that the named fix changed on purpose and that a test now asserts. The review read the changes, and ran only the tests that it restored.
 
@@ -59,6 +59,8 @@ that the named fix changed on purpose and that a test now asserts. The review re
 | The cases of D-35, D-36, D-37, Q-12 and R-28 | Became ordinary tests | Stricter. `StableOffsetTest` checks D-37 through ListOffsets |
 | `ForkTest`, `EarlySnapshotTest`, `VoterAddressTest`, `LostMajorityTest`, `RestoredMetadataTest`, `OrphanedConfigSwapTest`, `StatusTextTest` | Extracted methods, more cases and more assertions | As strict or stricter |
 | `AuditedStore`, `QuorumChecker`, `ImageStore`, `DiskImage`, `StockFetcher`, `StockState`, `ScriptedReplica`, `ScriptedBroker` | Pass on new state and disk tasks; the model of stock has neither | As strict |
+| The case of T-21 in `known-bugs` | Removed with its fix | As strict: the removed script passes, and `ProducerStateTest` requires that outcome |
+| `RetentionTest`, `KnownRetentionBugsTest` | State whether the broker follows another node's controller (R-15) | As strict: the histories and assertions are the same |
 
 ## Regression tests that were run without their fix
 
