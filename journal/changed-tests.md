@@ -11,6 +11,7 @@ that the named fix changed on purpose and that a test now asserts. The review re
 | `TwoReplicaRestartTest` | Expects the refusal by default (R-7); adds a hung replica and a sole voter | As strict |
 | `RebootTest` | Four rebooted voters of five wait (Q-7); the leader may refuse an addition; new histories | As strict |
 | `DelayedRequestTest` | A retriable error replaces a closed connection (T-12); an older connection cannot undo a rewind (T-19) | As strict: a pool's raising commit has its own test |
+| `TransactionalAppendTest.comparesABatchOfKafkajsWithOneThatAwaitedVerification` | Other records get an error instead of an append (T-53) | Not reviewed yet |
 | `ConvertedLogTest`, `StockFiles` | Several segments; a deleted transaction index | Stricter |
 | `SimulatedBroker`, `LogDirectoriesTest`, `NodeControl`, `TestQuorum`, `DiskLosses`, `ProxyNetwork`, `ScriptedCluster` | Moved code, reserved ports and more faults | As strict |
 | `TransactionalProducer` of the testkit | A fatal error needs a successor, a timeout or a stock broker | Stricter |

@@ -69,6 +69,8 @@ commits a seek and waits. In the second, the same bytes come from a connection t
 any reset. The broker's inputs are equal for as long as the network likes, and the protocol has no message that a client must answer. The first
 execution needs the commit applied within the client's timeout: after a refusal kafkajs drops the seek, and a repetition would arrive on a
 connection that looks the same. The second needs it dropped. A longer hold only moves the bound, and delays every live client by as much.
+A shorter one admits more delayed requests. So a client whose timeout is within the hold never gets its answer, if it closes each connection at that timeout
+(expected to fail: `KnownCoordinatorBugsTest.answersAHeldCommitWithinARequestTimeoutOfOneSecond`).
 
 Expected to fail: `KnownCoordinatorBugsTest.discardsAHeldCommitWhoseFinIsLate`. The simulator's scenario `shared-epochs` exercises
 the refusals of producers' requests and of markers, but no hold.

@@ -45,6 +45,19 @@ class KnownCoordinatorBugsTest {
         .hasMessageContaining("but was: 3L");
   }
 
+  // journal/delayed-requests.md
+  @Test
+  void answersAHeldCommitWithinARequestTimeoutOfOneSecond() {
+    assertThat(commitOffset(openConnection(() -> true), 9)).isCompleted();
+    var rewind = commitOffset(openConnection(() -> true), 3);
+    harness.advance(999);
+    boolean isAnswered = rewind.isDone();
+    harness.advance(1);
+    assertThat(rewind).isCompletedWithValue(List.of(ErrorCode.NONE));
+
+    assertThatThrownBy(() -> assertThat(isAnswered).isTrue()).isInstanceOf(AssertionError.class);
+  }
+
   // journal/bug-T-6-inherited-offsets.md
   @Test
   void dropsAnOffsetWithoutATopicIdWhoseTopicWasRecreatedBeforeTheLoad() {

@@ -21,6 +21,7 @@ import io.towline.metadata.Topic;
 import io.towline.network.Exchange;
 import io.towline.network.Futures;
 import io.towline.node.IncarnationIds;
+import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.acl.AclOperation;
 import io.towline.protocol.acl.ResourceType;
@@ -74,9 +75,26 @@ public final class CoordinatorLookup {
     this.topicCreator = topicCreator;
   }
 
-  /** Returns the topic of the group coordinators, or starts its creation and returns null. */
-  public @Nullable Topic findOrCreateOffsetsTopic() {
-    return findOrCreateTopic(/* isGroup= */ true);
+  /**
+   * Returns the topic of the group coordinators, after a brief wait for its creation if necessary.
+   * The future fails only with {@link ApiException}.
+   */
+  public CompletableFuture<Topic> findOrCreateOffsetsTopic(Exchange<?, ?> exchange) {
+    var result = new CompletableFuture<Topic>();
+    findOrCreateTopic(/* isGroup= */ true);
+    waitForTopic(
+        exchange,
+        GroupCoordinator.TOPIC,
+        MAX_CREATION_POLL_COUNT,
+        () -> {
+          Topic topic = images.get().getTopic(GroupCoordinator.TOPIC);
+          if (topic == null) {
+            result.completeExceptionally(new ApiException(ErrorCode.COORDINATOR_LOAD_IN_PROGRESS));
+          } else {
+            result.complete(topic);
+          }
+        });
+    return result;
   }
 
   private @Nullable Topic findOrCreateTopic(boolean isGroup) {
@@ -117,7 +135,11 @@ public final class CoordinatorLookup {
     } else if (!hasTopic
         && found.stream()
             .anyMatch(entry -> entry.errorCode() == ErrorCode.COORDINATOR_NOT_AVAILABLE.code())) {
-      waitForTopic(exchange, topic, MAX_CREATION_POLL_COUNT);
+      waitForTopic(
+          exchange,
+          topic,
+          MAX_CREATION_POLL_COUNT,
+          () -> sendCoordinators(exchange, findCoordinators(exchange)));
     } else if (found.stream().anyMatch(entry -> namesIsolatedLeader(topic, entry))) {
       // After any response, the Java client repeats the lookup on this connection, its idlest.
       exchange.closeConnection();
@@ -170,15 +192,14 @@ public final class CoordinatorLookup {
   }
 
   private void waitForTopic(
-      Exchange<FindCoordinatorRequest, FindCoordinatorResponse> exchange,
-      String topic,
-      int remainingCount) {
+      Exchange<?, ?> exchange, String topic, int remainingCount, Runnable continuation) {
     if (remainingCount == 0 || images.get().getTopic(topic) != null) {
-      sendCoordinators(exchange, findCoordinators(exchange));
+      continuation.run();
     } else {
       new EventLoopScheduler(exchange.eventLoop())
           .schedule(
-              () -> waitForTopic(exchange, topic, remainingCount - 1), CREATION_POLL_INTERVAL_MS);
+              () -> waitForTopic(exchange, topic, remainingCount - 1, continuation),
+              CREATION_POLL_INTERVAL_MS);
     }
   }
 

@@ -269,8 +269,11 @@ final class ProducerStates {
     if (batch.producerEpoch() > entry.getEpoch()) {
       expectedSequence = 0;
     } else {
+      // After this append, the stored batch's retry gets the next sequence and is stored again. An
+      // open transaction must fail instead.
       if (hasNewRecords
           && request.isKafkajs()
+          && transactions.findOpen(batch.producerId()) == null
           && entry.findLastBatchOffset(batch) != ReusedSequences.NO_OFFSET) {
         return null;
       }

@@ -12,7 +12,6 @@ import io.towline.coordinator.transaction.NamedPartition;
 import io.towline.coordinator.transaction.ProducerIdentity;
 import io.towline.coordinator.transaction.TransactionCoordinator;
 import io.towline.coordinator.transaction.TransactionShard;
-import io.towline.metadata.Topic;
 import io.towline.metadata.TopicNames;
 import io.towline.network.ApiRegistry;
 import io.towline.network.Caller;
@@ -226,20 +225,24 @@ record ProducerHandlers(
     if (!exchange.caller().authorize(AclOperation.READ, ResourceType.GROUP, request.groupId())) {
       return completedFuture(ErrorCode.GROUP_AUTHORIZATION_FAILED);
     }
-    Topic topic = lookup.findOrCreateOffsetsTopic();
-    if (topic == null) {
-      return completedFuture(ErrorCode.COORDINATOR_LOAD_IN_PROGRESS);
-    }
-    var partition =
-        new NamedPartition(
-            topic.name(), Coordinator.getPartitionIndex(request.groupId(), topic.partitionCount()));
     var sender = new ProducerIdentity(request.producerId(), request.producerEpoch());
+    RequestOrder.Origin origin = RequestOrigins.createOrigin(exchange, sender);
+    // kafkajs does not retry this request, so it waits for the topic's creation.
     return Responses.recover(
-        coordinator.runInOrder(
-            request.transactionalId(),
-            RequestOrigins.createOrigin(exchange, sender),
-            shard ->
-                shard.addPartitions(request.transactionalId(), sender, List.of(partition), false)),
+        lookup
+            .findOrCreateOffsetsTopic(exchange)
+            .thenCompose(topic -> {
+              var partition =
+                  new NamedPartition(
+                      topic.name(),
+                      Coordinator.getPartitionIndex(request.groupId(), topic.partitionCount()));
+              return coordinator.runInOrder(
+                  request.transactionalId(),
+                  origin,
+                  shard ->
+                      shard.addPartitions(
+                          request.transactionalId(), sender, List.of(partition), false));
+            }),
         ApiException::error);
   }
 

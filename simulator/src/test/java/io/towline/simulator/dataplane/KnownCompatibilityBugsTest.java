@@ -14,6 +14,19 @@ class KnownCompatibilityBugsTest {
 
   KnownCompatibilityBugsTest() throws IOException {}
 
+  // journal/bug-T-53-duplicate-in-committed-transaction.md
+  @Test
+  void storesARetryOfKafkajsOnceAfterAConcurrentSendHasTakenItsSequence() throws IOException {
+    first.isClientKafkajs = true;
+    cluster.writeAndCommit(Batches.createIdempotentBatch(0, 0, "unanswered"));
+    cluster.writeAndCommit(Batches.createIdempotentBatch(0, 0, "concurrent"));
+    cluster.writeAndCommit(Batches.createIdempotentBatch(0, 1, "unanswered"));
+    var values = first.readLog();
+
+    assertThatThrownBy(() -> assertThat(values).doesNotHaveDuplicates())
+        .isInstanceOf(AssertionError.class);
+  }
+
   // journal/bug-T-39-sequence-of-aborted-batch.md
   @Test
   void acceptsTheTransactionAfterAnAbortWithAnUnansweredBatch() {

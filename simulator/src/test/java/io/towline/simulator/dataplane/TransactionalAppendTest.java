@@ -99,8 +99,9 @@ class TransactionalAppendTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"other, unanswered other", "unanswered, unanswered"})
-  void comparesABatchOfKafkajsWithOneThatAwaitedVerification(String value, String expectedValues) {
+  @CsvSource({"other, OUT_OF_ORDER_SEQUENCE_NUMBER", "unanswered, NONE"})
+  void comparesABatchOfKafkajsWithOneThatAwaitedVerification(
+      String value, ErrorCode expectedError) {
     leader.isClientKafkajs = true;
     delayVerifications();
     var unanswered = leader.produce(0, -1, createBatch(1, 0, 0, "unanswered"), 7);
@@ -109,9 +110,24 @@ class TransactionalAppendTest {
     verifications.remove().accept(ErrorCode.NONE);
 
     assertThat(cluster.awaitError(unanswered)).isEqualTo(ErrorCode.NONE);
-    assertThat(cluster.awaitError(result)).isEqualTo(ErrorCode.NONE);
+    assertThat(cluster.awaitError(result)).isEqualTo(expectedError);
     transactions.commitTransaction(1, 0);
-    assertThat(String.join(" ", transactions.readCommitted(0))).isEqualTo(expectedValues);
+    assertThat(transactions.readCommitted(0)).containsExactly("unanswered");
+  }
+
+  /** If another batch took its sequence, the retry would get the next one and be stored again. */
+  @Test
+  void keepsTheSequenceOfAnUnansweredBatchOfKafkajsUntilItsTransactionEnds() {
+    leader.isClientKafkajs = true;
+    long offset = transactions.writeRecord(1, 0, 0, "unanswered");
+    assertThat(cluster.awaitError(leader.produce(0, -1, createBatch(1, 0, 0, "concurrent"), 7)))
+        .isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
+    assertThat(transactions.writeRecord(1, 0, 0, "unanswered")).isEqualTo(offset);
+
+    transactions.abortTransaction(1, 0);
+    transactions.writeRecord(1, 0, 0, "next");
+    transactions.commitTransaction(1, 0);
+    assertThat(transactions.readCommitted(0)).containsExactly("next");
   }
 
   @Test

@@ -9,6 +9,7 @@ import io.towline.protocol.message.client.MetadataRequestBuilder;
 import io.towline.protocol.message.common.ApiVersionsRequestBuilder;
 import io.towline.protocol.message.group.FindCoordinatorRequest;
 import io.towline.protocol.message.group.ListGroupsRequest;
+import io.towline.protocol.message.transaction.AddOffsetsToTxnRequest;
 import io.towline.protocol.message.transaction.ListTransactionsRequestBuilder;
 import io.towline.testkit.AdminOperations;
 import io.towline.testkit.Cluster;
@@ -200,6 +201,23 @@ class GroupReadTest {
       // On a busy machine, the creation can outlast the wait.
       assertThat(
               response.errorCode() == 0
+                  || System.nanoTime() - startNanos >= TimeUnit.SECONDS.toNanos(3))
+          .as("%s", response)
+          .isTrue();
+    }
+  }
+
+  /** kafkajs sends this request before it looks up the group's coordinator, and does not retry. */
+  @Test
+  void answersAddOffsetsToTxnOnlyAfterWaitingForTheOffsetsTopic() throws Exception {
+    try (Cluster cluster = describeCluster().start();
+        var connection = new WireConnection(cluster.getNode(101))) {
+      long startNanos = System.nanoTime();
+
+      var response = connection.send(new AddOffsetsToTxnRequest("id", 1, (short) 0, "group"), 1);
+
+      assertThat(
+              response.errorCode() == ErrorCode.NOT_COORDINATOR.code()
                   || System.nanoTime() - startNanos >= TimeUnit.SECONDS.toNanos(3))
           .as("%s", response)
           .isTrue();
