@@ -66,16 +66,18 @@ final class LogRanking {
    * record.
    */
   private @Nullable LogProbe replaceIfDeletionMissed(LogProbe latest) {
-    List<LogProbe> successors =
-        probes.stream().filter(probe -> getIsrRank(probe) > getIsrRank(latest)).toList();
     // A stock follower applies retention itself, and can lose a committed tail in a power loss.
-    List<LogProbe> durable = successors.stream().filter(probe -> probe.isDurable).toList();
-    if (durable.stream()
-        .noneMatch(probe ->
-            probe.startOffset > latest.startOffset
-                && probe.getEnd().endOffset() >= latest.getHighWatermark())) {
+    if (isComplete(latest)
+        || probes.stream()
+            .filter(probe -> probe.isDurable && getIsrRank(probe) >= getIsrRank(latest))
+            .noneMatch(probe ->
+                probe.startOffset > latest.startOffset
+                    && probe.getEnd().endOffset() >= latest.getHighWatermark())) {
       return latest;
     }
+    List<LogProbe> successors =
+        probes.stream().filter(probe -> getIsrRank(probe) > getIsrRank(latest)).toList();
+    List<LogProbe> durable = successors.stream().filter(probe -> probe.isDurable).toList();
     boolean hasSyncedCopy =
         durable.size() >= MIN_COMPLETE_REPLICA_COUNT || durable.stream().anyMatch(this::isComplete);
     if (successors.stream().anyMatch(this::isComplete)

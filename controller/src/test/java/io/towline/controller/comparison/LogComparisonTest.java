@@ -400,6 +400,28 @@ class LogComparisonTest {
   }
 
   @Test
+  void waitsIfOneLogMissedADeletionAndNoReplicaIsKnownToBeComplete() {
+    controller.killBrokers(1, 3, 2);
+    // The state after towline quorum recover.
+    controller.startNewEpoch(
+        new PartitionChangeRecordBuilder()
+            .setTopicId(controller.getTopic("a").id())
+            .setPartitionId(0)
+            .setEligibleLeaderReplicas(new int[0])
+            .setLastKnownElr(new int[0])
+            .build());
+    controller.brokerLogs.setLog(1, 0, 3, 7, 7, 7, 7);
+    controller.brokerLogs.setLog(2, 2, 3, 7);
+    controller.brokerLogs.setLog(3, 2, 3, 7);
+    startTowlineBrokers(1, 2, 3);
+    assertThat(compareLogs()).isEqualTo(-1);
+
+    controller.killBrokers(1);
+    assertThat(controller.electLeader(1, "a")).isEqualTo(ErrorCode.NONE);
+    assertThat(controller.getPartition("a").leader()).isEqualTo(2);
+  }
+
+  @Test
   void restoredLogWithAHigherStartOffsetDoesNotHideACommittedTail() {
     controller = createController(MetadataVersion.V4_0_IV3);
     // Brokers 1 and 2 commit offset 3 after broker 3 has left the ISR.
