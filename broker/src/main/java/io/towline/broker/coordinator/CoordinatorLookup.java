@@ -9,6 +9,7 @@ import io.towline.broker.partition.LocalBroker;
 import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.Replicas;
+import io.towline.broker.partition.Scheduler;
 import io.towline.config.Config;
 import io.towline.coordinator.GroupCoordinator;
 import io.towline.coordinator.GroupSettings;
@@ -79,11 +80,11 @@ public final class CoordinatorLookup {
    * Returns the topic of the group coordinators, after a brief wait for its creation if necessary.
    * The future fails only with {@link ApiException}.
    */
-  public CompletableFuture<Topic> findOrCreateOffsetsTopic(Exchange<?, ?> exchange) {
+  public CompletableFuture<Topic> findOrCreateOffsetsTopic() {
     var result = new CompletableFuture<Topic>();
     findOrCreateTopic(/* isGroup= */ true);
     waitForTopic(
-        exchange,
+        replicas.getBroker().getScheduler(),
         GroupCoordinator.TOPIC,
         MAX_CREATION_POLL_COUNT,
         () -> {
@@ -136,7 +137,7 @@ public final class CoordinatorLookup {
         && found.stream()
             .anyMatch(entry -> entry.errorCode() == ErrorCode.COORDINATOR_NOT_AVAILABLE.code())) {
       waitForTopic(
-          exchange,
+          new EventLoopScheduler(exchange.eventLoop()),
           topic,
           MAX_CREATION_POLL_COUNT,
           () -> sendCoordinators(exchange, findCoordinators(exchange)));
@@ -192,14 +193,13 @@ public final class CoordinatorLookup {
   }
 
   private void waitForTopic(
-      Exchange<?, ?> exchange, String topic, int remainingCount, Runnable continuation) {
+      Scheduler scheduler, String topic, int remainingCount, Runnable continuation) {
     if (remainingCount == 0 || images.get().getTopic(topic) != null) {
       continuation.run();
     } else {
-      new EventLoopScheduler(exchange.eventLoop())
-          .schedule(
-              () -> waitForTopic(exchange, topic, remainingCount - 1, continuation),
-              CREATION_POLL_INTERVAL_MS);
+      scheduler.schedule(
+          () -> waitForTopic(scheduler, topic, remainingCount - 1, continuation),
+          CREATION_POLL_INTERVAL_MS);
     }
   }
 

@@ -230,7 +230,7 @@ record ProducerHandlers(
     // kafkajs does not retry this request, so it waits for the topic's creation.
     return Responses.recover(
         lookup
-            .findOrCreateOffsetsTopic(exchange)
+            .findOrCreateOffsetsTopic()
             .thenCompose(topic -> {
               var partition =
                   new NamedPartition(
