@@ -4,15 +4,18 @@ import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.TransactionMarker;
 import io.towline.storage.batch.AbortedTransactions;
 import io.towline.storage.batch.Batches;
+import io.towline.storage.log.BatchCursor;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.log.SegmentRewrite;
 import io.towline.storage.log.StateSnapshot;
 import io.towline.storage.segment.FillerSegments;
 import io.towline.storage.segment.Segment;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,39 +32,75 @@ final class MissingMarkers {
     long savedOffset = log.getRecoveredState().map(StateSnapshot::endOffset).orElse(0L);
     List<Segment> segments = log.getSegments().copySegments();
     boolean isChanged = false;
-    for (Segment segment : segments.subList(0, segments.size() - 1)) {
-      if (segment.getSizeBytes() == RecordBatch.HEADER_BYTES
-          && segment.getMaxTimestamp() < 0
-          && segment.getEndOffset() > log.getStartOffset()
-          && FillerSegments.mayLackMarkers(
-              RecordBatch.wrap(log.read(segment.getEndOffset() - 1, Long.MAX_VALUE, 0, true)))) {
-        isChanged |=
-            rewriteFiller(log, segment, segment.getEndOffset() <= savedOffset ? recovered : null);
+    // A gap in which leader epochs start has several fillers.
+    var fillers = new ArrayList<Segment>();
+    var headers = new ArrayList<RecordBatch>();
+    for (Segment segment : segments) {
+      List<RecordBatch> read = segment == segments.getLast() ? List.of() : readFiller(log, segment);
+      if (!read.isEmpty()) {
+        fillers.add(segment);
+        headers.addAll(read);
+      } else if (!fillers.isEmpty()) {
+        boolean isSaved = fillers.getLast().getEndOffset() <= savedOffset;
+        isChanged |= rewriteFillers(log, List.copyOf(fillers), headers, isSaved ? recovered : null);
+        fillers.clear();
+        headers.clear();
       }
     }
     return isChanged;
   }
 
-  private static boolean rewriteFiller(
-      PartitionLog log, Segment filler, @Nullable PartitionTransactions saved) throws IOException {
+  /** Returns the batches of {@code segment} if all are fillers that may lack markers, or none. */
+  private static List<RecordBatch> readFiller(PartitionLog log, Segment segment)
+      throws IOException {
+    if (segment.getMaxTimestamp() >= 0) {
+      return List.of();
+    }
+    var headers = new ArrayList<RecordBatch>();
+    var batches = new BatchCursor(log, segment.getBaseOffset(), segment.getEndOffset());
+    for (ByteBuffer bytes = batches.next(); bytes != null; bytes = batches.next()) {
+      RecordBatch batch = RecordBatch.wrap(bytes);
+      if (batch.isControl()
+          || !FillerSegments.isFiller(batch)
+          || !FillerSegments.mayLackMarkers(batch)) {
+        return List.of();
+      }
+      headers.add(batch);
+    }
+    return headers;
+  }
+
+  /** Puts the markers at the end of the gap, where a follower that ends in it still gets them. */
+  private static boolean rewriteFillers(
+      PartitionLog log,
+      List<Segment> fillers,
+      List<RecordBatch> headers,
+      @Nullable PartitionTransactions saved)
+      throws IOException {
+    long baseOffset = fillers.getFirst().getBaseOffset();
+    long endOffset = fillers.getLast().getEndOffset();
     var markers = new ArrayList<RecordBatch>();
     for (PartitionTransactions.Open open :
-        ProducerRecovery.readTransactions(log, filler.getBaseOffset()).listOpen()) {
+        ProducerRecovery.readTransactions(log, baseOffset).listOpen()) {
       TransactionMarker marker =
-          saved == null
-              ? new TransactionMarker(false, 0)
-              : findMarker(saved, open, filler.getEndOffset());
+          saved == null ? new TransactionMarker(false, 0) : findMarker(saved, open, endOffset);
       if (marker != null) {
         markers.add(marker.buildBatch(open.producerId(), open.epoch(), Batches.NO_TIMESTAMP));
       }
     }
+    List<RecordBatch> kept =
+        FillerSegments.assignOffsets(markers, baseOffset, endOffset, log.getEpochs()::getEpochAt);
+    if (kept.isEmpty()) {
+      return false;
+    }
     Iterator<RecordBatch> batches =
-        FillerSegments.assignOffsets(
-                markers, filler.getBaseOffset(), filler.getEndOffset(), log.getEpochs()::getEpochAt)
+        Stream.concat(
+                headers.stream()
+                    .filter(header -> header.endOffset() <= kept.getFirst().baseOffset()),
+                kept.stream())
             .iterator();
-    return batches.hasNext()
-        && new SegmentRewrite(log, List.of(filler), log.getSegments().getTruncationCount())
-            .replaceSegments(() -> batches.hasNext() ? batches.next().toBuffer() : null);
+    return new SegmentRewrite(log, fillers, log.getSegments().getTruncationCount())
+        .replaceSegments(() -> batches.hasNext() ? batches.next().toBuffer() : null);
   }
 
   /** Returns null if {@code open} is known to continue at {@code endOffset}. */

@@ -3,12 +3,15 @@ package io.towline.simulator.dataplane;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.log.PartitionLog;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MissingMarkerTest {
   @ParameterizedTest
@@ -36,6 +39,48 @@ class MissingMarkerTest {
     for (int brokerId = 1; brokerId <= 2; brokerId++) {
       cluster.electLeaderOnceInSync(brokerId);
       assertThat(transactions.readCommitted(1)).containsExactly(expectedValue);
+    }
+  }
+
+  /** The state is saved after the epoch's start, and before the marker. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void writesTheMarkerAtTheEndOfAGapInWhichAnEpochStarts(boolean isConverted) throws IOException {
+    ScriptedCluster cluster = ScriptedCluster.createWithTopic(1);
+    var transactions = new ScriptedTransactions(cluster);
+    ScriptedBroker leader = cluster.getBroker(1);
+    PartitionLog log = leader.getReplica(0).getLog();
+    transactions.writeRecord(1, 0, 0, "aborted");
+    log.roll();
+    cluster.writeAndCommit("lost");
+    cluster.electLeader(1, 1, 2, 3);
+    cluster.writeAndCommit("x".repeat(200_000));
+    leader.getReplica(0).getStore().checkpoint();
+    leader.disk.openVolume(leader.paths.getFirst()).sync();
+    transactions.abortTransaction(1, 0);
+    log.roll();
+    transactions.writeRecord(1, 0, 1, "committed");
+    transactions.commitTransaction(1, 0);
+    if (isConverted) {
+      StockFiles.stopAsStock(leader);
+      for (Path path : leader.disk.list(log.getDirectory())) {
+        if (path.toString().endsWith(".snapshot")) {
+          leader.disk.delete(path);
+        }
+      }
+    } else {
+      leader.shutDown();
+    }
+    leader.disk.delete(StockFiles.getPath(log.getDirectory(), 1, ".log"));
+    StockFiles.convertDirectory(leader);
+    for (int startCount = 0; startCount < 2; startCount++) {
+      cluster.start(1);
+      cluster.electLeaderOnceInSync(1);
+      PartitionLog recovered = leader.getReplica(0).getLog();
+      assertThat(transactions.readCommitted(0)).containsExactly("committed");
+      assertThat(RecordBatch.wrap(recovered.read(3, Long.MAX_VALUE, 0, true)).isControl()).isTrue();
+      assertThat(recovered.getEpochs()).isEqualTo(log.getEpochs());
+      leader.losePower();
     }
   }
 
