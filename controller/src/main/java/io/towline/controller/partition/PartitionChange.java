@@ -199,7 +199,10 @@ final class PartitionChange {
             || !BrokerIds.containsAll(replicas, current.replicas())
             || (image.metadataVersion().bumpsLeaderEpochOnIsrShrink()
                 && !BrokerIds.containsAll(isr, current.isr()));
-    int[] unverifiedIds = isCommitBlocked ? listUnverifiedReplicas() : BrokerIds.NONE;
+    // Two in-sync copies survive another lost disk, unless an earlier loss counts as a third.
+    boolean hasTwoCopies = leader != Partition.NO_LEADER && isr.length > 1;
+    int[] unverifiedIds =
+        isCommitBlocked && !hasTwoCopies ? listUnverifiedReplicas() : BrokerIds.NONE;
     var record =
         new PartitionChangeRecord(
             index,

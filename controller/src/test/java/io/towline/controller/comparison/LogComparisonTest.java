@@ -141,6 +141,22 @@ class LogComparisonTest {
   }
 
   @Test
+  void unverifiedReplicaStopsCountingOnceTwoOthersAreInSync() {
+    controller.commitRecords(
+        new ConfigRecord(ConfigResource.TOPIC, "a", "min.insync.replicas", "3"));
+    controller.runFor(200, 1, 2, 3);
+    controller.killBrokers(3);
+    assertThat(controller.getPartition("a").elr()).containsExactly(3);
+    startBroker(3, 0);
+    controller.killBrokers(2, 1);
+    startBroker(2, 0);
+    assertThat(compareLogs()).isEqualTo(-1);
+
+    startBroker(1, 1, 7);
+    assertThat(compareLogs()).isEqualTo(1);
+  }
+
+  @Test
   void laterEpochWinsOverALongerUncommittedTail() {
     controller.killBrokers(3, 1, 2);
     startBroker(1, 1, 7, 7, 7, 7);
