@@ -1,4 +1,4 @@
-# T-48: other records with a cached batch's sequences were confirmed and dropped
+# T-48: other records with a cached batch's sequences were confirmed and dropped (partly open)
 
 - **Found by:** a check of the lead that Sarama reuses sequence 0, and an independent test of clients.
 - **Symptom:** acknowledged records were missing, also on stock 4.4.0.
@@ -12,5 +12,9 @@
 - **Fix:** unless the client is Java or librdkafka, the leader compares the records with those in the log, without timestamps. Others get OUT_OF_ORDER_SEQUENCE_NUMBER, after which both
   clients report an error and continue with a new id or epoch. If the stored batch is deleted or compacted, a later timestamp marks other records, except for Sarama.
 - **Test:** `RestartedSequenceTest.refusesOtherRecordsOfSaramaWithACachedSequence` and `.refusesOtherRecordsWithTheSequenceOfAFailedBatch`. On real processes, neither client lost a record afterwards.
-- **Cost:** one log read for each retry of a stored batch. A retry that an interceptor or an encoder has changed gets that error, although its first version is stored.
-- **Of the same kind:** kafkajs was compared only with its last batch; now with any cached one. For a cached batch, the comparison also covers the state without a checksum in [T-1](bug-T-1-reused-sequences.md).
+- **Cost:** one log read for each retry of a stored batch. A retry whose key or value an interceptor or an encoder has changed gets that error, although its first version is stored.
+- **Regression:** an independent check found that Sarama 1.46.3 with a header interceptor failed every retry. Its headers are now ignored (`.confirmsTheRetryOfSaramaWithOtherHeaders`).
+- **Open:** other records pass for the retry if the stored batch is deleted or compacted and they have no later timestamp, or if Sarama's differ only in headers. The second equals a retry. So does the first,
+  unless every replica keeps a checksum of each batch, which was not built; a refusal would fail true retries ([T-20](bug-T-20-retry-after-delete-records.md)).
+  Expected to fail: `KnownCompatibilityBugsTest.refusesOtherRecordsWithTheSequenceAndTimestampOfADeletedBatch`.
+- **Of the same kind:** an independent check found that a batch which failed validation was still confirmed without the comparison (`.confirmsNoInvalidRecordsWithTheSequenceOfAFailedBatch`). kafkajs was compared only with its last batch; now with any cached one. For a cached batch, the comparison also covers the state without a checksum in [T-1](bug-T-1-reused-sequences.md).

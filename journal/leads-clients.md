@@ -22,4 +22,5 @@
 | The decompression budget, or the scan of a converted log, refuses part of a kafkajs request | Clients 1 | Real by reading; not reproduced | The first needs over 128 MiB of decompressed records in one request or exhausted memory. The second needs a retry that is older than the producer's last batch |
 | Aborted ranges in an uncompacted topic, when a fetch starts between the last aborted record and the markers | Clients 5 | Fixed | T-5 |
 | A newer Sarama reuses sequence 0 | Review of T-44 | Real, fixed | [T-48](bug-T-48-reused-cached-sequence.md) |
+| Towline brokers of a mixed cluster gave 334 answers that violate RR5 | A check of client histories | Real; three causes in a later history | Of its 57 answers, 43 followed a copy from stock (M-30, M-33), and 4 a batch that stock had stored again ([M-40](bug-M-40-stock-stores-retry-again.md)). 10 were DUPLICATE_SEQUENCE_NUMBER after a conversion, a success without an offset: stock's snapshot has only the last batch |
 | A client restarts at sequence 0 in the same epoch | Replication | Fixed | T-1, now also while the first batch is cached |

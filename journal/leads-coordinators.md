@@ -26,6 +26,7 @@
 | A cut-off broker names another former coordinator, which also gives a partition two owners | Review of T-7 | Fixed in [T-7](bug-T-7-deposed-coordinator-heartbeat.md) | `OutdatedLookupTest` |
 | A partition keeps refusing concurrent sends of kafkajs after request timeouts | An independent test of clients | A cause is fixed in [T-49](bug-T-49-truncated-reuse.md); that run was not repeated | In one run with leader pauses and a request timeout of 700 ms, 4 of 6 producers got 1,420 to 5,730 sequence errors and lost nothing. On stock 4.4.0, all six lost records and got 46 to 75 errors |
 | A held transaction request takes effect after its refusal | An independent test of the coordinators' fixes | Harmless before its retry; a later effect is fixed in [T-50](bug-T-50-retry-overtakes-allocation.md) | A unit test |
+| Two committed transactions of stock brokers were unread | A check of client histories | Probably [T-59](bug-T-59-stock-loads-uncommitted-decision.md) | It needs neither a delayed EndTxn nor a skipped marker. That history is gone, so the match is an inference |
 | 40 groups with costly patterns are assigned slowly | A check of T-38 | Slow, but no other client waits | With 3,000 topics on a loaded machine, they got their partitions after 34 to 50 s and lost no session. A short pattern took 2.1 s meanwhile, as on the idle broker |
 
 ## Stalls under repeated restarts

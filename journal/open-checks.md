@@ -8,8 +8,3 @@ The `leads-*.md` files have the verdicts on the other suspicions, and [changed-t
 | C-2 | The "Nul character" failure, and one failure of `./build verify` on 2 cores | [No cause found](bug-C-2-nul-character.md) |
 
 `RandomFaultTest` runs no transactions with stock brokers, because of T-36.
-
-Leads of independent tests that are neither reproduced nor refuted:
-
-- With stock brokers under Towline controllers, two committed transactions of one history were unread. No delayed EndTxn or skipped marker explains them.
-- With mixed brokers, Towline brokers gave 334 answers that violate RR5 in one history, perhaps from producer state that stock had lost.

@@ -126,7 +126,7 @@ public final class LeaderRole {
 
   /** See {@link PartitionReplica#confirmRetry}. */
   @Nullable AppendResult confirmRetry(RecordBatch received, AppendRequest request) {
-    AppendResult result = getProducers().findDuplicate(received);
+    AppendResult result = getProducers().findDuplicate(received, request);
     if (result != null) {
       requireMinIsr(request);
       acknowledgeAtLogEnd(request, broker.getScheduler().getNowMs());

@@ -214,13 +214,14 @@ final class ProducerStates {
   }
 
   /** Returns the earlier outcome of {@code received}, as its client sent it, or null. */
-  @Nullable AppendResult findDuplicate(RecordBatch received) {
+  @Nullable AppendResult findDuplicate(RecordBatch received, AppendRequest request) {
     ProducerEntry entry = entries.get(received.producerId());
     return entry == null
             || entry.getEpoch() != received.producerEpoch()
             || received.baseSequence() < 0
             || received.isControl()
             || entry.hasNewRecords(received)
+            || hasNewRecords(received, request)
         ? null
         : findRetriedBatch(entry, received);
   }

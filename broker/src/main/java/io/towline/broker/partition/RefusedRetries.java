@@ -30,7 +30,7 @@ public final class RefusedRetries {
 
     Refusal(RecordBatch batch) {
       baseTimestamp = batch.baseTimestamp();
-      firstRecordDigest = RecordDigests.computeDigest(batch, 1);
+      firstRecordDigest = RecordDigests.computeDigest(batch, 1, /* includesHeaders= */ false);
     }
   }
 
@@ -38,8 +38,8 @@ public final class RefusedRetries {
   private final LinkedHashMap<Key, Refusal> refusals = new LinkedHashMap<>();
 
   /**
-   * Whether {@code batch} has the sequence of a refused one, another first record and no earlier
-   * timestamp. The first batch with that sequence is recorded as refused.
+   * Whether {@code batch} has the sequence of a refused one, another first key or value and no
+   * earlier timestamp. The first batch with that sequence is recorded as refused.
    */
   boolean supersedesRefusal(PartitionReplica replica, long storedOffset, RecordBatch batch) {
     var candidate = new Refusal(batch);

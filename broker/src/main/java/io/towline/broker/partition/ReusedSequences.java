@@ -72,11 +72,12 @@ public final class ReusedSequences {
       return !request.isSarama() && batch.baseTimestamp() > getMaxTimestamp(replica, batch);
     }
     if (!request.isKafkajs()) {
-      return !haveEqualPrefix(stored, batch);
+      // Sarama runs its interceptors again for a retry, and those usually change headers.
+      return !haveEqualPrefix(stored, batch, /* includesHeaders= */ !request.isSarama());
     }
     // A delete horizon replaces the base timestamp.
     boolean isLater = !stored.hasDeleteHorizon() && stored.baseTimestamp() <= batch.baseTimestamp();
-    if (haveEqualPrefix(stored, batch)) {
+    if (haveEqualPrefix(stored, batch, /* includesHeaders= */ true)) {
       return isLater && followsTransaction(replica, stored, batch);
     }
     if (!isLater) {
@@ -84,6 +85,17 @@ public final class ReusedSequences {
       throw createRefusal(batch, offset, "has other records and may be later");
     }
     return true;
+  }
+
+  /**
+   * Replaces {@link #hasNewRecords} for a {@code batch} that has failed validation, of which only a
+   * bounded part may be decompressed.
+   */
+  public static boolean hasOtherFingerprint(
+      PartitionReplica replica, long offset, RecordBatch batch) throws IOException {
+    RecordBatch stored = offset == UNKNOWN_OFFSET ? null : readCompleteBatch(replica, offset);
+    return stored != null
+        && !BatchFingerprints.mayMatch(BatchFingerprints.computeFingerprint(stored), batch);
   }
 
   static ApiException createUnknownBatchRefusal(RecordBatch batch) {
@@ -140,10 +152,11 @@ public final class ReusedSequences {
    * Ignores the timestamps, which kafkajs renews in a retry, and the end of the longer batch:
    * Sarama retries with more or fewer records.
    */
-  private static boolean haveEqualPrefix(RecordBatch first, RecordBatch second) {
+  private static boolean haveEqualPrefix(
+      RecordBatch first, RecordBatch second, boolean includesHeaders) {
     int recordCount = Math.min(first.recordCount(), second.recordCount());
     return Arrays.equals(
-        RecordDigests.computeDigest(first, recordCount),
-        RecordDigests.computeDigest(second, recordCount));
+        RecordDigests.computeDigest(first, recordCount, includesHeaders),
+        RecordDigests.computeDigest(second, recordCount, includesHeaders));
   }
 }

@@ -258,9 +258,11 @@ public final class ProduceHandler {
        */
       void startOnceCompared() {
         PartitionReplica replica = target;
-        RecordBatch batch = validBatch;
+        ApiException invalidity = validationFailure;
+        // An invalid batch can be confirmed as a retry too.
+        RecordBatch batch = invalidity == null ? validBatch : received;
         if (!producer.mayReuseSequences()
-            || validationFailure != null
+            || (invalidity != null && invalidity.error().isRetriable())
             || replica == null
             || batch == null) {
           start();
@@ -280,8 +282,10 @@ public final class ProduceHandler {
                 comparison =
                     new ReusedSequences.Comparison(
                         offset,
-                        ReusedSequences.hasNewRecords(
-                            replica, offset, batch, appendRequest, refusedRetries));
+                        invalidity != null
+                            ? ReusedSequences.hasOtherFingerprint(replica, offset, batch)
+                            : ReusedSequences.hasNewRecords(
+                                replica, offset, batch, appendRequest, refusedRetries));
               } catch (ApiException e) {
                 executor.execute(() -> refuse(e));
                 return;

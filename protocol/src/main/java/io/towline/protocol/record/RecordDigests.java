@@ -18,9 +18,9 @@ public final class RecordDigests {
 
   /**
    * Returns the SHA-256 of the first {@code recordCount} records of a valid {@code batch}, without
-   * their timestamps.
+   * their timestamps, and without their headers unless {@code includesHeaders}.
    */
-  public static byte[] computeDigest(RecordBatch batch, int recordCount) {
+  public static byte[] computeDigest(RecordBatch batch, int recordCount, boolean includesHeaders) {
     Compression compression = batch.compression();
     ByteBuffer records = batch.toBuffer().position(RecordBatch.HEADER_BYTES).slice();
     try (var input =
@@ -35,11 +35,13 @@ public final class RecordDigests {
         // The attributes and the timestamp delta precede the hashed fields.
         input.skipNBytes(1);
         remainingBytes -= 1 + readVarintBytes(input).remaining();
-        while (remainingBytes > 0) {
-          int sizeBytes = Math.min(remainingBytes, buffer.length);
-          input.readFully(buffer, 0, sizeBytes);
-          digest.update(buffer, 0, sizeBytes);
-          remainingBytes -= sizeBytes;
+        if (includesHeaders) {
+          hashBytes(input, remainingBytes, digest, buffer);
+        } else {
+          remainingBytes -= readVarintBytes(input).remaining();
+          remainingBytes -= hashField(input, digest, buffer);
+          remainingBytes -= hashField(input, digest, buffer);
+          input.skipNBytes(remainingBytes);
         }
       }
       return digest.digest();
@@ -47,6 +49,25 @@ public final class RecordDigests {
       throw compression.createDataError(e);
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException(e);
+    }
+  }
+
+  /** Hashes a key or a value with its length, and returns their size. */
+  private static int hashField(DataInputStream input, MessageDigest digest, byte[] buffer)
+      throws IOException {
+    ByteBuffer lengthBytes = readVarintBytes(input);
+    digest.update(lengthBytes.duplicate());
+    int length = Math.max(0, new WireReader(lengthBytes.duplicate()).readVarint());
+    hashBytes(input, length, digest, buffer);
+    return lengthBytes.remaining() + length;
+  }
+
+  private static void hashBytes(
+      DataInputStream input, int length, MessageDigest digest, byte[] buffer) throws IOException {
+    for (int remainingBytes = length; remainingBytes > 0; remainingBytes -= buffer.length) {
+      int sizeBytes = Math.min(remainingBytes, buffer.length);
+      input.readFully(buffer, 0, sizeBytes);
+      digest.update(buffer, 0, sizeBytes);
     }
   }
 

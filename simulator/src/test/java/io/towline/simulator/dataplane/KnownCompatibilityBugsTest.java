@@ -27,6 +27,38 @@ class KnownCompatibilityBugsTest {
         .isInstanceOf(AssertionError.class);
   }
 
+  // journal/bug-T-48-reused-cached-sequence.md
+  @Test
+  void refusesOtherRecordsWithTheSequenceAndTimestampOfADeletedBatch() {
+    first.mayClientReuseSequences = true;
+    cluster.writeAndCommit(Batches.createIdempotentBatch(0, 0, "first"));
+    cluster.writeAndCommit(Batches.createIdempotentBatch(0, 1, "failed"));
+    first.getReplica(0).deleteRecords(2);
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+    ErrorCode error =
+        cluster.awaitError(first.produce(-1, Batches.createIdempotentBatch(0, 1, "new")));
+    assertThat(first.getReplica(0).getLog().getEndOffset()).isEqualTo(2);
+
+    assertThatThrownBy(() -> assertThat(error).isNotEqualTo(ErrorCode.NONE))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  // journal/bug-T-51-aborted-write-joins-next-transaction.md
+  @Test
+  void refusesABatchThatKafkajsSendsAfterItsAbort() {
+    first.isClientKafkajs = true;
+    var transactions = new ScriptedTransactions(cluster);
+    transactions.abortTransaction(1, 0);
+    // The next transaction has the same epoch, and has added the partition.
+    transactions.setVerificationResult(ErrorCode.NONE);
+    cluster.awaitError(
+        first.produce(0, -1, ScriptedTransactions.createBatch(1, 0, 0, "aborted"), 7));
+    transactions.commitTransaction(1, 0);
+    var values = transactions.readCommitted(0);
+
+    assertThatThrownBy(() -> assertThat(values).isEmpty()).isInstanceOf(AssertionError.class);
+  }
+
   // journal/bug-T-39-sequence-of-aborted-batch.md
   @Test
   void acceptsTheTransactionAfterAnAbortWithAnUnansweredBatch() {

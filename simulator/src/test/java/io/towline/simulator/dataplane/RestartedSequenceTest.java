@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.broker.partition.ReplicaLog;
 import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Records;
 import io.towline.protocol.message.data.DescribeProducersResponse;
 import io.towline.protocol.message.fetch.FetchResponseBuilder;
 import io.towline.protocol.record.Compression;
@@ -14,6 +15,8 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -170,6 +173,62 @@ class RestartedSequenceTest {
   }
 
   @Test
+  void confirmsNoInvalidRecordsWithTheSequenceOfAFailedBatch() {
+    cluster.getBroker(1).mayClientReuseSequences = true;
+    cluster.writeAndCommit(createBatch(0, 0, "first"));
+    cluster.writeAndCommit(createBatch(1, 0, "failed"));
+    cluster.setTopicConfig("max.message.bytes", "1");
+    assertThat(produce(createBatch(1, 0, "new"))).isEqualTo(ErrorCode.MESSAGE_TOO_LARGE);
+    assertThat(cluster.writeAndCommit(createBatch(1, 0, "failed"))).isOne();
+  }
+
+  /** Stock does that once it has lost the producer's state. */
+  @Test
+  void confirmsTheLaterRetriesAfterAStockLeaderHasStoredOneAgain() throws IOException {
+    for (int sequence = 0; sequence < 4; sequence++) {
+      cluster.writeAndCommit(createBatch(sequence, sequence, "value" + sequence));
+    }
+    cluster.getBroker(2).responseEditor =
+        response -> {
+          Records records = response.records();
+          if (records == null || records.sizeBytes() == 0) {
+            return response;
+          }
+          RecordBatch repeated = RecordBatch.wrap(createBatch(1, 1, "value1"));
+          repeated.setBaseOffset(4);
+          ByteBuffer bytes =
+              repeated
+                  .toBuffer()
+                  .putInt(RecordBatch.LEADER_EPOCH_INDEX, cluster.getPartition().leaderEpoch());
+          return new FetchResponseBuilder.Partition(response)
+              .setRecords(new Records.Memory(bytes))
+              .build();
+        };
+    cluster.writeAndCommit("replaced");
+    cluster.getBroker(2).responseEditor = UnaryOperator.identity();
+    cluster.electLeader(2, 1, 2, 3);
+
+    assertThat(cluster.writeAndCommit(createBatch(2, 2, "value2"))).isEqualTo(2);
+    cluster.writeAndCommit(createBatch(4, 4, "value4"));
+    assertThat(cluster.getBroker(2).readLog())
+        .containsExactly("value0", "value1", "value2", "value3", "value1", "value4");
+  }
+
+  @Test
+  void confirmsTheRetryOfSaramaWithOtherHeaders() {
+    cluster.getBroker(1).mayClientReuseSequences = true;
+    cluster.writeAndCommit(createBatch(0, 0, "first"));
+    cluster.writeAndCommit(createBatch(1, 0, "old"));
+    assertThat(produce(addHeader(createBatch(1, 1, "old"))))
+        .isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
+
+    cluster.getBroker(1).isClientSarama = true;
+    assertThat(cluster.writeAndCommit(addHeader(createBatch(1, 1, "old")))).isOne();
+    assertThat(produce(addHeader(createBatch(1, 1, "new"))))
+        .isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
+  }
+
+  @Test
   void confirmsTheRetryOfADeletedBatchOfSarama() {
     cluster.getBroker(1).isClientSarama = true;
     cluster.writeAndCommit(createBatch(0, 0, "unanswered"));
@@ -267,6 +326,24 @@ class RestartedSequenceTest {
     for (int sequence = 0; sequence < BATCH_COUNT; sequence++) {
       cluster.writeAndCommit(createBatch(sequence, 0, "old"));
     }
+  }
+
+  /** Returns {@code batch}, which has one short record, with a header in that record. */
+  private static ByteBuffer addHeader(ByteBuffer batch) {
+    // As varints: one header, with a key of length 1 and a null value.
+    byte[] headers = {2, 2, 'h', 1};
+    int addedBytes = headers.length - 1;
+    ByteBuffer bytes =
+        ByteBuffer.allocate(batch.remaining() + addedBytes)
+            .put(batch.slice(0, batch.remaining() - 1))
+            .put(headers)
+            .flip();
+    bytes.put(
+        RecordBatch.HEADER_BYTES, (byte) (bytes.get(RecordBatch.HEADER_BYTES) + 2 * addedBytes));
+    bytes.putInt(RecordBatch.LENGTH_INDEX, bytes.getInt(RecordBatch.LENGTH_INDEX) + addedBytes);
+    var checksum = new CRC32C();
+    checksum.update(bytes.duplicate().position(RecordBatch.ATTRIBUTES_INDEX));
+    return bytes.putInt(RecordBatch.CHECKSUM_INDEX, (int) checksum.getValue());
   }
 
   private void deleteRecords(long offset) {

@@ -1,6 +1,7 @@
 package io.towline.systemtests.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Records;
@@ -92,7 +93,12 @@ class LateRetryTest {
         assertThat(produce(broker, sequence)).isEqualTo(ErrorCode.NONE);
       }
       broker.swap(Distribution.STOCK_4_4);
-      assertThat(produce(broker, 1)).isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
+      ErrorCode stockError = produce(broker, 1);
+      assertThat(stockError).isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
+      // Expected to fail: journal/bug-M-40-stock-stores-retry-again.md
+      assertThatThrownBy(() ->
+              assertThat(stockError).isIn(ErrorCode.NONE, ErrorCode.DUPLICATE_SEQUENCE_NUMBER))
+          .isInstanceOf(AssertionError.class);
 
       broker.swap(Distribution.TOWLINE);
       assertThat(produce(broker, 1)).isEqualTo(ErrorCode.DUPLICATE_SEQUENCE_NUMBER);
