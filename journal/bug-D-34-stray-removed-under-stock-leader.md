@@ -13,6 +13,8 @@ Marking such gaps instead would miss the logs that release 0.2.0 has copied or c
 These ordinary events must leave no stray: a transaction that is aborted during the follower's absence, an election that restarts a copy which has passed the former end, and
 retention or compaction during the comparison.
 
+A record of a transaction that is still open supersedes nothing (`keepsADiscardedLogIfOnlyAnOpenTransactionFollowsALostRecord`).
+
 **Test:** `TombstoneReplicationTest`: `keepsADiscardedLogOnlyIfAGapOfItsStockLeaderLosesARecord`, `keepsADiscardedLogIfItsLeaderHasCompactedAGapInWhichStockLostARecord` and `keepsNoStray*`.
 
 **Cost:** One more read of both logs for each buffer of keys, during which the directory's other stray copies wait. A value whose tombstone expired during the follower's

@@ -5,7 +5,7 @@
   joined the ISR, and served its own records once it led. An all-stock cluster does not.
 - **Cause:** only a segment's batches said where its epochs start. The first fix of D-36 reported the filler's end as the end of every earlier epoch, and a
   middle segment's filler extended the previous epoch.
-- **Fix:** the checkpoint has each log's epochs, as stock's `leader-epoch-checkpoint` does. Recovery writes a filler that ends with the first offset of each lost epoch.
+- **Fix:** the checkpoint has each log's epochs, as stock's `leader-epoch-checkpoint` does. The filler has an empty batch at the first offset of each lost epoch.
   Compaction, followers and stock then derive the true epochs from the batches.
 - **Test:** `LostSegmentEpochsTest`: `keepsTheEpochStartsOfALostSegment` and `removesTheUncommittedRecordsOfAFormerLeaderAtTheOffsetsOfALostSegment`.
 - **Cost:** about 6 bytes in the checkpoint for each epoch of each log. Earlier releases ignore that part.

@@ -5,4 +5,5 @@
 - **Cause:** the empty batch that marks an epoch's start in a gap has one offset. A follower's log can end with it when the leader changes to a replica that has the original batch.
 - **Fix:** such a follower copies the log again, with a stray, at most once in each leader epoch. Any other overlap is damage on the leader, and is still refused.
 - **Test:** `LostSegmentEpochsTest.copiesAgainIfItEndsWithAFillerInsideABatchOfItsNextLeader`.
+- **Of the same kind:** a stock or 0.2.0 follower still stalls if its fetch size limit ends a response at that batch just before such a leader change. Delete its copy.
 - **Refuted:** the lead named a stock leader whose start offset has decreased. Only an empty log ends at a start offset inside a batch, and that restarts at the batch.

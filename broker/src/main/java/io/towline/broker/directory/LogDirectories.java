@@ -382,7 +382,12 @@ public final class LogDirectories {
             // A move's target gets both of these only at the switch.
             .thenComparingLong(PartitionLog::getStartOffset)
             .thenComparingLong(PartitionLog::getHighWatermark);
-    boolean isFirstLatest = order.compare(first.get(), second.get()) >= 0;
+    // Both can be equal if the log is empty, but only the source has its producers.
+    boolean isFirstLatest =
+        Comparator.comparing(ReplicaLog::get, order)
+                .thenComparingLong(ReplicaLog::getProducerBytes)
+                .compare(first, second)
+            >= 0;
     ReplicaLog latest = isFirstLatest ? first : second;
     ReplicaLog other = isFirstLatest ? second : first;
     boolean isRedundant =

@@ -32,7 +32,7 @@ final class MissingMarkers {
     long savedOffset = log.getRecoveredState().map(StateSnapshot::endOffset).orElse(0L);
     List<Segment> segments = log.getSegments().copySegments();
     boolean isChanged = false;
-    // A gap in which leader epochs start has several fillers.
+    // Adjacent fillers are one gap.
     var fillers = new ArrayList<Segment>();
     var headers = new ArrayList<RecordBatch>();
     for (Segment segment : segments) {

@@ -198,6 +198,10 @@ public final class ReplicaLog {
     return true;
   }
 
+  public long getProducerBytes() {
+    return producers.getSizeBytes();
+  }
+
   ProducerStates getProducers() {
     return producers;
   }

@@ -1,10 +1,13 @@
 package io.towline.simulator.dataplane;
 
+import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.protocol.Records;
+import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.message.fetch.FetchResponseBuilder;
+import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.EpochCache;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.recovery.Checkpoint;
@@ -47,6 +50,10 @@ class LostSegmentEpochsTest {
       cluster.start(2);
       assertThat(getSecondLog().getEpochs()).isEqualTo(expected);
       assertThat(second.readLog()).endsWith("last").doesNotContain("lost");
+      // A stock follower that ends inside an original batch cannot continue from another replica.
+      List<RecordBatch> fetched =
+          RecordBatch.split(getSecondLog().read(baseOffset, Long.MAX_VALUE, 1 << 20, true));
+      assertThat(fetched.getLast().endOffset()).isGreaterThanOrEqualTo(7);
       second.losePower();
     }
   }
@@ -141,7 +148,9 @@ class LostSegmentEpochsTest {
     third.responseEditor =
         response ->
             third.getReplica(0).getLog().getEndOffset() == 0
-                ? response
+                ? new FetchResponseBuilder.Partition(response)
+                    .setRecords(getFirstBatch(response))
+                    .build()
                 : new FetchResponseBuilder.Partition(response).setRecords(Records.EMPTY).build();
     cluster.runFor(ScriptedCluster.EXCHANGE_MS);
     assertThat(third.getReplica(0).getLog().getEndOffset()).isOne();
@@ -180,6 +189,14 @@ class LostSegmentEpochsTest {
     cluster.electLeader(2, 2);
     cluster.start(1);
     cluster.runFor(2 * ScriptedCluster.MAX_LAG_MS);
+  }
+
+  private static Records getFirstBatch(FetchResponse.Partition response) {
+    return Records.concatenate(
+        RecordBatch.split(requireNonNullElse(response.records(), Records.EMPTY).toBuffer()).stream()
+            .limit(1)
+            .map(RecordBatch::toBuffer)
+            .toList());
   }
 
   private PartitionLog getSecondLog() {

@@ -61,6 +61,27 @@ class ReplicaMovesTest {
   }
 
   @Test
+  void keepsTheProducersOfAnEmptiedLogAfterACrashBeforeTheSwitch() throws IOException {
+    broker.startMove(1);
+    cluster.runFor(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
+    cluster.writeAndCommit(Batches.createIdempotentBatch(0, 0, "c"));
+    broker.getReplica(0).deleteRecords(3);
+    cluster.runFor(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
+    broker.isDiskStalled = true;
+    broker.startMove(0);
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+    getStore(0).commit();
+    assertThat(broker.getReplica(0).getStore()).isSameAs(getStore(1));
+    broker.losePower();
+    broker.isDiskStalled = false;
+    cluster.start(1);
+    cluster.electLeader(1, 1, 2, 3);
+    cluster.runFor(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
+    var _ = cluster.awaitError(broker.produce(-1, Batches.createIdempotentBatch(0, 0, "c")));
+    assertThat(broker.readLog()).isEmpty();
+  }
+
+  @Test
   void copiesALogThatStartsInsideABatchAtItsHighWatermark() throws IOException {
     broker.getReplica(0).deleteRecords(1);
     cluster.runFor(ScriptedCluster.EXCHANGE_MS);

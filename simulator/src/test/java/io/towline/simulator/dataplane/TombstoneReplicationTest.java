@@ -471,6 +471,33 @@ class TombstoneReplicationTest {
   }
 
   @Test
+  void keepsADiscardedLogIfOnlyAnOpenTransactionFollowsALostRecord() throws IOException {
+    writeBatch("kept=1");
+    writeBatch("k=lost");
+    new ScriptedTransactions(cluster).writeRecord(1, 0, 0, "k2");
+    disconnectThird();
+    writeBatch("unreplicated=1");
+    writeBatch("later=1");
+    third.responseEditor =
+        response ->
+            new FetchResponseBuilder.Partition(response)
+                .setRecords(
+                    Records.concatenate(
+                        RecordBatch.split(
+                                requireNonNullElse(response.records(), Records.EMPTY).toBuffer())
+                            .stream()
+                            .filter(batch -> batch.baseOffset() % 2 == 0)
+                            .map(RecordBatch::toBuffer)
+                            .toList()))
+                .build();
+    third.isIsolated = false;
+    waitUntilInSync();
+
+    assertThat(third.readLog()).doesNotContain("lost");
+    assertThat(listStrays()).hasSize(1);
+  }
+
+  @Test
   void keepsNoStrayIfAnElectionRestartsACopyThatHasPassedTheDiscardedLog() throws IOException {
     writeBatch("key=1");
     disconnectThird();

@@ -224,6 +224,26 @@ class StockConversionTest {
     }
   }
 
+  // Expected to fail: journal/bug-D-45-stale-epochs-after-retention.md
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsTheStartOffsetOfARetentionPassDuringStocksShutdown(boolean hasStockRestarted)
+      throws IOException {
+    createDirectory(4);
+    writeText(PARTITION.resolve("leader-epoch-checkpoint"), "0\n1\n3 0\n");
+    if (!hasStockRestarted) {
+      writeSegment(0, ".log.deleted", 0, 1);
+    }
+    writeSegment(2, ".log", 2, 3);
+    writeText(CLEAN_SHUTDOWN, "{\"version\":0,\"brokerEpoch\":9}");
+    try (LogStore store = openStore()) {
+      long startOffset = store.getLogs().getFirst().getStartOffset();
+
+      assertThatThrownBy(() -> assertThat(startOffset).isEqualTo(2))
+          .isInstanceOf(AssertionError.class);
+    }
+  }
+
   @Test
   void detectsAMissingCompactedSegmentByItsIndex() throws IOException {
     writeCleanLog();

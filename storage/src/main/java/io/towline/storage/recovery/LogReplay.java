@@ -61,9 +61,6 @@ final class LogReplay {
   private int deletedEpoch = EpochCache.NO_EPOCH;
   private final List<WalRegion> batches = new ArrayList<>();
 
-  /** Whether every segment below {@code keptEndOffset} is missing, but not every later one. */
-  private boolean lacksSyncedSegments;
-
   /** Why the log lacks durable records. */
   @Nullable String damage;
 
@@ -192,20 +189,12 @@ final class LogReplay {
   private LogLoader loadSegments(MissingSegments missingSegments) throws IOException {
     var loader = new LogLoader(missingSegments.disk(), missingSegments.directory(), true, 0);
     // Beyond the recovery point, a power loss can leave a gap between unsynced segments.
-    loader.setGapFiller((previous, endOffset) -> {
-      boolean isLost =
-          flushed == null
-              || isUnchangedSinceClose()
-              || (endOffset > startOffset && endOffset < keptEndOffset);
-      if (!isLost && !(lacksSyncedSegments && previous.getEndOffset() < keptEndOffset)) {
-        return null;
-      }
-      return missingSegments.fillToNextEpoch(
-          previous,
-          isLost ? endOffset : keptEndOffset,
-          loader.getEpochs().getLastEpoch(),
-          savedEpochs);
-    });
+    loader.setGapFiller((previous, endOffset) ->
+        flushed == null
+                || isUnchangedSinceClose()
+                || (endOffset > startOffset && endOffset < keptEndOffset)
+            ? missingSegments.fillGap(previous, endOffset, loader.getEpochs(), savedEpochs)
+            : null);
     if (missingSegments.disk().isDirectory(missingSegments.directory())) {
       loader.load(startOffset);
     }
@@ -224,20 +213,14 @@ final class LogReplay {
         && (baseOffset < keptEndOffset || !isCopy);
   }
 
-  /** Fills one offset with its saved epoch, after which the rest is a gap between two segments. */
+  /** The write-ahead log has what follows {@code keptEndOffset}. */
   private void fillStart(MissingSegments missingSegments, LogLoader loader) throws IOException {
     Segment first = loader.getSegments().getFirst();
-    List<EpochCache.Entry> saved = savedEpochs.truncateFromStart(startOffset).entries();
+    long endOffset = Math.min(first.getBaseOffset(), keptEndOffset);
     List<EpochCache.Entry> loaded = loader.getEpochs().entries();
-    lacksSyncedSegments = first.getBaseOffset() >= keptEndOffset;
-    int nextEpoch = lacksSyncedSegments || loaded.isEmpty() ? keptEpoch : loaded.getFirst().epoch();
-    if (saved.isEmpty()) {
-      missingSegments.fillStart(
-          startOffset, Math.min(first.getBaseOffset(), keptEndOffset), first, nextEpoch);
-    } else {
-      missingSegments.fillStart(
-          startOffset, startOffset + 1, first, Math.min(saved.getFirst().epoch(), nextEpoch));
-    }
+    int maxEpoch =
+        endOffset == keptEndOffset || loaded.isEmpty() ? keptEpoch : loaded.getFirst().epoch();
+    missingSegments.fillStart(startOffset, endOffset, first, maxEpoch, savedEpochs);
   }
 
   /** Completes the log that {@link #recover} returned, once the volume is synced. */

@@ -33,25 +33,22 @@ public record MissingSegments(Disk disk, Path directory) {
   }
 
   /**
-   * Fills a gap with unknown markers, but only up to the first offset of the next of {@code
-   * savedEpochs}. Every replica derives the epochs from the batches, and a wrong start would make a
-   * follower truncate committed records or keep diverged ones.
+   * Closes a gap whose markers are unknown.
    *
-   * @param lastEpoch the epoch at the end of {@code previous}
+   * @param loadedEpochs those up to the end of {@code previous}
+   * @param savedEpochs those of the checkpoint
    */
-  Segment fillToNextEpoch(Segment previous, long endOffset, int lastEpoch, EpochCache savedEpochs)
+  Segment fillGap(Segment previous, long endOffset, EpochCache loadedEpochs, EpochCache savedEpochs)
       throws IOException {
-    long fillerEndOffset =
-        savedEpochs.entries().stream()
-            .filter(entry ->
-                entry.epoch() > lastEpoch && entry.startOffset() >= previous.getEndOffset())
-            .mapToLong(entry -> entry.startOffset() + 1)
-            .reduce(endOffset, Math::min);
-    return fillGap(
-        previous,
-        fillerEndOffset,
-        /* markers= */ null,
-        offset -> Math.max(lastEpoch, savedEpochs.getEpochAt(offset)));
+    long baseOffset = previous.getEndOffset();
+    EpochCache epochs = loadedEpochs;
+    for (EpochCache.Entry entry : savedEpochs.truncateFromEnd(endOffset).entries()) {
+      if (entry.epoch() > epochs.getLastEpoch()) {
+        epochs = epochs.assign(entry.epoch(), Math.max(baseOffset, entry.startOffset()));
+      }
+    }
+    recordLoss(baseOffset, endOffset);
+    return FillerSegments.writeEpochFiller(disk, baseOffset, endOffset, previous, epochs);
   }
 
   /**
@@ -59,13 +56,24 @@ public record MissingSegments(Disk disk, Path directory) {
    * and delete what may be the only copy of its records.
    */
   public void fillStart(long startOffset, Segment first, int epoch) throws IOException {
-    fillStart(startOffset, first.getBaseOffset(), first, epoch);
+    fillStart(startOffset, first.getBaseOffset(), first, epoch, EpochCache.EMPTY);
   }
 
-  /** Fills only the offsets before {@code endOffset}. */
-  void fillStart(long startOffset, long endOffset, Segment first, int epoch) throws IOException {
+  /**
+   * Fills the offsets before {@code endOffset}, with {@code maxEpoch} if none was saved for them.
+   */
+  void fillStart(
+      long startOffset, long endOffset, Segment first, int maxEpoch, EpochCache savedEpochs)
+      throws IOException {
+    List<EpochCache.Entry> entries =
+        savedEpochs.truncateFromStart(startOffset).truncateFromEnd(endOffset).entries().stream()
+            .filter(entry -> entry.epoch() <= maxEpoch)
+            .toList();
+    var epochs =
+        new EpochCache(
+            entries.isEmpty() ? List.of(new EpochCache.Entry(maxEpoch, endOffset - 1)) : entries);
     recordLoss(startOffset, endOffset);
-    FillerSegments.writeFirstFiller(disk, startOffset, endOffset, first, epoch);
+    FillerSegments.writeEpochFiller(disk, startOffset, endOffset, first, epochs);
   }
 
   private void recordLoss(long startOffset, long endOffset) throws IOException {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.towline.protocol.WireWriter;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.TransactionMarker;
+import io.towline.storage.EpochCache;
 import io.towline.storage.batch.EmptyBatches;
 import io.towline.storage.disk.Disk;
 import java.io.IOException;
@@ -108,11 +109,26 @@ public final class FillerSegments {
     return writeSegment(disk, previous.getEndOffset(), previous, writer.toBuffer());
   }
 
-  /** Atomically writes a segment before {@code first}, whose last offset has {@code epoch}. */
-  public static void writeFirstFiller(
-      Disk disk, long startOffset, long endOffset, Segment first, int epoch) throws IOException {
-    ByteBuffer batch = createBatch(endOffset - 1, epoch, NO_MARKERS_FLAG);
-    writeSegment(disk, startOffset, first, batch);
+  /**
+   * Atomically writes a segment with an empty batch at the start of each of {@code epochs}, and one
+   * at the last offset. Every replica derives the epochs from the batches, and a wrong start would
+   * make a follower truncate committed records or keep diverged ones.
+   *
+   * @param neighbor the segment before the gap, or after it if the gap starts the log
+   * @param epochs without a start at or above {@code endOffset}
+   */
+  public static Segment writeEpochFiller(
+      Disk disk, long baseOffset, long endOffset, Segment neighbor, EpochCache epochs)
+      throws IOException {
+    var writer = new WireWriter();
+    for (EpochCache.Entry entry : epochs.entries()) {
+      if (entry.startOffset() >= baseOffset && entry.startOffset() < endOffset - 1) {
+        writer.writeRaw(EmptyBatches.create(entry.startOffset(), entry.epoch()));
+      }
+    }
+    int flag = baseOffset < neighbor.getBaseOffset() ? NO_MARKERS_FLAG : UNKNOWN_MARKERS_FLAG;
+    writer.writeRaw(createBatch(endOffset - 1, Math.max(0, epochs.getLastEpoch()), flag));
+    return writeSegment(disk, baseOffset, neighbor, writer.toBuffer());
   }
 
   private static Segment writeSegment(

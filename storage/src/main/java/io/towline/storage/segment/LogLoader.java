@@ -34,8 +34,8 @@ public final class LogLoader {
   /** Closes a gap between two segments of a log that stock wrote. */
   public interface GapFiller {
     /**
-     * Writes a segment from the end of {@code previous} to at most {@code endOffset}, or returns
-     * null if the gap is damage.
+     * Writes a segment from the end of {@code previous} to {@code endOffset}, or returns null if
+     * the gap is damage.
      */
     @Nullable Segment fillGap(Segment previous, long endOffset) throws IOException;
   }
@@ -148,15 +148,15 @@ public final class LogLoader {
   }
 
   private void fillGapBefore(Segment segment) throws IOException {
-    while (!segments.isEmpty() && damage == null) {
-      Segment previous = segments.getLast();
-      Segment filler =
-          previous.endOffset < segment.baseOffset && previous.sizeBytes == previous.fileBytes
-              ? gapFiller.fillGap(previous, segment.baseOffset)
-              : null;
-      if (filler == null) {
-        return;
-      }
+    if (segments.isEmpty() || damage != null) {
+      return;
+    }
+    Segment previous = segments.getLast();
+    Segment filler =
+        previous.endOffset < segment.baseOffset && previous.sizeBytes == previous.fileBytes
+            ? gapFiller.fillGap(previous, segment.baseOffset)
+            : null;
+    if (filler != null) {
       if (previous.sizeBytes == 0) {
         // The filler has replaced this segment's file.
         segments.removeLast();

@@ -46,15 +46,19 @@ public final class StrayComparison {
   private final StrayCopy stray;
   private final long strayEndOffset;
   private final AbortedTransactions strayAborts;
-  private final Map<Long, Long> openOffsets;
   private final PartitionLog log;
   private final long startOffset;
   private final long truncationCount;
 
-  /** Those of {@code openOffsets} whose transactions were aborted after the stray's end. */
+  /**
+   * The first offsets of the stray's transactions that have no marker in the log, by producer id.
+   */
+  private final Map<Long, Long> openOffsets;
+
+  /** The same for those that were aborted after the stray's end. */
   private final Map<Long, Long> abortedOffsets = new HashMap<>();
 
-  /** By the key's bytes, or by the offset of a record without a key. */
+  /** By the key's bytes, or by the offset of a record without a key or an outcome. */
   private final Map<Object, LastRecord> lastRecords = new HashMap<>();
 
   private long keyBytes;
@@ -75,7 +79,7 @@ public final class StrayComparison {
     this.stray = stray;
     this.strayEndOffset = strayEndOffset;
     this.strayAborts = strayAborts;
-    this.openOffsets = openOffsets;
+    this.openOffsets = new HashMap<>(openOffsets);
     this.log = log;
     synchronized (log) {
       startOffset = log.getStartOffset();
@@ -112,15 +116,14 @@ public final class StrayComparison {
   }
 
   private void findLaterAborts(BooleanSupplier isStopping) throws IOException {
-    var undecided = new HashMap<>(openOffsets);
     var batches = new BatchCursor(log, strayEndOffset, log.getEndOffset());
-    while (!undecided.isEmpty() && !isStopping.getAsBoolean()) {
+    while (!openOffsets.isEmpty() && !isStopping.getAsBoolean()) {
       ByteBuffer bytes = batches.next();
       if (bytes == null) {
         return;
       }
       RecordBatch batch = RecordBatch.wrap(bytes);
-      Long firstOffset = batch.isControl() ? undecided.remove(batch.producerId()) : null;
+      Long firstOffset = batch.isControl() ? openOffsets.remove(batch.producerId()) : null;
       TransactionMarker marker = TransactionMarker.parse(batch);
       if (firstOffset != null && marker != null && !marker.isCommit()) {
         abortedOffsets.put(batch.producerId(), firstOffset);
@@ -129,8 +132,11 @@ public final class StrayComparison {
   }
 
   private boolean isAbortedInStray(RecordBatch batch) {
-    return strayAborts.contains(batch)
-        || batch.baseOffset() >= abortedOffsets.getOrDefault(batch.producerId(), Long.MAX_VALUE);
+    return strayAborts.contains(batch) || isInTransaction(batch, abortedOffsets);
+  }
+
+  private static boolean isInTransaction(RecordBatch batch, Map<Long, Long> firstOffsets) {
+    return batch.baseOffset() >= firstOffsets.getOrDefault(batch.producerId(), Long.MAX_VALUE);
   }
 
   /** Returns whether all keys of the shard were read within {@code bufferBytes}. */
@@ -165,7 +171,7 @@ public final class StrayComparison {
 
   private void addStrayBatch(RecordBatch batch, int shardIndex, int shardCount) {
     for (RecordCursor record = batch.openCursor(); record.next(); ) {
-      Object key = getKey(record);
+      Object key = getKey(batch, record);
       if (record.offset() < startOffset
           || Math.floorMod(key.hashCode(), shardCount) != shardIndex) {
         continue;
@@ -225,7 +231,7 @@ public final class StrayComparison {
     for (RecordCursor record = batch.openCursor(); record.next(); ) {
       long offset = record.offset();
       lastRecords.computeIfPresent(
-          getKey(record),
+          getKey(batch, record),
           (_, last) ->
               isCommitted || offset == last.offset
                   ? new LastRecord(last.offset, offset < last.offset)
@@ -233,8 +239,9 @@ public final class StrayComparison {
     }
   }
 
-  private static Object getKey(RecordCursor record) {
+  /** A record of an open transaction supersedes nothing. */
+  private Object getKey(RecordBatch batch, RecordCursor record) {
     ByteBuffer key = record.key();
-    return key == null ? Long.valueOf(record.offset()) : key;
+    return key == null || isInTransaction(batch, openOffsets) ? Long.valueOf(record.offset()) : key;
   }
 }
