@@ -164,6 +164,21 @@ class LostSegmentEpochsTest {
     assertThat(third.readLog()).containsExactly("a", "b", "c");
   }
 
+  // Expected to fail: journal/bug-D-42-follower-ends-inside-batch.md
+  @Test
+  void endsTheSmallestReadOfAFillerAtTheEndOfAnOriginalBatch() throws IOException {
+    cluster.writeAndCommit(Batches.createBatch("a", "b"));
+    getSecondLog().roll();
+    cluster.writeAndCommit("c");
+    second.shutDown();
+    cluster.electLeader(-1, 2);
+    second.disk.delete(StockFiles.getPath(directory, 0, ".log"));
+    cluster.start(2);
+    long endOffset = RecordBatch.wrap(getSecondLog().read(0, Long.MAX_VALUE, 1, true)).endOffset();
+
+    assertThatThrownBy(() -> assertThat(endOffset).isEqualTo(2)).isInstanceOf(AssertionError.class);
+  }
+
   /** Broker 1 has another record at offset 1 than the segment at {@code baseOffset} had. */
   private void loseSegmentOfDivergedOffset(long baseOffset) throws IOException {
     cluster.writeAndCommit("committed");
