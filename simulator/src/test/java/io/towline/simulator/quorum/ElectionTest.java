@@ -421,6 +421,12 @@ class ElectionTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {200, 800, 1000})
+  void commitsAfterTheLeaderStopsAlthoughEveryDiskIsSlow(int syncMs) {
+    assertThat(KnownSlowDiskBugsTest.listStalledSeeds(syncMs)).isEmpty();
+  }
+
   @Test
   void fiveVotersWithSlowDisksNeedFewElections() {
     for (int seed = 0; seed < 10; seed++) {

@@ -15,14 +15,13 @@ class KnownSlowDiskBugsTest {
 
   // journal/bug-Q-42-slow-disks-after-handover.md
   @Test
-  void commitsAfterAHandoverWithSyncsOf800Ms() {
-    assertThat(listStalledSeeds(200)).isEmpty();
-    List<Integer> stalledSeeds = listStalledSeeds(800);
+  void commitsAfterAHandoverWithSyncsOf2Seconds() {
+    List<Integer> stalledSeeds = listStalledSeeds(2000);
 
     assertThatThrownBy(() -> assertThat(stalledSeeds).isEmpty()).isInstanceOf(AssertionError.class);
   }
 
-  private static List<Integer> listStalledSeeds(int syncMs) {
+  static List<Integer> listStalledSeeds(int syncMs) {
     return IntStream.range(0, SEED_COUNT)
         .filter(seed -> !commitsAfterHandover(seed, syncMs))
         .boxed()

@@ -78,7 +78,7 @@ public final class Campaign {
 
   /**
    * Returns whether a slow write of this node's vote is pending. Afterwards the election gets a new
-   * timeout, and as long again for the write of the other side.
+   * timeout, which is extended for the other side: it may write the epoch and then its vote.
    */
   private boolean pollVoteWrite() {
     long nowMs = context.clock().getNowMs();
@@ -89,10 +89,7 @@ public final class Campaign {
       return nowMs - voteWriteStartMs >= SLOW_WRITE_MS;
     }
     if (hasVoted && voteWriteStartMs >= 0 && nowMs - voteWriteStartMs >= SLOW_WRITE_MS) {
-      replica
-          .getTimer()
-          .startExtendedElectionTimeout(
-              Math.min(nowMs - voteWriteStartMs, context.config().timeouts().requestMs()));
+      replica.getTimer().startExtendedElectionTimeout(replica.getTimer().getSlowWriteDelayMs());
     }
     voteWriteStartMs = -1;
     return false;
