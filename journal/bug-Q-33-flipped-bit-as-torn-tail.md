@@ -10,5 +10,14 @@
   as written, and up to three blank bytes must be able to explain the checksum (`LogTest.reportsAFlippedBitInABatchThatEndsWithZerosInASector`).
   Four or more zeros at the end of a file can explain any checksum.
 - **Same kind:** Partition logs go by their recovery point, and the write-ahead log by later frames, so neither uses this rule.
-  A whole sector that damage has zeroed remains: a power loss can leave the same bytes, because the sectors of one write reach the disk in any
-  order. Only a witness or another voter tells them apart (`KnownLogBugsTest`).
+
+## A zeroed sector (partly open)
+
+A power loss can leave the same bytes, because the sectors of one write reach the disk in any order. So a rebooted sole voter dropped every later batch.
+
+- **Fix:** A sole voter stores its commit point every minute in `towline-sole-voter-commit`, and refuses to start with a shorter log.
+- **Test:** `DamagedDiskTest.soleVoterDetectsAZeroedSectorAfterAReboot`.
+- **Cost:** One small file write a minute.
+- **What remains:** A sector of the last minute before the stop. Covering it takes a second sync in every commit, which a witness on another device already offers. Whatever is
+  written in the same sync can reach the disk without the sector.
+- **Expected to fail:** `KnownQuorumBugsTest.soleVoterDetectsAZeroedSectorOfItsLastMinuteAfterAReboot`, and `KnownLogBugsTest` for the log alone.

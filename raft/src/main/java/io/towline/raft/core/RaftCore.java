@@ -142,7 +142,9 @@ public final class RaftCore extends AbstractReplica {
     context.committedVoters().poll();
     discovery.poll();
     membershipClient.poll();
-    maintenance.poll();
+    if (maintenance.poll() && context.isVoter() && context.getVoterSet().size() == 1) {
+      context.log().storeSoleVoterCommit();
+    }
     QuorumView view = replica.getView();
     // The view goes first, so that a listener that acts on a commit finds it there.
     if (!view.equals(publishedView)) {

@@ -83,6 +83,7 @@ final class DirectoryLoader {
     var lastEpochFile = new LastEpochFile(disk, partitionDirectory);
     cutDamage(log, lastEpochFile.findDamage(log));
     alignLog(log, snapshotId);
+    checkSoleVoterCommit(describeLog(log, List.of(), snapshotId).end());
 
     List<ByteBuffer> snapshotControlBatches =
         entries.isEmpty()
@@ -236,6 +237,15 @@ final class DirectoryLoader {
     }
   }
 
+  /** After a reboot, nothing else tells a sole voter's zeroed sector from a torn write. */
+  private void checkSoleVoterCommit(LogPosition logEnd) throws IOException {
+    LogPosition committed =
+        LogMarkFiles.readPosition(disk, partitionDirectory, LogMark.SOLE_VOTER_COMMIT);
+    if (committed != null && logEnd.compareTo(committed) < 0) {
+      damage.add("the log ends at %s, but had committed up to %s".formatted(logEnd, committed));
+    }
+  }
+
   /** Logs the damage, and refuses to go on if this node has the only copy. */
   private void reportDamage(Stream<ByteBuffer> controlBatches) {
     VoterSet voters =
@@ -259,6 +269,7 @@ final class DirectoryLoader {
   private void repairFiles(Log log, SnapshotStore snapshots) throws IOException {
     if (!damage.isEmpty()) {
       DamagedSegments.copySegments(disk, partitionDirectory, log.getEndOffset());
+      disk.delete(LogMarkFiles.getPath(partitionDirectory, LogMark.SOLE_VOTER_COMMIT));
     }
     for (LogPosition id : damagedSnapshotIds) {
       Path path = MetadataPaths.getSnapshotPath(partitionDirectory, id);

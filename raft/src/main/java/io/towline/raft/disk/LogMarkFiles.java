@@ -9,6 +9,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,18 +27,23 @@ final class LogMarkFiles {
   /** Returns the stored end offset if {@code log} has or had that position, and otherwise 0. */
   static long readOffset(Disk disk, Path partitionDirectory, LogMark mark, Log log)
       throws IOException {
+    LogPosition position = readPosition(disk, partitionDirectory, mark);
+    return position != null && isInHistory(log, position) ? position.endOffset() : 0;
+  }
+
+  /** Returns the stored position, or null if its file is missing or invalid. */
+  static @Nullable LogPosition readPosition(Disk disk, Path partitionDirectory, LogMark mark)
+      throws IOException {
     Path path = getPath(partitionDirectory, mark);
     if (!disk.exists(path)) {
-      return 0;
+      return null;
     }
     Matcher matcher = CONTENT.matcher(new String(disk.readAll(path), StandardCharsets.US_ASCII));
     if (!matcher.matches()) {
       LOG.warn("Ignoring {}: expected an offset and an epoch", path);
-      return 0;
+      return null;
     }
-    var position =
-        new LogPosition(Long.parseLong(matcher.group(1)), Integer.parseInt(matcher.group(2)));
-    return isInHistory(log, position) ? position.endOffset() : 0;
+    return new LogPosition(Long.parseLong(matcher.group(1)), Integer.parseInt(matcher.group(2)));
   }
 
   /** Returns whether {@code log} has or had {@code position}. */
@@ -58,6 +64,7 @@ final class LogMarkFiles {
           case COMMIT_POINT -> "towline-commit-point";
           case OWN_ADDITION -> "towline-own-addition";
           case FORK -> "towline-fork";
+          case SOLE_VOTER_COMMIT -> "towline-sole-voter-commit";
         });
   }
 }

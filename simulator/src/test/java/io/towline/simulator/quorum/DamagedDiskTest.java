@@ -1,6 +1,7 @@
 package io.towline.simulator.quorum;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.record.RecordBatch;
@@ -87,6 +88,32 @@ class DamagedDiskTest {
     quorum.commitRecord();
     quorum.writeSnapshot(leader);
     quorum.waitForConvergence();
+  }
+
+  @Test
+  void soleVoterDetectsAZeroedSectorAfterAReboot() {
+    QuorumNode voter = zeroSectorOfSoleVoter(61_000);
+
+    assertThatThrownBy(voter::start)
+        .hasMessageContainingAll("is damaged and was left unchanged", "had committed up to");
+  }
+
+  /** Zeroes a sector of a sole voter's records once they are {@code ageMs} old, and reboots it. */
+  static QuorumNode zeroSectorOfSoleVoter(int ageMs) {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(1), 0, true);
+    QuorumNode voter = quorum.getLeader();
+    IntStream.range(0, 30).forEach(_ -> quorum.commitRecord());
+    quorum.runFor(ageMs);
+    voter.losePower();
+    voter.changeDisk(
+        "zero a sector",
+        disk -> {
+          try (DiskFile file = disk.openForWrite(findLastFile(disk, ".log"))) {
+            file.write(ByteBuffer.allocate(512), 512);
+            file.sync();
+          }
+        });
+    return voter;
   }
 
   @Test

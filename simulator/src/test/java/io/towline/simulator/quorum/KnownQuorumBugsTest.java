@@ -58,6 +58,14 @@ class KnownQuorumBugsTest {
         .isInstanceOf(AssertionError.class);
   }
 
+  // journal/bug-Q-33-flipped-bit-as-torn-tail.md
+  @Test
+  void soleVoterDetectsAZeroedSectorOfItsLastMinuteAfterAReboot() {
+    QuorumNode voter = DamagedDiskTest.zeroSectorOfSoleVoter(1_000);
+
+    assertThatThrownBy(() -> assertThatThrownBy(voter::start)).isInstanceOf(AssertionError.class);
+  }
+
   // journal/bug-Q-38-four-voters-beside-rebooted-one.md
   @Test
   void twoRestartedVotersOfFourElectBesideARebootedOne() {

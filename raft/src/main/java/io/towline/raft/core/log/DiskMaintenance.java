@@ -21,10 +21,13 @@ public final class DiskMaintenance {
     nextRetentionMs = 0;
   }
 
-  public void poll() {
-    if (clock.hasExpired(nextRetentionMs)) {
+  /** Returns whether the task was due. */
+  public boolean poll() {
+    boolean isDue = clock.hasExpired(nextRetentionMs);
+    if (isDue) {
       nextRetentionMs = clock.getNowMs() + RETENTION_INTERVAL_MS;
       disk.submit(new DiskTask.ApplyRetention(clock.getWallClockMs()));
     }
+    return isDue;
   }
 }

@@ -150,6 +150,14 @@ public final class ReplicaLog {
     }
   }
 
+  /** Stores the high watermark as {@link LogMark#SOLE_VOTER_COMMIT}, if it is known. */
+  public void storeSoleVoterCommit() {
+    if (highWatermark > view.startOffset()) {
+      disk.submit(
+          new DiskTask.WriteMark(LogMark.SOLE_VOTER_COMMIT, view.getPositionAt(highWatermark)));
+    }
+  }
+
   /**
    * Returns whether the records from {@code endOffset} on may be removed. If one is committed, the
    * process halts as soon as it has stored that, so that no later start removes them either.

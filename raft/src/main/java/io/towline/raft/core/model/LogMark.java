@@ -9,5 +9,8 @@ public enum LogMark {
   OWN_ADDITION,
 
   /** The end of a log that this node led as the only voter while the cluster had another leader. */
-  FORK
+  FORK,
+
+  /** A recent commit point of a quorum's only voter, so that a shorter log shows damage. */
+  SOLE_VOTER_COMMIT
 }
