@@ -16,6 +16,8 @@
   answers a probe with the same voter ids. Without that timeout, a voter that was down during a change of voters or addresses would never vote. A virtual machine
   that is restored with its memory does not start again, and has the same generation.
   Beside a stock voter no fix is possible: it and the original have the disks and messages of a plain restart of both, after which they must elect.
+  The same holds in a dynamic quorum if no probe reaches the candidate, or it has other voters: the original then equals a voter that was merely down
+  during a change of addresses or voters, whose vote the candidate needs. Only the absent voters know the later generation.
 - **Expected to fail:** `KnownQuorumBugsTest.supersededDirectoryElectsNoLaggingStockVoter` and
   `.supersededDynamicDirectoryElectsNoCandidateThatItCannotReach`.
 

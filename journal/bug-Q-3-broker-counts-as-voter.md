@@ -23,6 +23,7 @@ answer is not INVALID_VOTER_KEY (`VoterKeyCheck`). Independent checks found thre
 - **Cost:** One request for each voter in each epoch, in parallel with the first commit, and one after its restart. A voter that restarts at a
   new address counts once it has caught up, or with stock 3.9 or 4.0 once the leader reaches it.
 - **Not covered:** A stock leader, which makes the decision itself. A second controller while the voter's address has never answered for its
-  key: it has the messages of that voter's replacement on another host, which must count.
+  key: it has the messages of that voter's replacement on another host, which must count. In both cases the listed address is silent, and another directory
+  fetches and reports itself under the voter's id. They differ only in whether the first directory runs again, which no node can know.
 - **Failed attempt:** Counting only a key that the address has confirmed stopped the quorum at a rolling change of addresses (first row above).
 - **Expected to fail:** `KnownQuorumBugsTest.secondControllerWithIdOfUnreachableStaticVoterCompletesNoMajority`.

@@ -25,5 +25,5 @@
 - **After the links heal:** Both sides led for good if their epochs were equal. A later epoch of the copy halted the intact voters. Now a sole
   voter that leads halts at a BeginQuorumEpoch for its own key from a leader that its history rules out, and answers without its epoch
   (`ForkCheck`, `ForkTest`). It first stores `towline-fork` and refuses every later start: as a follower it could join two logs that use
-  one epoch. What it committed alone stays in its log only. A voter that learns the copy's later epoch first, from a Vote or Fetch, still halts.
+  one epoch. What it committed alone stays in its log only. [Q-40](bug-Q-40-fork-with-snapshot.md) covers the other requests.
 - **Expected to fail:** `KnownQuorumBugsTest.isolatedCopyOfASoleVoterWithoutOtherBootstrapServersDoesNotLead`.

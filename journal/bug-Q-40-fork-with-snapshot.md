@@ -22,5 +22,6 @@
   (about 22 bytes), which stock and 0.2.0 ignore. A majority that reboots beside the running copy waits until `quorum trust`.
 - **Same kind:** a static sole voter's copy from before the `kraft.version` upgrade, which `ForkCheck` skipped.
   [Q-43](bug-Q-43-snapshot-erases-committed-records.md) is the second defense.
-- **Not covered:** a stock or 0.2.0 node that fetches from the copy before a leader has halted it, and a copy that runs stock or 0.2.0. Their messages have no voters,
-  and their code makes the decision. A voter with an empty or damaged log can pass the copy's epoch on, which costs an election.
+- **Not covered:** a stock or 0.2.0 node that fetches from the copy before a leader has halted it. Its Fetch has an id and a log end, and so equals that of a lagging broker
+  of the copy's own history, which must be served. A copy that runs stock or 0.2.0 checks nothing. A voter with an empty or damaged log can pass the copy's epoch on, which costs an election.
+- **Expected to fail:** `KnownForkBugsTest`.

@@ -169,7 +169,7 @@ class ForkTest {
   }
 
   /** Runs a node that has been the only voter since epoch 1, and restarts it on a snapshot. */
-  private static ScriptedReplica restartOnSnapshot(int snapshotEpoch) {
+  static ScriptedReplica restartOnSnapshot(int snapshotEpoch) {
     ByteBuffer voters = buildVotersBatch(0, 1);
     var first =
         new ScriptedReplica(
@@ -198,7 +198,7 @@ class ForkTest {
   }
 
   /** Returns the Fetch of node 2 once it has committed a voter set of each of these sizes. */
-  private static FetchRequest buildFetchAfterCommit(int epoch, int... voterCounts) {
+  static FetchRequest buildFetchAfterCommit(int epoch, int... voterCounts) {
     ScriptedReplica follower = startFollower(epoch, voterCounts);
     follower.answerFetch(partition -> partition.setHighWatermark(2L * voterCounts.length));
     return (FetchRequest) follower.waitForRequests(FetchRequest.class).getLast().request();

@@ -1,0 +1,27 @@
+package io.towline.raft.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.towline.protocol.message.fetch.FetchRequest;
+import io.towline.protocol.message.fetch.FetchRequestBuilder;
+import io.towline.protocol.message.fetch.FetchResponse;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Open bugs. The final assertion of each test is the correct behavior, and is expected to fail. */
+class KnownForkBugsTest {
+  // journal/bug-Q-40-fork-with-snapshot.md
+  @Test
+  void soleVoterRefusesTheFetchOfAStockNodeOfTheGrownQuorum() {
+    FetchRequest stockFetch =
+        new FetchRequestBuilder(ForkTest.buildFetchAfterCommit(2, 1, 2, 3))
+            .setForgottenTopicsData(List.of())
+            .build();
+
+    var response = (FetchResponse) ForkTest.restartOnSnapshot(4).call(stockFetch);
+
+    assertThatThrownBy(() -> assertThat(response.responses()).isEmpty())
+        .isInstanceOf(AssertionError.class);
+  }
+}
