@@ -7,21 +7,22 @@ import io.towline.storage.log.Log;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Reads and writes the start and the hash of the {@link CommittedVoters}. Stock ignores it. */
+/** Reads and writes the {@link CommittedVoters}. Stock ignores it. */
 final class CommittedVotersFile {
   private static final Logger LOG = LoggerFactory.getLogger(CommittedVotersFile.class);
   private static final String FILE_NAME = "towline-committed-voters";
   private static final Pattern CONTENT =
-      Pattern.compile("(\\d{1,18}) (1?\\d{1,9}) ([0-7][0-9a-f]{15})\n");
+      Pattern.compile("(\\d{1,18}) (1?\\d{1,9}) (\\d{1,18}) (1?\\d{1,9}) ([0-7][0-9a-f]{15})\n");
 
   private CommittedVotersFile() {}
 
-  /** Returns the stored range if {@code log} has or had its start, and otherwise the static one. */
+  /** Returns the stored range if {@code log} has or had its end, and otherwise the static one. */
   static CommittedVoters read(Disk disk, Path partitionDirectory, Log log) throws IOException {
     Path path = partitionDirectory.resolve(FILE_NAME);
     if (!disk.exists(path)) {
@@ -29,26 +30,27 @@ final class CommittedVotersFile {
     }
     Matcher matcher = CONTENT.matcher(new String(disk.readAll(path), StandardCharsets.US_ASCII));
     if (!matcher.matches()) {
-      LOG.warn("Ignoring {}: expected an offset, an epoch and a hash", path);
+      LOG.warn("Ignoring {}: expected two offsets with their epochs, and a hash", path);
       return CommittedVoters.STATIC;
     }
     var start =
         new LogPosition(Long.parseLong(matcher.group(1)), Integer.parseInt(matcher.group(2)));
-    return LogMarkFiles.isInHistory(log, start)
-        ? CommittedVoters.createAt(Long.parseLong(matcher.group(3), 16), start)
+    var end = new LogPosition(Long.parseLong(matcher.group(3)), Integer.parseInt(matcher.group(4)));
+    return LogMarkFiles.isInHistory(log, end)
+        ? new CommittedVoters(Long.parseLong(matcher.group(5), 16), start, end)
         : CommittedVoters.STATIC;
   }
 
   static void write(Disk disk, Path partitionDirectory, CommittedVoters voters) throws IOException {
     String line =
-        voters.start().endOffset()
-            + " "
-            + voters.start().epoch()
-            + " %016x\n".formatted(voters.keysHash());
+        String.format(
+            Locale.ROOT,
+            "%d %d %d %d %016x\n",
+            voters.start().endOffset(),
+            voters.start().epoch(),
+            voters.end().endOffset(),
+            voters.end().epoch(),
+            voters.keysHash());
     disk.replace(partitionDirectory.resolve(FILE_NAME), line.getBytes(StandardCharsets.US_ASCII));
-  }
-
-  static void delete(Disk disk, Path partitionDirectory) throws IOException {
-    disk.delete(partitionDirectory.resolve(FILE_NAME));
   }
 }

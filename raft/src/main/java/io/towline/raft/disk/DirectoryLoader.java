@@ -101,8 +101,6 @@ final class DirectoryLoader {
       witnesses.beginRun(witness);
     }
     if (quorumState.isWrittenByStock()) {
-      // A snapshot can hide the voter changes of that run.
-      CommittedVotersFile.delete(disk, partitionDirectory);
       QuorumStateFile.markAsWrittenByTowline(disk, partitionDirectory);
     }
     repairFiles(log, snapshots);

@@ -25,6 +25,7 @@ import io.towline.raft.core.model.ReplicaKey;
 import io.towline.raft.core.model.RoleName;
 import io.towline.raft.core.model.SnapshotFile;
 import io.towline.raft.core.model.Voter;
+import io.towline.raft.core.model.VoterHistory;
 import io.towline.raft.core.model.VoterSet;
 import io.towline.raft.core.wire.LeaderHint;
 import io.towline.raft.core.wire.QuorumRequests;
@@ -113,15 +114,18 @@ class ForkTest {
     assertThat(voter.getView().epoch()).isEqualTo(5);
   }
 
-  @Test
-  void soleVoterNamesItselfToACandidateThatHasMissedItsRemoval() {
+  /** The second candidate is a former leader with uncommitted records. */
+  @ParameterizedTest
+  @CsvSource({"2, 2", "50, 1"})
+  void soleVoterNamesItselfToACandidateThatHasMissedItsRemoval(long endOffset, int lastEpoch) {
     ScriptedReplica voter = startSoleVoter();
 
     var response =
         (VoteResponse)
             voter.call(
                 new QuorumRequests(createConfig(2))
-                    .buildVote(createVoter(1).key(), 2, new LogPosition(2, 2), true));
+                    .buildVote(
+                        createVoter(1).key(), 2, new LogPosition(endOffset, lastEpoch), true));
 
     assertThat(LeaderHint.read(response, ScriptedReplica.LISTENER_NAME).leaderId()).isOne();
   }
@@ -168,33 +172,63 @@ class ForkTest {
         .containsExactly(2L, 6L);
   }
 
+  @Test
+  void committedVotersStartAgainAtASnapshotBeyondTheStoredRange() {
+    CommittedVoters stored = runSoleVoter().withEnd(new LogPosition(99, 4));
+
+    ScriptedReplica voter = startOnSnapshot(4, stored);
+
+    assertThat(voter.getView().committedVoters().start().endOffset()).isEqualTo(100);
+  }
+
+  @Test
+  void staticVotersAtKraftVersion1AreNoOtherHistory() {
+    var voters =
+        new VoterSet(List.of(Voter.createStatic(1, createVoter(1).endpoints().getFirst())));
+
+    assertThat(CommittedVoters.hashKeys(new VoterHistory(99, (short) 1, voters, null))).isZero();
+  }
+
   /** Runs a node that has been the only voter since epoch 1, and restarts it on a snapshot. */
   static ScriptedReplica restartOnSnapshot(int snapshotEpoch) {
-    ByteBuffer voters = buildVotersBatch(0, 1);
-    var first =
+    return startOnSnapshot(snapshotEpoch, runSoleVoter());
+  }
+
+  /** Returns what a new sole voter has stored after its snapshot at offset 100. */
+  private static CommittedVoters runSoleVoter() {
+    ByteBuffer bootstrap =
+        ControlRecords.buildBatch(
+            0, 0, 0, ControlRecords.readBatch(RecordBatch.wrap(buildVotersBatch(0, 1))));
+    var voter =
         new ScriptedReplica(
             createConfig(1),
             new ElectionState(0, -1, null),
             List.of(),
             0,
             List.of(),
-            List.of(
-                ControlRecords.buildBatch(
-                    0, 0, 0, ControlRecords.readBatch(RecordBatch.wrap(voters)))));
-    first.waitUntil(() -> first.getView().highWatermark() > 0);
-    CommittedVoters stored =
-        first.listDiskTasks(DiskTask.WriteCommittedVoters.class).getLast().voters();
-    var restarted =
+            List.of(bootstrap));
+    voter.waitUntil(() -> voter.getView().highWatermark() > 0);
+    while (voter.getView().highWatermark() < 100) {
+      voter.getCore().append(1, TestBatches.buildBatch(0, 1, "value"));
+      voter.poll();
+    }
+    voter.getCore().handleSnapshotCreated(new SnapshotFile(new LogPosition(100, 1), 1000));
+    voter.poll();
+    return voter.listDiskTasks(DiskTask.WriteCommittedVoters.class).getLast().voters();
+  }
+
+  private static ScriptedReplica startOnSnapshot(int snapshotEpoch, CommittedVoters stored) {
+    var voter =
         new ScriptedReplica(
             createConfig(1),
             new ElectionState(snapshotEpoch, -1, null),
             List.of(TestBatches.buildBatch(100, snapshotEpoch, "value")),
             100,
             List.of(new SnapshotFile(new LogPosition(100, snapshotEpoch), 1000)),
-            List.of(voters),
+            List.of(buildVotersBatch(0, 1)),
             stored);
-    restarted.waitUntil(() -> restarted.getView().highWatermark() > 0);
-    return restarted;
+    voter.waitUntil(() -> voter.getView().highWatermark() > 0);
+    return voter;
   }
 
   /** Returns the Fetch of node 2 once it has committed a voter set of each of these sizes. */
@@ -204,7 +238,7 @@ class ForkTest {
     return (FetchRequest) follower.waitForRequests(FetchRequest.class).getLast().request();
   }
 
-  private static ScriptedReplica startFollower(int epoch, int... voterCounts) {
+  static ScriptedReplica startFollower(int epoch, int... voterCounts) {
     var batches = new ArrayList<ByteBuffer>();
     for (int voterCount : voterCounts) {
       batches.add(buildVotersBatch(2L * batches.size(), voterCount));

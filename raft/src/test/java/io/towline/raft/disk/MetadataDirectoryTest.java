@@ -263,9 +263,9 @@ class MetadataDirectoryTest {
   }
 
   @Test
-  void readsCommittedVotersOnlyIfTheLogHasTheirStart() throws IOException {
+  void readsCommittedVotersOnlyIfTheLogHasTheirEnd() throws IOException {
     writeLogWithSnapshots();
-    var voters = CommittedVoters.createAt(Long.MAX_VALUE, new LogPosition(25, 1));
+    var voters = new CommittedVoters(Long.MAX_VALUE, new LogPosition(5, 1), new LogPosition(25, 1));
     try (MetadataDirectory directory = openDirectory()) {
       directory.writeCommittedVoters(voters);
     }

@@ -57,13 +57,13 @@ public final class ForkCheck {
 
   /**
    * Checks a candidate that has this node's key among its voters, and returns whether this node may
-   * answer it. The log of a former voter normally ends before its removal.
+   * answer it. The log of a former voter ends before its removal, or in an earlier epoch.
    */
-  boolean checkCandidate(int epoch, long logEndOffset) {
+  boolean checkCandidate(int epoch, LogPosition logEnd) {
     return !(replica.getRole() instanceof Leader)
         || !isSoleVoter()
         || isDiscardedEpoch(epoch)
-        || logEndOffset <= getSoleVoterStart().endOffset();
+        || logEnd.compareTo(getSoleVoterStart()) <= 0;
   }
 
   /** Returns whether this node may answer the EndQuorumEpoch of {@code epoch}. */

@@ -60,7 +60,8 @@ public final class VoteHandler {
             .config()
             .localKey()
             .equals(new ReplicaKey(request.voterId(), vote.voterDirectoryId()))
-        && !forkCheck.checkCandidate(vote.replicaEpoch(), vote.lastOffset())) {
+        && !forkCheck.checkCandidate(
+            vote.replicaEpoch(), new LogPosition(vote.lastOffset(), vote.lastOffsetEpoch()))) {
       return new VoteResponse(ErrorCode.BROKER_NOT_AVAILABLE.code(), List.of(), List.of());
     }
     error = checkVote(vote);

@@ -29,7 +29,7 @@ public sealed interface DiskTask {
   /** Syncs the log, and stores {@code position} as {@code mark}. */
   record WriteMark(LogMark mark, LogPosition position) implements DiskTask {}
 
-  /** Syncs the log, and stores the start and the hash of {@code voters}. */
+  /** Syncs the log, and stores {@code voters}. */
   record WriteCommittedVoters(CommittedVoters voters) implements DiskTask {}
 
   /** Replaces the generations, by node id. */

@@ -59,7 +59,7 @@ public interface RaftStore {
   /** Durably replaces the position of {@code mark}. */
   void writeMark(LogMark mark, LogPosition position) throws IOException;
 
-  /** Durably replaces the start and the hash of the committed voters. */
+  /** Durably replaces the committed voters. */
   void writeCommittedVoters(CommittedVoters voters) throws IOException;
 
   /** Durably replaces the generations, by node id. */

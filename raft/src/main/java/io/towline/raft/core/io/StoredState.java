@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param logControlBatches the control batches after that snapshot, in order
  * @param committedOffset the end of the records that a previous run stored as committed, or 0
  * @param ownAdditionOffset the offset of {@code LogMark.OWN_ADDITION}, or 0
- * @param committedVoters the stored range, which ends at its start; the static one if there is none
+ * @param committedVoters the stored range, or the static one
  * @param generations by node id, the generation of its latest known recovery
  * @param witness null if it is missing or invalid, or if stock has run on the directory since it
  *     was written

@@ -10,16 +10,21 @@ import io.towline.raft.core.runtime.DiskQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Maintains the {@link CommittedVoters} of a log. It stores their start, because a snapshot has the
- * voters but not the offset since which they apply.
+ * Maintains the {@link CommittedVoters} of a log. A snapshot has the voters but not the offset
+ * since which they apply, so the range is stored again after each one. A snapshot beyond the range,
+ * which was downloaded or written by another release, can hide any change and begins a new range.
  */
 public final class CommittedVotersTracker {
   private final RaftConfig config;
   private final ReplicaLog log;
   private final DiskQueue disk;
   private CommittedVoters range;
+  private long storedEndOffset;
 
-  /** The committed offset up to which the log is known to agree with {@link #range}, or -1. */
+  /** The offset up to which the voters are known to be those of {@link #range}. */
+  private long verifiedOffset;
+
+  /** The committed offset at the last comparison with the voter history, or -1. */
   private long checkedOffset = -1;
 
   private boolean isCurrent;
@@ -30,6 +35,8 @@ public final class CommittedVotersTracker {
     this.log = log;
     this.disk = disk;
     range = stored;
+    storedEndOffset = stored.end().endOffset();
+    verifiedOffset = storedEndOffset;
   }
 
   /** Returns the range as of the last {@link #poll}, or null before the first. */
@@ -40,9 +47,10 @@ public final class CommittedVotersTracker {
   public void poll() {
     isCurrent = true;
     LogView view = log.getView();
-    // After a restart, a broker's committed offset can be below the stored start.
-    if (view.endOffset() < range.start().endOffset()) {
+    // After a restart, the committed offset can be below the range, and its records can be cut.
+    if (view.endOffset() < verifiedOffset) {
       range = CommittedVoters.STATIC;
+      verifiedOffset = 0;
       checkedOffset = -1;
     }
     long committedOffset = log.getKnownCommittedOffset();
@@ -52,10 +60,12 @@ public final class CommittedVotersTracker {
     VoterHistory history = log.getVoterHistory().truncateTo(committedOffset);
     LogPosition committed = view.getPositionAt(committedOffset);
     if (history.offset() >= checkedOffset && !continuesRange(history)) {
-      range = CommittedVoters.createAt(CommittedVoters.hashKeys(history), committed);
-      disk.submit(new DiskTask.WriteCommittedVoters(range));
+      storeRange(CommittedVoters.createAt(CommittedVoters.hashKeys(history), committed));
+    } else if (range.keysHash() != 0 && log.getSnapshotEndOffset() > storedEndOffset) {
+      storeRange(range.withEnd(committed));
     }
     checkedOffset = committedOffset;
+    verifiedOffset = Math.max(verifiedOffset, committedOffset);
     // A sole voter is a majority, so its whole log is committed.
     boolean isSoleVoter =
         log.isVoterSetCommitted()
@@ -64,12 +74,17 @@ public final class CommittedVotersTracker {
     range = range.withEnd(isSoleVoter ? view.end() : committed);
   }
 
+  private void storeRange(CommittedVoters next) {
+    range = next;
+    storedEndOffset = next.end().endOffset();
+    disk.submit(new DiskTask.WriteCommittedVoters(next));
+  }
+
   private boolean continuesRange(VoterHistory history) {
     if (range.keysHash() == 0 || history.kraftVersion() == 0) {
       return range.keysHash() == CommittedVoters.hashKeys(history);
     }
-    // A downloaded snapshot can hide any number of changes.
-    if (checkedOffset >= 0 && log.getView().startOffset() > checkedOffset) {
+    if (log.getSnapshotEndOffset() > verifiedOffset) {
       return false;
     }
     for (VoterHistory entry = history;

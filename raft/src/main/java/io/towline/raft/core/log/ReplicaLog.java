@@ -359,7 +359,7 @@ public final class ReplicaLog {
         });
   }
 
-  private long getSnapshotEndOffset() {
+  long getSnapshotEndOffset() {
     SnapshotFile latest = view.findLatestSnapshot();
     return latest == null ? 0 : latest.id().endOffset();
   }

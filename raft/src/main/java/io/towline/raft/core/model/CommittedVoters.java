@@ -21,7 +21,10 @@ public record CommittedVoters(long keysHash, LogPosition start, LogPosition end)
   /** Returns the {@link #keysHash} of {@code history}. It is stored and sent, so it is fixed. */
   public static long hashKeys(VoterHistory history) {
     // The bootstrap snapshot is not replicated, so nodes of one history can differ in it.
-    if (history.kraftVersion() == 0 || history.offset() == VoterHistory.BOOTSTRAP_OFFSET) {
+    // 0.2.0 could write the static voters, which have no directory ids, at kraft.version 1.
+    if (history.kraftVersion() == 0
+        || history.offset() == VoterHistory.BOOTSTRAP_OFFSET
+        || history.voterSet().listKeys().stream().noneMatch(ReplicaKey::isComplete)) {
       return 0;
     }
     long hash = 0;

@@ -251,7 +251,7 @@ public final class QuorumRequests {
   /** The quorum has no fetch sessions, so stock and earlier releases ignore this field. */
   private List<FetchRequest.ForgottenTopic> encodeCommittedVoters() {
     CommittedVoters voters = committedVoters.get();
-    if (voters == null || voters.keysHash() == 0) {
+    if (config.isStrict() || voters == null || voters.keysHash() == 0) {
       return List.of();
     }
     var fields = new Uuid(voters.keysHash(), voters.end().endOffset());
