@@ -24,9 +24,10 @@
   [Q-43](bug-Q-43-snapshot-erases-committed-records.md) is the second defense.
 - **Not covered:** a stock or 0.2.0 node that fetches from the copy before a leader has halted it. Its Fetch has an id and a log end, and so equals that of a lagging broker
   of the copy's own history, which must be served. A copy that runs stock or 0.2.0 checks nothing. A voter with an empty or damaged log can pass the copy's epoch on, which costs an election.
-  A copy that crashes between a snapshot and the next write of that file forgets its start. A stock voter whose addition a sole voter lost in a power failure is refused until its log is removed.
+  A stock voter whose addition a sole voter lost in a power failure is refused until its log is removed.
 - **Open, found by a check of the fix:** a copy that adds a voter beyond the majority's log end begins a new range, which no sender reaches, and is no longer a sole voter. The majority then installs
-  its snapshot, and brokers keep strays. Keeping the earlier ranges would show it; that was not tried. A node without a snapshot reports no voters until it has had a leader after its upgrade, because it
+  its snapshot, and brokers keep strays. An attempt that kept the last 16 ranges refused the broker, but on real processes the copy's epoch still deposed the majority, whose next
+  epoch lay beyond every range, and its voters halted. A node without a snapshot reports no voters until it has had a leader after its upgrade, because it
   knows of no commit. Reporting its log end instead would refuse a healthy node with an uncommitted change of voters.
 - **Expected to fail:** `KnownForkBugsTest`.
 
@@ -34,6 +35,6 @@ An independent check found four healthy nodes that the first version refused. `F
 
 | Regression | Fix |
 |---|---|
-| A downloaded snapshot, or one that 0.2.0 wrote, hid a change of voters that was undone later (two cases) | The file also has the range's end, and any snapshot beyond it begins a new range |
+| A downloaded snapshot, or one that 0.2.0 wrote, hid a change of voters that was undone later (two cases) | The file also has the range's end, and a snapshot beyond it begins a new range, unless the log shows at start-up that it hides no change |
 | 0.2.0 had written the static voters into a snapshot at `kraft.version` 1 ([Q-25](bug-Q-25-format-flag-raises-kraft-version.md)) | Voters without directory ids count as static |
 | A removed stock leader with a long uncommitted tail never learned of the sole voter | The candidate's log is compared by epoch first |

@@ -10,6 +10,7 @@ import io.towline.raft.LogPosition;
 import io.towline.raft.core.io.StoredState;
 import io.towline.raft.core.io.WitnessCheck;
 import io.towline.raft.core.log.VoterRecords;
+import io.towline.raft.core.model.CommittedVoters;
 import io.towline.raft.core.model.LogMark;
 import io.towline.raft.core.model.LogTail;
 import io.towline.raft.core.model.LogView;
@@ -115,11 +116,30 @@ final class DirectoryLoader {
             logControlBatches,
             LogMarkFiles.readOffset(disk, partitionDirectory, LogMark.COMMIT_POINT, log),
             LogMarkFiles.readOffset(disk, partitionDirectory, LogMark.OWN_ADDITION, log),
-            CommittedVotersFile.read(disk, partitionDirectory, log),
+            loadCommittedVoters(log, snapshotId),
             GenerationFile.read(disk, partitionDirectory),
             witness);
     advanceWitness(witness, stored.log().end());
     return new MetadataDirectory(disk, config, log, snapshots, witnesses, lastEpochFile, stored);
+  }
+
+  /** Extends the stored range over a snapshot that was written just before the process ended. */
+  private CommittedVoters loadCommittedVoters(Log log, LogPosition snapshotId) throws IOException {
+    CommittedVoters stored = CommittedVotersFile.read(disk, partitionDirectory, log);
+    long endOffset = stored.end().endOffset();
+    if (stored.keysHash() == 0
+        || endOffset >= snapshotId.endOffset()
+        || endOffset < log.getStartOffset()
+        || readControlBatches(log, stored.end()).stream()
+            .map(RecordBatch::wrap)
+            .filter(batch -> batch.endOffset() <= snapshotId.endOffset())
+            .flatMap(batch -> ControlRecords.readBatch(batch).stream())
+            .anyMatch(VotersRecord.class::isInstance)) {
+      return stored;
+    }
+    CommittedVoters extended = stored.withEnd(snapshotId);
+    CommittedVotersFile.write(disk, partitionDirectory, extended);
+    return extended;
   }
 
   private void ensureNoFork() throws IOException {

@@ -263,6 +263,17 @@ class MetadataDirectoryTest {
   }
 
   @Test
+  void extendsCommittedVotersOverASnapshotWhoseRecordsChangeNoVoter() throws IOException {
+    writeLogWithSnapshots();
+    var voters = CommittedVoters.createAt(7, new LogPosition(15, 1));
+    try (MetadataDirectory directory = openDirectory()) {
+      directory.writeCommittedVoters(voters);
+    }
+
+    assertThat(loadState().committedVoters()).isEqualTo(voters.withEnd(new LogPosition(20, 1)));
+  }
+
+  @Test
   void readsCommittedVotersOnlyIfTheLogHasTheirEnd() throws IOException {
     writeLogWithSnapshots();
     var voters = new CommittedVoters(Long.MAX_VALUE, new LogPosition(5, 1), new LogPosition(25, 1));
