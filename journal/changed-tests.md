@@ -1,8 +1,7 @@
 # Tests that changed since 0.2.0
 
-An independent review compared these tests and checkers with release 0.2.0, or with their first version, up to commit 78737c51.
-"As strict" allows for a behavior
-that the named fix changed on purpose and that a test now asserts. The review read the changes, and ran only the tests that it restored.
+An independent review compared these tests and checkers with release 0.2.0, or with their first version, up to commit cdbec8c8.
+"As strict" allows for a behavior that the named fix changed on purpose and that a test now asserts. The review read the changes, and ran only the tests that it restored.
 
 | Test | What changed | Verdict |
 |---|---|---|
@@ -11,7 +10,7 @@ that the named fix changed on purpose and that a test now asserts. The review re
 | `TwoReplicaRestartTest` | Expects the refusal by default (R-7); adds a hung replica and a sole voter | As strict |
 | `RebootTest` | Four rebooted voters of five wait (Q-7); the leader may refuse an addition; new histories | As strict |
 | `DelayedRequestTest` | A retriable error replaces a closed connection (T-12); an older connection cannot undo a rewind (T-19) | As strict: a pool's raising commit has its own test |
-| `TransactionalAppendTest.comparesABatchOfKafkajsWithOneThatAwaitedVerification` | Other records get an error instead of an append (T-53) | Not reviewed yet |
+| `TransactionalAppendTest.comparesABatchOfKafkajsWithOneThatAwaitedVerification` | Other records get an error instead of an append (T-53) | As strict: a false confirmation still fails it, and another test requires the append after the transaction |
 | `ConvertedLogTest`, `StockFiles` | Several segments; a deleted transaction index | Stricter |
 | `SimulatedBroker`, `LogDirectoriesTest`, `NodeControl`, `TestQuorum`, `DiskLosses`, `ProxyNetwork`, `ScriptedCluster` | Moved code, reserved ports and more faults | As strict |
 | `TransactionalProducer` of the testkit | A fatal error needs a successor, a timeout or a stock broker | Stricter |
@@ -62,6 +61,15 @@ that the named fix changed on purpose and that a test now asserts. The review re
 | `AuditedStore`, `QuorumChecker`, `ImageStore`, `DiskImage`, `StockFetcher`, `StockState`, `ScriptedReplica`, `ScriptedBroker` | Pass on new state and disk tasks; the model of stock has neither | As strict |
 | The case of T-21 in `known-bugs` | Removed with its fix | As strict: the removed script passes, and `ProducerStateTest` requires that outcome |
 | `RetentionTest`, `KnownRetentionBugsTest` | State whether the broker follows another node's controller (R-15) | As strict: the histories and assertions are the same |
+| `Recorder`, `TransactionLoad`, second review of C-10 | A missing case resumes the clients only after the open transactions have ended; a hanging one is awaited once | Stricter: `TransactionCheck` reports every recorded set of end offsets |
+| `DivergenceOperator`, second review of C-11 | Elects only if nothing proves a tail uncommitted | Stricter: each such election also met the former condition |
+| `DelayedRequestTest`, `RecreatedTopicFixture` | Adds Sarama's default client id; the coordinators' topics keep their one replica | As strict: the faults and assertions are the same |
+| `RecordedRequestsTest`, second review | Ignores only a single entry with one partition, and runs again with strict replies | Stricter: a strict node must send every recorded byte |
+| `ForkTest.restartOnSnapshot` | The voter has stored its range after its snapshot. Before, the snapshot lay beyond the stored range | **Weaker** for that history, which now begins a new range so that healthy nodes are not refused (Q-40). `MetadataDirectoryTest` covers a stop between the two writes. No expected-to-fail test has the former history |
+| `MetadataDirectoryTest.readsCommittedVotersOnlyIfTheLogHasTheirEnd` | The range has an end, which the log must have | As strict: a log that lacks the start also lacks the end |
+| `LostSegmentEpochsTest` | The follower gets only the first batch of the one filler (D-44); another assertion | As strict: it must still end inside the original batch |
+| `KnownSlowDiskBugsTest` | Syncs of 2 s instead of 800 ms | Stricter: `ElectionTest` must pass the same seeds with 200 ms, 800 ms and 1 s |
+| `LateRetryTest`, `ReplicaExpansionTest`, `LogComparisonTest`, `RestartedSequenceTest`, `GroupReadTest` and others | Only added cases and assertions | As strict |
 
 ## Regression tests that were run without their fix
 
