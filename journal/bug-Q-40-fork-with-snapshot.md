@@ -23,7 +23,7 @@
 - **Same kind:** a static sole voter's copy from before the `kraft.version` upgrade, which `ForkCheck` skipped.
   [Q-43](bug-Q-43-snapshot-erases-committed-records.md) is the second defense.
 - **Not covered:** a stock or 0.2.0 node that fetches from the copy before a leader has halted it. Its Fetch has an id and a log end, and so equals that of a lagging broker
-  of the copy's own history, which must be served. A copy that runs stock or 0.2.0 checks nothing. A voter with an empty or damaged log can pass the copy's epoch on, which costs an election.
+  of the copy's own history, which must be served. A copy that runs stock or 0.2.0 checks nothing, and after its upgrade its range starts beyond what it wrote alone. A voter with an empty or damaged log can pass the copy's epoch on, which costs an election.
   A stock voter whose addition a sole voter lost in a power failure is refused until its log is removed.
 - **Open, found by a check of the fix:** a copy that adds a voter beyond the majority's log end begins a new range, which no sender reaches, and is no longer a sole voter. The majority then installs
   its snapshot, and brokers keep strays. An attempt that kept the last 16 ranges refused the broker, but on real processes the copy's epoch still deposed the majority, whose next

@@ -65,7 +65,7 @@ An independent review compared these tests and checkers with release 0.2.0, or w
 | `DivergenceOperator`, second review of C-11 | Elects only if nothing proves a tail uncommitted | Stricter: each such election also met the former condition |
 | `DelayedRequestTest`, `RecreatedTopicFixture` | Adds Sarama's default client id; the coordinators' topics keep their one replica | As strict: the faults and assertions are the same |
 | `RecordedRequestsTest`, second review | Ignores only a single entry with one partition, and runs again with strict replies | Stricter: a strict node must send every recorded byte |
-| `ForkTest.restartOnSnapshot` | The voter has stored its range after its snapshot. Before, the snapshot lay beyond the stored range | **Weaker** for that history, which now begins a new range so that healthy nodes are not refused (Q-40). `MetadataDirectoryTest` covers a stop between the two writes. No expected-to-fail test has the former history |
+| `ForkTest.restartOnSnapshot` | The voter has stored its range after its snapshot. Before, the snapshot lay beyond the stored range | **Weaker** for that history, which now begins a new range so that healthy nodes are not refused (Q-40). `MetadataDirectoryTest` covers a stop between the two writes. A snapshot of another release is now expected to fail in `KnownForkBugsTest` |
 | `MetadataDirectoryTest.readsCommittedVotersOnlyIfTheLogHasTheirEnd` | The range has an end, which the log must have | As strict: a log that lacks the start also lacks the end |
 | `LostSegmentEpochsTest` | The follower gets only the first batch of the one filler (D-44); another assertion | As strict: it must still end inside the original batch |
 | `KnownSlowDiskBugsTest` | Syncs of 2 s instead of 800 ms | Stricter: `ElectionTest` must pass the same seeds with 200 ms, 800 ms and 1 s |

@@ -217,7 +217,7 @@ class ForkTest {
     return voter.listDiskTasks(DiskTask.WriteCommittedVoters.class).getLast().voters();
   }
 
-  private static ScriptedReplica startOnSnapshot(int snapshotEpoch, CommittedVoters stored) {
+  static ScriptedReplica startOnSnapshot(int snapshotEpoch, CommittedVoters stored) {
     var voter =
         new ScriptedReplica(
             createConfig(1),

@@ -30,6 +30,17 @@ class KnownForkBugsTest {
 
   // journal/bug-Q-40-fork-with-snapshot.md
   @Test
+  void soleVoterWithASnapshotOfAnotherReleaseRefusesTheFetchOfTheGrownQuorum() {
+    FetchRequest fetch = ForkTest.buildFetchAfterCommit(2, 1, 2, 3);
+
+    var response = (FetchResponse) ForkTest.startOnSnapshot(4, CommittedVoters.STATIC).call(fetch);
+
+    assertThatThrownBy(() -> assertThat(response.responses()).isEmpty())
+        .isInstanceOf(AssertionError.class);
+  }
+
+  // journal/bug-Q-40-fork-with-snapshot.md
+  @Test
   void copyThatHasAddedAVoterContradictsTheGrownQuorum() {
     var copy = new CommittedVoters(1, new LogPosition(200, 5), new LogPosition(300, 5));
     CommittedVoters majority = CommittedVoters.createAt(3, new LogPosition(100, 2));
