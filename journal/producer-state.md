@@ -32,7 +32,7 @@ At `-Xmx256m`, 51e5617 exited after 1,860,608 producers had each written one bat
 
 A retry repeats its id and timestamps, so a batch outside the bounds is new. One inside gets an error that clients report. No clock
 is compared with another. The price: after an eviction, a new batch with an id in the range and an old timestamp is refused too.
-A client that assigns new timestamps to a retry needs [a filter](bug-T-21-evicted-producer-retry.md).
+A client that assigns new timestamps to a retry is not covered.
 
 With the same heap, the new code opened that directory in 10 s, took 4.1 million further producers with a restart in between,
 and refused the first producer's retry both times.

@@ -33,7 +33,7 @@ open ones. The tables below have the others.
 | `acks=1` loses records in an election | The client's choice. kafka-python 2.3.0 has it by default |
 | Duplicates without idempotence | The client sends no sequence |
 | Duplicates after `delivery.timeout.ms` | An outage of 2 minutes, after which the client changes the batch's epoch and sequence |
-| A late retry without an offset; an evicted producer | A success, or an error that says the outcome is unknown. |
+| A late retry without an offset; an evicted producer | A success, or an error that says the outcome is unknown. Renewed timestamps are T-21 |
 | Tombstones expire | A consumer that lags by a day, which the topic's setting allows |
 | Strays take space | No loss |
 | A listing of over 60 s | A raised client timeout, or a client that retries one broker for that long |

@@ -7,7 +7,6 @@ import io.towline.protocol.record.RecordBatch;
 /**
  * Bounds on the batches of the producers that a partition has forgotten before their expiry. A
  * retry repeats its batch's producer id and timestamps, so a batch outside these bounds is new.
- * {@link EvictedBatches} covers the clients that renew timestamps.
  *
  * @param updateTimeMs the latest write of any of these producers, by the broker's wall clock
  */
@@ -23,15 +22,11 @@ record EvictedProducers(long minId, long maxId, long maxTimestamp, long updateTi
         Math.max(updateTimeMs, other.updateTimeMs));
   }
 
-  boolean mayIncludeId(long producerId) {
-    return producerId >= minId && producerId <= maxId;
-  }
-
   /** Throws {@link ApiException} if an unknown producer's {@code batch} may already be stored. */
   void requireNewBatch(RecordBatch batch) {
     // With LogAppendTime, only the base timestamp is the client's.
     long timestamp = Math.min(batch.baseTimestamp(), batch.maxTimestamp());
-    if (mayIncludeId(batch.producerId()) && timestamp <= maxTimestamp) {
+    if (batch.producerId() >= minId && batch.producerId() <= maxId && timestamp <= maxTimestamp) {
       // Clients report this error. After UNKNOWN_PRODUCER_ID they would resend in a new epoch.
       throw new ApiException(
           ErrorCode.UNKNOWN_SERVER_ERROR,

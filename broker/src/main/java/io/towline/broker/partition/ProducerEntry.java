@@ -139,11 +139,6 @@ final class ProducerEntry {
     return nextSequence;
   }
 
-  /** Returns {@link RecordBatch#NO_SEQUENCE} if no batch is cached. */
-  int getLastBaseSequence() {
-    return batches.length == 0 ? RecordBatch.NO_SEQUENCE : getBaseSequence(batches.length - STRIDE);
-  }
-
   long getUpdateTimeMs() {
     return updateTimeMs;
   }

@@ -6,7 +6,6 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongIterator;
 import it.unimi.dsi.fastutil.longs.LongIterators;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 
 /**
  * The encoding of {@link ProducerStates}: rows of an int64 id and a {@link ProducerEntry}, least
@@ -32,9 +31,6 @@ final class ProducerSnapshots {
 
   /** The row of the {@link ExpiredProducers}. */
   private static final long EXPIRED_ROW_ID = -6;
-
-  /** A row for each filter of the {@link EvictedBatches}. */
-  private static final long EVICTED_BATCHES_ROW_ID = -7;
 
   /** Release 0.1.0 reads a row's values in groups of this size. */
   private static final int VALUE_GROUP_SIZE = 3;
@@ -70,8 +66,6 @@ final class ProducerSnapshots {
         maxTimestamp = values[2];
       } else if (id == EXPIRED_ROW_ID) {
         states.addExpired(values);
-      } else if (id == EVICTED_BATCHES_ROW_ID) {
-        states.addEvictedBatches(updateTimeMs, values);
       } else if (id == SCAN_ROW_ID) {
         states.markIncompleteBelow(values[2]);
       } else if (id == TRANSACTIONS_ROW_ID && values[0] == endOffset) {
@@ -99,8 +93,10 @@ final class ProducerSnapshots {
     });
     values.add(markers.size() / 3);
     values.addAll(markers);
+    // A last group of zeros keeps release 0.1.0 from shortening the row when it truncates the log.
+    values.size((Math.ceilDiv(values.size(), VALUE_GROUP_SIZE) + 1) * VALUE_GROUP_SIZE);
     var writer = new WireWriter();
-    writeRow(writer, TRANSACTIONS_ROW_ID, 0, padValues(values.toLongArray()));
+    writeRow(writer, TRANSACTIONS_ROW_ID, 0, values.toLongArray());
     SequenceScan scan = states.getSequenceScan();
     if (scan != null) {
       writeRow(writer, SCAN_ROW_ID, 0, 0, 0, scan.getEndOffset());
@@ -147,18 +143,10 @@ final class ProducerSnapshots {
     if (states.getExpiredBytes() > 0) {
       writeRow(writer, EXPIRED_ROW_ID, 0, states.encodeExpired());
     }
-    states.encodeEvictedBatches((updateTimeMs, values) ->
-        writeRow(writer, EVICTED_BATCHES_ROW_ID, updateTimeMs, padValues(values)));
 
     var bytes = new byte[writer.sizeBytes()];
     writer.toBuffer().get(bytes);
     return bytes;
-  }
-
-  /** A last group of zeros keeps release 0.1.0 from shortening a row when it truncates the log. */
-  private static long[] padValues(long[] values) {
-    return Arrays.copyOf(
-        values, (Math.ceilDiv(values.length, VALUE_GROUP_SIZE) + 1) * VALUE_GROUP_SIZE);
   }
 
   private static void writeRow(WireWriter writer, long id, long updateTimeMs, long... values) {

@@ -30,7 +30,6 @@ final class ProducerStates {
 
   private final MemoryPool pool;
   private final ExpiredProducers expired = new ExpiredProducers();
-  private final EvictedBatches evictedBatches = new EvictedBatches();
   private EvictedProducers evicted = EvictedProducers.NONE;
   private PartitionTransactions transactions = new PartitionTransactions();
 
@@ -61,7 +60,6 @@ final class ProducerStates {
       }
     });
     copy.addExpired(encodeExpired());
-    encodeEvictedBatches(copy::addEvictedBatches);
     return copy;
   }
 
@@ -126,16 +124,6 @@ final class ProducerStates {
     evicted = evicted.merge(added);
   }
 
-  void encodeEvictedBatches(EvictedBatches.RowConsumer consumer) {
-    evictedBatches.encodeRows(consumer);
-  }
-
-  void addEvictedBatches(long updateTimeMs, long[] values) {
-    long previousBytes = evictedBatches.getSizeBytes();
-    evictedBatches.addRow(updateTimeMs, values);
-    reserveBytes(evictedBatches.getSizeBytes() - previousBytes);
-  }
-
   /** Returns the part of {@link #getSizeBytes} that the expired producers take. */
   long getExpiredBytes() {
     return expired.estimateBytes();
@@ -178,9 +166,6 @@ final class ProducerStates {
    */
   long evictDownTo(long maxBytes) {
     evictExpiredDownTo(getExpiredBytes() - (sizeBytes - maxBytes));
-    if (sizeBytes > maxBytes) {
-      changeEvictedBatches(() -> evictedBatches.shrinkFilters(maxBytes));
-    }
     var iterator = entries.long2ObjectEntrySet().iterator();
     for (int count = entries.size(); count > 1 && sizeBytes > maxBytes; count--) {
       var candidate = iterator.next();
@@ -193,24 +178,12 @@ final class ProducerStates {
       addEvicted(
           new EvictedProducers(
               producerId, producerId, entry.getMaxTimestamp(), entry.getUpdateTimeMs()));
-      // No batch of an ended transaction is retried.
-      if (entry.getMarkerOffset() < 0 && entry.getLastBaseSequence() != RecordBatch.NO_SEQUENCE) {
-        changeEvictedBatches(() -> evictedBatches.addLastBatch(producerId, entry, maxBytes));
-      }
       sizeBytes -= entry.estimateBytes();
       pool.release(entry.estimateBytes());
     }
     // Removal through an iterator never shrinks the table. The slack avoids a rehash per review.
     entries.trim(entries.size() + entries.size() / 4);
     return sizeBytes;
-  }
-
-  private void changeEvictedBatches(Runnable change) {
-    long previousBytes = evictedBatches.getSizeBytes();
-    change.run();
-    long addedBytes = evictedBatches.getSizeBytes() - previousBytes;
-    sizeBytes += addedBytes;
-    pool.forceReserve(addedBytes);
   }
 
   /** Returns the earlier outcome of {@code received}, as its client sent it, or null. */
@@ -316,9 +289,7 @@ final class ProducerStates {
   long findComparedOffset(RecordBatch batch, boolean isKafkajs) {
     ProducerEntry entry = entries.get(batch.producerId());
     if (entry == null) {
-      return expired.mayBeRetry(batch) || mayRetryEvictedBatch(batch)
-          ? ReusedSequences.UNKNOWN_OFFSET
-          : ReusedSequences.NO_OFFSET;
+      return expired.mayBeRetry(batch) ? ReusedSequences.UNKNOWN_OFFSET : ReusedSequences.NO_OFFSET;
     }
     long offset = isKafkajs ? entry.findLastBatchOffset(batch) : ReusedSequences.NO_OFFSET;
     if (offset != ReusedSequences.NO_OFFSET || batch.producerEpoch() != entry.getEpoch()) {
@@ -328,14 +299,6 @@ final class ProducerStates {
     return stored == null || stored.equals(AppendResult.FORGOTTEN)
         ? ReusedSequences.NO_OFFSET
         : stored.baseOffset();
-  }
-
-  private boolean mayRetryEvictedBatch(RecordBatch batch) {
-    return evicted.mayIncludeId(batch.producerId())
-        && !batch.isTransactional()
-        && !expired.isNextBatch(batch)
-        && evictedBatches.mayContainBatch(
-            batch.producerId(), batch.producerEpoch(), batch.baseSequence());
   }
 
   /**
@@ -433,7 +396,6 @@ final class ProducerStates {
    * before {@code wallClockMs}.
    */
   void expireBefore(long wallClockMs) {
-    changeEvictedBatches(() -> evictedBatches.expireBefore(wallClockMs));
     int previousCount = entries.size();
     for (var iterator = entries.long2ObjectEntrySet().iterator(); iterator.hasNext(); ) {
       var entry = iterator.next();
@@ -503,7 +465,6 @@ final class ProducerStates {
     reserveBytes(
         entries.values().stream().mapToLong(ProducerEntry::estimateBytes).sum()
             + getExpiredBytes()
-            + evictedBatches.getSizeBytes()
             - sizeBytes);
   }
 

@@ -15,7 +15,7 @@ public final class RefusedRetries {
   /** Beyond this count the oldest refusal is forgotten, which costs its producer another one. */
   private static final int MAX_COUNT = 10_000;
 
-  /** Another leader can append a batch with the sequence, so a refusal holds for one epoch. */
+  /** Any append of the producer changes {@code storedOffset}, or precedes a new leader epoch. */
   private record Key(
       PartitionId partitionId,
       int leaderEpoch,
@@ -42,28 +42,18 @@ public final class RefusedRetries {
    * earlier timestamp. The first batch with that sequence is recorded as refused.
    */
   boolean supersedesRefusal(PartitionReplica replica, long storedOffset, RecordBatch batch) {
+    var key =
+        new Key(
+            replica.getId(),
+            replica.getLeaderEpoch(),
+            batch.producerId(),
+            batch.producerEpoch(),
+            batch.baseSequence(),
+            storedOffset);
     var candidate = new Refusal(batch);
-    Refusal first = recordRefusal(createKey(replica, storedOffset, batch), candidate);
+    Refusal first = recordRefusal(key, candidate);
     return first.baseTimestamp <= candidate.baseTimestamp
         && !Arrays.equals(first.firstRecordDigest, candidate.firstRecordDigest);
-  }
-
-  /** Call it after the append of a superseding {@code batch}, whose retry must not supersede. */
-  public void removeRefusal(PartitionReplica replica, long storedOffset, RecordBatch batch) {
-    Key key = createKey(replica, storedOffset, batch);
-    synchronized (this) {
-      refusals.remove(key);
-    }
-  }
-
-  private static Key createKey(PartitionReplica replica, long storedOffset, RecordBatch batch) {
-    return new Key(
-        replica.getId(),
-        replica.getLeaderEpoch(),
-        batch.producerId(),
-        batch.producerEpoch(),
-        batch.baseSequence(),
-        storedOffset);
   }
 
   /** Returns the first refusal of {@code key}. */

@@ -101,7 +101,7 @@ public final class ReusedSequences {
   static ApiException createUnknownBatchRefusal(RecordBatch batch) {
     return new ApiException(
         ErrorCode.UNKNOWN_SERVER_ERROR,
-        "The batch may already be stored: it has producerId=%d and sequence=%d, and the partition has evicted that producer for lack of memory, or a stock leader expected a later sequence before this replica was copied"
+        "The batch may already be stored: it has producerId=%d and sequence=%d, and a stock leader expected a later sequence before this replica was copied"
             .formatted(batch.producerId(), batch.baseSequence()));
   }
 

@@ -368,9 +368,6 @@ public final class ProduceHandler {
           PartitionReplica replica, RecordBatch batch, @Nullable VerificationGuard guard) {
         try {
           setResult(replica.append(batch, createRequest(batch), guard));
-          if (comparison.hasNewRecords()) {
-            refusedRetries.removeRefusal(replica, comparison.offset(), batch);
-          }
         } catch (ReusedSequences.StaleComparisonException _) {
           startOnceCompared();
         }

@@ -7,7 +7,6 @@ import io.towline.protocol.metadata.RemoveTopicRecord;
 import io.towline.protocol.record.RecordBatchBuilder;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -49,51 +48,6 @@ class ProducerStateTest {
         .isEqualTo(ErrorCode.NOT_ENOUGH_REPLICAS);
     assertThat(cluster.writeAndCommit(createBatch(0, 1, PRODUCER_COUNT))).isEqualTo(PRODUCER_COUNT);
     cluster.writeAndCommit(createBatch(PRODUCER_COUNT, 0, 0));
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"leader", "follower", "replay", "snapshot", "new replica"})
-  void storesNoRetryWithARenewedTimestampOfAnEvictedProducer(String stateSource)
-      throws IOException {
-    writeWithManyProducers();
-    if (stateSource.equals("snapshot") || stateSource.equals("new replica")) {
-      deleteRecords(PRODUCER_COUNT);
-    }
-    ScriptedBroker leader = electFrom(stateSource);
-    leader.isClientSarama = true;
-
-    for (int producerId = 0; producerId < PRODUCER_COUNT; producerId++) {
-      var retry = createBatch(producerId, 0, PRODUCER_COUNT);
-      assertThat(cluster.awaitError(leader.produce(-1, retry)))
-          .isIn(ErrorCode.UNKNOWN_SERVER_ERROR, ErrorCode.NONE);
-    }
-    assertThat(leader.getReplica(0).getLog().getEndOffset()).isEqualTo(PRODUCER_COUNT);
-
-    assertThat(cluster.awaitError(leader.produce(-1, createBatch(0, 1, PRODUCER_COUNT))))
-        .isEqualTo(ErrorCode.NOT_ENOUGH_REPLICAS);
-    assertThat(cluster.writeAndCommit(createBatch(0, 1, PRODUCER_COUNT))).isEqualTo(PRODUCER_COUNT);
-  }
-
-  @Test
-  void storesOtherRecordsOfAnEvictedProducerOnce() {
-    first.isClientKafkajs = true;
-    writeWithManyProducers();
-    assertThat(cluster.awaitError(first.produce(-1, createBatch(7, 0, PRODUCER_COUNT))))
-        .isEqualTo(ErrorCode.UNKNOWN_SERVER_ERROR);
-    LongFunction<ByteBuffer> other =
-        timestampOffsetMs ->
-            new RecordBatchBuilder()
-                .setProducer(7, (short) 0, 0)
-                .append(Batches.TIMESTAMP + timestampOffsetMs, null, ByteBuffer.allocate(2))
-                .build(0, -1);
-    assertThat(cluster.writeAndCommit(other.apply(PRODUCER_COUNT))).isEqualTo(PRODUCER_COUNT);
-
-    for (int producerId = PRODUCER_COUNT; producerId < 2 * PRODUCER_COUNT; producerId++) {
-      cluster.writeAndCommit(createBatch(producerId, 0, PRODUCER_COUNT));
-    }
-    assertThat(cluster.awaitError(first.produce(-1, other.apply(PRODUCER_COUNT + 1))))
-        .as("its retry after another eviction")
-        .isEqualTo(ErrorCode.UNKNOWN_SERVER_ERROR);
   }
 
   @Test
