@@ -15,7 +15,6 @@ import io.towline.server.client.ToolClient;
 import io.towline.storage.disk.LocalDisk;
 import io.towline.storage.segment.DirectoryNames;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -30,8 +29,8 @@ public final class ConversionCheck {
   private ConversionCheck() {}
 
   /**
-   * Throws if the cluster uses what only stock brokers serve or enforce. Otherwise it discards a
-   * broker's copy of the metadata if that has orphaned topic configs.
+   * Throws if the cluster uses what only stock brokers serve or enforce. Otherwise it renames a
+   * broker's copy of the metadata to a stray if that has orphaned topic configs.
    *
    * @return this broker's latest registration in its own copy of the metadata, if any
    */
@@ -73,15 +72,12 @@ public final class ConversionCheck {
                     .filter(topic -> hasOrphanedConfig(topic, stored, current))
                     .findFirst());
     if (affected.isPresent()) {
-      Path metadataDirectory = NodeSettings.getMetadataDirectory(config);
-      Path path = MetadataPaths.getPartitionDirectory(metadataDirectory);
-      LOG.warn(
-          "Deleting {} to copy it again: it has a config of topic {} that the quorum lacks",
-          path,
-          affected.get().name());
-      Path deleted = DirectoryNames.renameToDeleted(LocalDisk.INSTANCE, path);
-      LocalDisk.INSTANCE.syncDirectory(metadataDirectory);
-      LocalDisk.INSTANCE.deleteDirectory(deleted);
+      // A restored quorum may lack records of this copy. Stock ignores a stray of the metadata log.
+      DirectoryNames.renameToStray(
+          LocalDisk.INSTANCE,
+          MetadataPaths.getPartitionDirectory(NodeSettings.getMetadataDirectory(config)),
+          "it has a config of topic %s that the quorum lacks, so the metadata is copied again"
+              .formatted(affected.get().name()));
     }
   }
 

@@ -202,6 +202,27 @@ class KnownStorageBugsTest {
     assertThatThrownBy(() -> assertThat(hasCopy).isTrue()).isInstanceOf(AssertionError.class);
   }
 
+  // journal/bug-D-43-stock-leader-lacks-first-segment.md
+  @Test
+  void followerKeepsNoStrayOfRecordsThatWereDeletedUnderAnEarlierPolicy() throws IOException {
+    ScriptedBroker third = cluster.getBroker(3);
+    cluster.writeAndCommit("deleted");
+    cluster.writeAndCommit("later");
+    cluster.runFor(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
+    third.isIsolated = true;
+    cluster.electLeader(1, 1, 2);
+    first.getReplica(0).getLog().deletePrefix(1);
+    cluster.runFor(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
+    cluster.setTopicConfig("cleanup.policy", "compact");
+    third.isIsolated = false;
+    cluster.runFor(2 * ScriptedCluster.MAX_LAG_MS);
+    assertThat(third.getReplica(0).getLog().getStartOffset()).isEqualTo(1);
+    List<Path> paths = third.disk.list(third.paths.getFirst());
+
+    assertThatThrownBy(() -> assertThat(paths).noneMatch(DirectoryNames::isStray))
+        .isInstanceOf(AssertionError.class);
+  }
+
   // journal/bug-U-2-damaged-offset-in-gap.md
   @Test
   void conversionDetectsABaseOffsetThatMovedWithinAGap() throws IOException {

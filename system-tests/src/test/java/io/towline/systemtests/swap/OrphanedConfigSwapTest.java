@@ -63,6 +63,16 @@ class OrphanedConfigSwapTest {
       var resource = new ConfigResource(ConfigResource.Type.TOPIC, "events");
       Config config = admin.describeConfigs(List.of(resource)).all().get().get(resource);
       assertThat(config.get("retention.ms").value()).isEqualTo("604800000");
+      Path stray = broker.getDataDirectory().resolve("__cluster_metadata-0.1-stray");
+      Path keptSnapshot = stray.resolve(snapshot.getFileName());
+      assertThat(keptSnapshot).exists();
+
+      if (isRecreatedBeforeSwap) {
+        broker.terminate();
+        broker.start(Distribution.STOCK_4_4);
+        cluster.waitUntilServing();
+        assertThat(keptSnapshot).exists();
+      }
     }
   }
 
