@@ -1,6 +1,6 @@
 # Tests that changed since 0.2.0
 
-An independent review compared these tests and checkers with release 0.2.0, or with their first version, up to commit cdbec8c8.
+An independent review compared these tests and checkers with release 0.2.0, or with their first version, up to commit a13ec4a7.
 "As strict" allows for a behavior that the named fix changed on purpose and that a test now asserts. The review read the changes, and ran only the tests that it restored.
 
 | Test | What changed | Verdict |
@@ -59,7 +59,7 @@ An independent review compared these tests and checkers with release 0.2.0, or w
 | The cases of D-35, D-36, D-37, Q-12 and R-28 | Became ordinary tests | Stricter. `StableOffsetTest` checks D-37 through ListOffsets |
 | `ForkTest`, `EarlySnapshotTest`, `VoterAddressTest`, `LostMajorityTest`, `RestoredMetadataTest`, `OrphanedConfigSwapTest`, `StatusTextTest` | Extracted methods, more cases and more assertions | As strict or stricter |
 | `AuditedStore`, `QuorumChecker`, `ImageStore`, `DiskImage`, `StockFetcher`, `StockState`, `ScriptedReplica`, `ScriptedBroker` | Pass on new state and disk tasks; the model of stock has neither | As strict |
-| The case of T-21 in `known-bugs` | Removed with its fix | As strict: the removed script passes, and `ProducerStateTest` requires that outcome |
+| `ProducerStateTest`, `ProducerStatesTest`, the case of T-21 in `known-bugs` | The three tests of T-21's fix were removed when that fix was undone | **Weaker** than with the fix, and as strict as before it: the case is expected to fail again |
 | `RetentionTest`, `KnownRetentionBugsTest` | State whether the broker follows another node's controller (R-15) | As strict: the histories and assertions are the same |
 | `Recorder`, `TransactionLoad`, second review of C-10 | A missing case resumes the clients only after the open transactions have ended; a hanging one is awaited once | Stricter: `TransactionCheck` reports every recorded set of end offsets |
 | `DivergenceOperator`, second review of C-11 | Elects only if nothing proves a tail uncommitted | Stricter: each such election also met the former condition |
@@ -69,7 +69,7 @@ An independent review compared these tests and checkers with release 0.2.0, or w
 | `MetadataDirectoryTest.readsCommittedVotersOnlyIfTheLogHasTheirEnd` | The range has an end, which the log must have | As strict: a log that lacks the start also lacks the end |
 | `LostSegmentEpochsTest` | The follower gets only the first batch of the one filler (D-44); another assertion | As strict: it must still end inside the original batch |
 | `KnownSlowDiskBugsTest` | Syncs of 2 s instead of 800 ms | Stricter: `ElectionTest` must pass the same seeds with 200 ms, 800 ms and 1 s |
-| `LateRetryTest`, `ReplicaExpansionTest`, `LogComparisonTest`, `RestartedSequenceTest`, `GroupReadTest` and others | Only added cases and assertions | As strict |
+| `LateRetryTest`, `OrphanedConfigSwapTest`, `ReplicaExpansionTest`, `LogComparisonTest`, `RestartedSequenceTest`, `GroupReadTest` and others | Only added cases and assertions | As strict |
 
 ## Regression tests that were run without their fix
 
