@@ -256,10 +256,6 @@ final class ProducerEntry {
       // The state at a start offset inside a batch includes that batch, and so does the log.
       return;
     }
-    if (repeatsEarlierBatch(batch)) {
-      updateTimeMs = wallClockMs;
-      return;
-    }
     if (batch.baseSequence() == 0) {
       firstBatchFingerprint = BatchFingerprints.computeFingerprint(batch);
     }
@@ -292,22 +288,6 @@ final class ProducerEntry {
     nextSequence = (batch.lastSequence() + 1) & Integer.MAX_VALUE;
     updateTimeMs = wallClockMs;
     maxTimestamp = Math.max(maxTimestamp, Math.max(batch.baseTimestamp(), batch.maxTimestamp()));
-  }
-
-  /**
-   * Whether {@code batch} is a cached one before the last, which a stock leader has stored again.
-   * The later ones can still be retried, so the sequence stays.
-   */
-  private boolean repeatsEarlierBatch(RecordBatch batch) {
-    if (batch.baseSequence() == nextSequence
-        || batch.isTransactional()
-        || findLastBatchOffset(batch) != ReusedSequences.NO_OFFSET) {
-      return false;
-    }
-    AppendResult stored = findDuplicate(batch);
-    return stored != null
-        && !stored.equals(AppendResult.FORGOTTEN)
-        && stored.maxTimestamp() == batch.maxTimestamp();
   }
 
   /**

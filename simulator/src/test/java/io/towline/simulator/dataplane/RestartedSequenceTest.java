@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.broker.partition.ReplicaLog;
 import io.towline.protocol.ErrorCode;
-import io.towline.protocol.Records;
 import io.towline.protocol.message.data.DescribeProducersResponse;
 import io.towline.protocol.message.fetch.FetchResponseBuilder;
 import io.towline.protocol.record.Compression;
@@ -15,7 +14,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.IntFunction;
-import java.util.function.UnaryOperator;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -180,38 +178,6 @@ class RestartedSequenceTest {
     cluster.setTopicConfig("max.message.bytes", "1");
     assertThat(produce(createBatch(1, 0, "new"))).isEqualTo(ErrorCode.MESSAGE_TOO_LARGE);
     assertThat(cluster.writeAndCommit(createBatch(1, 0, "failed"))).isOne();
-  }
-
-  /** Stock does that once it has lost the producer's state. */
-  @Test
-  void confirmsTheLaterRetriesAfterAStockLeaderHasStoredOneAgain() throws IOException {
-    for (int sequence = 0; sequence < 4; sequence++) {
-      cluster.writeAndCommit(createBatch(sequence, sequence, "value" + sequence));
-    }
-    cluster.getBroker(2).responseEditor =
-        response -> {
-          Records records = response.records();
-          if (records == null || records.sizeBytes() == 0) {
-            return response;
-          }
-          RecordBatch repeated = RecordBatch.wrap(createBatch(1, 1, "value1"));
-          repeated.setBaseOffset(4);
-          ByteBuffer bytes =
-              repeated
-                  .toBuffer()
-                  .putInt(RecordBatch.LEADER_EPOCH_INDEX, cluster.getPartition().leaderEpoch());
-          return new FetchResponseBuilder.Partition(response)
-              .setRecords(new Records.Memory(bytes))
-              .build();
-        };
-    cluster.writeAndCommit("replaced");
-    cluster.getBroker(2).responseEditor = UnaryOperator.identity();
-    cluster.electLeader(2, 1, 2, 3);
-
-    assertThat(cluster.writeAndCommit(createBatch(2, 2, "value2"))).isEqualTo(2);
-    cluster.writeAndCommit(createBatch(4, 4, "value4"));
-    assertThat(cluster.getBroker(2).readLog())
-        .containsExactly("value0", "value1", "value2", "value3", "value1", "value4");
   }
 
   @Test
