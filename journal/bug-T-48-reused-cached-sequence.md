@@ -12,6 +12,8 @@
 - **Fix:** unless the client is Java or librdkafka, the leader compares the records with those in the log, without timestamps. Others get OUT_OF_ORDER_SEQUENCE_NUMBER, after which both
   clients report an error and continue with a new id or epoch. If the stored batch is deleted or compacted, a later timestamp marks other records, except for Sarama.
 - **Test:** `RestartedSequenceTest.refusesOtherRecordsOfSaramaWithACachedSequence` and `.refusesOtherRecordsWithTheSequenceOfAFailedBatch`. On real processes, neither client lost a record afterwards.
+- **Regression, open:** once the stored batch is deleted or compacted, an unrecognized client's retry with a renewed timestamp is refused. That request equals the next batch of a
+  kafka-python producer with a custom client id, which a confirmation would lose. Expected to fail: `KnownCompatibilityBugsTest.confirmsTheRenewedRetryOfADeletedBatchOfAnUnrecognizedClient`.
 - **Cost:** one log read for each retry of a stored batch. A retry whose key or value an interceptor or an encoder has changed gets that error, although its first version is stored.
 - **Regression:** an independent check found that Sarama 1.46.3 with a header interceptor failed every retry. Its headers are now ignored (`.confirmsTheRetryOfSaramaWithOtherHeaders`).
 - **Open:** other records pass for the retry if the stored batch is deleted or compacted and they have no later timestamp, or if Sarama's differ only in headers. The second equals a retry. So does the first,

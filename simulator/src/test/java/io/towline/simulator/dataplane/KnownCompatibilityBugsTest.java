@@ -7,8 +7,10 @@ import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Records;
 import io.towline.protocol.message.fetch.FetchResponseBuilder;
 import io.towline.protocol.record.RecordBatch;
+import io.towline.protocol.record.RecordBatchBuilder;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
@@ -93,6 +95,26 @@ class KnownCompatibilityBugsTest {
     long offset = cluster.writeAndCommit(Batches.createIdempotentBatch(0, 2, "value2"));
 
     assertThatThrownBy(() -> assertThat(offset).isEqualTo(2)).isInstanceOf(AssertionError.class);
+  }
+
+  // journal/bug-T-48-reused-cached-sequence.md
+  @Test
+  void confirmsTheRenewedRetryOfADeletedBatchOfAnUnrecognizedClient() {
+    first.mayClientReuseSequences = true;
+    cluster.writeAndCommit(Batches.createIdempotentBatch(0, 0, "first"));
+    cluster.writeAndCommit(Batches.createIdempotentBatch(0, 1, "unanswered"));
+    first.getReplica(0).deleteRecords(2);
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+    ByteBuffer retry =
+        new RecordBatchBuilder()
+            .setProducer(7, (short) 0, 1)
+            .append(Batches.TIMESTAMP + 1, null, StandardCharsets.UTF_8.encode("unanswered"))
+            .build(0, -1);
+    ErrorCode error = cluster.awaitError(first.produce(-1, retry));
+    assertThat(first.getReplica(0).getLog().getEndOffset()).isEqualTo(2);
+
+    assertThatThrownBy(() -> assertThat(error).isEqualTo(ErrorCode.NONE))
+        .isInstanceOf(AssertionError.class);
   }
 
   // journal/bug-T-39-sequence-of-aborted-batch.md
