@@ -259,7 +259,13 @@ final class DirectoryLoader {
   private void checkSoleVoterCommit(LogPosition logEnd) throws IOException {
     LogPosition committed =
         LogMarkFiles.readPosition(disk, partitionDirectory, LogMark.SOLE_VOTER_COMMIT);
-    if (committed != null && logEnd.compareTo(committed) < 0) {
+    if (committed == null || logEnd.compareTo(committed) >= 0) {
+      return;
+    }
+    // A later commit point shows a later voter set, which the shortened log no longer has.
+    LogPosition commitPoint =
+        LogMarkFiles.readPosition(disk, partitionDirectory, LogMark.COMMIT_POINT);
+    if (commitPoint == null || commitPoint.compareTo(committed) <= 0) {
       damage.add("the log ends at %s, but had committed up to %s".formatted(logEnd, committed));
     }
   }

@@ -3,6 +3,7 @@ package io.towline.simulator.quorum;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.raft.LogPosition;
@@ -104,6 +105,28 @@ class DamagedDiskTest {
     QuorumNode voter = quorum.getLeader();
     IntStream.range(0, 30).forEach(_ -> quorum.commitRecord());
     quorum.runFor(ageMs);
+    zeroSector(voter);
+    return voter;
+  }
+
+  @Test
+  void formerSoleVoterIsRepairedFromPeersAfterAZeroedSector() {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(1).withDynamicVoters(2, false), 0, true);
+    QuorumNode voter = quorum.getLeader();
+    IntStream.range(0, 30).forEach(_ -> quorum.commitRecord());
+    quorum.runFor(61_000);
+    assertThat(VoterChangeTest.addVoter(quorum, 2)).isEqualTo(ErrorCode.NONE);
+    assertThat(VoterChangeTest.addVoter(quorum, 3)).isEqualTo(ErrorCode.NONE);
+    quorum.waitForConvergence();
+    zeroSector(voter);
+
+    voter.start();
+
+    quorum.waitUntil(() -> voter.getView().recoveryPhase() == RecoveryPhase.CURRENT);
+    quorum.waitForConvergence();
+  }
+
+  private static void zeroSector(QuorumNode voter) {
     voter.losePower();
     voter.changeDisk(
         "zero a sector",
@@ -113,7 +136,6 @@ class DamagedDiskTest {
             file.sync();
           }
         });
-    return voter;
   }
 
   @Test

@@ -323,7 +323,7 @@ class VoterChangeTest {
     return results.getFirst();
   }
 
-  private static ErrorCode addVoter(ScriptedQuorum quorum, int nodeId) {
+  static ErrorCode addVoter(ScriptedQuorum quorum, int nodeId) {
     AddRaftVoterRequest request = AdminRequests.buildAddition(quorum.cluster.getNode(nodeId));
     return ErrorCode.forCode(
         quorum.call(quorum.getLeader(), request, AddRaftVoterResponse.class).errorCode());
