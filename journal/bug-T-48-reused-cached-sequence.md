@@ -20,3 +20,5 @@
   unless every replica keeps a checksum of each batch, which was not built; a refusal would fail true retries ([T-20](bug-T-20-retry-after-delete-records.md)).
   Expected to fail: `KnownCompatibilityBugsTest.refusesOtherRecordsWithTheSequenceAndTimestampOfADeletedBatch`.
 - **Of the same kind:** an independent check found that a batch which failed validation was still confirmed without the comparison (`.confirmsNoInvalidRecordsWithTheSequenceOfAFailedBatch`). kafkajs was compared only with its last batch; now with any cached one. For a cached batch, the comparison also covers the state without a checksum in [T-1](bug-T-1-reused-sequences.md).
+- **Also open:** an independent check with single requests found that an invalid batch is still confirmed if it and the stored one exceed 1 MiB decompressed and have the same base timestamp and record count.
+  `BatchFingerprints` omits such records. No fix was tried. Expected to fail: `KnownCompatibilityBugsTest.refusesLargeInvalidRecordsWithTheSequenceOfAFailedBatch`.

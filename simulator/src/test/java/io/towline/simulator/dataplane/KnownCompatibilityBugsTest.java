@@ -50,6 +50,23 @@ class KnownCompatibilityBugsTest {
         .isInstanceOf(AssertionError.class);
   }
 
+  // journal/bug-T-48-reused-cached-sequence.md
+  @Test
+  void refusesLargeInvalidRecordsWithTheSequenceOfAFailedBatch() {
+    first.mayClientReuseSequences = true;
+    String prefix = "v".repeat(1 << 20);
+    cluster.setTopicConfig("max.message.bytes", "10000000");
+    cluster.writeAndCommit(Batches.createIdempotentBatch(0, 0, "first"));
+    cluster.writeAndCommit(Batches.createIdempotentBatch(0, 1, prefix + "failed"));
+    cluster.setTopicConfig("max.message.bytes", "1");
+    ErrorCode error =
+        cluster.awaitError(first.produce(-1, Batches.createIdempotentBatch(0, 1, prefix + "new")));
+    assertThat(first.getReplica(0).getLog().getEndOffset()).isEqualTo(2);
+
+    assertThatThrownBy(() -> assertThat(error).isNotEqualTo(ErrorCode.NONE))
+        .isInstanceOf(AssertionError.class);
+  }
+
   // journal/bug-T-51-aborted-write-joins-next-transaction.md
   @Test
   void refusesABatchThatKafkajsSendsAfterItsAbort() {

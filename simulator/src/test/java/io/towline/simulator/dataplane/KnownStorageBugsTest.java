@@ -223,6 +223,37 @@ class KnownStorageBugsTest {
         .isInstanceOf(AssertionError.class);
   }
 
+  // journal/bug-D-44-marker-in-first-filler.md
+  @Test
+  void servesTheLaterOfTwoLostMarkersToAFollowerThatEndsBetweenThem() throws IOException {
+    var transactions = new ScriptedTransactions(cluster);
+    PartitionLog log = first.getReplica(0).getLog();
+    transactions.writeRecord(1, 0, 0, "first");
+    transactions.writeRecord(2, 0, 0, "second");
+    log.roll();
+    transactions.commitTransaction(2, 0);
+    long followerEndOffset = log.getEndOffset();
+    transactions.commitTransaction(1, 0);
+    log.roll();
+    cluster.writeAndCommit("later");
+    first.shutDown();
+    first.disk.delete(StockFiles.getPath(log.getDirectory(), 2, ".log"));
+    cluster.start(1);
+    cluster.electLeader(1, 1);
+    // A stock follower continues at its end offset.
+    List<Long> producerIds =
+        RecordBatch.split(
+                first.getReplica(0).getLog().read(followerEndOffset, Long.MAX_VALUE, 1 << 20, true))
+            .stream()
+            .filter(RecordBatch::isControl)
+            .map(RecordBatch::producerId)
+            .toList();
+    assertThat(producerIds).isNotEmpty();
+
+    assertThatThrownBy(() -> assertThat(producerIds).contains(1L))
+        .isInstanceOf(AssertionError.class);
+  }
+
   // journal/bug-U-2-damaged-offset-in-gap.md
   @Test
   void conversionDetectsABaseOffsetThatMovedWithinAGap() throws IOException {
