@@ -9,4 +9,5 @@
   right in the first and loses commits in the second.
 - **Expected to fail:** `KnownUpgradeBugsTest.soleVoterWithUnverifiedWitnessLeadsWhileABootstrapServerIsAbsent`.
 - **Cost:** None.
-- **Same kind:** A swap from stock.
+- **Same kind:** A swap from stock. An independent test also found the wait beside a running stock observer, whose answer has neither a log end nor voters
+  (`SmallQuorumCheck.recordAnswer`). No fix was tried for that. Expected to fail: `KnownSoleVoterBugsTest.rebootedSoleVoterLeadsBesideAStockObserver`.

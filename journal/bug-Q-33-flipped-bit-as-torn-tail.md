@@ -21,3 +21,6 @@ A power loss can leave the same bytes, because the sectors of one write reach th
 - **What remains:** A sector of the last minute before the stop. Covering it takes a second sync in every commit, which a witness on another device already offers. Whatever is
   written in the same sync can reach the disk without the sector.
 - **Expected to fail:** `KnownQuorumBugsTest.soleVoterDetectsAZeroedSectorOfItsLastMinuteAfterAReboot`, and `KnownLogBugsTest` for the log alone.
+
+**Also open, and no fix was tried:** an independent test shrank three voters to one, and zeroed a sector from before the removals. `DirectoryLoader.reportDamage` takes the voters from the
+cut log, so the node cuts it, keeps it as `*.damaged` and waits for its former peers, instead of refusing to start. Expected to fail: `KnownQuorumBugsTest.soleVoterThatOnceHadPeersRefusesAZeroedSector`.

@@ -126,7 +126,7 @@ class DamagedDiskTest {
     quorum.waitForConvergence();
   }
 
-  private static void zeroSector(QuorumNode voter) {
+  static void zeroSector(QuorumNode voter) {
     voter.losePower();
     voter.changeDisk(
         "zero a sector",

@@ -329,7 +329,7 @@ class VoterChangeTest {
         quorum.call(quorum.getLeader(), request, AddRaftVoterResponse.class).errorCode());
   }
 
-  private static ErrorCode removeVoter(ScriptedQuorum quorum, int nodeId) {
+  static ErrorCode removeVoter(ScriptedQuorum quorum, int nodeId) {
     RemoveRaftVoterRequest request =
         AdminRequests.buildRemoval(quorum.cluster.getNode(nodeId).getKey());
     return ErrorCode.forCode(
