@@ -32,7 +32,6 @@ Each copy passes on this release. At 6cf777d1 it shows its bug, and passes with 
 | `suspected/restored-standalone-voter` | Q-4 | The same | The refusal. The list stays extended, and the cut-off copy does not lead | Two leaders, and a lost commit | `DynamicRecoveryTest.soleVoterWithoutOtherBootstrapServersAddsNoVoter` |
 | `suspected/crash-between-epoch-writes` | D-20 | The registration file has moved (R-26), and the order of the writes has changed | The partition gets a leader after a kill at either directory's write | No leader | `LogDirectoriesTest.keepsACleanEpochWheneverAStartIsKilled` |
 | `replication/follower-stuck-after-delete-records` | R-14 | The partition waits for a leader that stopped cleanly with an `acks=1` backlog (R-31) | The same, after a kill. This row was not reviewed, and its control was not run | It never rejoins | See its bug file |
-| `mixed/retry-after-stock-compaction` | M-10 | Its retry has a renewed timestamp, so once the stored batch is compacted it equals the next batch of kafka-python (T-48) | The unchanged retry gets its offset. The renewed one is refused or confirmed, and the key keeps its last value. This row was not reviewed | The retry is refused | `RestartedSequenceTest.refusesOtherRecordsWithTheSequenceOfAFailedBatch` |
 
 **Too weak:** `coordinators/deposed-coordinator-heartbeat` judges only its last sample, which hid a part of T-7. Read all of its samples.
 

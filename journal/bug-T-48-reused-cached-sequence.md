@@ -12,13 +12,20 @@
 - **Fix:** unless the client is Java or librdkafka, the leader compares the records with those in the log, without timestamps. Others get OUT_OF_ORDER_SEQUENCE_NUMBER, after which both
   clients report an error and continue with a new id or epoch. If the stored batch is deleted or compacted, a later timestamp marks other records, except for Sarama.
 - **Test:** `RestartedSequenceTest.refusesOtherRecordsOfSaramaWithACachedSequence` and `.refusesOtherRecordsWithTheSequenceOfAFailedBatch`. On real processes, neither client lost a record afterwards.
-- **Regression, open:** once the stored batch is deleted or compacted, an unrecognized client's retry with a renewed timestamp is refused. That request equals the next batch of a
-  kafka-python producer with a custom client id, which a confirmation would lose. Expected to fail: `KnownCompatibilityBugsTest.confirmsTheRenewedRetryOfADeletedBatchOfAnUnrecognizedClient`.
+- **Regression, narrowed:** once the stored batch was deleted or compacted, an unrecognized client's retry with a renewed timestamp was refused. The case `mixed/retry-after-stock-compaction` showed it, and passes unchanged again.
+  - kafka-python has one batch in flight, so it reuses only its latest batch's sequence. By its source, franz-go can reuse an earlier one, and keeps a retry's timestamps. It was not run.
+    With a custom client id and no ApiVersions, neither is recognizable by name. A checksum would not help that case: its leader has copied the log after stock compacted it.
+  - So at an earlier sequence above 0, the leader answers NOT_ENOUGH_REPLICAS once. If the same first record returns with a later timestamp, the client renews timestamps, and gets the stored offset. Otherwise it is refused. That costs one retry.
+    Tests: `RestartedSequenceTest.confirmsTheRetryOfADeletedBatchOnceItsClientHasRenewedTheTimestamp` and `.refusesOtherRecordsWithTheSequenceOfAnEarlierDeletedBatch`.
+  - Open: the renewed retry of the first or the latest batch is still refused, because it equals new records that an application resends. Expected to fail: `KnownCompatibilityBugsTest.confirmsTheRenewedRetryOfADeletedBatchOfAnUnrecognizedClient`.
+  - Open, and as on stock again since this change: at an earlier sequence, such a resend is confirmed if the client itself does not retry that error.
+    Expected to fail: `.refusesResentRecordsWithTheSequenceOfAnEarlierDeletedBatch`.
 - **Cost:** one log read for each retry of a stored batch. A retry whose key or value an interceptor or an encoder has changed gets that error, although its first version is stored.
 - **Regression:** an independent check found that Sarama 1.46.3 with a header interceptor failed every retry. Its headers are now ignored (`.confirmsTheRetryOfSaramaWithOtherHeaders`).
 - **Open:** other records pass for the retry if the stored batch is deleted or compacted and they have no later timestamp, or if Sarama's differ only in headers. The second equals a retry. So does the first,
   unless every replica keeps a checksum of each batch, which was not built; a refusal would fail true retries ([T-20](bug-T-20-retry-after-delete-records.md)).
   Expected to fail: `KnownCompatibilityBugsTest.refusesOtherRecordsWithTheSequenceAndTimestampOfADeletedBatch`.
 - **Of the same kind:** an independent check found that a batch which failed validation was still confirmed without the comparison (`.confirmsNoInvalidRecordsWithTheSequenceOfAFailedBatch`). kafkajs was compared only with its last batch; now with any cached one. For a cached batch, the comparison also covers the state without a checksum in [T-1](bug-T-1-reused-sequences.md).
-- **Also open:** an independent check with single requests found that an invalid batch is still confirmed if it and the stored one exceed 1 MiB decompressed and have the same base timestamp and record count.
-  `BatchFingerprints` omits such records. No fix was tried. Expected to fail: `KnownCompatibilityBugsTest.refusesLargeInvalidRecordsWithTheSequenceOfAFailedBatch`.
+- **Large invalid batches:** an independent check with single requests found that an invalid batch was still confirmed if it and the stored one exceeded 1 MiB decompressed and had the same base timestamp and record count.
+  `BatchFingerprints` omits such records, and those of a batch with a delete horizon. The leader now also compares the records, and decompresses no more than the stored batch's size.
+  Tests: `RestartedSequenceTest.refusesLargeInvalidRecordsWithTheSequenceOfAFailedBatch` and `.refusesInvalidRecordsWithTheSequenceOfABatchThatHasADeleteHorizon`. On real processes, all four codecs showed the bug before and not afterwards.

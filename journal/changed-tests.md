@@ -70,6 +70,7 @@ An independent review compared these tests and checkers with release 0.2.0, or w
 | `LostSegmentEpochsTest` | The follower gets only the first batch of the one filler (D-44); another assertion | As strict: it must still end inside the original batch |
 | `KnownSlowDiskBugsTest` | Syncs of 2 s instead of 800 ms | Stricter: `ElectionTest` must pass the same seeds with 200 ms, 800 ms and 1 s |
 | `LateRetryTest`, `OrphanedConfigSwapTest`, `ReplicaExpansionTest`, `LogComparisonTest`, `RestartedSequenceTest`, `GroupReadTest` and others | Only added cases and assertions | As strict |
+| `KnownCompatibilityBugsTest`, the large invalid batch of T-48 | Moved to `RestartedSequenceTest` | Stricter: it must pass, with every codec |
 | `RestartedSequenceTest`, the case of M-40 | Moved to `KnownCompatibilityBugsTest` when its fix was undone | **Weaker** than with the fix: the same history is now expected to fail |
 
 ## Regression tests that were run without their fix

@@ -15,6 +15,13 @@ public final class RefusedRetries {
   /** Beyond this count the oldest refusal is forgotten, which costs its producer another one. */
   private static final int MAX_COUNT = 10_000;
 
+  enum Attempt {
+    FIRST,
+    /** It has the first attempt's first key and value, and a later timestamp. */
+    RENEWED_RETRY,
+    OTHER
+  }
+
   /** Any append of the producer changes {@code storedOffset}, or precedes a new leader epoch. */
   private record Key(
       PartitionId partitionId,
@@ -42,18 +49,33 @@ public final class RefusedRetries {
    * earlier timestamp. The first batch with that sequence is recorded as refused.
    */
   boolean supersedesRefusal(PartitionReplica replica, long storedOffset, RecordBatch batch) {
-    var key =
-        new Key(
-            replica.getId(),
-            replica.getLeaderEpoch(),
-            batch.producerId(),
-            batch.producerEpoch(),
-            batch.baseSequence(),
-            storedOffset);
     var candidate = new Refusal(batch);
-    Refusal first = recordRefusal(key, candidate);
+    Refusal first = recordRefusal(createKey(replica, storedOffset, batch), candidate);
     return first.baseTimestamp <= candidate.baseTimestamp
         && !Arrays.equals(first.firstRecordDigest, candidate.firstRecordDigest);
+  }
+
+  /** Compares {@code batch} with the first one that had its sequence, which it records. */
+  Attempt classifyAttempt(PartitionReplica replica, long storedOffset, RecordBatch batch) {
+    var candidate = new Refusal(batch);
+    Refusal first = recordRefusal(createKey(replica, storedOffset, batch), candidate);
+    if (first == candidate) {
+      return Attempt.FIRST;
+    }
+    return first.baseTimestamp < candidate.baseTimestamp
+            && Arrays.equals(first.firstRecordDigest, candidate.firstRecordDigest)
+        ? Attempt.RENEWED_RETRY
+        : Attempt.OTHER;
+  }
+
+  private static Key createKey(PartitionReplica replica, long storedOffset, RecordBatch batch) {
+    return new Key(
+        replica.getId(),
+        replica.getLeaderEpoch(),
+        batch.producerId(),
+        batch.producerEpoch(),
+        batch.baseSequence(),
+        storedOffset);
   }
 
   /** Returns the first refusal of {@code key}. */

@@ -69,7 +69,9 @@ public final class ReusedSequences {
           : createRefusal(batch, offset, "has been deleted or compacted");
     }
     if (stored == null) {
-      return !request.isSarama() && batch.baseTimestamp() > getMaxTimestamp(replica, batch);
+      return !request.isSarama()
+          && batch.baseTimestamp() > getMaxTimestamp(replica, batch)
+          && !isRenewedRetry(replica, offset, batch, refusals);
     }
     if (!request.isKafkajs()) {
       // Sarama runs its interceptors again for a retry, and those usually change headers.
@@ -88,14 +90,15 @@ public final class ReusedSequences {
   }
 
   /**
-   * Replaces {@link #hasNewRecords} for a {@code batch} that has failed validation, of which only a
-   * bounded part may be decompressed.
+   * Replaces {@link #hasNewRecords} for a {@code batch} that has failed validation, and so may be
+   * malformed or of any decompressed size.
    */
-  public static boolean hasOtherFingerprint(
+  public static boolean differsFromStoredBatch(
       PartitionReplica replica, long offset, RecordBatch batch) throws IOException {
     RecordBatch stored = offset == UNKNOWN_OFFSET ? null : readCompleteBatch(replica, offset);
     return stored != null
-        && !BatchFingerprints.mayMatch(BatchFingerprints.computeFingerprint(stored), batch);
+        && !(BatchFingerprints.mayMatch(BatchFingerprints.computeFingerprint(stored), batch)
+            && RecordDigests.haveEqualRecords(stored, batch));
   }
 
   static ApiException createUnknownBatchRefusal(RecordBatch batch) {
@@ -115,6 +118,35 @@ public final class ReusedSequences {
             && stored.recordCount() == stored.lastOffsetDelta() + 1
         ? stored
         : null;
+  }
+
+  /**
+   * Whether the client of {@code batch} has shown that it renews the timestamps of a retry, so that
+   * a later one is no sign of other records. An application that resends a failed batch looks the
+   * same, so this excludes the sequences that clients usually reuse: 0 and that of the last batch.
+   *
+   * @throws ApiException a retriable one for the first attempt
+   */
+  private static boolean isRenewedRetry(
+      PartitionReplica replica, long offset, RecordBatch batch, RefusedRetries refusals) {
+    if (batch.baseSequence() == 0 || offset == findLastBatchOffset(replica, batch)) {
+      return false;
+    }
+    RefusedRetries.Attempt attempt = refusals.classifyAttempt(replica, offset, batch);
+    if (attempt == RefusedRetries.Attempt.FIRST) {
+      throw new ApiException(
+          ErrorCode.NOT_ENOUGH_REPLICAS,
+          "Retry the batch with producerId=%d and sequence=%d: the batch with that sequence at offset=%d has been deleted or compacted"
+              .formatted(batch.producerId(), batch.baseSequence(), offset));
+    }
+    return attempt == RefusedRetries.Attempt.RENEWED_RETRY;
+  }
+
+  private static long findLastBatchOffset(PartitionReplica replica, RecordBatch batch) {
+    return replica.accessProducers(producers -> {
+      ProducerEntry entry = producers.findEntry(batch.producerId());
+      return entry == null ? NO_OFFSET : entry.findLastBatchOffset(batch);
+    });
   }
 
   /** Returns the largest timestamp that the producer of {@code batch} has written. */

@@ -283,7 +283,7 @@ public final class ProduceHandler {
                     new ReusedSequences.Comparison(
                         offset,
                         invalidity != null
-                            ? ReusedSequences.hasOtherFingerprint(replica, offset, batch)
+                            ? ReusedSequences.differsFromStoredBatch(replica, offset, batch)
                             : ReusedSequences.hasNewRecords(
                                 replica, offset, batch, appendRequest, refusedRetries));
               } catch (ApiException e) {

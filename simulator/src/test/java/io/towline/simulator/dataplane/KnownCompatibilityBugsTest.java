@@ -50,23 +50,6 @@ class KnownCompatibilityBugsTest {
         .isInstanceOf(AssertionError.class);
   }
 
-  // journal/bug-T-48-reused-cached-sequence.md
-  @Test
-  void refusesLargeInvalidRecordsWithTheSequenceOfAFailedBatch() {
-    first.mayClientReuseSequences = true;
-    String prefix = "v".repeat(1 << 20);
-    cluster.setTopicConfig("max.message.bytes", "10000000");
-    cluster.writeAndCommit(Batches.createIdempotentBatch(0, 0, "first"));
-    cluster.writeAndCommit(Batches.createIdempotentBatch(0, 1, prefix + "failed"));
-    cluster.setTopicConfig("max.message.bytes", "1");
-    ErrorCode error =
-        cluster.awaitError(first.produce(-1, Batches.createIdempotentBatch(0, 1, prefix + "new")));
-    assertThat(first.getReplica(0).getLog().getEndOffset()).isEqualTo(2);
-
-    assertThatThrownBy(() -> assertThat(error).isNotEqualTo(ErrorCode.NONE))
-        .isInstanceOf(AssertionError.class);
-  }
-
   // journal/bug-T-51-aborted-write-joins-next-transaction.md
   @Test
   void refusesABatchThatKafkajsSendsAfterItsAbort() {
@@ -122,15 +105,29 @@ class KnownCompatibilityBugsTest {
     cluster.writeAndCommit(Batches.createIdempotentBatch(0, 1, "unanswered"));
     first.getReplica(0).deleteRecords(2);
     cluster.runFor(ScriptedCluster.EXCHANGE_MS);
-    ByteBuffer retry =
-        new RecordBatchBuilder()
-            .setProducer(7, (short) 0, 1)
-            .append(Batches.TIMESTAMP + 1, null, StandardCharsets.UTF_8.encode("unanswered"))
-            .build(0, -1);
+    ByteBuffer retry = createSecondBatch(1, "unanswered");
     ErrorCode error = cluster.awaitError(first.produce(-1, retry));
     assertThat(first.getReplica(0).getLog().getEndOffset()).isEqualTo(2);
 
     assertThatThrownBy(() -> assertThat(error).isEqualTo(ErrorCode.NONE))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  // journal/bug-T-48-reused-cached-sequence.md
+  @Test
+  void refusesResentRecordsWithTheSequenceOfAnEarlierDeletedBatch() {
+    first.mayClientReuseSequences = true;
+    cluster.writeAndCommit(Batches.createIdempotentBatch(0, 0, "first"));
+    cluster.writeAndCommit(Batches.createIdempotentBatch(0, 1, "failed"));
+    cluster.writeAndCommit(Batches.createIdempotentBatch(0, 2, "also failed"));
+    first.getReplica(0).deleteRecords(3);
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+    assertThat(cluster.awaitError(first.produce(-1, createSecondBatch(1, "new"))))
+        .isNotEqualTo(ErrorCode.NONE);
+    ErrorCode error = cluster.awaitError(first.produce(-1, createSecondBatch(2, "new")));
+    assertThat(first.getReplica(0).getLog().getEndOffset()).isEqualTo(3);
+
+    assertThatThrownBy(() -> assertThat(error).isNotEqualTo(ErrorCode.NONE))
         .isInstanceOf(AssertionError.class);
   }
 
@@ -148,5 +145,12 @@ class KnownCompatibilityBugsTest {
 
     assertThatThrownBy(() -> assertThat(error).isNotEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER))
         .isInstanceOf(AssertionError.class);
+  }
+
+  private static ByteBuffer createSecondBatch(long timestampOffsetMs, String value) {
+    return new RecordBatchBuilder()
+        .setProducer(7, (short) 0, 1)
+        .append(Batches.TIMESTAMP + timestampOffsetMs, null, StandardCharsets.UTF_8.encode(value))
+        .build(0, -1);
   }
 }

@@ -13,6 +13,7 @@ import io.towline.protocol.record.RecordBatchBuilder;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
@@ -180,6 +181,86 @@ class RestartedSequenceTest {
     assertThat(cluster.writeAndCommit(createBatch(1, 0, "failed"))).isOne();
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "NONE, producer",
+    "NONE, zstd",
+    "GZIP, producer",
+    "SNAPPY, producer",
+    "LZ4, uncompressed",
+    "ZSTD, snappy"
+  })
+  void refusesLargeInvalidRecordsWithTheSequenceOfAFailedBatch(
+      Compression compression, String topicCodec) {
+    cluster.getBroker(1).mayClientReuseSequences = true;
+    Function<String, ByteBuffer> batches =
+        suffix ->
+            RecordBatch.wrap(createBatch(1, 0, "v".repeat(1 << 20) + suffix))
+                .recompress(compression, Integer.MAX_VALUE)
+                .toBuffer();
+    cluster.setTopicConfig("max.message.bytes", "10000000");
+    cluster.setTopicConfig("compression.type", topicCodec);
+    cluster.writeAndCommit(createBatch(0, 0, "first"));
+    cluster.writeAndCommit(batches.apply("failed"));
+    cluster.setTopicConfig("max.message.bytes", "1");
+
+    for (String suffix : List.of("new", "FAILED", "failed".repeat(100_000))) {
+      assertThat(produce(batches.apply(suffix))).isEqualTo(ErrorCode.MESSAGE_TOO_LARGE);
+    }
+    ByteBuffer truncated = batches.apply("failed");
+    truncated.limit(truncated.limit() - 20);
+    truncated.putInt(RecordBatch.LENGTH_INDEX, truncated.limit() - RecordBatch.PREFIX_BYTES);
+    assertThat(produce(truncated)).isEqualTo(ErrorCode.MESSAGE_TOO_LARGE);
+    assertThat(cluster.writeAndCommit(batches.apply("failed"))).isOne();
+  }
+
+  /** Stock's compaction adds a delete horizon to a batch with a tombstone. */
+  @Test
+  void refusesInvalidRecordsWithTheSequenceOfABatchThatHasADeleteHorizon() {
+    cluster.getBroker(1).mayClientReuseSequences = true;
+    short deleteHorizonFlag = 0x40;
+    RecordBatch stored =
+        RecordBatch.wrap(
+            createBatch(1, 0, "failed").putShort(RecordBatch.ATTRIBUTES_INDEX, deleteHorizonFlag));
+    // This also updates the checksum.
+    stored.setMaxTimestamp(Batches.TIMESTAMP, false);
+    cluster.writeAndCommit(createBatch(0, 0, "first"));
+    cluster.writeAndCommit(stored.toBuffer());
+    cluster.setTopicConfig("max.message.bytes", "1");
+
+    assertThat(produce(createBatch(1, 0, "new"))).isEqualTo(ErrorCode.MESSAGE_TOO_LARGE);
+    assertThat(cluster.writeAndCommit(createBatch(1, 0, "failed"))).isOne();
+  }
+
+  @Test
+  void confirmsTheRetryOfADeletedBatchOnceItsClientHasRenewedTheTimestamp() {
+    writeAndDeleteThreeBatches();
+    assertThat(produce(createBatch(1, 1, "old"))).isEqualTo(ErrorCode.NOT_ENOUGH_REPLICAS);
+    assertThat(cluster.writeAndCommit(createBatch(1, 2, "old"))).isOne();
+    assertThat(cluster.writeAndCommit(createBatch(3, 3, "next"))).isEqualTo(3);
+  }
+
+  /** franz-go fails all of its batches in flight, and reuses the sequence of the first. */
+  @ParameterizedTest
+  @CsvSource({"1, new", "2, next"})
+  void refusesOtherRecordsWithTheSequenceOfAnEarlierDeletedBatch(
+      long secondTimestampOffsetMs, String secondValue) {
+    writeAndDeleteThreeBatches();
+    assertThat(produce(createBatch(1, 1, "new"))).isEqualTo(ErrorCode.NOT_ENOUGH_REPLICAS);
+    assertThat(produce(createBatch(1, secondTimestampOffsetMs, secondValue)))
+        .isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void refusesRecordsThatAnApplicationResendsWithTheFirstOrLastSequence(int sequence) {
+    writeAndDeleteThreeBatches();
+    for (int timestampOffsetMs = 1; timestampOffsetMs <= 2; timestampOffsetMs++) {
+      assertThat(produce(createBatch(sequence, timestampOffsetMs, "new")))
+          .isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
+    }
+  }
+
   @Test
   void confirmsTheRetryOfSaramaWithOtherHeaders() {
     cluster.getBroker(1).mayClientReuseSequences = true;
@@ -292,6 +373,14 @@ class RestartedSequenceTest {
     for (int sequence = 0; sequence < BATCH_COUNT; sequence++) {
       cluster.writeAndCommit(createBatch(sequence, 0, "old"));
     }
+  }
+
+  private void writeAndDeleteThreeBatches() {
+    cluster.getBroker(1).mayClientReuseSequences = true;
+    for (int sequence = 0; sequence < 3; sequence++) {
+      cluster.writeAndCommit(createBatch(sequence, 0, "old"));
+    }
+    deleteRecords(3);
   }
 
   /** Returns {@code batch}, which has one short record, with a header in that record. */
