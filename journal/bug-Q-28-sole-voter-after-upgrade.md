@@ -9,5 +9,15 @@
   right in the first and loses commits in the second.
 - **Expected to fail:** `KnownUpgradeBugsTest.soleVoterWithUnverifiedWitnessLeadsWhileABootstrapServerIsAbsent`.
 - **Cost:** None.
-- **Same kind:** A swap from stock. An independent test also found the wait beside a running stock observer, whose answer has neither a log end nor voters
-  (`SmallQuorumCheck.recordAnswer`). No fix was tried for that. Expected to fail: `KnownSoleVoterBugsTest.rebootedSoleVoterLeadsBesideAStockObserver`.
+- **Same kind:** A swap from stock.
+
+## Beside a running stock observer (fixed)
+
+- **Found by:** an independent test.
+- **Symptom:** The same wait after a reboot, although the listed controller answered.
+- **Cause:** Stock's answer to a probe has neither a log end nor voters, so it confirmed nothing.
+- **Fix:** Once that node is leaderless in an epoch after the local log's, `SmallQuorumCheck` sends it a pre-vote with the local log end. A grant shows that it has no later record, which
+  is also what confirms a Towline node. The request has the receiver's epoch and no voter's id, so it deposes and elects nobody.
+- **Test:** `StockObserverRecoveryTest`, also for a restored copy beside its stock voters, and `SoleVoterTest` on real processes.
+- **Cost:** 3.9 has no pre-vote, and so spends its vote of that epoch.
+- **Limit:** A stock node that is ahead equals a later voter, so the wait stays. Only strict replies give an observer uncommitted records.

@@ -4,6 +4,7 @@ import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.message.quorum.VoteResponse;
+import io.towline.raft.LogPosition;
 import io.towline.raft.core.io.OutboundRequest;
 import io.towline.raft.core.model.Endpoint;
 import io.towline.raft.core.model.ReplicaKey;
@@ -13,6 +14,7 @@ import io.towline.raft.core.state.Replica;
 import io.towline.raft.core.state.ReplicaContext;
 import io.towline.raft.core.wire.MetadataPartition;
 import io.towline.raft.core.wire.ProbeAnswer;
+import io.towline.raft.core.wire.QuorumRequests;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
@@ -85,6 +87,27 @@ final class Prober {
     }
   }
 
+  /**
+   * Runs {@code onNoLaterRecord} if the node at {@code endpoint} grants a Vote for the local log.
+   * Stock does not report its log end in any other way.
+   *
+   * @param epoch that node's own epoch
+   */
+  void compareLogEnd(int requestId, Endpoint endpoint, int epoch, Runnable onNoLaterRecord) {
+    sendKeyCheck(
+        requestId,
+        QuorumRequests.ANONYMOUS,
+        endpoint,
+        epoch,
+        context.log().getEnd(),
+        /* isPreVote= */ true,
+        result -> {
+          if (result.voteGranted()) {
+            onNoLaterRecord.run();
+          }
+        });
+  }
+
   void cancel() {
     requests.cancel();
   }
@@ -122,11 +145,14 @@ final class Prober {
       return;
     }
     sendKeyCheck(
+        voter.nodeId(),
         voter,
         endpoint,
         answer.hint().epoch(),
+        LogPosition.ORIGIN,
         /* isPreVote= */ true,
-        error -> {
+        result -> {
+          ErrorCode error = ErrorCode.forCode(result.errorCode());
           if (error == ErrorCode.NONE) {
             confirmedAnswers.put(voter, answer);
             onAnswer.accept(voter.nodeId(), answer);
@@ -138,26 +164,29 @@ final class Prober {
   }
 
   private void sendKeyCheck(
+      int requestId,
       ReplicaKey voter,
       Endpoint endpoint,
       int epoch,
+      LogPosition logEnd,
       boolean isPreVote,
-      Consumer<ErrorCode> onResult) {
+      Consumer<VoteResponse.Partition> onResult) {
     requests.send(
-        voter.nodeId(),
+        requestId,
         endpoint,
-        context.requests().buildKeyCheck(voter, epoch, isPreVote),
+        context.requests().buildKeyCheck(voter, epoch, logEnd, isPreVote),
         VoteResponse.class,
         response -> {
           VoteResponse.Partition result =
               MetadataPartition.findOnly(response.topics(), VoteResponse.Topic::partitions);
           if (result != null) {
-            onResult.accept(ErrorCode.forCode(result.errorCode()));
+            onResult.accept(result);
           }
         },
         failure -> {
           if (isPreVote && failure == OutboundRequest.Failure.UNSUPPORTED_VERSION) {
-            sendKeyCheck(voter, endpoint, epoch, /* isPreVote= */ false, onResult);
+            sendKeyCheck(
+                requestId, voter, endpoint, epoch, logEnd, /* isPreVote= */ false, onResult);
           }
         });
   }

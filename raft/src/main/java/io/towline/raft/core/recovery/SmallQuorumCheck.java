@@ -66,7 +66,7 @@ final class SmallQuorumCheck {
       return "waiting briefly for a leader outside the voters " + context.getVoterSet().listIds();
     }
     unconfirmedServers.forEach((requestId, server) ->
-        prober.probeNode(requestId, server, answer -> recordAnswer(requestId, answer)));
+        prober.probeNode(requestId, server, answer -> recordAnswer(requestId, server, answer)));
     return "waiting for bootstrap servers %s to confirm the voters %s; if they cannot, %s"
         .formatted(
             unconfirmedServers.values().stream()
@@ -80,13 +80,19 @@ final class SmallQuorumCheck {
     prober.cancel();
   }
 
-  private void recordAnswer(int requestId, ProbeAnswer answer) {
+  private void recordAnswer(int requestId, Endpoint server, ProbeAnswer answer) {
     LogPosition logEnd = answer.logEnd();
     boolean hasNoLaterRecord =
         logEnd == null ? answer.isRecovering() : logEnd.compareTo(context.log().getEnd()) <= 0;
     // The scope adopts listed voters, which restarts the survey.
     if (hasNoLaterRecord || answer.listsVoters() || answer.hasVoterIds(context.getVoterSet())) {
       unconfirmedServers.remove(requestId);
+    } else if (logEnd == null
+        && answer.senderId() < 0
+        && answer.hint().leaderId() < 0
+        && answer.hint().epoch() > context.log().getEnd().epoch()) {
+      prober.compareLogEnd(
+          requestId, server, answer.hint().epoch(), () -> unconfirmedServers.remove(requestId));
     }
   }
 }

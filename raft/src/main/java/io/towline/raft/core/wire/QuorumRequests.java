@@ -101,13 +101,15 @@ public final class QuorumRequests {
   }
 
   /**
-   * Returns a Vote for an empty log, to which any node but {@code voter} answers INVALID_VOTER_KEY.
+   * Returns a Vote that elects nobody. Any node but {@code voter} answers INVALID_VOTER_KEY, and a
+   * node whose log ends after {@code logEnd} does not grant it.
    *
    * @param epoch the receiver's own epoch, so that the request does not change it
    */
-  public VoteRequest buildKeyCheck(ReplicaKey voter, int epoch, boolean isPreVote) {
+  public VoteRequest buildKeyCheck(
+      ReplicaKey voter, int epoch, LogPosition logEnd, boolean isPreVote) {
     var sender = new ReplicaKey(KEY_CHECK_SENDER_ID, Uuid.ZERO);
-    return buildVote(sender, voter, epoch, LogPosition.ORIGIN, isPreVote);
+    return buildVote(sender, voter, epoch, logEnd, isPreVote);
   }
 
   public BeginQuorumEpochRequest buildBeginEpoch(ReplicaKey voter, int epoch) {

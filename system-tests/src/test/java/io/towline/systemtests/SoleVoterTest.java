@@ -1,7 +1,6 @@
 package io.towline.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.testkit.Cluster;
 import io.towline.testkit.ClusterBuilder;
@@ -11,21 +10,23 @@ import io.towline.testkit.Node;
 import io.towline.testkit.Waits;
 import java.nio.file.Path;
 import org.apache.kafka.clients.admin.QuorumInfo;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
-/** Open bugs. The final assertion of each test is the correct behavior, and is expected to fail. */
-class KnownSoleVoterBugsTest {
+/** A dynamic quorum that has shrunk to one voter, whose former peer still runs. */
+class SoleVoterTest {
   @TempDir Path directory;
 
-  // journal/bug-Q-28-sole-voter-after-upgrade.md
-  @Test
-  void rebootedSoleVoterLeadsBesideAStockObserver() throws Exception {
+  @ParameterizedTest
+  @EnumSource(names = {"STOCK_4_4", "STOCK_3_9"})
+  void rebootedSoleVoterLeadsBesideAStockObserver(Distribution observer) throws Exception {
     try (Cluster cluster =
         new ClusterBuilder(directory)
             .addControllers(1, Distribution.TOWLINE)
-            .addControllers(1, Distribution.STOCK_4_4)
+            .addControllers(1, observer)
             .enableDynamicQuorum()
+            .addFormatArguments("--release-version", "3.9")
             .start()) {
       Node voter = cluster.getNode(1);
       Leadership.moveTo(cluster, voter::equals);
@@ -39,16 +40,15 @@ class KnownSoleVoterBugsTest {
             }
             return true;
           });
-      voter.terminate();
-      voter.deleteMemoryWitnesses();
-      voter.start();
-      Waits.retryUntilSuccess("the node serves HTTP", () -> voter.fetchHttp("/live"));
-      Thread.sleep(8_000);
-      cluster.requireNoCrash();
-      String metrics = voter.fetchHttp("/metrics").body();
+      for (int count = 0; count < 2; count++) {
+        voter.kill();
+        voter.deleteMemoryWitnesses();
+        voter.start();
 
-      assertThatThrownBy(() -> assertThat(metrics).contains("towline_quorum_leader_id 1.0"))
-          .isInstanceOf(AssertionError.class);
+        cluster.waitUntilCaughtUp();
+      }
+      assertThat(cluster.findLeader()).isEqualTo(voter);
+      assertThat(cluster.findStockFaults()).isEmpty();
     }
   }
 }
