@@ -145,6 +145,31 @@ class DynamicRecoveryTest {
   }
 
   @Test
+  void copyThatEndsWithASoleVotersElectionIsNotTakenForAForcedRecovery() {
+    ScriptedQuorum quorum = startQuorum(1, 2);
+    QuorumNode first = quorum.getLeader();
+    long endOffset = first.getView().log().endOffset();
+    first.kill();
+    first.start();
+    quorum.waitUntil(() -> first.getView().highWatermark() > endOffset);
+    MemoryDisk.Backup backup = first.createBackup(QuorumNode.METADATA_DIRECTORY);
+    quorum.waitForConvergence();
+    assertThat(addVoter(quorum, 2).errorCode()).isZero();
+    assertThat(addVoter(quorum, 3).errorCode()).isZero();
+    quorum.waitForConvergence();
+    first.losePower();
+    first.restore(backup);
+    quorum.isolate(first);
+
+    first.start();
+    quorum.runFor(ABSTENTION_MS);
+
+    assertThat(quorum.getLeader()).isNotEqualTo(first);
+    quorum.network.heal();
+    quorum.waitForConvergence();
+  }
+
+  @Test
   void soleVoterWithoutOtherBootstrapServersAddsNoVoter() {
     ScriptedQuorum quorum = startQuorum(1, 1);
     QuorumNode first = quorum.getLeader();

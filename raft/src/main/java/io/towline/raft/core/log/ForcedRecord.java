@@ -34,8 +34,15 @@ public final class ForcedRecord {
     return new LeaderChangeMessage((short) 0, nodeId, voters, voters);
   }
 
-  /** Returns whether {@code controlBatch} is the result of a forced recovery of {@code nodeId}. */
-  static boolean isIn(RecordBatch controlBatch, int nodeId) {
-    return ControlRecords.readBatch(controlBatch).contains(create(nodeId));
+  /**
+   * Returns whether {@code controlBatch} is the result of a forced recovery of {@code nodeId}.
+   *
+   * @param previousEpoch the epoch of the record before {@code controlBatch}
+   */
+  static boolean isIn(RecordBatch controlBatch, int previousEpoch, int nodeId) {
+    int epoch = controlBatch.leaderEpoch();
+    // The election of a sole voter writes the same record, as the first of a nearby epoch.
+    return (epoch == previousEpoch || maySeparateEpochs(epoch, previousEpoch))
+        && ControlRecords.readBatch(controlBatch).contains(create(nodeId));
   }
 }

@@ -68,7 +68,9 @@ public final class ReplicaLog {
     for (ByteBuffer buffer : stored.logControlBatches()) {
       RecordBatch batch = RecordBatch.wrap(buffer);
       voterHistory = VoterRecords.apply(voterHistory, batch, batch.lastOffset());
-      if (batch.endOffset() == view.endOffset() && ForcedRecord.isIn(batch, config.localId())) {
+      if (batch.endOffset() == view.endOffset()
+          && ForcedRecord.isIn(
+              batch, view.getPositionAt(batch.baseOffset()).epoch(), config.localId())) {
         forcedEnd = view.end();
       }
     }
