@@ -5,4 +5,4 @@
 - **Cause:** `towline-sole-voter-commit` outlived the growth, and the shortened log no longer had the later voter sets.
 - **Fix:** that mark is ignored if `towline-commit-point`, which a voter stores when a voter set commits, is later.
 - **Test:** `DamagedDiskTest.formerSoleVoterIsRepairedFromPeersAfterAZeroedSector`.
-- **Cost:** a voter that is still alone after a change of its voter set, such as a new endpoint, detects no zeroed sector until it stores the mark again, within a minute.
+- **Cost:** none, because a voter that is still alone after a change of its voter set stores the mark again at once.

@@ -142,8 +142,8 @@ public final class RaftCore extends AbstractReplica {
     context.committedVoters().poll();
     discovery.poll();
     membershipClient.poll();
-    if (maintenance.poll() && context.isVoter() && context.getVoterSet().size() == 1) {
-      context.log().storeSoleVoterCommit();
+    if (maintenance.poll() && replica.getRole() instanceof Leader leader) {
+      leadership.storeSoleVoterCommit(leader);
     }
     QuorumView view = replica.getView();
     // The view goes first, so that a listener that acts on a commit finds it there.

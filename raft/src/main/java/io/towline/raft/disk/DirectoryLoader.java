@@ -84,7 +84,8 @@ final class DirectoryLoader {
     var lastEpochFile = new LastEpochFile(disk, partitionDirectory);
     cutDamage(log, lastEpochFile.findDamage(log));
     alignLog(log, snapshotId);
-    checkSoleVoterCommit(describeLog(log, List.of(), snapshotId).end());
+    LogPosition logEnd = describeLog(log, List.of(), snapshotId).end();
+    checkSoleVoterCommit(logEnd);
 
     List<ByteBuffer> snapshotControlBatches =
         entries.isEmpty()
@@ -92,10 +93,11 @@ final class DirectoryLoader {
             : List.of(entries.getLast().firstBatch);
     List<ByteBuffer> logControlBatches = readControlBatches(log, snapshotId);
     if (!damage.isEmpty()) {
-      reportDamage(Stream.concat(snapshotControlBatches.stream(), logControlBatches.stream()));
+      reportDamage(
+          logEnd, Stream.concat(snapshotControlBatches.stream(), logControlBatches.stream()));
       witness = witnesses == null ? null : Witness.INCOMPLETE;
     } else if (witness != null && isWitnessOutdated) {
-      witness = renewWitness(witness, quorumState, describeLog(log, List.of(), snapshotId).end());
+      witness = renewWitness(witness, quorumState, logEnd);
     }
 
     if (witnesses != null) {
@@ -257,29 +259,47 @@ final class DirectoryLoader {
 
   /** After a reboot, nothing else tells a sole voter's zeroed sector from a torn write. */
   private void checkSoleVoterCommit(LogPosition logEnd) throws IOException {
-    LogPosition committed =
-        LogMarkFiles.readPosition(disk, partitionDirectory, LogMark.SOLE_VOTER_COMMIT);
-    if (committed == null || logEnd.compareTo(committed) >= 0) {
-      return;
-    }
-    // A later commit point shows a later voter set, which the shortened log no longer has.
-    LogPosition commitPoint =
-        LogMarkFiles.readPosition(disk, partitionDirectory, LogMark.COMMIT_POINT);
-    if (commitPoint == null || commitPoint.compareTo(committed) <= 0) {
+    LogPosition committed = readMark(LogMark.SOLE_VOTER_COMMIT);
+    if (logEnd.compareTo(committed) < 0 && isSoleVoterCommitLatest()) {
       damage.add("the log ends at %s, but had committed up to %s".formatted(logEnd, committed));
     }
   }
 
-  /** Logs the damage, and refuses to go on if this node has the only copy. */
-  private void reportDamage(Stream<ByteBuffer> controlBatches) {
+  /** A later COMMIT_POINT shows a later voter set, in which this node is not the only voter. */
+  private boolean isSoleVoterCommitLatest() throws IOException {
+    return readMark(LogMark.COMMIT_POINT).compareTo(readMark(LogMark.SOLE_VOTER_COMMIT)) <= 0;
+  }
+
+  private LogPosition readMark(LogMark mark) throws IOException {
+    LogPosition position = LogMarkFiles.readPosition(disk, partitionDirectory, mark);
+    return position == null ? LogPosition.ORIGIN : position;
+  }
+
+  /**
+   * Damage can cut off the latest voter set, so the marks beyond {@code logEnd} take precedence.
+   */
+  private boolean isSoleVoter(LogPosition logEnd, Stream<ByteBuffer> controlBatches)
+      throws IOException {
+    LogPosition soleVoterCommit = readMark(LogMark.SOLE_VOTER_COMMIT);
+    if (soleVoterCommit.endOffset() > 0
+        && (logEnd.compareTo(soleVoterCommit) < 0
+            || logEnd.compareTo(readMark(LogMark.COMMIT_POINT)) < 0)) {
+      return isSoleVoterCommitLatest();
+    }
     VoterSet voters =
         controlBatches
             .flatMap(batch -> ControlRecords.readBatch(RecordBatch.wrap(batch)).stream())
             .filter(VotersRecord.class::isInstance)
             .map(record -> VoterRecords.toVoterSet((VotersRecord) record))
             .reduce(raftConfig.staticVoters(), (_, later) -> later);
+    return voters.size() == 1 && voters.contains(raftConfig.localKey());
+  }
+
+  /** Logs the damage, and refuses to go on if this node has the only copy. */
+  private void reportDamage(LogPosition logEnd, Stream<ByteBuffer> controlBatches)
+      throws IOException {
     String description = String.join("; ", damage);
-    if (voters.size() == 1 && voters.contains(raftConfig.localKey())) {
+    if (isSoleVoter(logEnd, controlBatches)) {
       throw new ConfigException(
           "%s is damaged and was left unchanged: %s. This node is the only voter, so no peer can repair it. Restore the directory from a backup."
               .formatted(partitionDirectory, description));
@@ -293,7 +313,6 @@ final class DirectoryLoader {
   private void repairFiles(Log log, SnapshotStore snapshots) throws IOException {
     if (!damage.isEmpty()) {
       DamagedSegments.copySegments(disk, partitionDirectory, log.getEndOffset());
-      disk.delete(LogMarkFiles.getPath(partitionDirectory, LogMark.SOLE_VOTER_COMMIT));
     }
     for (LogPosition id : damagedSnapshotIds) {
       Path path = MetadataPaths.getSnapshotPath(partitionDirectory, id);
@@ -311,6 +330,10 @@ final class DirectoryLoader {
       log.deletePrefix(snapshots.getEntries().getFirst().id().endOffset());
     }
     log.flush();
+    // The repair rewrites COMMIT_POINT from the first voter set on, which would revive this mark.
+    if (log.getEndOffset() < readMark(LogMark.SOLE_VOTER_COMMIT).endOffset()) {
+      disk.delete(LogMarkFiles.getPath(partitionDirectory, LogMark.SOLE_VOTER_COMMIT));
+    }
   }
 
   /** Returns copies of the control batches that follow the snapshot {@code snapshotId}. */

@@ -126,7 +126,79 @@ class DamagedDiskTest {
     quorum.waitForConvergence();
   }
 
-  static void zeroSector(QuorumNode voter) {
+  @ParameterizedTest
+  @ValueSource(ints = {1_000, 61_000})
+  void soleVoterThatOnceHadPeersRefusesAZeroedSector(int soleVoterDurationMs) {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(3).withDynamicVoters(0, false), 0, true);
+    QuorumNode voter = quorum.getLeader();
+    IntStream.range(0, 30).forEach(_ -> quorum.commitRecord());
+    for (QuorumNode follower : quorum.getFollowers()) {
+      assertThat(VoterChangeTest.removeVoter(quorum, follower.getId())).isEqualTo(ErrorCode.NONE);
+      follower.kill();
+    }
+    quorum.runFor(soleVoterDurationMs);
+    zeroSector(voter);
+
+    assertThatThrownBy(voter::start)
+        .hasMessageContainingAll("is damaged and was left unchanged", "had committed up to");
+  }
+
+  @Test
+  void soleVoterDetectsAZeroedSectorOfItsPreviousRun() {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(1), 0, true);
+    QuorumNode voter = quorum.getLeader();
+    IntStream.range(0, 30).forEach(_ -> quorum.commitRecord());
+    voter.kill();
+    voter.start();
+    quorum.commitRecord();
+    quorum.runFor(1_000);
+    zeroSector(voter);
+
+    assertThatThrownBy(voter::start)
+        .hasMessageContainingAll("is damaged and was left unchanged", "had committed up to");
+  }
+
+  @Test
+  void formerSoleVoterIsRepairedFromPeersAfterAFlippedBit() {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(1).withDynamicVoters(2, false), 0, true);
+    QuorumNode voter = quorum.getLeader();
+    IntStream.range(0, 30).forEach(_ -> quorum.commitRecord());
+    assertThat(VoterChangeTest.addVoter(quorum, 2)).isEqualTo(ErrorCode.NONE);
+    assertThat(VoterChangeTest.addVoter(quorum, 3)).isEqualTo(ErrorCode.NONE);
+    quorum.waitForConvergence();
+    voter.changeDisk(
+        "flip a bit", disk -> disk.flipBit(findLastFile(disk, ".log"), 100 * Byte.SIZE));
+
+    voter.start();
+
+    quorum.waitUntil(() -> voter.getView().recoveryPhase() == RecoveryPhase.CURRENT);
+    quorum.waitForConvergence();
+  }
+
+  @Test
+  void formerSoleVoterResumesItsRepairAfterARestart() {
+    var quorum =
+        new ScriptedQuorum(
+            ClusterSpec.create(1).withDynamicVoters(2, false).withFetchMaxBytes(100), 0, true);
+    QuorumNode voter = quorum.getLeader();
+    IntStream.range(0, 30).forEach(_ -> quorum.commitRecord());
+    quorum.runFor(61_000);
+    assertThat(VoterChangeTest.addVoter(quorum, 2)).isEqualTo(ErrorCode.NONE);
+    assertThat(VoterChangeTest.addVoter(quorum, 3)).isEqualTo(ErrorCode.NONE);
+    quorum.waitForConvergence();
+    zeroSector(voter);
+    quorum.runFor(5_000);
+    voter.start();
+    long cutOffset = voter.getView().log().endOffset();
+    quorum.waitUntil(() -> voter.getView().log().endOffset() > cutOffset + 10);
+    voter.kill();
+
+    voter.start();
+
+    quorum.waitForConvergence();
+  }
+
+  private static void zeroSector(QuorumNode voter) {
     voter.losePower();
     voter.changeDisk(
         "zero a sector",

@@ -3,7 +3,6 @@ package io.towline.simulator.quorum;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.towline.protocol.ErrorCode;
 import io.towline.protocol.control.ControlRecords;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.quorum.AddRaftVoterResponse;
@@ -16,7 +15,6 @@ import io.towline.simulator.disk.MemoryDisk;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Open bugs. The final assertion of each test is the correct behavior, and is expected to fail. */
@@ -64,22 +62,6 @@ class KnownQuorumBugsTest {
   @Test
   void soleVoterDetectsAZeroedSectorOfItsLastMinuteAfterAReboot() {
     QuorumNode voter = DamagedDiskTest.zeroSectorOfSoleVoter(1_000);
-
-    assertThatThrownBy(() -> assertThatThrownBy(voter::start)).isInstanceOf(AssertionError.class);
-  }
-
-  // journal/bug-Q-33-flipped-bit-as-torn-tail.md
-  @Test
-  void soleVoterThatOnceHadPeersRefusesAZeroedSector() {
-    var quorum = new ScriptedQuorum(ClusterSpec.create(3).withDynamicVoters(0, false), 0, true);
-    QuorumNode voter = quorum.getLeader();
-    IntStream.range(0, 30).forEach(_ -> quorum.commitRecord());
-    for (QuorumNode follower : quorum.getFollowers()) {
-      assertThat(VoterChangeTest.removeVoter(quorum, follower.getId())).isEqualTo(ErrorCode.NONE);
-      follower.kill();
-    }
-    quorum.runFor(61_000);
-    DamagedDiskTest.zeroSector(voter);
 
     assertThatThrownBy(() -> assertThatThrownBy(voter::start)).isInstanceOf(AssertionError.class);
   }

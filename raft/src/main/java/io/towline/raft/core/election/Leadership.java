@@ -111,8 +111,20 @@ public final class Leadership {
   public void updateHighWatermark() {
     if (replica.getRole() instanceof Leader leader) {
       leader.setVoterSet(context.getVoterSet(), context.clock().getNowMs());
+      long previousOffset = leader.getHighWatermark();
       leader.updateHighWatermark(log.getDurableOffset(), log.findUncountedVoterId());
+      // This precedes the write of COMMIT_POINT, which would otherwise show a voter set with peers.
+      if (previousOffset < 0 || previousOffset <= log.getVoterHistory().offset()) {
+        storeSoleVoterCommit(leader);
+      }
       log.advanceHighWatermark(leader.getHighWatermark());
+    }
+  }
+
+  /** Stores the high watermark of {@code leader} if this node is the only voter. */
+  public void storeSoleVoterCommit(Leader leader) {
+    if (context.isVoter() && context.getVoterSet().size() == 1) {
+      log.storeSoleVoterCommit(leader.getHighWatermark());
     }
   }
 

@@ -152,11 +152,10 @@ public final class ReplicaLog {
     }
   }
 
-  /** Stores the high watermark as {@link LogMark#SOLE_VOTER_COMMIT}, if it is known. */
-  public void storeSoleVoterCommit() {
-    if (highWatermark > view.startOffset()) {
-      disk.submit(
-          new DiskTask.WriteMark(LogMark.SOLE_VOTER_COMMIT, view.getPositionAt(highWatermark)));
+  /** Stores {@code offset} as {@link LogMark#SOLE_VOTER_COMMIT}, if it follows the voter set. */
+  public void storeSoleVoterCommit(long offset) {
+    if (offset > Math.max(view.startOffset(), voterHistory.offset())) {
+      disk.submit(new DiskTask.WriteMark(LogMark.SOLE_VOTER_COMMIT, view.getPositionAt(offset)));
     }
   }
 
