@@ -218,37 +218,6 @@ def check_stock_coordinator_loads_uncommitted_abort():
         return error_code == 0 and bool(result["abortedTransactions"]), f"the commit has error_code={error_code}, and the aborted ranges are {result['abortedTransactions']}"
 
 
-@register_case
-def check_crash_at_end_of_move():
-    """A broker is killed while logs move between its directories, and then stores the retry of a deleted batch again."""
-    topic_count, indexes = 12, range(150)
-    with Cluster(RELEASE, [TOWLINE], [TOWLINE], directory_count=2) as cluster, concurrent.futures.ThreadPoolExecutor(16) as executor:
-        for topic_index in range(topic_count):
-            topic = f"orders{topic_index}"
-            cluster.create_topic(1, topic, [[1]] * len(indexes))
-            records = base64.b64encode(encode_batch(["a"], cluster.create_producer_id(1), 0, 0)).decode()
-
-            def produce_everywhere():
-                request = {"transactionalId": None, "acks": -1, "timeoutMs": 5000, "topicData": [{"name": topic, "partitionData": [{"index": index, "records": records} for index in indexes]}]}
-                rows = cluster.send_request(1, "Produce", 9, request)["responses"][0]["partitionResponses"]
-                return all(row["errorCode"] == 0 for row in rows) and rows
-
-            wait_until(produce_everywhere, 30, "the first batches")
-            cluster.send_request(1, "DeleteRecords", 1, {"timeoutMs": 8000, "topics": [{"name": topic, "partitions": [{"partitionIndex": index, "offset": 1} for index in indexes]}]})
-            results = cluster.send_request(1, "DescribeLogDirs", 1, {"topics": [{"topic": topic, "partitions": list(indexes)}]})["results"]
-            moves = [{"path": target["logDir"], "topics": [{"name": topic, "partitions": [row["partitionIndex"] for entry in source["topics"] for row in entry["partitions"]]}]}
-                     for source, target in zip(results, results if IS_CONTROL else results[::-1])]
-            move = executor.submit(cluster.send_request, 1, "AlterReplicaLogDirs", 1, {"dirs": moves})
-            time.sleep(0.05 + 0.01 * topic_index)
-            cluster.kill_nodes(1)
-            concurrent.futures.wait([move])
-            cluster.start_nodes(1)
-            cluster.wait_for_brokers(1)
-            if duplicate_count := sum(row["baseOffset"] > 0 for row in wait_until(produce_everywhere, 30, "the retries")):
-                return True, f"{duplicate_count} retries were stored again"
-        return False, f"no retry was stored again after {topic_count} kills"
-
-
 def run_case(name):
     try:
         has_bug, verdict = CASES[name]()

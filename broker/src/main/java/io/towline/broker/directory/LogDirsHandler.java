@@ -127,15 +127,13 @@ public final class LogDirsHandler {
     }
     Map<String, DescribeLogDirsResponse.Topic> topics = new TreeMap<>();
     for (PartitionReplica replica : selected) {
-      if (replica.getStore().equals(directory.store())) {
+      if (moves.getSourceLog(replica).getStore().equals(directory.store())) {
         addLog(topics, replica.getLog(), replica.getLog().getHighWatermark(), false);
       }
     }
     for (ReplicaMoves.Move move : moves.getMoves()) {
       PartitionLog copy = move.target().get();
-      if (selected.contains(move.replica())
-          && move.target().getStore().equals(directory.store())
-          && !copy.equals(move.replica().getLog())) {
+      if (selected.contains(move.replica()) && move.target().getStore().equals(directory.store())) {
         addLog(topics, copy, move.replica().getLog().getEndOffset(), true);
       }
     }

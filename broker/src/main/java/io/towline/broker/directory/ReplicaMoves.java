@@ -19,6 +19,7 @@ import java.util.Collection;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -66,6 +67,12 @@ public final class ReplicaMoves {
 
   public Collection<Move> getMoves() {
     return moves.values();
+  }
+
+  /** Returns the log of {@code replica}, or the source of its move until that is deleted. */
+  ReplicaLog getSourceLog(PartitionReplica replica) {
+    Move move = moves.get(replica.getId());
+    return move == null ? replica.getReplicaLog() : move.source;
   }
 
   /** Starts to move {@code replica} to {@code store}, which replaces any move in progress. */
@@ -182,13 +189,14 @@ public final class ReplicaMoves {
       return;
     }
     PartitionLog source = move.source.get();
-    long offset = Math.max(move.target.get().getEndOffset(), source.getStartOffset());
-    long highWatermark = source.getHighWatermark();
+    // The copy lacks the start state, so a crash must not leave it ahead of the source.
+    long startOffset = move.replica.getDurableStartOffset();
+    long maxOffset = Math.min(source.getHighWatermark(), source.getDurableEndOffset());
+    long offset = Math.max(move.target.get().getEndOffset(), startOffset);
     try {
-      ByteBuffer batches =
-          source.read(offset, highWatermark, throttle.limitBytes(CHUNK_BYTES), true);
+      ByteBuffer batches = source.read(offset, maxOffset, throttle.limitBytes(CHUNK_BYTES), true);
       throttle.recordBytes(batches.remaining());
-      continueMove(move, progress, batches, highWatermark);
+      continueMove(move, progress, batches, startOffset, maxOffset);
     } catch (IOException e) {
       abandonMove(move, e);
     }
@@ -202,7 +210,7 @@ public final class ReplicaMoves {
   }
 
   private synchronized void continueMove(
-      Move move, Progress previous, ByteBuffer batches, long highWatermark) {
+      Move move, Progress previous, ByteBuffer batches, long startOffset, long maxOffset) {
     if (!isActive(move)) {
       return;
     }
@@ -218,8 +226,8 @@ public final class ReplicaMoves {
       startCopy(move);
       return;
     }
-    move.target.appendCopy(move.source, batches);
-    boolean isCaughtUp = !batches.hasRemaining() || target.getEndOffset() >= highWatermark;
+    move.target.appendCopy(startOffset, batches);
+    boolean isCaughtUp = !batches.hasRemaining() || target.getEndOffset() >= maxOffset;
     Progress progress =
         isCaughtUp && previous.caughtUp == null
             ? new Progress(previous.replacementCount, target.getRevision())
@@ -229,7 +237,7 @@ public final class ReplicaMoves {
         && move.replica.switchLog(move.target)) {
       move.source.get().setPolicy(LogPolicy.RETAIN_ALL);
       directories.countMove(move.source.getStore(), move.target.getStore());
-      finishWhenDurable(move, target.getRevision());
+      finishWhenDurable(move, target.getRevision(), move.target.getStore().requestCheckpointSave());
     } else if (isCaughtUp) {
       copyChunkLater(move, progress);
     } else {
@@ -237,15 +245,15 @@ public final class ReplicaMoves {
     }
   }
 
-  private synchronized void finishWhenDurable(Move move, Revision switched) {
+  private synchronized void finishWhenDurable(Move move, Revision switched, Future<Void> save) {
     if (!isActive(move)) {
       return;
     }
-    if (!move.target.get().isDurable(switched)) {
+    if (!move.target.get().isDurable(switched) || !save.isDone()) {
       replicas
           .getBroker()
           .getScheduler()
-          .schedule(() -> finishWhenDurable(move, switched), RETRY_BACKOFF_MS);
+          .schedule(() -> finishWhenDurable(move, switched, save), RETRY_BACKOFF_MS);
       return;
     }
     removeMove(move, /* deletesUnusedLog= */ true);

@@ -12,9 +12,9 @@ final class DurableStartOffset {
   /** A state of the log with a higher start offset, whose sync is awaited. */
   private @Nullable Revision pending;
 
-  DurableStartOffset(PartitionLog log) {
+  DurableStartOffset(PartitionLog log, long offset) {
     this.log = log;
-    offset = log.getStartOffset();
+    this.offset = offset;
   }
 
   /** Returns a lower bound, which reaches the log's start offset as the caller polls. */

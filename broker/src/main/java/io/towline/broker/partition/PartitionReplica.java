@@ -85,7 +85,7 @@ public final class PartitionReplica {
     follower = new FollowerRole(this, broker);
     id = new PartitionId(log.get().getTopicId(), log.get().getPartition());
     backlogEndOffset = log.get().getEndOffset();
-    attachLog();
+    attachLog(getLog().getStartOffset());
   }
 
   public PartitionId getId() {
@@ -259,7 +259,7 @@ public final class PartitionReplica {
       return false;
     }
     log = copy;
-    attachLog();
+    attachLog(durableStart.getOffset());
     handleDurableOffset();
     return true;
   }
@@ -456,7 +456,7 @@ public final class PartitionReplica {
         .getLowWatermark(durableStart.getOffset(), getMinIsrSize());
   }
 
-  long getDurableStartOffset() {
+  public synchronized long getDurableStartOffset() {
     return durableStart.getOffset();
   }
 
@@ -599,8 +599,8 @@ public final class PartitionReplica {
     }
   }
 
-  private void attachLog() {
-    durableStart = new DurableStartOffset(getLog());
+  private void attachLog(long durableStartOffset) {
+    durableStart = new DurableStartOffset(getLog(), durableStartOffset);
     getLog().setFollowerOffsetsSupplier(this::getFollowerOffsets);
     log.attach(this, this::handleDurableOffset);
     getLog().setPolicy(policy.logPolicy());

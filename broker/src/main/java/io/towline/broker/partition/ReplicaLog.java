@@ -151,9 +151,11 @@ public final class ReplicaLog {
     }
   }
 
-  /** Extends this copy of {@code source} by {@code batches}, which were read after its end. */
-  public void appendCopy(ReplicaLog source, ByteBuffer batches) {
-    long startOffset = source.log.getStartOffset();
+  /**
+   * Extends this copy by {@code batches}, which were read after its end from a source that starts
+   * at {@code startOffset}.
+   */
+  public void appendCopy(long startOffset, ByteBuffer batches) {
     long baseOffset =
         batches.hasRemaining() ? RecordBatch.wrap(batches).baseOffset() : Long.MAX_VALUE;
     long firstOffset = Math.min(startOffset, baseOffset);
@@ -172,18 +174,22 @@ public final class ReplicaLog {
     if (!source.hasPrefix(this)) {
       return false;
     }
+    ByteBuffer tail = Records.EMPTY.toBuffer();
     if (log.getEndOffset() < endOffset) {
       Records cached =
           source.log.readCached(log.getEndOffset(), endOffset, Integer.MAX_VALUE, true);
-      ByteBuffer tail = Objects.requireNonNullElse(cached, Records.EMPTY).toBuffer();
+      tail = Objects.requireNonNullElse(cached, Records.EMPTY).toBuffer();
       if (!tail.hasRemaining() || RecordBatch.split(tail).getLast().endOffset() != endOffset) {
         return false;
       }
-      appendCopy(source, tail);
     }
+    // The tail or the high watermark can make a recovery choose this log, so they come last.
+    long startOffset = source.log.getStartOffset();
+    deletePrefix(startOffset, source.encodeStateBefore(startOffset));
+    appendCopy(startOffset, tail);
+    // The first batch of the tail can start below startOffset.
+    log.deletePrefix(startOffset);
     log.setHighWatermark(source.log.getHighWatermark());
-    deletePrefix(
-        source.log.getStartOffset(), source.encodeStateBefore(source.log.getStartOffset()));
     source.replaceStrayCopy(null);
     discardedLogs.addAll(source.discardedLogs);
     source.discardedLogs.clear();

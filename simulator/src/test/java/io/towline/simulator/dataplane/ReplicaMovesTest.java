@@ -81,6 +81,63 @@ class ReplicaMovesTest {
     assertThat(broker.readLog()).isEmpty();
   }
 
+  /** Only the source's directory syncs after the switch. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsTheProducersOfDeletedBatchesAfterACrashAtTheSwitch(boolean isEmptied)
+      throws IOException {
+    cluster.writeAndCommit(Batches.createIdempotentBatch(0, 0, "c"));
+    if (!isEmptied) {
+      cluster.writeAndCommit("d");
+    }
+    broker.getReplica(0).deleteRecords(3);
+    cluster.runFor(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
+    startStalledMove();
+    switchStalledMove();
+    getStore(0).commit();
+    crashAndElect();
+    assertThat(cluster.writeAndCommit(Batches.createIdempotentBatch(0, 0, "c"))).isEqualTo(2);
+  }
+
+  @Test
+  void keepsTheProducersIfTheTargetSyncsBeforeADeletionInTheSource() throws IOException {
+    cluster.writeAndCommit(Batches.createIdempotentBatch(0, 0, "c"));
+    broker.getReplica(0).deleteRecords(3);
+    startStalledMove();
+    getStore(1).commit();
+    crashAndElect();
+    assertThat(cluster.writeAndCommit(Batches.createIdempotentBatch(0, 0, "c"))).isEqualTo(2);
+  }
+
+  @Test
+  void reportsNoStartOffsetThatNeitherLogHasSynced() throws IOException {
+    cluster.applyRecord(
+        cluster
+            .buildChange()
+            .setReplicas(new int[] {1})
+            .setIsr(new int[] {1})
+            .setDirectories(List.of(broker.getDirectoryId(0)))
+            .build());
+    startStalledMove();
+    broker.getReplica(0).deleteRecords(2);
+    switchStalledMove();
+    assertThat(broker.getReplica(0).getLowWatermark()).isZero();
+    getStore(1).commit();
+    assertThat(broker.getReplica(0).getLowWatermark()).isEqualTo(2);
+  }
+
+  @Test
+  void keepsTheHighWatermarkAfterACrashAtTheEndOfAMove() throws IOException {
+    getStore(0).checkpoint();
+    broker.startMove(1);
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+    assertThat(getStore(0).getLogs()).isEmpty();
+    broker.losePower();
+    cluster.electLeader(-1, 1, 2, 3);
+    cluster.start(1);
+    assertThat(broker.getReplica(0).getLog().getHighWatermark()).isEqualTo(2);
+  }
+
   @Test
   void copiesALogThatStartsInsideABatchAtItsHighWatermark() throws IOException {
     broker.getReplica(0).deleteRecords(1);
@@ -207,6 +264,20 @@ class ReplicaMovesTest {
     broker.isDiskStalled = true;
     broker.startMove(1);
     cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+  }
+
+  private void switchStalledMove() throws IOException {
+    getStore(1).commit();
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+    assertThat(broker.getReplica(0).getStore()).isSameAs(getStore(1));
+  }
+
+  private void crashAndElect() throws IOException {
+    broker.losePower();
+    broker.isDiskStalled = false;
+    cluster.start(1);
+    cluster.electLeader(1, 1, 2, 3);
+    cluster.runFor(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
   }
 
   /** The switch copies a third record, which is not durable in the target. */

@@ -11,7 +11,12 @@ import io.towline.storage.wal.WalPosition;
 import io.towline.storage.wal.WriteAheadLog;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a store's {@link Checkpoint} is due, and writes it. Its monitor is held during I/O.
@@ -43,6 +48,10 @@ final class Checkpointer {
 
   private volatile boolean isStale;
 
+  /** Shared by all callers of {@link #requestSave} since the last save began. */
+  private final AtomicReference<@Nullable CompletableFuture<Void>> requestedSave =
+      new AtomicReference<>();
+
   Checkpointer(
       LogStore store, LogRegistry registry, Disk disk, Volume volume, WalPosition walStart) {
     this.store = store;
@@ -61,6 +70,26 @@ final class Checkpointer {
     }
   }
 
+  /** Returns a future that completes with the next save that begins. It never blocks. */
+  Future<Void> requestSave() {
+    var created = new CompletableFuture<Void>();
+    return Objects.requireNonNullElse(requestedSave.compareAndExchange(null, created), created);
+  }
+
+  void saveIfRequested() throws IOException {
+    if (requestedSave.get() != null) {
+      try {
+        synchronized (this) {
+          saveFile(false);
+        }
+      } catch (IOException e) {
+        // No later save completes the request that this one has taken.
+        store.fail(e);
+        throw e;
+      }
+    }
+  }
+
   /** Syncs the segments or only saves the file, if either is due. */
   synchronized void runMaintenance() throws IOException {
     long nowNanos = System.nanoTime();
@@ -70,6 +99,7 @@ final class Checkpointer {
     } else if (isStale && nowNanos - saveNanos >= SAVE_INTERVAL_NANOS) {
       saveFile(false);
     }
+    saveIfRequested();
   }
 
   synchronized void checkpoint() throws IOException {
@@ -105,6 +135,7 @@ final class Checkpointer {
   @GuardedBy("this")
   private void saveFile(boolean isClosed) throws IOException {
     isStale = false;
+    CompletableFuture<Void> request = requestedSave.getAndSet(null);
     LogRegistry.Snapshot snapshot = registry.createSnapshot();
     List<LogIdentity> deletedLogs =
         snapshot.deletedLogs().stream().map(PartitionLog::getIdentity).toList();
@@ -122,5 +153,8 @@ final class Checkpointer {
             store.directoryIds)
         .write(disk, store.getDirectory());
     saveNanos = System.nanoTime();
+    if (request != null) {
+      request.complete(null);
+    }
   }
 }

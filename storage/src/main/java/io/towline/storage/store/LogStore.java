@@ -36,6 +36,7 @@ import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -323,6 +324,17 @@ public final class LogStore implements Closeable {
     prepareTruncations();
     flushBypassingLogs();
     wal.commit();
+    checkpointer.saveIfRequested();
+  }
+
+  /**
+   * Returns a future that completes once the current high watermarks and start states are durable.
+   * Neither raises a log's version. It never completes if the store fails.
+   */
+  public Future<Void> requestCheckpointSave() {
+    Future<Void> save = checkpointer.requestSave();
+    workers.signalCheckpointer();
+    return save;
   }
 
   /**

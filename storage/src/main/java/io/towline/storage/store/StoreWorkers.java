@@ -71,6 +71,10 @@ final class StoreWorkers {
     cacheWriter.signal();
   }
 
+  void signalCheckpointer() {
+    checkpointer.signal();
+  }
+
   void signalRemover() {
     remover.signal();
   }
