@@ -238,6 +238,12 @@ public final class ResponseReader {
       long maxOffset = plan.bounds().maxOffset();
       AbortedTransactions aborted = readsCommitted ? log.getTransactionOutcomes().aborted() : null;
       Records records = readBatches(log, offset, maxOffset, maxBytes, mayBlock);
+      if (records != null && senderId >= 0 && FillerRuns.endsWithFiller(records)) {
+        records = FillerRuns.removeTrailingFillers(records);
+        if (records.sizeBytes() == 0) {
+          records = mayBlock ? readFillerRun(log, offset, maxOffset, maxBytes) : null;
+        }
+      }
       boolean omitsEmptyBatches = isConsumer && (mayBlock || log.getPolicy().compacts());
       if (records != null && omitsEmptyBatches && EmptyBatches.hasOnlyEmptyBatches(records)) {
         if (!mayBlock) {
@@ -315,6 +321,18 @@ public final class ResponseReader {
       return new Records.Memory(
           log.read(
               offset, maxOffset, maxBytes, !hasRecords, fetcher.memory()::allocateResponseBuffer));
+    }
+
+    /** Like a single batch, a run exceeds {@code maxBytes} only at the start of the response. */
+    private Records readFillerRun(PartitionLog log, long offset, long maxOffset, int maxBytes)
+        throws IOException {
+      Records run = FillerRuns.readRun(log, offset, maxOffset);
+      if (hasRecords && run.sizeBytes() > maxBytes) {
+        return Records.EMPTY;
+      }
+      ByteBuffer bytes = fetcher.memory().allocateResponseBuffer(run.sizeBytes());
+      run.copyTo(bytes);
+      return new Records.Memory(bytes.flip());
     }
 
     /**

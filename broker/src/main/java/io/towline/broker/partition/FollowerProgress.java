@@ -23,6 +23,9 @@ final class FollowerProgress {
   /** The latest time at which the follower had all that the leader had. */
   long caughtUpMs = NEVER_MS;
 
+  /** The lowest offset at which this process of a stock follower was sent records. */
+  long firstSentOffset = Long.MAX_VALUE;
+
   final LogCopy copy = new LogCopy();
   @Nullable LostRecordScan lostRecordScan;
 
@@ -37,6 +40,7 @@ final class FollowerProgress {
   void setBrokerEpoch(long epoch) {
     if (epoch != brokerEpoch) {
       probe.cancelWait();
+      firstSentOffset = Long.MAX_VALUE;
     }
     brokerEpoch = epoch;
   }

@@ -169,6 +169,7 @@ public final class LeaderRole {
 
   /** See {@link PartitionReplica#requiresNewCopy}. */
   boolean requiresNewCopy(int followerId, long fetchOffset, Records records) {
+    requireNoLostMarkers(followerId, fetchOffset, records);
     FollowerProgress follower = findUnelectableFollower(followerId);
     if (follower == null) {
       return false;
@@ -180,7 +181,7 @@ public final class LeaderRole {
         if (LogCopy.hasGap(offset, batch)
             && (getLog().getPolicy().compacts() || !FillerSegments.isFiller(batch))
             && !follower.copy.allowsGap(offset, leaderEpoch, getLog().getHighWatermark())) {
-          requireNoLostRecords(follower, fetchOffset);
+          requireNoLostRecords(follower, getLog().getStartOffset(), fetchOffset);
           LOG.info(
               "Stock broker {} must copy {} again: records after offset {} are compacted, and may have included tombstones",
               followerId,
@@ -209,11 +210,34 @@ public final class LeaderRole {
         : leadership.findFollower(followerId);
   }
 
-  /** Throws unless {@code follower} is known to have no record that this log has lost. */
-  private void requireNoLostRecords(FollowerProgress follower, long fetchOffset) {
+  /**
+   * Throws if a stock follower may end inside a lost segment with transaction markers. It would
+   * miss some of them if it continued, and a truncation may delete the only copy of its records.
+   */
+  private void requireNoLostMarkers(int followerId, long fetchOffset, Records records) {
+    FollowerProgress follower = leadership.findFollower(followerId);
+    if (follower == null || fetchOffset >= follower.firstSentOffset) {
+      return;
+    }
+    if (fetchOffset > getLog().getStartOffset()
+        && FillerSegments.replacesLostRecords(
+            RecordBatch.wrap(Batches.listBuffers(records).getFirst()))
+        && broker.getImage().getTopic(TopicNames.TRANSACTION_STATE) != null) {
+      requireNoLostRecords(follower, fetchOffset - 1, fetchOffset);
+    }
+    follower.firstSentOffset = fetchOffset;
+  }
+
+  /**
+   * Throws unless {@code follower} is known to have no record from {@code startOffset} on that this
+   * log has lost.
+   */
+  private void requireNoLostRecords(FollowerProgress follower, long startOffset, long fetchOffset) {
     LostRecordScan scan = follower.lostRecordScan;
-    if (scan == null || !scan.isValidFor(getLog(), fetchOffset)) {
-      scan = new LostRecordScan(getLog(), follower.brokerId, fetchOffset, broker.getDiskExecutor());
+    if (scan == null || !scan.isValidFor(getLog(), startOffset, fetchOffset)) {
+      scan =
+          new LostRecordScan(
+              getLog(), follower.brokerId, startOffset, fetchOffset, broker.getDiskExecutor());
       follower.lostRecordScan = scan;
       scan.start();
     }

@@ -2,6 +2,7 @@ package io.towline.broker.partition;
 
 import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.EpochCache;
+import io.towline.storage.segment.FillerSegments;
 
 /**
  * Decides which gaps in its leader's log a follower may pass. A gap may have held the tombstone or
@@ -23,9 +24,12 @@ final class LogCopy {
   /** Whether the log has not reached the leader's high watermark since it was empty. */
   private boolean isRunning;
 
-  /** Returns whether compaction has removed a record between {@code offset} and the batch's end. */
+  /**
+   * Returns whether a record is missing between {@code offset} and the batch's end. A restored
+   * marker replaces one.
+   */
   static boolean hasGap(long offset, RecordBatch batch) {
-    return batch.endOffset() - offset > batch.recordCount();
+    return batch.endOffset() - offset > batch.recordCount() || FillerSegments.isFiller(batch);
   }
 
   boolean isRunning() {

@@ -30,12 +30,13 @@ final class LostRecordScan {
   private volatile boolean permitsNewCopy;
   private volatile boolean hasFailed;
 
-  LostRecordScan(PartitionLog log, int followerId, long fetchOffset, Executor diskExecutor) {
+  LostRecordScan(
+      PartitionLog log, int followerId, long startOffset, long fetchOffset, Executor diskExecutor) {
     this.log = log;
     this.followerId = followerId;
     this.fetchOffset = fetchOffset;
     this.diskExecutor = diskExecutor;
-    startOffset = log.getStartOffset();
+    this.startOffset = startOffset;
     scannedOffset = startOffset;
     batches = new BatchCursor(log, startOffset, Long.MAX_VALUE);
   }
@@ -45,13 +46,14 @@ final class LostRecordScan {
   }
 
   /**
-   * Whether the result is, or will be, that for a follower of {@code current} at {@code offset}.
+   * Whether the result is, or will be, that for a scan of {@code current} from {@code firstOffset}
+   * to {@code offset}.
    */
-  boolean isValidFor(PartitionLog current, long offset) {
+  boolean isValidFor(PartitionLog current, long firstOffset, long offset) {
     return !hasFailed
         && current.equals(log)
         && offset == fetchOffset
-        && (permitsNewCopy || startOffset == log.getStartOffset());
+        && (permitsNewCopy ? startOffset <= firstOffset : startOffset == firstOffset);
   }
 
   /** Whether the scan has ended, and found no lost record below {@code fetchOffset}. */
@@ -70,10 +72,9 @@ final class LostRecordScan {
         RecordBatch batch = RecordBatch.wrap(bytes);
         if (FillerSegments.replacesLostRecords(batch)) {
           LOG.error(
-              "Stock broker {} must copy {} again, but may have the only copy of offsets {} to {}, and cannot replicate it. Stop that broker, move its directory of the partition out of log.dirs, and start it",
+              "Stock broker {} must copy {} again, but may have the only copy of records up to offset {}, and cannot replicate it. Stop that broker, move its directory of the partition out of log.dirs, and start it",
               followerId,
               log.getDirectory().getFileName(),
-              scannedOffset,
               Math.min(batch.endOffset(), fetchOffset) - 1);
           return;
         }

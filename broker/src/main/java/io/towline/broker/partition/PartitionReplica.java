@@ -350,7 +350,8 @@ public final class PartitionReplica {
    * Returns whether stock broker {@code followerId} must discard its log, because {@code records}
    * have a gap that {@link LogCopy} forbids. A Towline follower applies that rule itself.
    *
-   * @throws ApiException if it must, but may have records that this log has lost
+   * @throws ApiException if it must, or would miss a transaction marker, but may have records that
+   *     this log has lost
    */
   public synchronized boolean requiresNewCopy(
       int followerId, int epoch, long fetchOffset, Records records) {

@@ -234,21 +234,22 @@ class KnownStorageBugsTest {
     transactions.commitTransaction(2, 0);
     long followerEndOffset = log.getEndOffset();
     transactions.commitTransaction(1, 0);
-    log.roll();
-    cluster.writeAndCommit("later");
-    first.shutDown();
-    first.disk.delete(StockFiles.getPath(log.getDirectory(), 2, ".log"));
-    cluster.start(1);
-    cluster.electLeader(1, 1);
-    // A stock follower continues at its end offset.
-    List<Long> producerIds =
-        RecordBatch.split(
-                first.getReplica(0).getLog().read(followerEndOffset, Long.MAX_VALUE, 1 << 20, true))
-            .stream()
-            .filter(RecordBatch::isControl)
-            .map(RecordBatch::producerId)
-            .toList();
+    List<Long> producerIds = listMarkersAfterSegmentLoss(followerEndOffset);
     assertThat(producerIds).isNotEmpty();
+
+    assertThatThrownBy(() -> assertThat(producerIds).contains(1L))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  // journal/bug-D-44-marker-in-first-filler.md
+  @Test
+  void servesTheMarkerOfATransactionThatStartedInALostSegment() throws IOException {
+    var transactions = new ScriptedTransactions(cluster);
+    cluster.writeAndCommit(Batches.createBatch("a", "b"));
+    first.getReplica(0).getLog().roll();
+    long followerEndOffset = transactions.writeRecord(1, 0, 0, "aborted") + 1;
+    transactions.abortTransaction(1, 0);
+    List<Long> producerIds = listMarkersAfterSegmentLoss(followerEndOffset);
 
     assertThatThrownBy(() -> assertThat(producerIds).contains(1L))
         .isInstanceOf(AssertionError.class);
@@ -280,6 +281,27 @@ class KnownStorageBugsTest {
 
     assertThatThrownBy(() -> assertThat(values).doesNotContain("a"))
         .isInstanceOf(AssertionError.class);
+  }
+
+  /**
+   * Loses the segment at offset 2, and returns the producer ids of the markers that a follower
+   * gets.
+   */
+  private List<Long> listMarkersAfterSegmentLoss(long followerEndOffset) throws IOException {
+    PartitionLog log = first.getReplica(0).getLog();
+    log.roll();
+    cluster.writeAndCommit("later");
+    first.shutDown();
+    first.disk.delete(StockFiles.getPath(log.getDirectory(), 2, ".log"));
+    cluster.start(1);
+    cluster.electLeader(1, 1);
+    // Under a stock or 0.2.0 leader with this log, a stock follower continues at its end offset.
+    return RecordBatch.split(
+            first.getReplica(0).getLog().read(followerEndOffset, Long.MAX_VALUE, 1 << 20, true))
+        .stream()
+        .filter(RecordBatch::isControl)
+        .map(RecordBatch::producerId)
+        .toList();
   }
 
   private void registerFirstAsStock() {

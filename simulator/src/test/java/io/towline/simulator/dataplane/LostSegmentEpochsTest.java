@@ -164,6 +164,7 @@ class LostSegmentEpochsTest {
     assertThat(third.readLog()).containsExactly("a", "b", "c");
   }
 
+  // A stock or 0.2.0 leader sends this read as it is.
   // Expected to fail: journal/bug-D-42-follower-ends-inside-batch.md
   @Test
   void endsTheSmallestReadOfAFillerAtTheEndOfAnOriginalBatch() throws IOException {

@@ -149,6 +149,36 @@ class MissingMarkerTest {
     assertThat(transactions.readCommitted(0)).containsExactly("first");
   }
 
+  /** The restored markers take all offsets of the segment, in another order than the originals. */
+  @Test
+  void copiesAgainIfItEndsBetweenTwoLostMarkers() throws IOException {
+    ScriptedCluster cluster = ScriptedCluster.createWithTopic(1);
+    cluster.setTopicConfig("min.insync.replicas", "1");
+    var transactions = new ScriptedTransactions(cluster);
+    ScriptedBroker leader = cluster.getBroker(1);
+    PartitionLog log = leader.getReplica(0).getLog();
+    transactions.writeRecord(1, 0, 0, "first");
+    transactions.writeRecord(2, 0, 0, "second");
+    log.roll();
+    transactions.commitTransaction(2, 0);
+    cluster.getBroker(2).shutDown();
+    cluster.electLeader(1, 1, 3);
+    transactions.commitTransaction(1, 0);
+    log.roll();
+    cluster.writeAndCommit("later");
+    leader.getReplica(0).getLog().getRecoveryFiles().markStateOutdated();
+    leader.getReplica(0).getStore().checkpoint();
+    leader.disk.openVolume(leader.paths.getFirst()).sync();
+    leader.shutDown();
+    leader.disk.delete(StockFiles.getPath(log.getDirectory(), 2, ".log"));
+    cluster.start(1);
+    cluster.electLeader(1, 1);
+    cluster.start(2);
+    cluster.electLeaderOnceInSync(2);
+
+    assertThat(transactions.readCommitted(0)).containsExactly("first", "second", "later");
+  }
+
   private static void endTransaction(
       ScriptedTransactions transactions, long producerId, boolean commits) {
     if (commits) {

@@ -8,8 +8,10 @@ import io.towline.broker.fetch.OffsetLookups;
 import io.towline.broker.partition.ConfirmedLeaders;
 import io.towline.broker.partition.LeadershipConfirmer;
 import io.towline.broker.partition.PartitionReplica;
+import io.towline.metadata.TopicNames;
 import io.towline.network.Futures;
 import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Uuid;
 import io.towline.protocol.message.data.ListOffsetsRequest;
 import io.towline.protocol.message.data.ListOffsetsRequestBuilder;
 import io.towline.protocol.message.data.ListOffsetsResponse;
@@ -17,6 +19,7 @@ import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchRequestBuilder;
 import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.metadata.RegisterBrokerRecordBuilder;
+import io.towline.protocol.metadata.TopicRecord;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordBatchBuilder;
 import io.towline.storage.batch.EmptyBatches;
@@ -45,6 +48,7 @@ class StockFollowerTest {
   private final ScriptedBroker leader = cluster.getBroker(1);
   private final List<FetchResponse> responses = new ArrayList<>();
   private boolean isFetcherBlocked;
+  private int partitionMaxBytes = Batches.createPosition(0, 0).partitionMaxBytes();
 
   StockFollowerTest() throws IOException {
     cluster.getBroker(2).losePower();
@@ -251,6 +255,100 @@ class StockFollowerTest {
     assertThat(Batches.readValues(fetchAsFollower(1))).containsExactly("later");
   }
 
+  /** The lost segment has offsets 2 to 5, and the restored markers have the last two. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4, 5})
+  void refusesAFollowerThatEndsInsideALostSegmentWithMarkers(long endOffset) throws IOException {
+    loseSegmentWithMarkers(/* hasOpenTransactions= */ true);
+
+    assertRefused(fetchAsFollower(endOffset));
+    assertThat(Batches.readValues(fetchAsFollower(0))).startsWith("first");
+  }
+
+  @Test
+  void refusesAFollowerWhoseTransactionStartedInALostSegment() throws IOException {
+    loseSegmentWithMarkers(/* hasOpenTransactions= */ false);
+
+    assertRefused(fetchAsFollower(5));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 6})
+  void servesAFollowerThatEndsAtABoundaryOfALostSegment(long endOffset) throws IOException {
+    loseSegmentWithMarkers(/* hasOpenTransactions= */ true);
+
+    for (long offset = endOffset; offset <= 6; offset++) {
+      assertThat(fetchAsFollower(offset).records().sizeBytes()).isPositive();
+    }
+  }
+
+  /** The empty batch at an epoch's start ends inside the original batch of another replica. */
+  @Test
+  void endsTheSmallestResponseWithAFillerAtTheEndOfAnOriginalBatch() throws IOException {
+    PartitionLog log = leadWithoutFollower();
+    cluster.writeAndCommit(Batches.createBatch("a", "b"));
+    log.roll();
+    cluster.writeAndCommit("c");
+    cluster.writeAndCommit("d");
+    restartWithoutSegment(0);
+    partitionMaxBytes = 1;
+
+    assertThat(fetchEndOffsets(0)).containsExactly(1L, 2L, 3L);
+  }
+
+  /** A replica that has copied a filler has it in one segment with the other batches. */
+  @Test
+  void endsAFullResponseBeforeAFiller() {
+    PartitionLog log = leadWithoutFollower();
+    cluster.writeAndCommit("a");
+    log.append(EmptyBatches.create(1, leader.getReplica(0).getLeaderEpoch()));
+    partitionMaxBytes = (int) log.getSizeBytes();
+    cluster.writeAndCommit("b");
+
+    assertThat(fetchEndOffsets(0)).containsExactly(1L);
+    assertThat(fetchEndOffsets(1)).containsExactly(2L, 3L);
+  }
+
+  private List<Long> fetchEndOffsets(long offset) {
+    return RecordBatch.split(fetchAsFollower(offset).records().toBuffer()).stream()
+        .map(RecordBatch::endOffset)
+        .toList();
+  }
+
+  private PartitionLog leadWithoutFollower() {
+    isFetcherBlocked = true;
+    cluster.setTopicConfig("min.insync.replicas", "1");
+    cluster.electLeader(1, 1);
+    return leader.getReplica(0).getLog();
+  }
+
+  private void loseSegmentWithMarkers(boolean hasOpenTransactions) throws IOException {
+    PartitionLog log = leadWithoutFollower();
+    cluster.applyRecord(new TopicRecord(TopicNames.TRANSACTION_STATE, new Uuid(2, 1)));
+    var transactions = new ScriptedTransactions(cluster);
+    if (hasOpenTransactions) {
+      transactions.writeRecord(1, 0, 0, "first");
+      transactions.writeRecord(2, 0, 0, "second");
+    } else {
+      cluster.writeAndCommit(Batches.createBatch("first", "second"));
+    }
+    log.roll();
+    transactions.commitTransaction(2, 0);
+    transactions.commitTransaction(1, 0);
+    transactions.writeRecord(3, 0, 0, "lost");
+    transactions.abortTransaction(3, 0);
+    log.roll();
+    cluster.writeAndCommit("later");
+    restartWithoutSegment(2);
+  }
+
+  private void restartWithoutSegment(long baseOffset) throws IOException {
+    Path directory = leader.getReplica(0).getLog().getDirectory();
+    leader.shutDown();
+    leader.disk.delete(StockFiles.getPath(directory, baseOffset, ".log"));
+    startLeader();
+  }
+
   /** Returns the file of the filler, which replaces offsets 1 and 2. */
   private Path convertWithoutSecondSegment(boolean isCompacted) throws IOException {
     isFetcherBlocked = true;
@@ -324,6 +422,7 @@ class StockFollowerTest {
             .setCurrentLeaderEpoch(leader.getReplica(0).getLeaderEpoch())
             .setLastFetchedEpoch(leader.getReplica(0).getLog().getEpochs().getEpochAt(offset - 1))
             .setLogStartOffset(0)
+            .setPartitionMaxBytes(partitionMaxBytes)
             .build();
     FetchRequest request =
         Batches.buildFetch(cluster.getTopicId(), position)
