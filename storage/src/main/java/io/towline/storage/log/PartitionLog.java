@@ -265,11 +265,16 @@ public final class PartitionLog extends Log {
     return sequenceRunSupplier.get();
   }
 
-  /** Restores what the checkpoint holds about the replayed log, whose segments are now durable. */
-  public void finishRecovery(long savedHighWatermark, CompactionProgress savedCompaction)
+  /**
+   * Restores what the checkpoint holds about the replayed log, whose segments are now durable.
+   *
+   * @param maxStateOffset a saved state that ends above it may describe removed batches
+   */
+  public void finishRecovery(
+      long savedHighWatermark, CompactionProgress savedCompaction, long maxStateOffset)
       throws IOException {
     isCreationDurable = true;
-    recoveryFiles.loadState();
+    recoveryFiles.loadState(maxStateOffset);
     recoveredEndOffset = getEndOffset();
     highWatermark = Math.clamp(savedHighWatermark, getStartOffset(), getEndOffset());
     synchronized (this) {
@@ -471,6 +476,7 @@ public final class PartitionLog extends Log {
   @Override
   void onRemoval(boolean isRestart) {
     lastRemovalVersion = version;
+    recoveryFiles.invalidateState(isRestart ? -1 : getEndOffset());
     reportCachedBytes(segments.getCachedBytes());
     compaction = isRestart ? CompactionProgress.NONE : compaction.truncate(getEndOffset());
     LogOwner owner = store;
@@ -512,6 +518,9 @@ public final class PartitionLog extends Log {
     // Recovery takes a directory without a durable Create entry for an operator's copy.
     if (log != null && (removes || !isCreationDurable)) {
       log.commit();
+    }
+    if (log != null) {
+      recoveryFiles.deleteInvalidState(log);
     }
     releasePredecessor();
   }

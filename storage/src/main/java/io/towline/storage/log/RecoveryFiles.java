@@ -4,6 +4,7 @@ import io.towline.storage.EpochCache;
 import io.towline.storage.segment.IndexFile;
 import io.towline.storage.segment.Segment;
 import io.towline.storage.segment.SegmentWriter;
+import io.towline.storage.wal.WriteAheadLog;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.Optional;
@@ -46,6 +47,11 @@ public final class RecoveryFiles {
    */
   private long savedStartOffset;
 
+  /** The end offset of the state in the file, or -1 if that has no valid state. */
+  private long savedEndOffset = -1;
+
+  private boolean mustDeleteState;
+
   // Guarded by the log's writeLock.
   private boolean isCheckpointing;
 
@@ -66,13 +72,15 @@ public final class RecoveryFiles {
     }
   }
 
-  void loadState() throws IOException {
-    Optional<StateSnapshot> state = StateFile.load(log);
+  void loadState(long maxEndOffset) throws IOException {
+    Optional<StateSnapshot> state = StateFile.load(log, maxEndOffset);
+    long endOffset = state.map(StateSnapshot::endOffset).orElse(-1L);
     if (state.isEmpty()) {
       state = log.getStartState().loadFile();
     }
     synchronized (log) {
       recoveredState = state.orElse(null);
+      savedEndOffset = endOffset;
       savedStartOffset = log.getStartOffset();
       // Without this, a log that is restarted often would never reach the threshold.
       nextStateBytes = Math.max(1, MIN_REPLAY_BYTES - log.getSizeBytes());
@@ -84,6 +92,30 @@ public final class RecoveryFiles {
     synchronized (log) {
       nextStateBytes = 0;
     }
+  }
+
+  /**
+   * Invalidates a saved state that ends above {@code offset}. A less compacted replica can supply
+   * more batches with the same epochs, which that state does not describe. Requires the monitor.
+   */
+  void invalidateState(long offset) {
+    if (savedEndOffset > offset) {
+      savedEndOffset = -1;
+      mustDeleteState = true;
+      markStateOutdated();
+    }
+  }
+
+  /** Must precede each write, after which a recovery may no longer replay the removal. */
+  void deleteInvalidState(WriteAheadLog wal) throws IOException {
+    synchronized (log) {
+      if (!mustDeleteState) {
+        return;
+      }
+      mustDeleteState = false;
+    }
+    wal.commit();
+    StateFile.deleteFile(log);
   }
 
   /** Returns whether the write that is being collected also saves the index of {@code segment}. */
@@ -173,6 +205,7 @@ public final class RecoveryFiles {
         return;
       }
       savedStartOffset = log.getStartOffset();
+      savedEndOffset = state.endOffset();
       nextStateBytes = log.appendedBytes + Math.max(MIN_REPLAY_BYTES, state.bytes().length);
     }
     StateFile.write(log.files.getDisk(), log.directory, state, epoch);

@@ -27,8 +27,11 @@ public final class StateFile {
         }));
   }
 
-  /** Returns the snapshot if it describes a prefix of {@code log}, and deletes it otherwise. */
-  static Optional<StateSnapshot> load(Log log) throws IOException {
+  /**
+   * Returns the snapshot if it describes a prefix of {@code log} up to {@code maxEndOffset}, and
+   * deletes it otherwise.
+   */
+  static Optional<StateSnapshot> load(Log log, long maxEndOffset) throws IOException {
     Disk disk = log.files.getDisk();
     Path path = log.directory.resolve(NAME);
     if (!disk.exists(path)) {
@@ -38,18 +41,28 @@ public final class StateFile {
     if (reader != null) {
       long endOffset = reader.readLong();
       int epoch = reader.readInt();
-      // Two logs with one epoch at one offset are equal up to there. A snapshot without an
-      // epoch describes only deleted records, which were committed.
-      if (epoch == EpochCache.NO_EPOCH
-          ? endOffset == log.getStartOffset()
-          : endOffset >= log.getStartOffset()
-              && endOffset <= log.getEndOffset()
-              && log.getEpochs().getEpochAt(endOffset - 1) == epoch) {
+      // Two logs with one epoch at one offset are equal up to there, except for compaction. A
+      // snapshot without an epoch describes only deleted records, which were committed.
+      boolean isPrefix =
+          epoch == EpochCache.NO_EPOCH
+              ? endOffset == log.getStartOffset()
+              : endOffset >= log.getStartOffset()
+                  && endOffset <= log.getEndOffset()
+                  && log.getEpochs().getEpochAt(endOffset - 1) == epoch;
+      if (isPrefix && endOffset <= maxEndOffset) {
         return Optional.of(new StateSnapshot(endOffset, reader.readBytes(false)));
       }
     }
-    disk.delete(path);
-    disk.syncDirectory(log.directory);
+    deleteFile(log);
     return Optional.empty();
+  }
+
+  static void deleteFile(Log log) throws IOException {
+    Disk disk = log.files.getDisk();
+    Path path = log.directory.resolve(NAME);
+    if (disk.exists(path)) {
+      disk.delete(path);
+      disk.syncDirectory(log.directory);
+    }
   }
 }

@@ -58,6 +58,7 @@ final class LogReplay {
   private long startOffset;
   private long keptEndOffset;
   private int keptEpoch;
+  private long maxStateOffset = Long.MAX_VALUE;
   private int deletedEpoch = EpochCache.NO_EPOCH;
   private final List<WalRegion> batches = new ArrayList<>();
 
@@ -229,7 +230,8 @@ final class LogReplay {
     log.getRecoveryFiles().completeCheckpoint(checkpoint);
     log.setOrigin(origin);
     // Segments that differ from the checkpoint may be another log's, and not compacted.
-    log.finishRecovery(highWatermark, damage == null ? compaction : CompactionProgress.NONE);
+    log.finishRecovery(
+        highWatermark, damage == null ? compaction : CompactionProgress.NONE, maxStateOffset);
   }
 
   private void appendBatches(FileCache files, PartitionLog log) throws IOException {
@@ -266,6 +268,9 @@ final class LogReplay {
   }
 
   private void foldRemoval(FileCache files, Revision result, boolean isRestart) throws IOException {
+    if (isRestart || result.startOffset() == startOffset) {
+      maxStateOffset = Math.min(maxStateOffset, isRestart ? -1 : result.endOffset());
+    }
     foldStart(result);
     if (isRestart) {
       keptEndOffset = startOffset;
