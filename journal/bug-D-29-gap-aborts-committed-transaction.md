@@ -19,6 +19,17 @@ that base timestamp.
 
 **No fix is possible** if the marker's segment is deleted together with its indexes, and no other replica has it. A commit and an abort
 then leave the same files. Towline aborts, since a reader can notice missing records but not aborted ones.
-`KnownStorageBugsTest.conversionKeepsACommitWhoseSegmentAndIndexesAreMissing`. Likewise, a `.txnindex` that was deleted with its segment but
-without the `.index` looks like a segment that had no abort.
-That transaction is then read as committed. Expected to fail: `KnownConversionBugsTest.keepsAnAbortWhoseSegmentAndTransactionIndexAreMissing`.
+`KnownStorageBugsTest.conversionKeepsACommitWhoseSegmentAndIndexesAreMissing`.
+
+**No fix is possible** either if an abort's `.log` and `.txnindex` are deleted but its `.index` remains. Stock creates a `.txnindex` only at a segment's first abort,
+so this leaves the same files as a commit whose `.log` alone is deleted. On stock 4.4.0, one transaction was committed and in a second run aborted, with the marker in its own segment.
+Apart from those two files, both partition directories had the same file names and sizes, and the snapshots and indexes differed only in timestamps and checksums:
+
+- A producer snapshot has the marker's time and coordinator epoch, but not its type.
+- Both markers take 78 bytes, so no position in an `.index` differs.
+- The last stable offset in a later `.txnindex` does not depend on the outcome.
+- `__transaction_state` is usually on other brokers, has no offsets, and after compaction has only each id's latest state.
+
+Any rule is thus wrong for one of the two histories. Towline commits, which is right after the loss of one file. Aborting would bring back this bug for that case, to
+protect against the loss of exactly two files.
+Expected to fail: `KnownConversionBugsTest.keepsAnAbortWhoseSegmentAndTransactionIndexAreMissing`.
