@@ -85,16 +85,17 @@ final class DirectoryLoader {
     cutDamage(log, lastEpochFile.findDamage(log));
     alignLog(log, snapshotId);
     LogPosition logEnd = describeLog(log, List.of(), snapshotId).end();
-    checkSoleVoterCommit(logEnd);
 
     List<ByteBuffer> snapshotControlBatches =
         entries.isEmpty()
             ? BootstrapSnapshot.readControlBatches(disk, config.metadataDirectory())
             : List.of(entries.getLast().firstBatch);
     List<ByteBuffer> logControlBatches = readControlBatches(log, snapshotId);
+    boolean isSoleVoterInLog =
+        isSoleVoterIn(Stream.concat(snapshotControlBatches.stream(), logControlBatches.stream()));
+    checkSoleVoterCommit(logEnd, isSoleVoterInLog);
     if (!damage.isEmpty()) {
-      reportDamage(
-          logEnd, Stream.concat(snapshotControlBatches.stream(), logControlBatches.stream()));
+      reportDamage(logEnd, isSoleVoterInLog);
       witness = witnesses == null ? null : Witness.INCOMPLETE;
     } else if (witness != null && isWitnessOutdated) {
       witness = renewWitness(witness, quorumState, logEnd);
@@ -257,10 +258,19 @@ final class DirectoryLoader {
     }
   }
 
-  /** After a reboot, nothing else tells a sole voter's zeroed sector from a torn write. */
-  private void checkSoleVoterCommit(LogPosition logEnd) throws IOException {
-    LogPosition committed = readMark(LogMark.SOLE_VOTER_COMMIT);
-    if (logEnd.compareTo(committed) < 0 && isSoleVoterCommitLatest()) {
+  /**
+   * After a reboot, nothing else tells a sole voter's zeroed sector from a torn write.
+   *
+   * @param isSoleVoterInLog whether the log up to {@code logEnd} lets this node lead alone
+   */
+  private void checkSoleVoterCommit(LogPosition logEnd, boolean isSoleVoterInLog)
+      throws IOException {
+    LogPosition committed =
+        readMark(
+            isSoleVoterInLog && !isSoleVoterCommitLatest()
+                ? LogMark.COMMIT_POINT
+                : LogMark.SOLE_VOTER_COMMIT);
+    if (logEnd.compareTo(committed) < 0) {
       damage.add("the log ends at %s, but had committed up to %s".formatted(logEnd, committed));
     }
   }
@@ -275,17 +285,7 @@ final class DirectoryLoader {
     return position == null ? LogPosition.ORIGIN : position;
   }
 
-  /**
-   * Damage can cut off the latest voter set, so the marks beyond {@code logEnd} take precedence.
-   */
-  private boolean isSoleVoter(LogPosition logEnd, Stream<ByteBuffer> controlBatches)
-      throws IOException {
-    LogPosition soleVoterCommit = readMark(LogMark.SOLE_VOTER_COMMIT);
-    if (soleVoterCommit.endOffset() > 0
-        && (logEnd.compareTo(soleVoterCommit) < 0
-            || logEnd.compareTo(readMark(LogMark.COMMIT_POINT)) < 0)) {
-      return isSoleVoterCommitLatest();
-    }
+  private boolean isSoleVoterIn(Stream<ByteBuffer> controlBatches) {
     VoterSet voters =
         controlBatches
             .flatMap(batch -> ControlRecords.readBatch(RecordBatch.wrap(batch)).stream())
@@ -296,10 +296,13 @@ final class DirectoryLoader {
   }
 
   /** Logs the damage, and refuses to go on if this node has the only copy. */
-  private void reportDamage(LogPosition logEnd, Stream<ByteBuffer> controlBatches)
-      throws IOException {
+  private void reportDamage(LogPosition logEnd, boolean isSoleVoterInLog) throws IOException {
     String description = String.join("; ", damage);
-    if (isSoleVoter(logEnd, controlBatches)) {
+    // Damage can cut off the latest voter set, so the marks beyond logEnd take precedence.
+    boolean hasLaterMark =
+        logEnd.compareTo(readMark(LogMark.SOLE_VOTER_COMMIT)) < 0
+            || logEnd.compareTo(readMark(LogMark.COMMIT_POINT)) < 0;
+    if (hasLaterMark ? isSoleVoterCommitLatest() : isSoleVoterInLog) {
       throw new ConfigException(
           "%s is damaged and was left unchanged: %s. This node is the only voter, so no peer can repair it. Restore the directory from a backup."
               .formatted(partitionDirectory, description));

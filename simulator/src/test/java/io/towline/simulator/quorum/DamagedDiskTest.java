@@ -198,6 +198,28 @@ class DamagedDiskTest {
     quorum.waitForConvergence();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1_000, 61_000})
+  void isolatedFormerSoleVoterDoesNotLeadAfterAZeroedSector(int soleVoterDurationMs) {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(1).withDynamicVoters(2, false), 0, true);
+    QuorumNode voter = quorum.getLeader();
+    IntStream.range(0, 30).forEach(_ -> quorum.commitRecord());
+    quorum.runFor(soleVoterDurationMs);
+    assertThat(VoterChangeTest.addVoter(quorum, 2)).isEqualTo(ErrorCode.NONE);
+    assertThat(VoterChangeTest.addVoter(quorum, 3)).isEqualTo(ErrorCode.NONE);
+    quorum.waitForConvergence();
+    zeroSector(voter);
+    voter.removeBootstrapServers();
+    quorum.isolate(voter);
+
+    voter.start();
+    quorum.runFor(20_000);
+
+    assertThat(voter.getView().recoveryPhase().isRecovering()).isTrue();
+    quorum.network.heal();
+    quorum.waitForConvergence();
+  }
+
   private static void zeroSector(QuorumNode voter) {
     voter.losePower();
     voter.changeDisk(
