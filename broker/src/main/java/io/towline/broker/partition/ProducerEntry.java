@@ -165,16 +165,17 @@ final class ProducerEntry {
   }
 
   /**
-   * Returns this entry as it was at {@code endOffset}, or null if no cached batch precedes that.
+   * Returns this entry as it was at {@code endOffset}, or null if neither a cached batch nor the
+   * latest marker precedes that. Like a truncation, it keeps the latest epochs as fences.
    */
   @Nullable ProducerEntry copyBefore(long endOffset) {
-    if (batches.length == 0 || batches[OFFSET] >= endOffset) {
-      return null;
-    }
     var copy = new ProducerEntry(epoch);
+    copy.setMarker(coordinatorEpoch, -1, updateTimeMs);
+    if (batches.length == 0 || batches[OFFSET] >= endOffset) {
+      return coordinatorEpoch >= 0 && markerOffset < endOffset ? copy : null;
+    }
     copy.nextSequence = nextSequence;
     copy.writtenCount = writtenCount;
-    copy.updateTimeMs = updateTimeMs;
     copy.maxTimestamp = maxTimestamp;
     copy.firstBatchFingerprint = firstBatchFingerprint;
     copy.batches = batches.clone();

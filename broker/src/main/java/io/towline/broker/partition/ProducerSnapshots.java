@@ -32,6 +32,12 @@ final class ProducerSnapshots {
   /** The row of the {@link ExpiredProducers}. */
   private static final long EXPIRED_ROW_ID = -6;
 
+  /**
+   * The last row: a producer id, 0 and the coordinator epoch of each entry that has no marker
+   * offset.
+   */
+  private static final long COORDINATOR_EPOCHS_ROW_ID = -7;
+
   /** Release 0.1.0 reads a row's values in groups of this size. */
   private static final int VALUE_GROUP_SIZE = 3;
 
@@ -66,6 +72,8 @@ final class ProducerSnapshots {
         maxTimestamp = values[2];
       } else if (id == EXPIRED_ROW_ID) {
         states.addExpired(values);
+      } else if (id == COORDINATOR_EPOCHS_ROW_ID) {
+        readCoordinatorEpochs(values, states);
       } else if (id == SCAN_ROW_ID) {
         states.markIncompleteBelow(values[2]);
       } else if (id == TRANSACTIONS_ROW_ID && values[0] == endOffset) {
@@ -120,6 +128,15 @@ final class ProducerSnapshots {
     }
   }
 
+  private static void readCoordinatorEpochs(long[] values, ProducerStates states) {
+    for (int index = 0; index < values.length; index += VALUE_GROUP_SIZE) {
+      ProducerEntry entry = states.findEntry(values[index]);
+      if (entry != null) {
+        entry.setMarker((int) values[index + 2], -1, entry.getUpdateTimeMs());
+      }
+    }
+  }
+
   private static byte[] writeProducers(WireWriter writer, ProducerStates states) {
     EvictedProducers evicted = states.getEvicted();
     if (!evicted.equals(EvictedProducers.NONE)) {
@@ -131,7 +148,11 @@ final class ProducerSnapshots {
           evicted.maxId(),
           evicted.maxTimestamp());
     }
+    var coordinatorEpochs = new LongArrayList();
     states.forEachEntry((entry, producerId) -> {
+      if (entry.getCoordinatorEpoch() >= 0 && entry.getMarkerOffset() < 0) {
+        coordinatorEpochs.addAll(LongArrayList.of(producerId, 0, entry.getCoordinatorEpoch()));
+      }
       long fingerprint = entry.getFirstBatchFingerprint();
       if (fingerprint != BatchFingerprints.UNKNOWN
           || entry.getMaxTimestamp() > entry.findMaxCachedTimestamp()) {
@@ -142,6 +163,9 @@ final class ProducerSnapshots {
     });
     if (states.getExpiredBytes() > 0) {
       writeRow(writer, EXPIRED_ROW_ID, 0, states.encodeExpired());
+    }
+    if (!coordinatorEpochs.isEmpty()) {
+      writeRow(writer, COORDINATOR_EPOCHS_ROW_ID, 0, coordinatorEpochs.toLongArray());
     }
 
     var bytes = new byte[writer.sizeBytes()];

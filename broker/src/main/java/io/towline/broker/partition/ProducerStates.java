@@ -48,7 +48,7 @@ final class ProducerStates {
 
   /**
    * Returns the state at {@code endOffset}, without the producers that have cached only later
-   * batches.
+   * batches and markers.
    */
   ProducerStates copyBefore(long endOffset, MemoryPool targetPool) {
     var copy = new ProducerStates(targetPool);

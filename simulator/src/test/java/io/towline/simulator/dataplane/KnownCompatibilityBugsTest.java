@@ -66,6 +66,32 @@ class KnownCompatibilityBugsTest {
     assertThatThrownBy(() -> assertThat(values).isEmpty()).isInstanceOf(AssertionError.class);
   }
 
+  // journal/bug-T-55-deleted-marker-loses-epochs.md
+  @Test
+  void fencesADeposedCoordinatorAfterACopyWithoutProducerState() {
+    var transactions = new ScriptedTransactions(cluster);
+    ScriptedBroker third = cluster.getBroker(3);
+    third.isIsolated = true;
+    cluster.electLeader(1, 1, 2);
+    transactions.writeRecord(1, 0, 0, "deleted");
+    transactions.commitTransaction(1, 0);
+    first.getReplica(0).deleteRecords(2);
+    transactions.writeRecord(1, 0, 1, "open");
+    third.responseEditor =
+        response ->
+            response.errorCode() == ErrorCode.OFFSET_OUT_OF_RANGE.code()
+                ? new FetchResponseBuilder.Partition(response).setRecords(Records.EMPTY).build()
+                : response;
+    third.isIsolated = false;
+    cluster.electLeaderOnceInSync(3);
+    int deposedEpoch = ScriptedTransactions.COORDINATOR_EPOCH - 1;
+    ErrorCode error =
+        transactions.writeMarker(ScriptedTransactions.createMarker(1, 0, true, deposedEpoch, 0));
+
+    assertThatThrownBy(() -> assertThat(error).isNotEqualTo(ErrorCode.NONE))
+        .isInstanceOf(AssertionError.class);
+  }
+
   // journal/bug-M-40-stock-stores-retry-again.md
   @Test
   void confirmsTheLaterRetriesAfterAStockLeaderHasStoredOneAgain() throws IOException {

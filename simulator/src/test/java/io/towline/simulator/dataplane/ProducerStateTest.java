@@ -133,6 +133,41 @@ class ProducerStateTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"leader", "follower", "replay", "snapshot", "new replica"})
+  void keepsTheEpochsOfDeletedMarkers(String stateSource) throws IOException {
+    var transactions = new ScriptedTransactions(cluster);
+    for (int producerId = 1; producerId <= 3; producerId++) {
+      transactions.writeRecord(producerId, 0, 0, "deleted");
+    }
+    transactions.commitTransaction(1, 0);
+    transactions.abortTransaction(2, 1);
+    transactions.commitTransaction(3, 0);
+    // No cached batch of producer 3 precedes the start offset.
+    for (int sequence = 1; sequence <= 6; sequence++) {
+      transactions.writeRecord(3, 0, sequence, "open");
+    }
+    deleteRecords(6);
+    ScriptedBroker leader = electFrom(stateSource);
+
+    transactions.setVerificationResult(ErrorCode.NONE);
+    ByteBuffer fenced = ScriptedTransactions.createBatch(2, 0, 1, "fenced");
+    assertThat(cluster.awaitError(leader.produce(-1, fenced)))
+        .isEqualTo(ErrorCode.INVALID_PRODUCER_EPOCH);
+    transactions.writeRecord(1, 0, 1, "next");
+    transactions.writeRecord(2, 1, 0, "next");
+    transactions.writeRecord(3, 0, 7, "next");
+    int deposedEpoch = ScriptedTransactions.COORDINATOR_EPOCH - 1;
+    for (int producerId = 1; producerId <= 3; producerId++) {
+      int epoch = producerId == 2 ? 1 : 0;
+      var marker = ScriptedTransactions.createMarker(producerId, epoch, true, deposedEpoch, 0);
+      assertThat(transactions.writeMarker(marker))
+          .isEqualTo(ErrorCode.TRANSACTION_COORDINATOR_FENCED);
+      transactions.abortTransaction(producerId, epoch);
+    }
+    assertThat(transactions.readCommitted(6)).isEmpty();
+  }
+
+  @ParameterizedTest
   @CsvSource({
     "message.timestamp.before.max.ms, 1000, INVALID_TIMESTAMP",
     "max.message.bytes, 1, MESSAGE_TOO_LARGE",

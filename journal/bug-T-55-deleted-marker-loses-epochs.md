@@ -1,0 +1,11 @@
+# T-55: a replica forgot the epochs of a deleted marker (partly open)
+
+- **Found by:** an independent test of histories.
+- **Symptom:** a cut-off coordinator kept retrying a commit marker that its successor had written. DeleteRecords or retention removed that one, and the partition's leader crashed or was copied again.
+  The retry then committed the producer's next transaction: `abortTransaction()` succeeded, and `read_committed` returned its record. It was shown at `transaction.version` 1.
+- **Cause:** the producer state at the start offset omitted the coordinator epochs. It also omitted each producer without a cached batch before that offset, and so a producer epoch that a marker had raised.
+- **Fix:** that state keeps both. The new row -7 has the coordinator epochs whose markers are gone, also after a truncation. Earlier releases ignore it.
+- **Test:** `ProducerStateTest.keepsTheEpochsOfDeletedMarkers`. On real processes, the case passes with a crash, a clean stop and retention.
+- **Cost:** 24 bytes of saved state for each transactional producer and partition, and a row for each that has only a marker.
+- **Open, of the same kind:** a replica that starts from a stock or 0.2.0 leader after that deletion learns no coordinator epoch. No fix was tried.
+  Expected to fail: `KnownCompatibilityBugsTest.fencesADeposedCoordinatorAfterACopyWithoutProducerState`.
