@@ -5,6 +5,7 @@ import io.towline.testkit.history.Event;
 import io.towline.testkit.history.Event.Completion;
 import io.towline.testkit.history.Event.Consumed;
 import io.towline.testkit.history.Event.Produced;
+import io.towline.testkit.history.Event.SequenceFailure;
 import io.towline.testkit.history.History;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -43,9 +44,16 @@ final class RecordCheck {
             .mapToLong(Completion::timeMicros)
             .findAny()
             .orElse(Long.MAX_VALUE);
+    var failuresByPartition =
+        history.groupEvents(SequenceFailure.class, failure -> failure.record().partition());
     PartitionHistory.splitHistory(history)
-        .forEach(
-            partition -> new RecordCheck(report, partition, origins).checkPartition(endMicros));
+        .forEach(partition -> {
+          var check = new RecordCheck(report, partition, origins);
+          check.checkPartition(endMicros);
+          failuresByPartition
+              .getOrDefault(partition.name(), List.of())
+              .forEach(check::reportFailure);
+        });
     report.addRequiredCount(
         "acknowledged records",
         history.selectEvents(Produced.class).stream().filter(Produced::acknowledged).count());
@@ -130,6 +138,30 @@ final class RecordCheck {
             && origins.isResentBecauseOfStock(record, firstOffset));
   }
 
+  private void reportFailure(SequenceFailure failure) {
+    report.addWrongAnswer(
+        !isReorderedByStock(new RecordId(failure.record())), "no fatal error", failure);
+  }
+
+  /**
+   * Returns whether the producer's first stored record with the sequence of {@code id} or above is
+   * a later one, which stock appended and which was acknowledged while {@code id} was unanswered.
+   * Every leader must then refuse {@code id} until its producer has a new epoch.
+   */
+  private boolean isReorderedByStock(RecordId id) {
+    Produced record = sentRecords.get(id);
+    return record != null
+        && recordsByOffset.entrySet().stream()
+            .filter(entry ->
+                entry.getValue().producerId() == id.producerId()
+                    && entry.getValue().sequence() >= id.sequence())
+            .findFirst()
+            .filter(entry -> origins.isAppendedByStock(partition.name(), entry.getKey()))
+            .map(entry -> sentRecords.get(entry.getValue()))
+            .filter(first -> first.acknowledged() && first.endMicros() < record.endMicros())
+            .isPresent();
+  }
+
   private void checkAbsentRecord(RecordId id, CleanupCheck cleanup) {
     long offset = offsetsByRecord.getOrDefault(id, -1L);
     cleanup
@@ -150,7 +182,7 @@ final class RecordCheck {
       Long lastSequence = lastSequences.put(id.producerId(), id.sequence());
       if (lastSequence != null && lastSequence > id.sequence()) {
         report.addWrongAnswer(
-            !isCausedByStock(id, offset),
+            !isCausedByStock(id, offset) && !isReorderedByStock(id),
             "producer order",
             formatLocation(id, offset),
             "after " + lastSequence);

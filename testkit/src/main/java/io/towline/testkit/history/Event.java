@@ -120,6 +120,9 @@ public sealed interface Event {
       long endMicros)
       implements Event {}
 
+  /** The client gave {@code record} up after OUT_OF_ORDER_SEQUENCE_NUMBER. */
+  record SequenceFailure(Produced record) implements Event {}
+
   /** A stock leader whose log ended at {@code endOffset} answered OUT_OF_ORDER_SEQUENCE_NUMBER. */
   record StockRefusal(String partition, long producerId, long endOffset, long timeMicros)
       implements Event {}

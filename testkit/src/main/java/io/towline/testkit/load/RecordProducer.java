@@ -2,6 +2,7 @@ package io.towline.testkit.load;
 
 import io.towline.testkit.Waits;
 import io.towline.testkit.history.Event.Produced;
+import io.towline.testkit.history.Event.SequenceFailure;
 import io.towline.testkit.history.HistoryWriter;
 import java.time.Duration;
 import java.util.List;
@@ -10,6 +11,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.OutOfOrderSequenceException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.serialization.StringSerializer;
@@ -86,7 +88,7 @@ final class RecordProducer implements Client {
             new ProducerRecord<>(topic, partition.partition(), key, value, headers),
             (metadata, error) -> {
               boolean acknowledged = error == null;
-              history.append(
+              var record =
                   new Produced(
                       partition.toString(),
                       producerId,
@@ -96,9 +98,12 @@ final class RecordProducer implements Client {
                       acknowledged,
                       acknowledged ? metadata.offset() : -1,
                       startMicros,
-                      history.getTimeMicros()));
+                      history.getTimeMicros());
+              history.append(record);
               if (acknowledged) {
                 acknowledgedOffsets.merge(partition, metadata.offset(), Math::max);
+              } else if (error instanceof OutOfOrderSequenceException) {
+                history.append(new SequenceFailure(record));
               } else if (!(error instanceof RetriableException)) {
                 history.appendFailure("producer " + producerId + " of " + partition, error);
               }

@@ -25,6 +25,7 @@ import io.towline.testkit.history.Event.Produced;
 import io.towline.testkit.history.Event.QuorumFetch;
 import io.towline.testkit.history.Event.RegisterRead;
 import io.towline.testkit.history.Event.RegisterWrite;
+import io.towline.testkit.history.Event.SequenceFailure;
 import io.towline.testkit.history.Event.SequenceView;
 import io.towline.testkit.history.Event.SequenceWrite;
 import io.towline.testkit.history.Event.Setup;
@@ -264,6 +265,30 @@ class ReportTest {
       assertThat(findViolations(events, new StockRefusal(PLAIN, 7, 2, 20), reply))
           .contains("one offset per record");
     }
+  }
+
+  @Test
+  void attributesReorderingToStockOnlyIfItAcknowledgedTheLaterRecordFirst() {
+    assertThat(findViolationsOfReordering(105, 20)).isEmpty();
+    assertThat(findViolationsOfReordering(101, 20))
+        .containsExactly("no fatal error", "producer order");
+    assertThat(findViolationsOfReordering(105, 50))
+        .containsExactly("no fatal error", "producer order");
+  }
+
+  @Test
+  void rejectsSequenceFailureOfARecordThatWasStoredInOrder() {
+    var failed = new Produced(PLAIN, 0, 1, "key", false, false, -1, 10, 30);
+    assertViolation("no fatal error", failed, new SequenceFailure(failed));
+    assertThat(
+            findViolationsWithStockBroker(
+                failed,
+                new SequenceFailure(failed),
+                new Produced(PLAIN, 0, 2, "key", false, true, 2, 11, 20),
+                createFinalRecord(1, 1, 3),
+                createFinalRecord(2, 2, 3),
+                createLeaderReply(105, 3)))
+        .containsExactly("no fatal error");
   }
 
   @Test
@@ -561,6 +586,19 @@ class ReportTest {
 
   private static void assertViolation(String rule, Event... events) {
     assertThat(findViolations(VALID_EVENTS, events)).containsExactly(rule);
+  }
+
+  /** Broker {@code leaderId} stores sequence 3 first. Then 1 fails, and Towline stores 2. */
+  private static Set<String> findViolationsOfReordering(int leaderId, long acknowledgementMicros) {
+    var failed = new Produced(PLAIN, 0, 1, "key", false, false, -1, 10, 30);
+    return findViolationsWithStockBroker(
+        failed,
+        new SequenceFailure(failed),
+        new Produced(PLAIN, 0, 2, "key", false, true, 2, 11, 40),
+        new Produced(PLAIN, 0, 3, "key", false, true, 1, 12, acknowledgementMicros),
+        createFinalRecord(3, 1, 3),
+        createFinalRecord(2, 2, 4),
+        createLeaderReply(leaderId, 3));
   }
 
   /** Here every controller is Towline, and broker 105 is stock. */
