@@ -121,6 +121,23 @@ final class ProducerRecovery {
         firstOffsets.remove(batch.producerId());
       }
     }
+    if (!firstOffsets.isEmpty() && hasAllRecords(log, endOffset)) {
+      // The replay finds every marker, and the other replicas keep a deleted transaction open.
+      firstOffsets.values().removeIf(offset -> offset < log.getStartOffset());
+    }
     firstOffsets.keySet().forEach(transactions::removeOpen);
+  }
+
+  private static boolean hasAllRecords(PartitionLog log, long startOffset) throws IOException {
+    long offset = startOffset;
+    var batches = new BatchCursor(log, offset, log.getEndOffset());
+    for (ByteBuffer bytes = batches.next(); bytes != null; bytes = batches.next()) {
+      RecordBatch batch = RecordBatch.wrap(bytes);
+      if (LogCopy.hasGap(offset, batch)) {
+        return false;
+      }
+      offset = batch.endOffset();
+    }
+    return true;
   }
 }
