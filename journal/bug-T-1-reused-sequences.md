@@ -12,8 +12,7 @@
 - **Test.** `RestartedSequenceTest`. `LateRetryTest` gave its retries new timestamps, which made them the new records of this bug; they now repeat theirs.
 - **Cost.** 8 bytes of heap and 51 bytes of snapshot for each producer and partition, and one decompression and checksum on each replica for each producer epoch. The checksum
   is the first value of row -3 of the producer state, which earlier releases ignore.
-- **Of its kind.** State from 0.2.0, from stock, or from a log whose first batch was compacted has no checksum, so only timestamps decide.
+- **Of its kind.** State from 0.2.0, from stock, or from a log whose first batch was compacted has no checksum ([T-56](bug-T-56-first-batch-without-fingerprint.md)).
   A later test of clients showed the same loss after at most five batches, also on stock: a cached batch was confirmed by its sequences alone. The checksum now
   applies to a cached first batch too, except for kafkajs, whose retries have new timestamps. So do [Sarama's](bug-T-44-sarama-first-batch.md).
   Other cached batches are [compared with the log](bug-T-48-reused-cached-sequence.md).
-- **Expected to fail:** `KnownConversionBugsTest.refusesAnotherFirstBatchOfAProducerThatStockHasServed`, for the state without a checksum.

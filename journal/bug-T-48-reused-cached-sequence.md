@@ -13,12 +13,16 @@
   clients report an error and continue with a new id or epoch. If the stored batch is deleted or compacted, a later timestamp marks other records, except for Sarama.
 - **Test:** `RestartedSequenceTest.refusesOtherRecordsOfSaramaWithACachedSequence` and `.refusesOtherRecordsWithTheSequenceOfAFailedBatch`. On real processes, neither client lost a record afterwards.
 - **Regression, narrowed:** once the stored batch was deleted or compacted, an unrecognized client's retry with a renewed timestamp was refused. The case `mixed/retry-after-stock-compaction` showed it, and passes unchanged again.
-  - kafka-python has one batch in flight, so it reuses only its latest batch's sequence. By its source, franz-go can reuse an earlier one, and keeps a retry's timestamps. It was not run.
+  - kafka-python has one batch in flight, so it reuses only its latest batch's sequence. franz-go before 1.22.2 can reuse an earlier one, and keeps a retry's timestamps.
     With a custom client id and no ApiVersions, neither is recognizable by name. A checksum would not help that case: its leader has copied the log after stock compacted it.
   - So at an earlier sequence above 0, the leader answers NOT_ENOUGH_REPLICAS once. If the same first record returns with a later timestamp, the client renews timestamps, and gets the stored offset. Otherwise it is refused. That costs one retry.
     Tests: `RestartedSequenceTest.confirmsTheRetryOfADeletedBatchOnceItsClientHasRenewedTheTimestamp` and `.refusesOtherRecordsWithTheSequenceOfAnEarlierDeletedBatch`.
   - Open: the renewed retry of the first or the latest batch is still refused, because it equals new records that an application resends. Expected to fail: `KnownCompatibilityBugsTest.confirmsTheRenewedRetryOfADeletedBatchOfAnUnrecognizedClient`.
-  - Open, and as on stock again since this change: at an earlier sequence, such a resend is confirmed if the client itself does not retry that error.
+  - That reopened a loss, for an application's resend by a client that does not retry that error itself. franz-go 1.18.1 and 1.21.7 without retries showed it on real processes.
+    The rule now excludes franz-go by name, and all Produce versions above 9, which it sends from 1.17; the case sends version 9. Both now store the record, also with a custom client id.
+    Test: `RestartedSequenceTest.refusesResentRecordsWithTheSequenceOfAnEarlierDeletedBatch`. The earlier tests of the rule now send version 9 instead of 12.
+    The cost is the refusal of a renewed retry in those versions. Expected to fail: `KnownCompatibilityBugsTest.confirmsTheRenewedRetryOfAnEarlierDeletedBatchInProduceVersion10`.
+  - Open, as on stock: that resend from franz-go before 1.17 with a custom client id, which sends the same requests as the case.
     Expected to fail: `.refusesResentRecordsWithTheSequenceOfAnEarlierDeletedBatch`.
 - **Cost:** one log read for each retry of a stored batch. A retry whose key or value an interceptor or an encoder has changed gets that error, although its first version is stored.
 - **Regression:** an independent check found that Sarama 1.46.3 with a header interceptor failed every retry. Its headers are now ignored (`.confirmsTheRetryOfSaramaWithOtherHeaders`).

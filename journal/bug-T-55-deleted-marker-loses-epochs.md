@@ -7,5 +7,8 @@
 - **Fix:** that state keeps both. The new row -7 has the coordinator epochs whose markers are gone, also after a truncation. Earlier releases ignore it.
 - **Test:** `ProducerStateTest.keepsTheEpochsOfDeletedMarkers`. On real processes, the case passes with a crash, a clean stop and retention.
 - **Cost:** 24 bytes of saved state for each transactional producer and partition, and a row for each that has only a marker.
-- **Open, of the same kind:** a replica that starts from a stock or 0.2.0 leader after that deletion learns no coordinator epoch. No fix was tried.
+- **Of the same kind:** a replica that starts from a stock or 0.2.0 leader after that deletion learns no coordinator epoch. So a coordinator now confirms its leadership before each retry of a marker
+  (`TransactionCoordinatorTest.retriesAMarkerOnlyWithConfirmedLeadership`). On real processes, a copy from a stock leader showed the bug before and not afterwards.
+  A retry costs a round trip to the coordinator's followers, and waits while neither they nor the controller confirm it.
+- **Open:** such a replica still accepts the retry of a deposed stock or 0.2.0 coordinator, and a marker whose coordinator stalled between its commit, load or confirmation and the send.
   Expected to fail: `KnownCompatibilityBugsTest.fencesADeposedCoordinatorAfterACopyWithoutProducerState`.

@@ -147,6 +147,21 @@ class TransactionCoordinatorTest implements ClusterAccess {
   }
 
   @Test
+  void retriesAMarkerOnlyWithConfirmedLeadership() {
+    assertThat(endTransaction(beginTransaction(), true)).isCompleted();
+    harness.isDeposed = true;
+    answerMarker(ErrorCode.NOT_LEADER_OR_FOLLOWER);
+    harness.advance(5_000);
+    assertThat(markers).isEmpty();
+
+    harness.isDeposed = false;
+    harness.advance(1_000);
+    assertThat(markers).hasSize(1);
+    answerMarker(ErrorCode.NONE);
+    assertThat(describeState()).isEqualTo("CompleteCommit");
+  }
+
+  @Test
   void waitsForTheNewLeaderAfterRedirectingAMarker() {
     assertThat(endTransaction(beginTransaction(), true)).isCompleted();
     harness.apply(

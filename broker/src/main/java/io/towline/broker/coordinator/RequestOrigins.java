@@ -43,6 +43,7 @@ public final class RequestOrigins {
     LIBRDKAFKA,
     KAFKA_PYTHON,
     SARAMA,
+    FRANZ_GO,
     OTHER
   }
 
@@ -146,6 +147,13 @@ public final class RequestOrigins {
         || (handshake != null && handshake.software == Software.SARAMA);
   }
 
+  /** Without ApiVersions, it recognizes only franz-go's default client id. */
+  public static boolean isFranzGo(Exchange<?, ?> exchange) {
+    Handshake handshake = exchange.connection().attributes().attr(HANDSHAKE).get();
+    return "kgo".equals(exchange.clientId())
+        || (handshake != null && handshake.software == Software.FRANZ_GO);
+  }
+
   public static boolean isJavaOrLibrdkafka(Connection connection) {
     Handshake handshake = connection.attributes().attr(HANDSHAKE).get();
     return handshake != null
@@ -163,6 +171,7 @@ public final class RequestOrigins {
       case "apache-kafka-java" -> Software.JAVA;
       case "kafka-python" -> Software.KAFKA_PYTHON;
       case "sarama" -> Software.SARAMA;
+      case "kgo" -> Software.FRANZ_GO;
       default -> Software.OTHER;
     };
   }

@@ -58,6 +58,7 @@ final class ProduceEndpoint {
         RequestOrigins.isSarama(exchange)
             || (RequestOrigins.mayBeKafkajsProducer(exchange)
                 && KafkajsRequest.hasSaramaEncoding(exchange.request(), exchange.version())),
+        RequestOrigins.isFranzGo(exchange),
         !RequestOrigins.isJavaOrLibrdkafka(exchange.connection()));
   }
 

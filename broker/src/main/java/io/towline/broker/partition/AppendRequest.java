@@ -12,6 +12,7 @@ import java.util.function.Consumer;
  * @param callback runs on {@code executor}, in the order of the appends
  * @param isKafkajs whether the batch may be from kafkajs, which can lose records in any retry
  * @param isSarama whether the client is recognized as Sarama, which renews a retry's timestamps
+ * @param isFranzGo whether the client is recognized as franz-go, which keeps a retry's timestamps
  * @param mayReuseSequences whether the client may send other records with a stored batch's
  *     sequences
  * @param comparison the result for the stored batch that has this batch's sequence
@@ -24,6 +25,7 @@ public record AppendRequest(
     Consumer<ErrorCode> callback,
     boolean isKafkajs,
     boolean isSarama,
+    boolean isFranzGo,
     boolean mayReuseSequences,
     ReusedSequences.Comparison comparison) {
   public AppendRequest(
@@ -40,6 +42,7 @@ public record AppendRequest(
         callback,
         /* isKafkajs= */ false,
         /* isSarama= */ false,
+        /* isFranzGo= */ false,
         /* mayReuseSequences= */ false,
         ReusedSequences.Comparison.NONE);
   }

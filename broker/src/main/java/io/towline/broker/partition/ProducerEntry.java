@@ -322,11 +322,21 @@ final class ProducerEntry {
         || (batch.baseSequence() == 0 && !BatchFingerprints.mayMatch(firstBatchFingerprint, batch));
   }
 
-  /** Whether {@code batch} has other records than the first batch, which is {@code stored}. */
-  boolean restartsSequences(RecordBatch batch, AppendResult stored) {
-    // With LogAppendTime, a stock leader's recompression replaces the timestamps in the
-    // fingerprint.
-    return batch.baseSequence() == 0
+  /** Whether {@code batch} restarts at sequence 0, and is not a retry of {@code stored}. */
+  boolean restartsSequences(RecordBatch batch, AppendResult stored, AppendRequest request) {
+    if (batch.baseSequence() != 0) {
+      return false;
+    }
+    if (stored.equals(AppendResult.FORGOTTEN)) {
+      // No later sequence has a fingerprint, so a wrong confirmation loses those batches too.
+      // franz-go's in-flight limit spans its connections, so a full cache has any batch it retries.
+      return (request.isFranzGo() && batches.length >= MIN_BATCH_COUNT * STRIDE)
+          || (request.mayReuseSequences() && firstBatchFingerprint == BatchFingerprints.UNKNOWN);
+    }
+    // kafkajs and Sarama renew the timestamps of a retry, which changes its fingerprint. So does a
+    // stock leader's recompression with LogAppendTime.
+    return !request.isKafkajs()
+        && !request.isSarama()
         && (!batch.isLogAppendTime() || batch.baseTimestamp() > stored.maxTimestamp())
         && !BatchFingerprints.mayMatch(firstBatchFingerprint, batch);
   }

@@ -189,14 +189,16 @@ final class ProducerStates {
   /** Returns the earlier outcome of {@code received}, as its client sent it, or null. */
   @Nullable AppendResult findDuplicate(RecordBatch received, AppendRequest request) {
     ProducerEntry entry = entries.get(received.producerId());
-    return entry == null
-            || entry.getEpoch() != received.producerEpoch()
-            || received.baseSequence() < 0
-            || received.isControl()
-            || entry.hasNewRecords(received)
-            || hasNewRecords(received, request)
-        ? null
-        : findRetriedBatch(entry, received);
+    if (entry == null
+        || entry.getEpoch() != received.producerEpoch()
+        || received.baseSequence() < 0
+        || received.isControl()
+        || entry.hasNewRecords(received)
+        || hasNewRecords(received, request)) {
+      return null;
+    }
+    AppendResult stored = findRetriedBatch(entry, received);
+    return stored == null || entry.restartsSequences(received, stored, request) ? null : stored;
   }
 
   /**
@@ -253,11 +255,7 @@ final class ProducerStates {
       }
       expectedSequence = entry.getNextSequence();
       AppendResult duplicate = hasNewRecords ? null : findRetriedBatch(entry, batch);
-      // kafkajs and Sarama renew the timestamps of a retry, which changes its fingerprint.
-      if (duplicate != null
-          && (request.isKafkajs()
-              || request.isSarama()
-              || !entry.restartsSequences(batch, duplicate))) {
+      if (duplicate != null && !entry.restartsSequences(batch, duplicate, request)) {
         return duplicate;
       }
     }

@@ -21,6 +21,12 @@ public final class ReusedSequences {
   /** The offset that stands for a batch that may be stored, but that this replica does not know. */
   static final long UNKNOWN_OFFSET = -2;
 
+  /**
+   * The latest Produce version for {@link #isRenewedRetry}. franz-go 1.17 to 1.20 sends later ones
+   * without ApiVersions, so a custom client id hides it.
+   */
+  private static final int MAX_RENEWED_RETRY_VERSION = 9;
+
   /** The result of {@link #hasNewRecords} for the stored batch at {@code offset}. */
   public record Comparison(long offset, boolean hasNewRecords) {
     public static final Comparison NONE = new Comparison(NO_OFFSET, false);
@@ -57,21 +63,30 @@ public final class ReusedSequences {
       long offset,
       RecordBatch batch,
       AppendRequest request,
+      short produceVersion,
       RefusedRetries refusals)
       throws IOException {
     RecordBatch stored = offset == UNKNOWN_OFFSET ? null : readCompleteBatch(replica, offset);
-    if (offset == UNKNOWN_OFFSET || (stored == null && request.isKafkajs())) {
+    if (stored == null && offset != UNKNOWN_OFFSET && !request.isKafkajs()) {
+      if (request.isSarama()) {
+        return false;
+      }
+      if (batch.baseTimestamp() > getMaxTimestamp(replica, batch)) {
+        return request.isFranzGo()
+            || produceVersion > MAX_RENEWED_RETRY_VERSION
+            || !isRenewedRetry(replica, offset, batch, refusals);
+      }
+      if (!lacksFirstBatchFingerprint(replica, batch)) {
+        return false;
+      }
+    }
+    if (stored == null) {
       if (refusals.supersedesRefusal(replica, offset, batch)) {
         return true;
       }
       throw offset == UNKNOWN_OFFSET
           ? createUnknownBatchRefusal(batch)
           : createRefusal(batch, offset, "has been deleted or compacted");
-    }
-    if (stored == null) {
-      return !request.isSarama()
-          && batch.baseTimestamp() > getMaxTimestamp(replica, batch)
-          && !isRenewedRetry(replica, offset, batch, refusals);
     }
     if (!request.isKafkajs()) {
       // Sarama runs its interceptors again for a retry, and those usually change headers.
@@ -96,8 +111,9 @@ public final class ReusedSequences {
   public static boolean differsFromStoredBatch(
       PartitionReplica replica, long offset, RecordBatch batch) throws IOException {
     RecordBatch stored = offset == UNKNOWN_OFFSET ? null : readCompleteBatch(replica, offset);
-    return stored != null
-        && !(BatchFingerprints.mayMatch(BatchFingerprints.computeFingerprint(stored), batch)
+    return stored == null
+        ? lacksFirstBatchFingerprint(replica, batch)
+        : !(BatchFingerprints.mayMatch(BatchFingerprints.computeFingerprint(stored), batch)
             && RecordDigests.haveEqualRecords(stored, batch));
   }
 
@@ -140,6 +156,16 @@ public final class ReusedSequences {
               .formatted(batch.producerId(), batch.baseSequence(), offset));
     }
     return attempt == RefusedRetries.Attempt.RENEWED_RETRY;
+  }
+
+  /** Whether {@code batch} has sequence 0, and its producer's entry no fingerprint for that. */
+  private static boolean lacksFirstBatchFingerprint(PartitionReplica replica, RecordBatch batch) {
+    long fingerprint =
+        replica.accessProducers(producers -> {
+          ProducerEntry entry = producers.findEntry(batch.producerId());
+          return entry == null ? BatchFingerprints.UNKNOWN : entry.getFirstBatchFingerprint();
+        });
+    return batch.baseSequence() == 0 && fingerprint == BatchFingerprints.UNKNOWN;
   }
 
   private static long findLastBatchOffset(PartitionReplica replica, RecordBatch batch) {

@@ -285,7 +285,12 @@ public final class ProduceHandler {
                         invalidity != null
                             ? ReusedSequences.differsFromStoredBatch(replica, offset, batch)
                             : ReusedSequences.hasNewRecords(
-                                replica, offset, batch, appendRequest, refusedRetries));
+                                replica,
+                                offset,
+                                batch,
+                                appendRequest,
+                                producer.version(),
+                                refusedRetries));
               } catch (ApiException e) {
                 executor.execute(() -> refuse(e));
                 return;
@@ -403,6 +408,7 @@ public final class ProduceHandler {
             error -> complete(error, batchRecordCount, batchBytes),
             producer.isKafkajs(),
             producer.isSarama(),
+            producer.isFranzGo(),
             producer.mayReuseSequences(),
             comparison);
       }

@@ -16,6 +16,7 @@ import java.util.function.Consumer;
  * @param responder called once
  * @param isKafkajs whether the batches may be from kafkajs, which can lose records in any retry
  * @param isSarama whether the client is recognized as Sarama, which renews a retry's timestamps
+ * @param isFranzGo whether the client is recognized as franz-go, which keeps a retry's timestamps
  * @param mayReuseSequences whether the client may send other records with a stored batch's
  *     sequences
  */
@@ -30,6 +31,7 @@ public record ProduceOrigin(
     Consumer<ProduceResponse> responder,
     boolean isKafkajs,
     boolean isSarama,
+    boolean isFranzGo,
     boolean mayReuseSequences) {
   /** Creates the origin of a request whose client handles its own retries. */
   public ProduceOrigin(
@@ -52,6 +54,7 @@ public record ProduceOrigin(
         responder,
         /* isKafkajs= */ false,
         /* isSarama= */ false,
+        /* isFranzGo= */ false,
         /* mayReuseSequences= */ false);
   }
 }

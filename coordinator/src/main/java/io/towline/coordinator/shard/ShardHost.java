@@ -42,6 +42,12 @@ public interface ShardHost {
    */
   void submitTask(Runnable task);
 
+  /**
+   * Submits {@code callback} as a task, with the result of {@link
+   * CoordinatorLog#confirmLeadership}.
+   */
+  void confirmLeadership(Consumer<Boolean> callback);
+
   /** Whether the shard's state is discarded. Any thread may call it. */
   boolean isClosed();
 }

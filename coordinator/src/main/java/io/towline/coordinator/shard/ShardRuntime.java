@@ -202,6 +202,11 @@ final class ShardRuntime<S extends Shard> implements ShardHost {
   }
 
   @Override
+  public void confirmLeadership(Consumer<Boolean> callback) {
+    log.confirmLeadership(isConfirmed -> submitTask(() -> callback.accept(isConfirmed)));
+  }
+
+  @Override
   public boolean isReadOnly() {
     return isReadOnly;
   }

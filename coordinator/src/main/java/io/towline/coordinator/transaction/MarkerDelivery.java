@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,6 +52,7 @@ final class MarkerDelivery {
   private long retryDelayMs = MIN_RETRY_DELAY_MS;
 
   private boolean isComplete;
+  private boolean isConfirming;
 
   /** The previous coordinator may have known a topic that this broker's image does not have yet. */
   private final MetadataCatchUp catchUp;
@@ -62,12 +64,11 @@ final class MarkerDelivery {
     this.id = id;
     this.completion = completion;
     catchUp = new MetadataCatchUp(context, cluster);
-    retryTimer = context.getTimers().create(this::sendMarkers);
+    retryTimer = context.getTimers().create(this::retryMarkers);
   }
 
   /** Sends each missing marker that is not on its way to the current leader. */
-  void sendMarkers() {
-    MetadataView metadata = context.getMetadata();
+  void sendMarkers(MetadataView metadata) {
     var attempts = new TreeMap<Integer, Attempt>();
     for (NamedPartition partition : List.copyOf(id.partitions)) {
       Partition state = partition.findState(metadata);
@@ -76,7 +77,7 @@ final class MarkerDelivery {
         if (catchUp.isReachedBy(metadata)) {
           id.partitions.remove(partition);
         }
-      } else if (state.hasLeader() && (previous == null || previous.brokerId != state.leader())) {
+      } else if (needsAttempt(partition, state)) {
         if (previous != null) {
           previous.isSuperseded = true;
         }
@@ -88,6 +89,40 @@ final class MarkerDelivery {
     attempts.values().forEach(this::sendAttempt);
     retryTimer.restart(LEADER_CHECK_INTERVAL_MS);
     completeIfDelivered();
+  }
+
+  /**
+   * Sends markers only after a confirmation of the leadership. A successor's marker does not fence
+   * them in a replica that was copied without producer state after that marker's deletion.
+   */
+  private void retryMarkers() {
+    MetadataView metadata = context.getMetadata();
+    if (id.partitions.stream()
+        .noneMatch(partition -> needsAttempt(partition, partition.findState(metadata)))) {
+      sendMarkers(metadata);
+    } else if (!isConfirming) {
+      isConfirming = true;
+      context.getHost().confirmLeadership(this::handleConfirmation);
+    }
+  }
+
+  private void handleConfirmation(boolean isConfirmed) {
+    isConfirming = false;
+    if (isComplete) {
+      return;
+    }
+    if (isConfirmed) {
+      sendMarkers(context.getMetadata());
+    } else {
+      retryTimer.restart(MAX_RETRY_DELAY_MS);
+    }
+  }
+
+  private boolean needsAttempt(NamedPartition partition, @Nullable Partition state) {
+    Attempt previous = inFlight.get(partition);
+    return state != null
+        && state.hasLeader()
+        && (previous == null || previous.brokerId != state.leader());
   }
 
   private void sendAttempt(Attempt attempt) {

@@ -290,7 +290,8 @@ public final class TransactionShard implements Shard {
   }
 
   private void deliverMarkers(TransactionalId id) {
-    new MarkerDelivery(context, cluster, id, () -> completeTransaction(id)).sendMarkers();
+    new MarkerDelivery(context, cluster, id, () -> completeTransaction(id))
+        .sendMarkers(context.getMetadata());
   }
 
   private void completeTransaction(TransactionalId id) {

@@ -142,6 +142,7 @@ class KnownCompatibilityBugsTest {
   // journal/bug-T-48-reused-cached-sequence.md
   @Test
   void refusesResentRecordsWithTheSequenceOfAnEarlierDeletedBatch() {
+    first.produceVersion = 9;
     first.mayClientReuseSequences = true;
     cluster.writeAndCommit(Batches.createIdempotentBatch(0, 0, "first"));
     cluster.writeAndCommit(Batches.createIdempotentBatch(0, 1, "failed"));
@@ -154,6 +155,41 @@ class KnownCompatibilityBugsTest {
     assertThat(first.getReplica(0).getLog().getEndOffset()).isEqualTo(3);
 
     assertThatThrownBy(() -> assertThat(error).isNotEqualTo(ErrorCode.NONE))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  // journal/bug-T-48-reused-cached-sequence.md
+  @Test
+  void confirmsTheRenewedRetryOfAnEarlierDeletedBatchInProduceVersion10() {
+    first.produceVersion = 10;
+    first.mayClientReuseSequences = true;
+    for (int sequence = 0; sequence < 3; sequence++) {
+      cluster.writeAndCommit(Batches.createIdempotentBatch(0, sequence, "unanswered"));
+    }
+    first.getReplica(0).deleteRecords(3);
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+    cluster.awaitError(first.produce(-1, createSecondBatch(1, "unanswered")));
+    ErrorCode error = cluster.awaitError(first.produce(-1, createSecondBatch(2, "unanswered")));
+    assertThat(first.getReplica(0).getLog().getEndOffset()).isEqualTo(3);
+
+    assertThatThrownBy(() -> assertThat(error).isEqualTo(ErrorCode.NONE))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  // journal/bug-T-56-first-batch-without-fingerprint.md
+  @Test
+  void refusesOtherRecordsAfterAnEqualFirstBatchOfAnUnrecognizedClient() {
+    first.mayClientReuseSequences = true;
+    for (int sequence = 0; sequence < 10; sequence++) {
+      cluster.writeAndCommit(Batches.createIdempotentBatch(0, sequence, "old"));
+    }
+    ErrorCode firstError =
+        cluster.awaitError(first.produce(-1, Batches.createIdempotentBatch(0, 0, "old")));
+    ErrorCode secondError = cluster.awaitError(first.produce(-1, createSecondBatch(0, "new")));
+    assertThat(first.getReplica(0).getLog().getEndOffset()).isEqualTo(10);
+
+    assertThatThrownBy(
+            () -> assertThat(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER).isIn(firstError, secondError))
         .isInstanceOf(AssertionError.class);
   }
 

@@ -1,14 +1,11 @@
 package io.towline.simulator.dataplane;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.protocol.ErrorCode;
-import io.towline.protocol.record.RecordBatchBuilder;
 import io.towline.storage.log.PartitionLog;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -54,23 +51,20 @@ class KnownConversionBugsTest {
     assertThatThrownBy(() -> assertThat(startOffset).isZero()).isInstanceOf(AssertionError.class);
   }
 
-  // journal/bug-T-1-reused-sequences.md
+  // journal/bug-T-56-first-batch-without-fingerprint.md
   @Test
-  void refusesAnotherFirstBatchOfAProducerThatStockHasServed() throws IOException {
+  void confirmsTheRetryOfADeletedFirstBatchThatStockHasStored() throws IOException {
     first.mayClientReuseSequences = true;
-    cluster.writeAndCommit(createFirstBatch("old"));
-    assertThat(cluster.awaitError(first.produce(-1, createFirstBatch("new"))))
-        .isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
+    cluster.writeAndCommit(Batches.createIdempotentBatch(0, 0, "unanswered"));
     StockFiles.stopAsStock(first);
     convertAndElect();
-    assertThat(cluster.awaitError(first.produce(-1, createFirstBatch("new"))))
-        .isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
     first.getReplica(0).deleteRecords(1);
     cluster.runFor(ScriptedCluster.EXCHANGE_MS);
-    ErrorCode error = cluster.awaitError(first.produce(-1, createFirstBatch("new")));
+    ErrorCode error =
+        cluster.awaitError(first.produce(-1, Batches.createIdempotentBatch(0, 0, "unanswered")));
     assertThat(first.getReplica(0).getLog().getEndOffset()).isOne();
 
-    assertThatThrownBy(() -> assertThat(error).isNotEqualTo(ErrorCode.NONE))
+    assertThatThrownBy(() -> assertThat(error).isEqualTo(ErrorCode.NONE))
         .isInstanceOf(AssertionError.class);
   }
 
@@ -85,12 +79,5 @@ class KnownConversionBugsTest {
     cluster.start(1);
     cluster.electLeader(1, 1);
     cluster.electLeaderOnceInSync(1);
-  }
-
-  private static ByteBuffer createFirstBatch(String value) {
-    return new RecordBatchBuilder()
-        .setProducer(7, (short) 0, 0)
-        .append(Batches.TIMESTAMP, null, UTF_8.encode(value))
-        .build(0, -1);
   }
 }

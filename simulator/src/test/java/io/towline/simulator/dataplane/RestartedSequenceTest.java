@@ -3,6 +3,7 @@ package io.towline.simulator.dataplane;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.ReplicaLog;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.data.DescribeProducersResponse;
@@ -12,6 +13,7 @@ import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordBatchBuilder;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -79,6 +81,74 @@ class RestartedSequenceTest {
     assertThat(produce(createBatch(0, 60_000, "new")))
         .isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
     assertThat(cluster.writeAndCommit(createBatch(0, 0, "old"))).isZero();
+  }
+
+  @Test
+  void refusesAnotherFirstBatchOnANewReplicaOfACompactedLog() throws IOException {
+    cluster.setTopicConfig("cleanup.policy", "compact");
+    ScriptedBroker third = cluster.getBroker(3);
+    third.isIsolated = true;
+    cluster.electLeader(1, 1, 2);
+    for (int sequence = 0; sequence < BATCH_COUNT; sequence++) {
+      cluster.writeAndCommit(createKeyedBatch(sequence, "old"));
+    }
+    PartitionReplica leader = cluster.getBroker(1).getReplica(0);
+    leader.getLog().roll();
+    leader.getStore().compact(Batches.TIMESTAMP + Duration.ofDays(30).toMillis());
+    third.isIsolated = false;
+    cluster.electLeaderOnceInSync(3);
+    assertThat(produce(createKeyedBatch(0, "old"))).isEqualTo(ErrorCode.DUPLICATE_SEQUENCE_NUMBER);
+
+    third.mayClientReuseSequences = true;
+    assertThat(produce(createKeyedBatch(0, "new")))
+        .isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
+    assertThat(produce(createBatch(0, 0, "no key"))).isEqualTo(ErrorCode.INVALID_RECORD);
+    assertThat(produce(createKeyedBatch(1, "old"))).isEqualTo(ErrorCode.DUPLICATE_SEQUENCE_NUMBER);
+  }
+
+  @Test
+  void refusesAnotherFirstBatchOfAProducerThatStockHasServed() throws IOException {
+    ScriptedBroker first = cluster.getBroker(1);
+    first.mayClientReuseSequences = true;
+    cluster.writeAndCommit(createBatch(0, 0, "old"));
+    assertThat(produce(createBatch(0, 0, "new"))).isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
+    StockFiles.stopAsStock(first);
+    StockFiles.convertDirectory(first);
+    cluster.start(1);
+    cluster.electLeader(1, 1);
+    cluster.electLeaderOnceInSync(1);
+    assertThat(produce(createBatch(0, 0, "new"))).isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
+    assertThat(cluster.writeAndCommit(createBatch(0, 0, "old"))).isZero();
+
+    deleteRecords(1);
+    assertThat(produce(createBatch(0, 0, "new"))).isEqualTo(ErrorCode.UNKNOWN_SERVER_ERROR);
+    assertThat(produce(createBatch(0, 0, "next")))
+        .isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
+    cluster.setTopicConfig("max.message.bytes", "1");
+    assertThat(produce(createBatch(0, 0, "new"))).isEqualTo(ErrorCode.MESSAGE_TOO_LARGE);
+    assertThat(first.getReplica(0).getLog().getEndOffset()).isOne();
+  }
+
+  /** After a confirmation, other records at the following sequences would be confirmed too. */
+  @Test
+  void refusesARestartOfFranzGoWithAnEqualFirstBatch() {
+    cluster.getBroker(1).mayClientReuseSequences = true;
+    writeBatches();
+    assertThat(produce(createBatch(0, 0, "old"))).isEqualTo(ErrorCode.DUPLICATE_SEQUENCE_NUMBER);
+    cluster.getBroker(1).isClientFranzGo = true;
+    assertThat(produce(createBatch(0, 0, "old"))).isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 9", "false, 10"})
+  void refusesResentRecordsWithTheSequenceOfAnEarlierDeletedBatch(boolean isFranzGo, int version) {
+    writeAndDeleteThreeBatches();
+    cluster.getBroker(1).isClientFranzGo = isFranzGo;
+    cluster.getBroker(1).produceVersion = version;
+    for (int timestampOffsetMs = 1; timestampOffsetMs <= 2; timestampOffsetMs++) {
+      assertThat(produce(createBatch(1, timestampOffsetMs, "new")))
+          .isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
+    }
   }
 
   @Test
@@ -376,6 +446,7 @@ class RestartedSequenceTest {
   }
 
   private void writeAndDeleteThreeBatches() {
+    cluster.getBroker(1).produceVersion = 9;
     cluster.getBroker(1).mayClientReuseSequences = true;
     for (int sequence = 0; sequence < 3; sequence++) {
       cluster.writeAndCommit(createBatch(sequence, 0, "old"));
@@ -409,6 +480,13 @@ class RestartedSequenceTest {
   private ErrorCode produce(ByteBuffer batch) {
     return cluster.awaitError(
         cluster.getBroker(cluster.getPartition().leader()).produce(-1, batch));
+  }
+
+  private static ByteBuffer createKeyedBatch(int sequence, String value) {
+    return new RecordBatchBuilder()
+        .setProducer(7, (short) 0, sequence)
+        .append(Batches.TIMESTAMP, UTF_8.encode("key"), UTF_8.encode(value))
+        .build(0, -1);
   }
 
   private static ByteBuffer createBatch(int sequence, long timestampOffsetMs, String value) {

@@ -78,7 +78,9 @@ final class ScriptedBroker {
   boolean isMetadataDelayed;
   boolean isClientKafkajs;
   boolean isClientSarama;
+  boolean isClientFranzGo;
   boolean mayClientReuseSequences;
+  int produceVersion = 12;
   int followerFetchCount;
 
   /** Changes each partition of the fetch responses that this broker receives. */
@@ -222,7 +224,7 @@ final class ScriptedBroker {
   }
 
   CompletableFuture<ProduceResponse.Partition> produce(int partition, int acks, ByteBuffer batch) {
-    return produce(partition, acks, batch, 12);
+    return produce(partition, acks, batch, produceVersion);
   }
 
   CompletableFuture<ProduceResponse.Partition> produce(
@@ -251,7 +253,8 @@ final class ScriptedBroker {
                         response.responses().getFirst().partitionResponses().getFirst()),
                 isClientKafkajs,
                 isClientSarama,
-                isClientKafkajs || isClientSarama || mayClientReuseSequences));
+                isClientFranzGo,
+                isClientKafkajs || isClientSarama || isClientFranzGo || mayClientReuseSequences));
     return result;
   }
 
