@@ -28,6 +28,11 @@ import org.jspecify.annotations.Nullable;
 public final class ReplicaAdmin {
   private static final long POLL_INTERVAL_MS = 5;
 
+  /**
+   * The minimum timeout for the leader's own sync. On stock, timeoutMs applies only to followers.
+   */
+  private static final long MIN_SYNC_TIMEOUT_MS = 5_000;
+
   /** A partition of DeleteRecords: refused with {@code error}, or waiting for {@code offset}. */
   private record Deletion(
       int index, @Nullable PartitionReplica replica, long offset, ErrorCode error) {
@@ -50,6 +55,10 @@ public final class ReplicaAdmin {
           && replica != null
           && !replica.isDeletionBlocked(offset);
     }
+
+    boolean isWaitingForLeader() {
+      return replica != null && isWaiting() && replica.getDurableStartOffset() < offset;
+    }
   }
 
   private record TopicDeletions(String name, List<Deletion> deletions) {}
@@ -69,6 +78,7 @@ public final class ReplicaAdmin {
       Scheduler scheduler,
       Consumer<DeleteRecordsResponse> responder) {
     long deadlineMs = scheduler.getNowMs() + request.timeoutMs();
+    long syncDeadlineMs = scheduler.getNowMs() + MIN_SYNC_TIMEOUT_MS;
     Set<PartitionReplica> requested =
         replicas.findRequested(
             request.topics(),
@@ -84,7 +94,11 @@ public final class ReplicaAdmin {
             scheduler,
             confirmed ->
                 awaitDeletions(
-                    startDeletions(request, caller, confirmed), scheduler, deadlineMs, responder));
+                    startDeletions(request, caller, confirmed),
+                    scheduler,
+                    deadlineMs,
+                    syncDeadlineMs,
+                    responder));
   }
 
   /**
@@ -195,15 +209,23 @@ public final class ReplicaAdmin {
       List<TopicDeletions> topics,
       Scheduler scheduler,
       long deadlineMs,
+      long syncDeadlineMs,
       Consumer<DeleteRecordsResponse> responder) {
+    long nowMs = scheduler.getNowMs();
     boolean isWaiting =
-        topics.stream().flatMap(topic -> topic.deletions.stream()).anyMatch(Deletion::isWaiting);
+        topics.stream()
+            .flatMap(topic -> topic.deletions.stream())
+            .anyMatch(deletion ->
+                nowMs < deadlineMs
+                    ? deletion.isWaiting()
+                    : nowMs < syncDeadlineMs && deletion.isWaitingForLeader());
     // Each poll visits every partition, so a large request polls less often.
     long intervalMs =
         POLL_INTERVAL_MS + topics.stream().mapToLong(topic -> topic.deletions.size()).sum() / 100;
-    if (isWaiting && scheduler.getNowMs() < deadlineMs) {
+    if (isWaiting) {
       scheduler.schedule(
-          () -> awaitDeletions(topics, scheduler, deadlineMs, responder), intervalMs);
+          () -> awaitDeletions(topics, scheduler, deadlineMs, syncDeadlineMs, responder),
+          intervalMs);
     } else {
       List<DeleteRecordsResponse.Topic> results =
           topics.stream()

@@ -387,6 +387,33 @@ class ReplicationTest {
   }
 
   @Test
+  void deletionWithoutATimeoutWaitsForTheLeadersOwnStartOffset() throws IOException {
+    cluster.writeAndCommit("a");
+    cluster.writeAndCommit("b");
+    cluster.applyRecord(
+        cluster
+            .buildChange()
+            .setReplicas(new int[] {1})
+            .setIsr(new int[] {1})
+            .setDirectories(List.of(first.getDirectoryId(0)))
+            .build());
+    var response = new CompletableFuture<DeleteRecordsResponse>();
+    var deletion =
+        new DeleteRecordsRequest.Topic(
+            ScriptedCluster.TOPIC, List.of(new DeleteRecordsRequest.Partition(0, 1)));
+
+    new ReplicaAdmin(first.getPlane().getReplicas())
+        .deleteRecords(
+            new DeleteRecordsRequest(List.of(deletion), 0),
+            ScriptedBroker.CALLER,
+            first.getScheduler(),
+            response::complete);
+
+    assertThat(cluster.awaitResponse(response).topics().getFirst().partitions())
+        .containsExactly(new DeleteRecordsResponse.Partition(0, 1, (short) 0));
+  }
+
+  @Test
   void newReplicaStartsAtTheLeadersStartOffsetInsideABatch() throws IOException {
     cluster.writeAndCommit("a");
     cluster.writeAndCommit(createBatch("b", "c"));
