@@ -212,7 +212,7 @@ public final class GroupShard implements Shard {
     return context
         .getHost()
         .getRequestOrder()
-        .checkCommit(origin, offsets.compareWithStored(request));
+        .checkCommit(origin, !request.memberId().isEmpty(), offsets.compareWithStored(request));
   }
 
   /** Like {@link #commitOffsets}, and records {@code origin} for {@link #checkCommitOrder}. */

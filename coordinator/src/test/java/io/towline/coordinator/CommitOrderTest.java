@@ -17,11 +17,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 class CommitOrderTest {
   private final CoordinatorHarness harness = new CoordinatorHarness();
 
-  /** A connection of a client without a member id that does not retry. */
+  /** A connection of a client, by default without a member id and without retries. */
   private final class Committer {
     final SenderConnection connection;
     int correlationId;
     boolean isOpen = true;
+    String memberId = "";
+    boolean isRetried;
     boolean mayPrecedeAccept;
 
     Committer(int firstCorrelationId) {
@@ -38,10 +40,10 @@ class CommitOrderTest {
               CoordinatorHarness.TOPIC,
               CoordinatorHarness.TOPIC_ID,
               List.of(new OffsetCommitRequest.Partition(partition, offset, -1, "")));
-      var request = new OffsetCommitRequest(GROUP, -1, "", null, -1, List.of(topic));
+      var request = new OffsetCommitRequest(GROUP, -1, memberId, null, -1, List.of(topic));
       var origin =
           new RequestOrder.Origin(
-              "", connection, ApiKey.OFFSET_COMMIT, ++correlationId, false, mayPrecedeAccept);
+              "", connection, ApiKey.OFFSET_COMMIT, ++correlationId, isRetried, mayPrecedeAccept);
       CompletableFuture<List<ErrorCode>> response =
           harness.coordinator.runInOrder(
               GROUP,
@@ -87,6 +89,31 @@ class CommitOrderTest {
     harness.advance(1000);
 
     assertThat(harness.fetchOffset()).isCompletedWithValue(expectedOffset);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 3", "false, 5"})
+  void holdsARewindIfTheNewerConnectionMayBeAnotherClients(boolean staysOpen, long expectedOffset) {
+    var older = new Committer(SenderConnection.NO_CORRELATION_ID);
+    assertThat(new Committer(1).commitOffset(0, 5)).isCompleted();
+
+    assertThat(older.commitOffset(0, 3)).isNotDone();
+    older.isOpen = staysOpen;
+    harness.advance(1000);
+
+    assertThat(harness.fetchOffset()).isCompletedWithValue(expectedOffset);
+  }
+
+  /** All committers have one sender, and the order is checked before the membership. */
+  @Test
+  void refusesAMembersRewindOnAnOlderConnection() {
+    var abandoned = new Committer(SenderConnection.NO_CORRELATION_ID);
+    abandoned.memberId = "member";
+    assertThat(new Committer(SenderConnection.NO_CORRELATION_ID).commitOffset(0, 5)).isCompleted();
+
+    assertThat(abandoned.commitOffset(0, 3)).isCompletedExceptionally();
+
+    assertThat(abandoned.isOpen).isFalse();
   }
 
   /** The abandoned connection's setup was delayed with its commit, so it is accepted last. */
@@ -163,6 +190,7 @@ class CommitOrderTest {
       harness.advance(1001);
     }
 
+    pool.getLast().isRetried = true;
     assertThat(pool.getLast().commitOffset(0, 5)).isCompletedExceptionally();
   }
 }

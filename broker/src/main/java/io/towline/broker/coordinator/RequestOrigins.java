@@ -12,6 +12,7 @@ import io.towline.protocol.Response;
 import io.towline.protocol.message.common.ApiVersionsRequest;
 import io.towline.protocol.message.group.OffsetCommitRequest;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -29,6 +30,9 @@ public final class RequestOrigins {
   private static final int KAFKAJS_COMMIT_VERSION = 5;
   private static final int KAFKAJS_TRANSACTION_VERSION = 1;
 
+  /** The OffsetCommit versions of kafka-go's Reader and Client. */
+  private static final Set<Integer> KAFKA_GO_COMMIT_VERSIONS = Set.of(2, 7);
+
   /**
    * The clients with this version of the transaction requests start every connection with
    * ApiVersions.
@@ -44,6 +48,7 @@ public final class RequestOrigins {
     KAFKA_PYTHON,
     SARAMA,
     FRANZ_GO,
+    UNNAMED,
     OTHER
   }
 
@@ -109,20 +114,44 @@ public final class RequestOrigins {
                 || exchange.version() < NEGOTIATED_TRANSACTION_VERSION));
   }
 
-  /** Returns false where kafkajs, kafka-python or librdkafka's admin client fails at a refusal. */
+  /** Returns whether the client follows a refusal with a repetition that can be admitted. */
   public static boolean isRetried(Exchange<?, ?> exchange) {
     Handshake handshake = exchange.connection().attributes().attr(HANDSHAKE).get();
-    boolean mayBeKafkajs = mayBeKafkajs(exchange.connection());
     if (exchange.request() instanceof OffsetCommitRequest commit) {
-      return (handshake != null && handshake.software == Software.LIBRDKAFKA)
-          ? !commit.memberId().isEmpty()
-          : !mayBeKafkajs || exchange.version() > KAFKAJS_COMMIT_VERSION;
+      return isCommitRetried(exchange, commit);
+    }
+    if (exchange.api() == ApiKey.INIT_PRODUCER_ID && handshake == null) {
+      // Sarama repeats it on a new connection, which would be refused too.
+      return exchange.version() >= NEGOTIATED_TRANSACTION_VERSION;
     }
     if (exchange.api() == ApiKey.TXN_OFFSET_COMMIT
         && (handshake == null || handshake.software == Software.KAFKA_PYTHON)) {
       return exchange.version() >= NEGOTIATED_TRANSACTION_VERSION;
     }
-    return !mayBeKafkajs || exchange.version() > KAFKAJS_TRANSACTION_VERSION;
+    return !mayBeKafkajs(exchange.connection()) || exchange.version() > KAFKAJS_TRANSACTION_VERSION;
+  }
+
+  /** Returns whether the client repeats {@code commit} after its connection is closed. */
+  private static boolean isCommitRetried(Exchange<?, ?> exchange, OffsetCommitRequest commit) {
+    Handshake handshake = exchange.connection().attributes().attr(HANDSHAKE).get();
+    if (handshake == null) {
+      return hasKafkaPythonClientId(exchange);
+    }
+    int version = exchange.version();
+    return switch (handshake.software) {
+      case JAVA, KAFKA_PYTHON, FRANZ_GO -> true;
+      case LIBRDKAFKA -> !commit.memberId().isEmpty();
+      case SARAMA, OTHER -> false;
+      // Java clients before 2.4 send no name. Only the versions distinguish kafkajs and kafka-go.
+      case UNNAMED ->
+          mayBeKafkajs(exchange.connection())
+              ? version > KAFKAJS_COMMIT_VERSION
+              : handshake.version > 0 || !KAFKA_GO_COMMIT_VERSIONS.contains(version);
+    };
+  }
+
+  private static boolean hasKafkaPythonClientId(Exchange<?, ?> exchange) {
+    return Objects.requireNonNullElse(exchange.clientId(), "").startsWith("kafka-python-");
   }
 
   /** kafkajs sends no software name, and no ApiVersions when it reconnects. */
@@ -134,10 +163,9 @@ public final class RequestOrigins {
 
   /** Sarama and kafka-python can omit ApiVersions too, and send the batch headers of kafkajs. */
   public static boolean mayBeKafkajsProducer(Exchange<?, ?> exchange) {
-    String clientId = Objects.requireNonNullElse(exchange.clientId(), "");
     return mayBeKafkajs(exchange.connection())
         && !isSarama(exchange)
-        && !clientId.startsWith("kafka-python-");
+        && !hasKafkaPythonClientId(exchange);
   }
 
   /** Without ApiVersions, it recognizes only Sarama's default client id. */
@@ -172,6 +200,7 @@ public final class RequestOrigins {
       case "kafka-python" -> Software.KAFKA_PYTHON;
       case "sarama" -> Software.SARAMA;
       case "kgo" -> Software.FRANZ_GO;
+      case "" -> Software.UNNAMED;
       default -> Software.OTHER;
     };
   }

@@ -111,19 +111,28 @@ public final class RequestOrder {
   }
 
   /** Checks an OffsetCommit, given how each of its offsets compares with the stored one. */
-  public Verdict checkCommit(Origin origin, Map<OffsetKey, Integer> comparisons) {
+  public Verdict checkCommit(
+      Origin origin, boolean hasMemberId, Map<OffsetKey, Integer> comparisons) {
     long minSendTimeMs = origin.getMinSendTimeMs();
     return comparisons.entrySet().stream()
         .filter(entry -> entry.getValue() != 0)
         .map(entry ->
             checkChange(
-                origin, minSendTimeMs, latestCommits.get(entry.getKey()), entry.getValue() < 0))
+                origin,
+                hasMemberId,
+                minSendTimeMs,
+                latestCommits.get(entry.getKey()),
+                entry.getValue() < 0))
         .max(Comparator.naturalOrder())
         .orElse(Verdict.ADMIT);
   }
 
   private Verdict checkChange(
-      Origin origin, long minSendTimeMs, @Nullable LatestCommit latest, boolean lowersOffset) {
+      Origin origin,
+      boolean hasMemberId,
+      long minSendTimeMs,
+      @Nullable LatestCommit latest,
+      boolean lowersOffset) {
     SenderConnection connection = origin.connection;
     // Unread requests can hide the FIN for which a hold waits.
     Verdict hold = (lowersOffset && connection.hasPipelined()) ? Verdict.REFUSE : Verdict.HOLD;
@@ -131,7 +140,10 @@ public final class RequestOrder {
         && latest.sender.equals(origin.sender)
         && minSendTimeMs < latest.minSendTimeMs) {
       if (lowersOffset || minSendTimeMs < latest.rewindSendTimeMs) {
-        return isSameClient(origin, latest) ? Verdict.REFUSE : hold;
+        // A client that has committed on a newer connection no longer waits on this one.
+        return (origin.isRetried || hasMemberId || continuesCorrelationIds(origin, latest))
+            ? Verdict.REFUSE
+            : hold;
       }
       if (!connection.isConfirmed()) {
         // It may belong to a connection pool.
@@ -152,11 +164,12 @@ public final class RequestOrder {
         : Verdict.ADMIT;
   }
 
-  private static boolean isSameClient(Origin origin, LatestCommit latest) {
+  /** Returns whether correlation ids show that {@code latest} came from the same client. */
+  private static boolean continuesCorrelationIds(Origin origin, LatestCommit latest) {
     long gap = (long) latest.firstCorrelationId - origin.correlationId;
-    return origin.connection.getFirstCorrelationId() == SenderConnection.NO_CORRELATION_ID
-        || origin.isRetried
-        || (gap > 0 && gap <= MAX_CORRELATION_ID_GAP);
+    return origin.connection.getFirstCorrelationId() != SenderConnection.NO_CORRELATION_ID
+        && gap > 0
+        && gap <= MAX_CORRELATION_ID_GAP;
   }
 
   /** Records the OffsetCommit that has stored the offset of {@code key}. */

@@ -405,6 +405,42 @@ class DelayedRequestTest {
     assertThat(group.readCommittedOffsets()).isEqualTo(Map.of(0, 3L));
   }
 
+  /** A {@code handshakeVersion} of -1 omits ApiVersions. kafka-go sends version 0. */
+  @Test
+  void clientsThatCommitOnceRewindAfterAMoveAndAfterAnotherClientsCommit() throws Exception {
+    record Client(String softwareName, int handshakeVersion, int commitVersion) {}
+    for (Client client :
+        List.of(
+            new Client("sarama", 3, 7),
+            new Client("", -1, 6),
+            new Client("", 0, 7),
+            new Client("unknown", 3, 8))) {
+      try (var connection = new WireConnection(cluster.getNode(BROKER_ID))) {
+        if (client.handshakeVersion >= 0) {
+          connection.send(
+              new ApiVersionsRequestBuilder()
+                  .setClientSoftwareName(client.softwareName)
+                  .setClientSoftwareVersion(client.softwareName.isEmpty() ? "" : "1")
+                  .build(),
+              client.handshakeVersion);
+        }
+        openConnection();
+        commitOffset(10);
+        movePartition(GroupCoordinator.TOPIC, OTHER_BROKER_ID);
+        movePartition(GroupCoordinator.TOPIC, BROKER_ID);
+        assertThat(group.readCommittedOffsets()).isEqualTo(Map.of(0, 10L));
+
+        connection.send(createPlainCommit(3), client.commitVersion);
+        assertThat(group.readCommittedOffsets()).as("%s", client).isEqualTo(Map.of(0, 3L));
+
+        openConnection();
+        commitOffset(10);
+        connection.send(createPlainCommit(4), client.commitVersion);
+        assertThat(group.readCommittedOffsets()).as("%s", client).isEqualTo(Map.of(0, 4L));
+      }
+    }
+  }
+
   @Test
   void kafkajsRewindsAfterItsCoordinatorHasReturned() throws Exception {
     // kafkajs sends no ApiVersions when it reconnects.
@@ -452,6 +488,14 @@ class DelayedRequestTest {
   void initSucceedsAsTheOnlyRequestOfItsConnection() throws Exception {
     try (var connection = new WireConnection(cluster.getNode(BROKER_ID))) {
       assertThat(connection.send(createInit(), 1).errorCode()).isZero();
+    }
+  }
+
+  /** Sarama repeats a refused InitProducerId only on a new connection. */
+  @Test
+  void initOfSaramaSucceedsWithoutApiVersions() throws Exception {
+    try (var connection = new WireConnection(cluster.getNode(BROKER_ID))) {
+      assertThat(connection.send(createInit(), 2).errorCode()).isZero();
     }
   }
 
