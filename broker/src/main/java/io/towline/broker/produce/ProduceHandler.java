@@ -11,6 +11,7 @@ import io.towline.broker.partition.RefusedRetries;
 import io.towline.broker.partition.Replicas;
 import io.towline.broker.partition.ReusedSequences;
 import io.towline.broker.partition.Scheduler;
+import io.towline.broker.partition.SequenceGapException;
 import io.towline.broker.partition.TopicPolicy;
 import io.towline.broker.partition.TrafficCounters;
 import io.towline.broker.partition.TransactionWatch;
@@ -50,6 +51,7 @@ public final class ProduceHandler {
   private final TransactionalAppends transactionalAppends;
 
   private final DiskBacklogs backlogs = new DiskBacklogs();
+  private final SequenceGaps sequenceGaps = new SequenceGaps();
   private final RefusedRetries refusedRetries = new RefusedRetries();
   private final TrafficCounters traffic;
 
@@ -375,6 +377,8 @@ public final class ProduceHandler {
           setResult(replica.append(batch, createRequest(batch), guard));
         } catch (ReusedSequences.StaleComparisonException _) {
           startOnceCompared();
+        } catch (SequenceGapException e) {
+          throw producer.isLibrdkafka() ? sequenceGaps.recordAttempt(replica.getId(), batch, e) : e;
         }
       }
 

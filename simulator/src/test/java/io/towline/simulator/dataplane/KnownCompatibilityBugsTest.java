@@ -193,6 +193,20 @@ class KnownCompatibilityBugsTest {
         .isInstanceOf(AssertionError.class);
   }
 
+  // journal/bug-T-57-librdkafka-sequence-gap.md
+  @Test
+  void defersABatchOfAnUnrecognizedLibrdkafkaAfterAGap() {
+    first.mayClientReuseSequences = true;
+    cluster.writeAndCommit(Batches.createIdempotentBatch(0, 0, "first"));
+    assertThat(cluster.awaitError(cluster.getBroker(2).produce(-1, createSecondBatch(0, "second"))))
+        .isEqualTo(ErrorCode.NOT_LEADER_OR_FOLLOWER);
+    ErrorCode error =
+        cluster.awaitError(first.produce(-1, Batches.createIdempotentBatch(0, 2, "third")));
+
+    assertThatThrownBy(() -> assertThat(error).isEqualTo(ErrorCode.NOT_ENOUGH_REPLICAS))
+        .isInstanceOf(AssertionError.class);
+  }
+
   // journal/bug-T-39-sequence-of-aborted-batch.md
   @Test
   void acceptsTheTransactionAfterAnAbortWithAnUnansweredBatch() {
