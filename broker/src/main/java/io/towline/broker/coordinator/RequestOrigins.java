@@ -163,7 +163,9 @@ public final class RequestOrigins {
 
   /** Sarama and kafka-python can omit ApiVersions too, and send the batch headers of kafkajs. */
   public static boolean mayBeKafkajsProducer(Exchange<?, ?> exchange) {
-    return mayBeKafkajs(exchange.connection())
+    Handshake handshake = exchange.connection().attributes().attr(HANDSHAKE).get();
+    // After a failed reconnection, kafkajs repeats its handshake with any correlation id.
+    return (handshake == null || handshake.version == KAFKAJS_HANDSHAKE_VERSION)
         && !isSarama(exchange)
         && !hasKafkaPythonClientId(exchange);
   }

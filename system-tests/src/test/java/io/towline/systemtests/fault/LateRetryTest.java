@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Records;
 import io.towline.protocol.Uuid;
+import io.towline.protocol.message.common.ApiVersionsRequest;
 import io.towline.protocol.message.data.ProduceRequest;
 import io.towline.protocol.message.data.ProduceResponse;
 import io.towline.protocol.record.RecordBatchBuilder;
@@ -202,8 +203,31 @@ class LateRetryTest {
     }
   }
 
-  /** Sends one record until the broker leads the partition, and returns the answer. */
-  private ErrorCode produce(Node broker, int sequence) {
+  /** After a failed reconnection, kafkajs repeats ApiVersions with its next correlation id. */
+  @Test
+  void confirmsTheRetryOfKafkajsAfterARepeatedHandshake(@TempDir Path directory) throws Exception {
+    try (Cluster cluster =
+        new ClusterBuilder(directory)
+            .addControllers(1, Distribution.TOWLINE)
+            .addBrokers(1, Distribution.TOWLINE)
+            .start()) {
+      Admin admin = cluster.getAdmin();
+      admin.createTopics(List.of(new NewTopic(PARTITION.topic(), 1, (short) 1))).all().get();
+      Node broker = cluster.getBrokers().getFirst();
+      assertThat(produce(broker, 0)).isEqualTo(ErrorCode.NONE);
+      timestampsBySequence.merge(0, 1L, Long::sum);
+
+      try (var connection = new WireConnection(broker)) {
+        connection.send(new ApiVersionsRequest("", "", null, -1), 2);
+        ProduceResponse response = connection.send(createRequest(0, /* leaderEpoch= */ 0), 7);
+        var result = response.responses().getFirst().partitionResponses().getFirst();
+        assertThat(ErrorCode.forCode(result.errorCode())).isEqualTo(ErrorCode.NONE);
+        assertThat(result.baseOffset()).isZero();
+      }
+    }
+  }
+
+  private ProduceRequest createRequest(int sequence, int leaderEpoch) {
     ByteBuffer batch =
         new RecordBatchBuilder()
             .setProducer(7, (short) 0, sequence)
@@ -211,10 +235,15 @@ class LateRetryTest {
                 timestampsBySequence.computeIfAbsent(sequence, _ -> System.currentTimeMillis()),
                 ByteBuffer.allocate(1),
                 ByteBuffer.allocate(1))
-            .build(0, -1);
+            .build(0, leaderEpoch);
     var partition = new ProduceRequest.Partition(0, new Records.Memory(batch));
     var topic = new ProduceRequest.Topic(PARTITION.topic(), Uuid.ZERO, List.of(partition));
-    var request = new ProduceRequest(null, (short) -1, 30_000, List.of(topic));
+    return new ProduceRequest(null, (short) -1, 30_000, List.of(topic));
+  }
+
+  /** Sends one record until the broker leads the partition, and returns the answer. */
+  private ErrorCode produce(Node broker, int sequence) {
+    ProduceRequest request = createRequest(sequence, /* leaderEpoch= */ -1);
     return Waits.retryUntilSuccess(
         "an answer to sequence " + sequence,
         () -> {
