@@ -8,4 +8,6 @@
 - **Fix:** both are counted as stock's if the history shows that stock appended a later record first, and that this one was acknowledged while the earlier one was unanswered.
   The faults, the seed and the workload are unchanged.
 - **Test:** `ReportTest.attributesReorderingToStockOnlyIfItAcknowledgedTheLaterRecordFirst` and `.rejectsSequenceFailureOfARecordThatWasStoredInOrder`.
+- **Review:** an independent review of that run confirmed the cause. Of its four mutated histories, one passed: Towline reordered the skipped records among themselves.
+  That now fails (`.rejectsReorderingAmongTheRecordsThatStockSkipped`).
 - **Cost:** none.

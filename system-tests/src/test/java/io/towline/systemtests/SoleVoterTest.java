@@ -9,6 +9,7 @@ import io.towline.testkit.Leadership;
 import io.towline.testkit.Node;
 import io.towline.testkit.Waits;
 import java.nio.file.Path;
+import java.util.List;
 import org.apache.kafka.clients.admin.QuorumInfo;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,8 +41,8 @@ class SoleVoterTest {
             }
             return true;
           });
-      for (int count = 0; count < 2; count++) {
-        voter.kill();
+      for (Runnable stop : List.<Runnable>of(voter::terminate, voter::kill, voter::kill)) {
+        stop.run();
         voter.deleteMemoryWitnesses();
         voter.start();
 

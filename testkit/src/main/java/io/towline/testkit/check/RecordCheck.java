@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -140,26 +141,27 @@ final class RecordCheck {
 
   private void reportFailure(SequenceFailure failure) {
     report.addWrongAnswer(
-        !isReorderedByStock(new RecordId(failure.record())), "no fatal error", failure);
+        findRecordReorderedByStock(new RecordId(failure.record())).isEmpty(),
+        "no fatal error",
+        failure);
   }
 
   /**
-   * Returns whether the producer's first stored record with the sequence of {@code id} or above is
-   * a later one, which stock appended and which was acknowledged while {@code id} was unanswered.
-   * Every leader must then refuse {@code id} until its producer has a new epoch.
+   * Returns the producer's first stored record with the sequence of {@code id} or above, if stock
+   * appended it and it was acknowledged while {@code id} was unanswered. Every leader must then
+   * refuse {@code id} until its producer has a new epoch.
    */
-  private boolean isReorderedByStock(RecordId id) {
+  private Optional<Produced> findRecordReorderedByStock(RecordId id) {
     Produced record = sentRecords.get(id);
-    return record != null
-        && recordsByOffset.entrySet().stream()
-            .filter(entry ->
-                entry.getValue().producerId() == id.producerId()
-                    && entry.getValue().sequence() >= id.sequence())
-            .findFirst()
-            .filter(entry -> origins.isAppendedByStock(partition.name(), entry.getKey()))
-            .map(entry -> sentRecords.get(entry.getValue()))
-            .filter(first -> first.acknowledged() && first.endMicros() < record.endMicros())
-            .isPresent();
+    return recordsByOffset.entrySet().stream()
+        .filter(entry ->
+            entry.getValue().producerId() == id.producerId()
+                && entry.getValue().sequence() >= id.sequence())
+        .findFirst()
+        .filter(entry -> origins.isAppendedByStock(partition.name(), entry.getKey()))
+        .map(entry -> sentRecords.get(entry.getValue()))
+        .filter(first ->
+            record != null && first.acknowledged() && first.endMicros() < record.endMicros());
   }
 
   private void checkAbsentRecord(RecordId id, CleanupCheck cleanup) {
@@ -182,7 +184,10 @@ final class RecordCheck {
       Long lastSequence = lastSequences.put(id.producerId(), id.sequence());
       if (lastSequence != null && lastSequence > id.sequence()) {
         report.addWrongAnswer(
-            !isCausedByStock(id, offset) && !isReorderedByStock(id),
+            !isCausedByStock(id, offset)
+                && findRecordReorderedByStock(id)
+                    .filter(first -> first.sequence() <= lastSequence)
+                    .isEmpty(),
             "producer order",
             formatLocation(id, offset),
             "after " + lastSequence);

@@ -277,6 +277,20 @@ class ReportTest {
   }
 
   @Test
+  void rejectsReorderingAmongTheRecordsThatStockSkipped() {
+    assertThat(
+            findViolationsWithStockBroker(
+                new Produced(PLAIN, 0, 1, "key", false, true, 3, 10, 40),
+                new Produced(PLAIN, 0, 2, "key", false, true, 2, 11, 40),
+                new Produced(PLAIN, 0, 3, "key", false, true, 1, 12, 20),
+                createFinalRecord(3, 1, 3),
+                createFinalRecord(2, 2, 4),
+                createFinalRecord(1, 3, 4),
+                createLeaderReply(105, 3)))
+        .containsExactly("producer order");
+  }
+
+  @Test
   void rejectsSequenceFailureOfARecordThatWasStoredInOrder() {
     var failed = new Produced(PLAIN, 0, 1, "key", false, false, -1, 10, 30);
     assertViolation("no fatal error", failed, new SequenceFailure(failed));
