@@ -115,6 +115,26 @@ class StockConversionTest {
     }
   }
 
+  /** A time index with timestamp 1 describes a batch that the first segment has lost. */
+  @ParameterizedTest
+  @CsvSource({"0, 0, true", "1, 1, false"})
+  void keepsTheSegmentsAfterAnUnsyncedGapUnlessTheTimeIndexShowsALoss(
+      long indexedTimestamp, int indexedOffset, boolean keepsSegments) throws IOException {
+    createDirectory(0);
+    writeSegment(0, ".log", 0);
+    writeSegment(2, ".log", 2, 3);
+    disk.replace(
+        getPath(0, ".timeindex"),
+        ByteBuffer.allocate(12).putLong(indexedTimestamp).putInt(indexedOffset).array());
+    try (LogStore store = openStore()) {
+      PartitionLog log = store.getLogs().getFirst();
+      assertThat(readOffsets(log)).isEqualTo(keepsSegments ? List.of(0L, 2L, 3L) : List.of(0L));
+      assertThat(log.getOrigin())
+          .isEqualTo(keepsSegments ? LogOrigin.MISSING_SEGMENTS : LogOrigin.ADOPTED);
+      assertThat(store.getCleanShutdownEpoch()).isEmpty();
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {1, 3})
   void fillsOnlyTheGapsAfterCompactedSegments(long compactedOffset) throws IOException {

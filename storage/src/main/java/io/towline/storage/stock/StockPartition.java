@@ -276,7 +276,10 @@ record StockPartition(Disk disk, Path directory) {
         return FillerSegments.writeCompactedFiller(disk, previous, endOffset, gapEpochs);
       }
       // Above the recovery point, a power loss may have removed the unsynced end of a segment.
-      if (endOffset > recoveryPoint && previous.getBaseOffset() >= compactedOffset) {
+      // A matching time index does not exclude that, so such a log still counts as incomplete.
+      if (endOffset > recoveryPoint
+          && previous.getBaseOffset() >= compactedOffset
+          && !StockIndexes.matchesTimeIndex(disk, previous)) {
         return null;
       }
       List<RecordBatch> markers =
