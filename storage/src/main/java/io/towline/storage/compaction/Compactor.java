@@ -121,7 +121,11 @@ public final class Compactor {
     return hasMalformedBatch;
   }
 
-  private boolean selectSegments() {
+  private boolean selectSegments() throws IOException {
+    var ages = new SegmentAges(nowMs);
+    if (policy.minCompactionLagMs() > 0) {
+      ages.readFileTimes(log);
+    }
     synchronized (log) {
       Segment last = log.getSegments().getLast();
       // A restart reopens the last segment that has a file, even if it was sealed and compacted.
@@ -136,8 +140,7 @@ public final class Compactor {
         if (segment == log.getSegments().getLast()
             || segment.getEndOffset() > getVisibleEndOffset()
             || waitsForFollower(segment)
-            || (policy.minCompactionLagMs() > 0
-                && nowMs - segment.getMaxTimestamp() < policy.minCompactionLagMs())) {
+            || isWithinMinLag(segment, ages)) {
           break;
         }
         cleanable.add(segment);
@@ -154,6 +157,13 @@ public final class Compactor {
               || haveTombstonesExpired()
               || (dirtyBytes > 0 && dirtyBytes >= policy.minDirtyRatio() * totalBytes));
     }
+  }
+
+  /** The file of a segment that an earlier pass has emptied can be newer than later records. */
+  private boolean isWithinMinLag(Segment segment, SegmentAges ages) {
+    return policy.minCompactionLagMs() > 0
+        && (segment.getMaxTimestamp() >= 0 || segment.getEndOffset() > progress.cleanOffset())
+        && ages.getAgeMs(segment) < policy.minCompactionLagMs();
   }
 
   private long getVisibleEndOffset() {

@@ -4,18 +4,11 @@ import io.towline.storage.log.LogPolicy;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.segment.Segment;
 import java.io.IOException;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
-import java.util.Map;
 
 /**
  * Applies a log's time and size limits, which remove whole segments below the last stable offset.
  */
 public final class Retention {
-
-  /** The time since a segment was last written, when it ended at {@code endOffset}. */
-  private record FileAge(long endOffset, long ageMs) {}
-
   private Retention() {}
 
   /**
@@ -27,7 +20,11 @@ public final class Retention {
     if (!policy.deletes()) {
       return false;
     }
-    Map<Segment, FileAge> fileAges = policy.retentionMs() < 0 ? Map.of() : readFileAges(log, nowMs);
+    var ages = new SegmentAges(nowMs);
+    if (policy.retentionMs() >= 0) {
+      rollIfExpired(log, nowMs);
+      ages.readFileTimes(log);
+    }
     long lastStableOffset = log.getTransactionOutcomes().lastStableOffset();
     long startOffset;
 
@@ -41,8 +38,7 @@ public final class Retention {
         }
         remainingBytes -= segment.getSizeBytes();
         if ((policy.retentionBytes() < 0 || remainingBytes < policy.retentionBytes())
-            && (policy.retentionMs() < 0
-                || getAgeMs(segment, fileAges, nowMs) <= policy.retentionMs())) {
+            && (policy.retentionMs() < 0 || ages.getAgeMs(segment) <= policy.retentionMs())) {
           break;
         }
         startOffset = segment.getEndOffset();
@@ -66,21 +62,8 @@ public final class Retention {
         .sum();
   }
 
-  private static long getAgeMs(Segment segment, Map<Segment, FileAge> fileAges, long nowMs) {
-    if (segment.getMaxTimestamp() >= 0) {
-      return nowMs - segment.getMaxTimestamp();
-    }
-    FileAge age = fileAges.get(segment);
-    return age != null && age.endOffset == segment.getEndOffset() ? age.ageMs : 0;
-  }
-
-  /**
-   * Returns the ages of the segments without timestamps, and applies {@code segment.ms} to the
-   * last.
-   */
-  private static Map<Segment, FileAge> readFileAges(PartitionLog log, long nowMs)
-      throws IOException {
-    var endOffsets = new LinkedHashMap<Segment, Long>();
+  /** Applies {@code segment.ms} to a last segment that starts without a timestamp. */
+  private static void rollIfExpired(PartitionLog log, long nowMs) {
     synchronized (log) {
       Segment last = log.getSegments().getLast();
       if (last.getSizeBytes() > 0
@@ -88,18 +71,6 @@ public final class Retention {
           && nowMs - last.recordRetentionCheck(nowMs) > log.getPolicy().segmentMs()) {
         log.roll();
       }
-      for (Segment segment : log.getSegments().copySegments()) {
-        if (segment.getSizeBytes() > 0 && segment.getMaxTimestamp() < 0) {
-          endOffsets.put(segment, segment.getEndOffset());
-        }
-      }
     }
-    var ages = new HashMap<Segment, FileAge>();
-    for (var entry : endOffsets.entrySet()) {
-      log.readModifiedTimeMs(entry.getKey())
-          .ifPresent(
-              timeMs -> ages.put(entry.getKey(), new FileAge(entry.getValue(), nowMs - timeMs)));
-    }
-    return ages;
   }
 }

@@ -115,6 +115,21 @@ class CompactorTest {
   }
 
   @Test
+  void appliesTheMinimumLagToTheFileTimeOfASegmentWithoutTimestamps() throws IOException {
+    createLog(1 << 20, 500, Long.MAX_VALUE);
+    TestLogs.append(log, -1, "a=1", "a=2");
+    Path path = log.getSegments().getLast().getPath();
+    sealSegments();
+    log.flushSegments();
+    LocalDisk.INSTANCE.setModifiedTimeMs(path, 1000);
+
+    store.compact(1499);
+    assertThat(TestLogs.readRecords(log)).containsExactly("0:a=1", "1:a=2");
+    store.compact(1500);
+    assertThat(TestLogs.readRecords(log)).containsExactly("1:a=2");
+  }
+
+  @Test
   void keepsATombstoneForItsRetentionAcrossARestart() throws IOException {
     createLog(1 << 20, 0, Long.MAX_VALUE);
     TestLogs.append(log, 0, "a=1", "a", "b=1");
