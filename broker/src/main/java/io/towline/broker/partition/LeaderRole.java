@@ -169,8 +169,20 @@ public final class LeaderRole {
 
   /** See {@link PartitionReplica#requiresNewCopy}. */
   boolean requiresNewCopy(int followerId, long fetchOffset, Records records) {
-    requireNoLostMarkers(followerId, fetchOffset, records);
     FollowerProgress follower = findUnelectableFollower(followerId);
+    // Stock keeps an open transaction when its start offset advances, but not when it truncates.
+    if (follower != null
+        && fetchOffset == getLog().getStartOffset()
+        && !follower.copy.hasStartedIn(leaderEpoch)
+        && mayStartWithLostMarkers(records)) {
+      LOG.info(
+          "Stock broker {} must copy {} again: it ends at start offset {}, and may have missed a lost transaction marker",
+          followerId,
+          replica,
+          fetchOffset);
+      return true;
+    }
+    requireNoLostMarkers(followerId, fetchOffset, records);
     if (follower == null) {
       return false;
     }
@@ -219,13 +231,16 @@ public final class LeaderRole {
     if (follower == null || fetchOffset >= follower.firstSentOffset) {
       return;
     }
-    if (fetchOffset > getLog().getStartOffset()
-        && FillerSegments.replacesLostRecords(
-            RecordBatch.wrap(Batches.listBuffers(records).getFirst()))
-        && broker.getImage().getTopic(TopicNames.TRANSACTION_STATE) != null) {
+    if (fetchOffset > getLog().getStartOffset() && mayStartWithLostMarkers(records)) {
       requireNoLostRecords(follower, fetchOffset - 1, fetchOffset);
     }
     follower.firstSentOffset = fetchOffset;
+  }
+
+  private boolean mayStartWithLostMarkers(Records records) {
+    return FillerSegments.replacesLostRecords(
+            RecordBatch.wrap(Batches.listBuffers(records).getFirst()))
+        && broker.getImage().getTopic(TopicNames.TRANSACTION_STATE) != null;
   }
 
   /**

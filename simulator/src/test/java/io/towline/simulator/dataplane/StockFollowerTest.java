@@ -48,6 +48,7 @@ class StockFollowerTest {
   private final ScriptedBroker leader = cluster.getBroker(1);
   private final List<FetchResponse> responses = new ArrayList<>();
   private boolean isFetcherBlocked;
+  private long followerStartOffset;
   private int partitionMaxBytes = Batches.createPosition(0, 0).partitionMaxBytes();
 
   StockFollowerTest() throws IOException {
@@ -265,6 +266,21 @@ class StockFollowerTest {
     assertThat(Batches.readValues(fetchAsFollower(0))).startsWith("first");
   }
 
+  /** Stock keeps an open transaction when its start offset advances. */
+  @Test
+  void truncatesARefusedFollowerOnceAllOfItsRecordsAreDeleted() throws IOException {
+    loseSegmentWithMarkers(/* hasOpenTransactions= */ true);
+    assertRefused(fetchAsFollower(5));
+    leader.getReplica(0).deleteRecords(5);
+    cluster.runFor(1_000);
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThat(fetchAsFollower(5).divergingEpoch().endOffset()).isZero();
+    }
+    followerStartOffset = 5;
+    assertThat(fetchAsFollower(5).records().sizeBytes()).isPositive();
+  }
+
   @Test
   void refusesAFollowerWhoseTransactionStartedInALostSegment() throws IOException {
     loseSegmentWithMarkers(/* hasOpenTransactions= */ false);
@@ -421,7 +437,7 @@ class StockFollowerTest {
         new FetchRequestBuilder.Partition(Batches.createPosition(0, offset))
             .setCurrentLeaderEpoch(leader.getReplica(0).getLeaderEpoch())
             .setLastFetchedEpoch(leader.getReplica(0).getLog().getEpochs().getEpochAt(offset - 1))
-            .setLogStartOffset(0)
+            .setLogStartOffset(followerStartOffset)
             .setPartitionMaxBytes(partitionMaxBytes)
             .build();
     FetchRequest request =
