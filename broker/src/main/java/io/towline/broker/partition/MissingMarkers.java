@@ -7,7 +7,6 @@ import io.towline.storage.batch.Batches;
 import io.towline.storage.log.BatchCursor;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.log.SegmentRewrite;
-import io.towline.storage.log.StateSnapshot;
 import io.towline.storage.segment.FillerSegments;
 import io.towline.storage.segment.Segment;
 import java.io.IOException;
@@ -16,7 +15,6 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Puts transaction markers into the segments that replace missing ones. A replica that copies the
@@ -26,12 +24,9 @@ import org.jspecify.annotations.Nullable;
 final class MissingMarkers {
   private MissingMarkers() {}
 
-  /** Returns whether it has changed {@code log}, from which {@code recovered} was read. */
-  static boolean restoreMarkers(PartitionLog log, PartitionTransactions recovered)
-      throws IOException {
-    long savedOffset = log.getRecoveredState().map(StateSnapshot::endOffset).orElse(0L);
+  /** {@code saved} is the result of {@link ProducerRecovery#readSavedStates} for {@code log}. */
+  static void restoreMarkers(PartitionLog log, ProducerStates saved) throws IOException {
     List<Segment> segments = log.getSegments().copySegments();
-    boolean isChanged = false;
     // Adjacent fillers are one gap.
     var fillers = new ArrayList<Segment>();
     var headers = new ArrayList<RecordBatch>();
@@ -41,13 +36,11 @@ final class MissingMarkers {
         fillers.add(segment);
         headers.addAll(read);
       } else if (!fillers.isEmpty()) {
-        boolean isSaved = fillers.getLast().getEndOffset() <= savedOffset;
-        isChanged |= rewriteFillers(log, List.copyOf(fillers), headers, isSaved ? recovered : null);
+        rewriteFillers(log, List.copyOf(fillers), headers, saved);
         fillers.clear();
         headers.clear();
       }
     }
-    return isChanged;
   }
 
   /** Returns the batches of {@code segment} if all are fillers that may lack markers, or none. */
@@ -71,27 +64,34 @@ final class MissingMarkers {
   }
 
   /** Puts the markers at the end of the gap, where a follower that ends in it still gets them. */
-  private static boolean rewriteFillers(
-      PartitionLog log,
-      List<Segment> fillers,
-      List<RecordBatch> headers,
-      @Nullable PartitionTransactions saved)
+  private static void rewriteFillers(
+      PartitionLog log, List<Segment> fillers, List<RecordBatch> headers, ProducerStates saved)
       throws IOException {
     long baseOffset = fillers.getFirst().getBaseOffset();
     long endOffset = fillers.getLast().getEndOffset();
+    long savedOffset = ProducerRecovery.getSavedOffset(log);
+    var presumedAborts = new ArrayList<RecordBatch>();
     var markers = new ArrayList<RecordBatch>();
     for (PartitionTransactions.Open open :
         ProducerRecovery.readTransactions(log, baseOffset).listOpen()) {
-      TransactionMarker marker =
-          saved == null ? new TransactionMarker(false, 0) : findMarker(saved, open, endOffset);
-      if (marker != null) {
-        markers.add(marker.buildBatch(open.producerId(), open.epoch(), Batches.NO_TIMESTAMP));
+      if (baseOffset < savedOffset && hasEnded(saved.getTransactions(), open, endOffset)) {
+        boolean isCommit =
+            saved
+                    .getTransactions()
+                    .getAborted()
+                    .findFirstOffset(open.producerId(), open.firstOffset())
+                == AbortedTransactions.NOT_ABORTED;
+        markers.add(buildMarker(saved, open, isCommit, endOffset));
+      } else if (savedOffset < endOffset) {
+        presumedAborts.add(buildMarker(saved, open, /* isCommit= */ false, endOffset));
       }
     }
+    // If the gap has too few offsets, a known abort takes precedence.
+    markers.addAll(presumedAborts);
     List<RecordBatch> kept =
         FillerSegments.assignOffsets(markers, baseOffset, endOffset, log.getEpochs()::getEpochAt);
     if (kept.isEmpty()) {
-      return false;
+      return;
     }
     Iterator<RecordBatch> batches =
         Stream.concat(
@@ -99,20 +99,31 @@ final class MissingMarkers {
                     .filter(header -> header.endOffset() <= kept.getFirst().baseOffset()),
                 kept.stream())
             .iterator();
-    return new SegmentRewrite(log, fillers, log.getSegments().getTruncationCount())
+    new SegmentRewrite(log, fillers, log.getSegments().getTruncationCount())
         .replaceSegments(() -> batches.hasNext() ? batches.next().toBuffer() : null);
   }
 
-  /** Returns null if {@code open} is known to continue at {@code endOffset}. */
-  private static @Nullable TransactionMarker findMarker(
+  /**
+   * Returns whether {@code open} has ended in {@code saved}, and may have before {@code endOffset}.
+   */
+  private static boolean hasEnded(
       PartitionTransactions saved, PartitionTransactions.Open open, long endOffset) {
     PartitionTransactions.Open current = saved.findOpen(open.producerId());
-    long abortedOffset = saved.getAborted().findFirstOffset(open.producerId(), open.firstOffset());
-    boolean isAborted = abortedOffset != AbortedTransactions.NOT_ABORTED;
-    boolean continues =
-        isAborted
-            ? saved.getAborted().spansOffsets(open.producerId(), open.firstOffset(), endOffset)
-            : current != null && current.firstOffset() <= open.firstOffset();
-    return continues ? null : new TransactionMarker(!isAborted, 0);
+    return (current == null || current.firstOffset() > open.firstOffset())
+        && !saved.getAborted().spansOffsets(open.producerId(), open.firstOffset(), endOffset);
+  }
+
+  /** Uses the producer's saved epochs, unless a marker from {@code endOffset} on has set them. */
+  private static RecordBatch buildMarker(
+      ProducerStates saved, PartitionTransactions.Open open, boolean isCommit, long endOffset) {
+    ProducerEntry entry = saved.findEntry(open.producerId());
+    short producerEpoch = open.epoch();
+    int coordinatorEpoch = 0;
+    if (entry != null && entry.getMarkerOffset() < endOffset) {
+      producerEpoch = (short) Math.max(producerEpoch, entry.getEpoch());
+      coordinatorEpoch = Math.max(0, entry.getCoordinatorEpoch());
+    }
+    return new TransactionMarker(isCommit, coordinatorEpoch)
+        .buildBatch(open.producerId(), producerEpoch, Batches.NO_TIMESTAMP);
   }
 }

@@ -5,6 +5,7 @@ import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.log.BatchCursor;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.log.StateSnapshot;
+import io.towline.storage.segment.FillerSegments;
 import io.towline.storage.stock.StockProducers;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -21,6 +22,28 @@ final class ProducerRecovery {
 
   /** Rebuilds the state of {@code log} from its latest snapshot and the batches after that. */
   static ProducerStates recoverStates(PartitionLog log, long wallClockMs, MemoryPool pool)
+      throws IOException {
+    ProducerStates states = readSavedStates(log, wallClockMs, pool);
+    long replayOffset = Math.max(log.getStartOffset(), getSavedOffset(log));
+    if (isInLostSegment(log, replayOffset)) {
+      // The restored markers have other offsets than the originals, on either side of this one.
+      states.setTransactions(readTransactions(log, replayOffset));
+    }
+    log.forEachBatch(
+        replayOffset,
+        batch -> {
+          states.add(RecordBatch.wrap(batch), log.getHighWatermark(), wallClockMs);
+          states.getTransactions().trimEnding(log.getHighWatermark(), MAX_ENDING_COUNT);
+        });
+    return states;
+  }
+
+  static long getSavedOffset(PartitionLog log) {
+    return log.getRecoveredState().map(StateSnapshot::endOffset).orElse(0L);
+  }
+
+  /** Returns the state of {@code log} at {@link #getSavedOffset}. */
+  static ProducerStates readSavedStates(PartitionLog log, long wallClockMs, MemoryPool pool)
       throws IOException {
     Optional<StateSnapshot> saved = log.getRecoveredState();
     StateSnapshot snapshot = saved.orElse(new StateSnapshot(0, new byte[0]));
@@ -40,12 +63,6 @@ final class ProducerRecovery {
         log.getRecoveryFiles().markStateOutdated();
       }
     }
-    log.forEachBatch(
-        Math.max(log.getStartOffset(), snapshot.endOffset()),
-        batch -> {
-          states.add(RecordBatch.wrap(batch), log.getHighWatermark(), wallClockMs);
-          states.getTransactions().trimEnding(log.getHighWatermark(), MAX_ENDING_COUNT);
-        });
     return states;
   }
 
@@ -126,6 +143,11 @@ final class ProducerRecovery {
       firstOffsets.values().removeIf(offset -> offset < log.getStartOffset());
     }
     firstOffsets.keySet().forEach(transactions::removeOpen);
+  }
+
+  private static boolean isInLostSegment(PartitionLog log, long offset) throws IOException {
+    ByteBuffer bytes = new BatchCursor(log, offset, log.getEndOffset()).next();
+    return bytes != null && FillerSegments.replacesLostRecords(RecordBatch.wrap(bytes));
   }
 
   private static boolean hasAllRecords(PartitionLog log, long startOffset) throws IOException {

@@ -96,18 +96,18 @@ public final class ReplicaLog {
   public static ReplicaLog recover(
       LogStore store, PartitionLog log, long wallClockMs, MemoryPool producerPool)
       throws IOException {
-    var recovered =
-        new ReplicaLog(
-            store,
-            log,
-            producerPool,
-            ProducerRecovery.recoverStates(log, wallClockMs, producerPool));
-    if (log.getOrigin() == LogOrigin.MISSING_SEGMENTS
-        && MissingMarkers.restoreMarkers(log, recovered.producers.getTransactions())) {
-      recovered.clearProducers();
-      recovered.producers = ProducerRecovery.recoverStates(log, wallClockMs, producerPool);
+    if (log.getOrigin() == LogOrigin.MISSING_SEGMENTS) {
+      var saved =
+          new ReplicaLog(
+              store,
+              log,
+              producerPool,
+              ProducerRecovery.readSavedStates(log, wallClockMs, producerPool));
+      MissingMarkers.restoreMarkers(log, saved.producers);
+      saved.clearProducers();
     }
-    return recovered;
+    return new ReplicaLog(
+        store, log, producerPool, ProducerRecovery.recoverStates(log, wallClockMs, producerPool));
   }
 
   public PartitionLog get() {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.protocol.record.RecordBatch;
+import io.towline.protocol.record.TransactionMarker;
 import io.towline.storage.log.PartitionLog;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -166,9 +167,7 @@ class MissingMarkerTest {
     transactions.commitTransaction(1, 0);
     log.roll();
     cluster.writeAndCommit("later");
-    leader.getReplica(0).getLog().getRecoveryFiles().markStateOutdated();
-    leader.getReplica(0).getStore().checkpoint();
-    leader.disk.openVolume(leader.paths.getFirst()).sync();
+    saveState(leader);
     leader.shutDown();
     leader.disk.delete(StockFiles.getPath(log.getDirectory(), 2, ".log"));
     cluster.start(1);
@@ -177,6 +176,74 @@ class MissingMarkerTest {
     cluster.electLeaderOnceInSync(2);
 
     assertThat(transactions.readCommitted(0)).containsExactly("first", "second", "later");
+  }
+
+  @Test
+  void givesEveryReplicaTheOutcomesOfAStateThatEndsInsideTheGap() throws IOException {
+    ScriptedCluster cluster = ScriptedCluster.createWithTopic(1);
+    var transactions = new ScriptedTransactions(cluster);
+    ScriptedBroker leader = cluster.getBroker(1);
+    PartitionLog log = leader.getReplica(0).getLog();
+    transactions.writeRecord(1, 0, 0, "unknown");
+    transactions.writeRecord(2, 0, 0, "committed");
+    transactions.writeRecord(3, 0, 0, "aborted");
+    log.roll();
+    transactions.commitTransaction(2, 0);
+    transactions.abortTransaction(3, 0);
+    transactions.writeRecord(3, 0, 1, "lost");
+    saveState(leader);
+    transactions.abortTransaction(1, 0);
+    transactions.commitTransaction(3, 0);
+    log.roll();
+    cluster.writeAndCommit("later");
+    leader.shutDown();
+    leader.disk.delete(StockFiles.getPath(log.getDirectory(), 3, ".log"));
+    cluster.start(1);
+    leader.losePower();
+    cluster.start(1);
+    cluster.getBroker(2).losePower();
+    cluster.restartSecondBroker(/* erasesDisk= */ true);
+
+    for (int brokerId = 1; brokerId <= 2; brokerId++) {
+      cluster.electLeaderOnceInSync(brokerId);
+      assertThat(transactions.readCommitted(0)).containsExactly("committed", "later");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoresTheProducerEpochAndCoordinatorEpochOfAMarker(boolean isConverted)
+      throws IOException {
+    ScriptedCluster cluster = ScriptedCluster.createWithTopic(1);
+    var transactions = new ScriptedTransactions(cluster);
+    ScriptedBroker leader = cluster.getBroker(1);
+    PartitionLog log = leader.getReplica(0).getLog();
+    transactions.writeRecord(1, 0, 0, "first");
+    log.roll();
+    transactions.commitTransaction(1, 1);
+    log.roll();
+    cluster.writeAndCommit("later");
+    if (isConverted) {
+      StockFiles.stopAsStock(leader);
+    } else {
+      saveState(leader);
+      leader.shutDown();
+    }
+    leader.disk.delete(StockFiles.getPath(log.getDirectory(), 1, ".log"));
+    StockFiles.convertDirectory(leader);
+    cluster.start(1);
+    cluster.electLeaderOnceInSync(1);
+
+    RecordBatch marker = RecordBatch.wrap(leader.getReplica(0).getLog().read(1, 2, 0, true));
+    assertThat(marker.producerEpoch()).isEqualTo((short) 1);
+    assertThat(TransactionMarker.parse(marker))
+        .isEqualTo(new TransactionMarker(true, ScriptedTransactions.COORDINATOR_EPOCH));
+  }
+
+  private static void saveState(ScriptedBroker broker) throws IOException {
+    broker.getReplica(0).getLog().getRecoveryFiles().markStateOutdated();
+    broker.getReplica(0).getStore().checkpoint();
+    broker.disk.openVolume(broker.paths.getFirst()).sync();
   }
 
   private static void endTransaction(

@@ -12,10 +12,9 @@ import io.towline.storage.segment.Segment;
 import io.towline.storage.segment.SegmentScanner;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,36 +43,43 @@ record GapMarkers(StockPartition partition, long baseOffset, long endOffset) {
               .or(() -> StockProducers.encode(snapshot, new byte[0]))
               .flatMap(StockProducers::decode);
       if (producers.isPresent()) {
-        return buildMarkers(readTransactions(earlierSegments), producers.get(), listsAllAborts);
+        return buildMarkers(
+            readTransactions(earlierSegments), producers.get(), file.getKey(), listsAllAborts);
       }
     }
     return null;
   }
 
   private List<RecordBatch> buildMarkers(
-      OpenTransactions open, StockProducers later, boolean listsAllAborts) {
+      OpenTransactions open, StockProducers later, long snapshotOffset, boolean listsAllAborts) {
     var aborted = new AbortedTransactions();
     later.addAbortedRanges(aborted);
-    Set<Long> continuingIds =
-        later.listProducers().stream()
-            .filter(producer ->
-                producer.transactionStartOffset() >= 0
-                    && producer.transactionStartOffset() < baseOffset)
-            .map(StockProducers.Producer::id)
-            .collect(Collectors.toSet());
+    var producers = new HashMap<Long, StockProducers.Producer>();
+    later.listProducers().forEach(producer -> producers.put(producer.id(), producer));
     var markers = new ArrayList<RecordBatch>();
     for (OpenTransactions.Transaction transaction : open.listTransactions()) {
       long producerId = transaction.producerId();
       long firstOffset = transaction.firstOffset();
-      if (!continuingIds.contains(producerId)
-          && !aborted.spansOffsets(producerId, firstOffset, endOffset)) {
+      StockProducers.Producer producer = producers.get(producerId);
+      boolean continues =
+          producer != null
+              && producer.transactionStartOffset() >= 0
+              && producer.transactionStartOffset() < baseOffset;
+      if (!continues && !aborted.spansOffsets(producerId, firstOffset, endOffset)) {
         boolean isCommit =
             listsAllAborts
                 && aborted.findFirstOffset(producerId, firstOffset)
                     == AbortedTransactions.NOT_ABORTED;
+        short producerEpoch = transaction.epoch();
+        int coordinatorEpoch = 0;
+        // The epochs of a later snapshot can exceed those of the batches after the gap.
+        if (producer != null && snapshotOffset == endOffset) {
+          producerEpoch = producer.epoch();
+          coordinatorEpoch = Math.max(0, producer.coordinatorEpoch());
+        }
         markers.add(
-            new TransactionMarker(isCommit, 0)
-                .buildBatch(producerId, transaction.epoch(), Batches.NO_TIMESTAMP));
+            new TransactionMarker(isCommit, coordinatorEpoch)
+                .buildBatch(producerId, producerEpoch, Batches.NO_TIMESTAMP));
       }
     }
     return markers;
