@@ -57,10 +57,25 @@ final class ExpiredProducers {
    * stock also describes uncommitted batches, and accepts any first sequence.
    */
   boolean mayBeRetry(RecordBatch batch) {
-    long position = positions.get(batch.producerId());
+    return precedesDescribed(batch.producerId(), batch.producerEpoch(), batch.baseSequence());
+  }
+
+  boolean isDescribed(long producerId) {
+    return positions.get(producerId) >= DESCRIBED_FLAG;
+  }
+
+  /** Whether a stock leader has described later batches of the producer than {@code entry} has. */
+  boolean supersedesEntry(long producerId, ProducerEntry entry) {
+    return isDescribed(producerId)
+        && ((short) (positions.get(producerId) >>> Integer.SIZE) > entry.getEpoch()
+            || precedesDescribed(producerId, entry.getEpoch(), entry.getNextSequence()));
+  }
+
+  private boolean precedesDescribed(long producerId, short epoch, int sequence) {
+    long position = positions.get(producerId);
     int nextSequence = (int) position;
-    int distance = (nextSequence - batch.baseSequence()) & Integer.MAX_VALUE;
-    return position == (DESCRIBED_FLAG | packPosition(batch.producerEpoch(), nextSequence))
+    int distance = (nextSequence - sequence) & Integer.MAX_VALUE;
+    return position == (DESCRIBED_FLAG | packPosition(epoch, nextSequence))
         && distance > 0
         && distance <= ProducerEntry.MAX_WRITTEN_COUNT;
   }

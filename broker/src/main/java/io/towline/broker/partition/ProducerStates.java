@@ -232,7 +232,7 @@ final class ProducerStates {
       return null;
     }
     boolean hasNewRecords = hasNewRecords(batch, request);
-    if (entry == null) {
+    if (entry == null || expired.supersedesEntry(batch.producerId(), entry)) {
       if (!hasNewRecords && !expired.isNextBatch(batch)) {
         if (expired.mayBeRetry(batch)) {
           throw ReusedSequences.createUnknownBatchRefusal(batch);
@@ -289,7 +289,7 @@ final class ProducerStates {
   /** See {@link ReusedSequences#findComparedOffset}. */
   long findComparedOffset(RecordBatch batch, boolean isKafkajs) {
     ProducerEntry entry = entries.get(batch.producerId());
-    if (entry == null) {
+    if (entry == null || expired.supersedesEntry(batch.producerId(), entry)) {
       return expired.mayBeRetry(batch) ? ReusedSequences.UNKNOWN_OFFSET : ReusedSequences.NO_OFFSET;
     }
     long offset = isKafkajs ? entry.findLastBatchOffset(batch) : ReusedSequences.NO_OFFSET;
@@ -348,9 +348,10 @@ final class ProducerStates {
 
   /** Whether {@code batch} continues a sequence of which this partition has no trace. */
   boolean lacksPredecessor(RecordBatch batch) {
+    ProducerEntry entry = entries.get(batch.producerId());
     return batch.producerId() >= 0
         && batch.baseSequence() > 0
-        && !entries.containsKey(batch.producerId())
+        && (entry == null || expired.supersedesEntry(batch.producerId(), entry))
         && !expired.isNextBatch(batch);
   }
 
@@ -369,7 +370,9 @@ final class ProducerStates {
     }
     ProducerEntry entry = entries.getAndMoveToLast(batch.producerId());
     long previousBytes = getExpiredBytes() + (entry == null ? 0 : entry.estimateBytes());
-    expired.removeProducer(batch.producerId());
+    if (marker == null || !expired.isDescribed(batch.producerId())) {
+      expired.removeProducer(batch.producerId());
+    }
     if (entry == null || entry.getEpoch() != batch.producerEpoch()) {
       entry =
           entry == null

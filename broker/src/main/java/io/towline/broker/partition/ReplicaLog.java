@@ -65,6 +65,9 @@ public final class ReplicaLog {
   /** The leader epoch in which the next fetch requests the leader's state at its start offset. */
   private int startStateEpoch = EpochCache.NO_EPOCH;
 
+  /** Whether this log is empty, and its recovery found no state of its deleted records. */
+  private boolean lacksStartState;
+
   private ReplicaLog(
       LogStore store, PartitionLog log, MemoryPool producerPool, ProducerStates producers) {
     this.producerPool = producerPool;
@@ -106,8 +109,17 @@ public final class ReplicaLog {
       MissingMarkers.restoreMarkers(log, saved.producers);
       saved.clearProducers();
     }
-    return new ReplicaLog(
-        store, log, producerPool, ProducerRecovery.recoverStates(log, wallClockMs, producerPool));
+    var recovered =
+        new ReplicaLog(
+            store,
+            log,
+            producerPool,
+            ProducerRecovery.recoverStates(log, wallClockMs, producerPool));
+    recovered.lacksStartState =
+        log.getStartOffset() > 0
+            && log.getStartOffset() == log.getEndOffset()
+            && log.getRecoveredState().isEmpty();
+    return recovered;
   }
 
   public PartitionLog get() {
@@ -241,6 +253,7 @@ public final class ReplicaLog {
 
   void append(RecordBatch batch, long highWatermark, long wallClockMs) {
     log.append(batch.toBuffer());
+    lacksStartState = false;
     producers.add(batch, highWatermark, wallClockMs);
   }
 
@@ -298,7 +311,9 @@ public final class ReplicaLog {
         leaderEpoch,
         log.getEndOffset(),
         // An epoch that the leader does not know gets OFFSET_OUT_OF_RANGE, with that state.
-        startStateEpoch == leaderEpoch ? Integer.MAX_VALUE : log.getEpochs().getLastEpoch(),
+        lacksStartState || startStateEpoch == leaderEpoch
+            ? Integer.MAX_VALUE
+            : log.getEpochs().getLastEpoch(),
         log.getStartOffset(),
         maxBytes,
         Uuid.ZERO,
@@ -520,10 +535,16 @@ public final class ReplicaLog {
     boolean isEmpty = log.getStartOffset() == log.getEndOffset();
     boolean isRequested = startStateEpoch == leaderEpoch && startOffset == log.getEndOffset();
     if (startOffset < 0) {
+      // A stock leader can deny the lookup, which must not stop the replication of an intact log.
+      lacksStartState &= !isLeaderStock || log.hasMissingRecords();
       return false;
     }
     startStateEpoch = EpochCache.NO_EPOCH;
-    if (!isEmpty && !isRequested && startOffset <= log.getEndOffset()) {
+    // The end offset of a log that has lost no record must not decrease for that state alone.
+    boolean keepsEndOffset =
+        lacksStartState && startOffset < log.getEndOffset() && !log.hasMissingRecords();
+    lacksStartState = false;
+    if (keepsEndOffset || (!isEmpty && !isRequested && startOffset <= log.getEndOffset())) {
       return false;
     }
     discarded = null;

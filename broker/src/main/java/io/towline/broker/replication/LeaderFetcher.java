@@ -492,7 +492,8 @@ final class LeaderFetcher {
       }
     }
     if (log.getEndOffset() != position.fetchOffset()
-        || log.getStartOffset() != position.logStartOffset()) {
+        || log.getStartOffset() != position.logStartOffset()
+        || log.getEpochs().getLastEpoch() != position.lastFetchedEpoch()) {
       changed.add(entry);
     }
   }

@@ -2,11 +2,17 @@ package io.towline.simulator.dataplane;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.towline.broker.partition.ReplicaLog;
 import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Records;
+import io.towline.protocol.message.data.DescribeProducersResponse;
+import io.towline.protocol.message.fetch.FetchResponseBuilder;
 import io.towline.protocol.metadata.RemoveTopicRecord;
 import io.towline.protocol.record.RecordBatchBuilder;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -165,6 +171,81 @@ class ProducerStateTest {
       transactions.abortTransaction(producerId, epoch);
     }
     assertThat(transactions.readCommitted(6)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"batch", "marker", "copied marker"})
+  void prefersADescribedPositionToAnEarlierEntry(String entrySource) throws IOException {
+    var transactions = new ScriptedTransactions(cluster);
+    transactions.writeRecord(1, 0, 0, "first");
+    // The marker starts epoch 1, in which the entry has no batch.
+    int epoch = entrySource.equals("marker") ? 1 : 0;
+    int sequence = 1 - epoch;
+    transactions.commitTransaction(1, epoch);
+    boolean copiesMarker = entrySource.equals("copied marker");
+    // This replaces the state that a stock leader's follower keeps from its high watermark.
+    ByteBuffer kept =
+        (copiesMarker ? Records.EMPTY : first.getReplica(0).encodeDeletedProducers(2)).toBuffer();
+    transactions.writeRecord(1, epoch, sequence, "unanswered");
+    deleteRecords(3);
+    if (copiesMarker) {
+      transactions.commitTransaction(1, epoch);
+    }
+    var producer =
+        new DescribeProducersResponse.Producer(1, epoch, sequence, Batches.TIMESTAMP, -1, -1);
+    ByteBuffer described = ReplicaLog.encodeDescribedProducers(List.of(producer)).toBuffer();
+    ByteBuffer state =
+        ByteBuffer.allocate(kept.remaining() + described.remaining())
+            .put(kept)
+            .put(described)
+            .flip();
+    cluster.getBroker(2).responseEditor =
+        response ->
+            response.errorCode() == ErrorCode.OFFSET_OUT_OF_RANGE.code()
+                ? new FetchResponseBuilder.Partition(response)
+                    .setRecords(new Records.Memory(state.duplicate()))
+                    .build()
+                : response;
+    ScriptedBroker leader = electFrom("new replica");
+    // From version 12, no transaction continues the sequences of another.
+    leader.produceVersion = 11;
+
+    transactions.setVerificationResult(ErrorCode.NONE);
+    ByteBuffer retry = ScriptedTransactions.createBatch(1, epoch, sequence, "unanswered");
+    assertThat(cluster.awaitError(leader.produce(-1, retry)))
+        .isEqualTo(ErrorCode.UNKNOWN_SERVER_ERROR);
+    ByteBuffer next = ScriptedTransactions.createBatch(1, epoch, sequence + 1, "next");
+    assertThat(cluster.writeAndCommit(next)).isEqualTo(copiesMarker ? 4 : 3);
+    int deposedEpoch = ScriptedTransactions.COORDINATOR_EPOCH - 1;
+    var marker = ScriptedTransactions.createMarker(1, epoch, true, deposedEpoch, 0);
+    assertThat(transactions.writeMarker(marker))
+        .isEqualTo(ErrorCode.TRANSACTION_COORDINATOR_FENCED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void recognizesTheRetryOfADeletedBatchAfterTheRemovalOfItsDirectory(long startOffset)
+      throws IOException {
+    cluster.writeAndCommit(createBatch(1, 0, 0));
+    cluster.writeAndCommit(Batches.createBatch("b", "c"));
+    deleteRecords(startOffset);
+    ScriptedBroker second = cluster.getBroker(2);
+    Path directory = second.getReplica(0).getLog().getDirectory();
+    second.shutDown();
+    second.disk.deleteDirectory(directory);
+    cluster.restartSecondBroker(/* erasesDisk= */ false);
+    cluster.electLeaderOnceInSync(2);
+    assertThat(cluster.writeAndCommit(createBatch(1, 0, 0))).isZero();
+    assertThat(cluster.writeAndCommit(createBatch(1, 1, 0))).isEqualTo(3);
+  }
+
+  @Test
+  void keepsTheOffsetsOfAnIntactEmptyLogWithoutProducerState() throws IOException {
+    cluster.writeAndCommit("expired");
+    ScriptedBroker second = cluster.getBroker(2);
+    second.getReplica(0).getLog().deletePrefix(1);
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+    assertThat(electFrom("replay").getReplica(0).getLog().getStartOffset()).isOne();
   }
 
   @ParameterizedTest

@@ -1,0 +1,12 @@
+# D-55: an earlier entry hid the position that a stock leader described (partly open)
+
+- **Found by:** an independent test of storage. The fix of T-55 extended it to producers with only a marker.
+- **Symptom:** a follower crashed with a saved high watermark below a producer's last batch. Its stock leader restarted, and deleted the records up to the follower's end.
+  Once the follower led, it stored that batch's retry again, or refused the next batch with `OUT_OF_ORDER_SEQUENCE_NUMBER`.
+- **Cause:** such a follower keeps its entries as they were at its high watermark, and adds the leader's described positions. It consulted those only for a producer without an entry.
+- **Fix:** a described position that is later than the entry decides about sequences, until the producer's next batch. The entry's epochs remain fences.
+- **Test:** `ProducerStateTest.prefersADescribedPositionToAnEarlierEntry`. On real processes with stock 4.4.0, the retry is refused and the next batch is accepted.
+- **Cost:** the retry of a batch in the earlier entry also gets `UNKNOWN_SERVER_ERROR`. DescribeProducers still shows that entry's sequence.
+- **Of the same kind:** a copied marker removed the described position, and left an entry that expected sequence 0. It no longer does.
+- **Open:** without `Read` on the topic, the leader describes nothing, so both symptoms remain. No fix was attempted: the follower's own later batches may have diverged.
+  Expected to fail: `KnownReplicationBugsTest.acceptsTheNextBatchAfterAnEarlierEntryWithoutADescription`.

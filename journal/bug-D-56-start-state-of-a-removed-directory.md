@@ -1,0 +1,11 @@
+# D-56: a replica whose directory was removed forgot the producers of deleted records (partly open)
+
+- **Found by:** an independent test of storage.
+- **Symptom:** after DeleteRecords, a stopped follower's partition directory was removed. Once it led, it knew no sequence or epoch of the deleted records, and stored a retry again.
+- **Cause:** the checkpoint kept the start offset, while `towline-start-state` was in the directory. A fetch at the leader's start offset gets no `OFFSET_OUT_OF_RANGE`, and so no state.
+- **Fix:** a log that recovers empty, above offset 0 and without a state requests the leader's in its first fetch, before it can join the ISR. If it has lost no record, it ignores a leader that starts earlier.
+  The fetcher now also resends a position of which only the last epoch has changed. Without that, the fetch session repeated the request indefinitely.
+- **Test:** `ProducerStateTest.recognizesTheRetryOfADeletedBatchAfterTheRemovalOfItsDirectory`. On real processes, the retry is confirmed after a copy from this release, and refused after one from 0.2.0 or stock 4.4.0.
+- **Cost:** one more fetch for such a log.
+- **Open:** after a crash, the write-ahead log can restore all records of a removed directory. That log is not empty, and requests nothing. Neither does one that has lost only its two state files.
+  It would have to replay its records on the leader's state, which was not attempted for lack of time. Expected to fail: `KnownReplicationBugsTest.logThatTheWriteAheadLogRestoresKeepsItsDeletedProducers`.
