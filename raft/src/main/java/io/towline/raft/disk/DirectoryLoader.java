@@ -302,7 +302,10 @@ final class DirectoryLoader {
     boolean hasLaterMark =
         logEnd.compareTo(readMark(LogMark.SOLE_VOTER_COMMIT)) < 0
             || logEnd.compareTo(readMark(LogMark.COMMIT_POINT)) < 0;
-    if (hasLaterMark ? isSoleVoterCommitLatest() : isSoleVoterInLog) {
+    // A static quorum grows by its configuration, and stores no COMMIT_POINT.
+    boolean hasStaticPeers =
+        raftConfig.staticVoters().size() > 1 && readMark(LogMark.COMMIT_POINT).endOffset() == 0;
+    if ((hasLaterMark && !hasStaticPeers) ? isSoleVoterCommitLatest() : isSoleVoterInLog) {
       throw new ConfigException(
           "%s is damaged and was left unchanged: %s. This node is the only voter, so no peer can repair it. Restore the directory from a backup."
               .formatted(partitionDirectory, description));

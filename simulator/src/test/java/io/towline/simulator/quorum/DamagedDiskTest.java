@@ -220,6 +220,54 @@ class DamagedDiskTest {
     quorum.waitForConvergence();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void isolatedFormerSoleVoterRejoinsAnUnchangedLeader(boolean isRestored) {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(1).withDynamicVoters(2, false), 0, true);
+    QuorumNode voter = quorum.getLeader();
+    IntStream.range(0, 30).forEach(_ -> quorum.commitRecord());
+    var backup = voter.createBackup(QuorumNode.METADATA_DIRECTORY);
+    assertThat(VoterChangeTest.addVoter(quorum, 2)).isEqualTo(ErrorCode.NONE);
+    assertThat(VoterChangeTest.addVoter(quorum, 3)).isEqualTo(ErrorCode.NONE);
+    quorum.waitForConvergence();
+    voter.kill();
+    quorum.commitRecord();
+    voter.start();
+    quorum.waitForConvergence();
+    if (isRestored) {
+      voter.restore(backup);
+    } else {
+      zeroSector(voter);
+    }
+    quorum.isolate(voter);
+    voter.start();
+    quorum.runFor(8_000);
+
+    quorum.network.heal();
+
+    quorum.waitForConvergence();
+  }
+
+  @Test
+  void formerStaticSoleVoterIsRepairedFromPeers() throws Exception {
+    var soleQuorum = new ScriptedQuorum(ClusterSpec.create(1));
+    soleQuorum.runFor(1_000);
+    var markPath =
+        QuorumNode.METADATA_DIRECTORY.resolve("__cluster_metadata-0/towline-sole-voter-commit");
+    QuorumNode soleVoter = soleQuorum.getLeader();
+    assertThat(soleVoter.getMachine().getDisk().exists(markPath)).isTrue();
+    var quorum = new ScriptedQuorum(ClusterSpec.create(3));
+    QuorumNode voter = quorum.cluster.getNode(1);
+    voter.restore(soleVoter.createBackup(QuorumNode.METADATA_DIRECTORY));
+    voter.changeDisk(
+        "flip a bit", disk -> disk.flipBit(findLastFile(disk, ".log"), 70 * Byte.SIZE));
+
+    voter.start();
+
+    assertThat(voter.getView().log().endOffset()).isZero();
+    quorum.waitForConvergence();
+  }
+
   private static void zeroSector(QuorumNode voter) {
     voter.losePower();
     voter.changeDisk(

@@ -170,6 +170,54 @@ class DynamicRecoveryTest {
   }
 
   @Test
+  void copyThatEndsWithAForcedRecoveryDoesNotLeadAlone() {
+    ScriptedQuorum quorum = startQuorum(1, 2);
+    QuorumNode first = quorum.getLeader();
+    int epoch = quorum.getEpoch();
+    first.kill();
+    first.forceRecovery(epoch, true);
+    MemoryDisk.Backup backup = first.createBackup(QuorumNode.METADATA_DIRECTORY);
+    first.start();
+    quorum.waitForConvergence();
+    assertThat(addVoter(quorum, 2).errorCode()).isZero();
+    assertThat(addVoter(quorum, 3).errorCode()).isZero();
+    quorum.waitForConvergence();
+    first.losePower();
+    first.restore(backup);
+    quorum.isolate(first);
+
+    first.start();
+    quorum.runFor(ABSTENTION_MS);
+
+    assertThat(first.getView().recoveryPhase().isRecovering()).isTrue();
+    quorum.network.heal();
+    quorum.waitForConvergence();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rebootAfterAForcedRecoveryNeedsTheBootstrapServersOrTrust(boolean areServersLost) {
+    ScriptedQuorum quorum = startQuorum(3, 0);
+    QuorumNode survivor = quorum.getLeader();
+    List<QuorumNode> others = quorum.getFollowers();
+    int epoch = quorum.getEpoch();
+    quorum.cluster.getNodes().forEach(QuorumNode::losePower);
+    survivor.forceRecovery(epoch, true);
+    survivor.losePower();
+    if (areServersLost) {
+      survivor.trustDirectory();
+    } else {
+      others.getFirst().reformat(true);
+      others.forEach(QuorumNode::start);
+    }
+
+    survivor.start();
+
+    quorum.commitRecord();
+    assertThat(quorum.getLeader()).isEqualTo(survivor);
+  }
+
+  @Test
   void soleVoterWithoutOtherBootstrapServersAddsNoVoter() {
     ScriptedQuorum quorum = startQuorum(1, 1);
     QuorumNode first = quorum.getLeader();

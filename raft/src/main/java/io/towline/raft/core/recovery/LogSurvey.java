@@ -105,7 +105,10 @@ final class LogSurvey {
 
   /** Returns whether any later voter set must be known to one of the surveyed voters. */
   boolean isVoterSetUsable() {
-    return isForced() || epochs.isVoterSetConfirmed() || smallQuorumCheck.hasPassed();
+    // Without its witness, a forced local log may be a copy from before the quorum grew again.
+    return (isForced() && !isLocalLogForced())
+        || epochs.isVoterSetConfirmed()
+        || smallQuorumCheck.hasPassed();
   }
 
   /** Returns whether the reports or an operator have determined the history of the quorum. */
@@ -231,7 +234,8 @@ final class LogSurvey {
 
   /**
    * Raises the epoch, which the other voters adopt. So that this deposes no working leader, a
-   * majority must have reported that it has none.
+   * majority must have reported that it has none. This node alone is no majority while its log may
+   * lack an added voter.
    */
   private void leaveEpochFloor() {
     VoterSet voterSet = scope.listVoterSets().getLast();
@@ -241,6 +245,7 @@ final class LogSurvey {
             .count();
     if (replica.getEpoch() == epochFloor
         && leaderlessCount >= voterSet.getMajoritySize()
+        && (voterSet.size() > 1 || isVoterSetUsable())
         && context.clock().hasExpired(electionGraceEndMs)) {
       replica.observeLeader(LeaderHint.createLeaderless(epochFloor + 1));
     }
