@@ -154,6 +154,20 @@ class OperatorCommandsTest {
     assertThat(result.exitStatus()).isEqualTo(1);
     assertThat(result.output()).contains("FAIL", "is formatted for node.id=1");
 
+    // A formatted first entry of log.dirs would hide the metadata log in the second.
+    Path dataDirectory = cluster.getNode(1).getDataDirectory();
+    Path firstDirectory = Files.createDirectory(directory.resolve("first"));
+    Files.writeString(
+        firstDirectory.resolve("meta.properties"),
+        "version=1\nnode.id=1\ncluster.id=" + cluster.getClusterId() + "\n");
+    Path reorderedFile =
+        Files.writeString(
+            directory.resolve("reordered.properties"),
+            "%s%nlog.dirs=%s,%s%n"
+                .formatted(Files.readString(configFile), firstDirectory, dataDirectory));
+    assertThat(run("preflight", reorderedFile.toString()).output())
+        .containsPattern("FAIL +directories .* has a metadata log in");
+
     // No user, not even root, can create a directory under a regular file.
     Path badWitnessFile =
         Files.writeString(

@@ -16,6 +16,7 @@ import io.towline.node.IgnoredDynamicKeys;
 import io.towline.node.security.ClusterSecurity;
 import io.towline.protocol.message.common.ApiVersionsRequestBuilder;
 import io.towline.protocol.message.common.ApiVersionsResponse;
+import io.towline.server.MetadataLogLocation;
 import io.towline.server.NodeDirectories;
 import io.towline.server.SettingCatalog;
 import io.towline.server.WitnessDirectories;
@@ -103,6 +104,7 @@ public final class PreflightCommand implements Callable<Integer> {
   }
 
   private void checkIdentity(Config config) throws IOException {
+    MetadataLogLocation.requireUnchanged(config);
     for (Path directory : NodeDirectories.listStockDirectories(config)) {
       findings.reportSuccess(
           "%s has %,d bytes of segments, which the conversion reads only after a crash"
