@@ -13,6 +13,7 @@ import io.towline.testkit.Node;
 import io.towline.testkit.PortBlock;
 import io.towline.testkit.PropertiesFile;
 import io.towline.testkit.Security;
+import io.towline.testkit.SelfSignedKeyStore;
 import io.towline.testkit.Waits;
 import java.io.StringReader;
 import java.nio.file.Files;
@@ -102,6 +103,48 @@ final class SecuredClusterTest {
           .hasCauseInstanceOf(SslAuthenticationException.class);
       cluster.requireNoCrash();
       assertThat(cluster.findStockFaults()).isEmpty();
+    }
+  }
+
+  @ParameterizedTest(name = "isDynamicStoreTrusted={0}")
+  @CsvSource({"true", "false"})
+  void reachesTheQuorumWithEitherItsStaticOrItsDynamicKeyStore(boolean isDynamicStoreTrusted)
+      throws Exception {
+    try (Cluster cluster =
+        new ClusterBuilder(directory)
+            .addControllers(1, Distribution.TOWLINE)
+            .addBrokers(1, Distribution.TOWLINE)
+            .enableSecurity()
+            .setProperty("towline.ssl.reload.check.interval.ms", "2000")
+            .start()) {
+      Node broker = cluster.getBrokers().getFirst();
+      String key = "listener.name.controller.ssl.keystore.location";
+      Path dynamicFile =
+          Files.copy(
+              Path.of(
+                  cluster.buildSecurityProperties(Security.NODE_USER).get("ssl.keystore.location")),
+              directory.resolve("dynamic.p12"));
+      setConfig(cluster, broker, key, dynamicFile.toString());
+      cluster.waitUntil(
+          "the reload", () -> broker.readLog().contains("Reloaded the TLS stores of CONTROLLER"));
+      broker.terminate();
+
+      var untrusted = new SelfSignedKeyStore(Files.createDirectory(directory.resolve("untrusted")));
+      untrusted.generateFile();
+      Path untrustedFile = Path.of(untrusted.buildProperties().get("ssl.keystore.location"));
+      if (isDynamicStoreTrusted) {
+        broker.setProperty(key, untrustedFile.toString());
+      } else {
+        Files.write(dynamicFile, Files.readAllBytes(untrustedFile));
+        try (Admin admin = cluster.createControllerAdmin(cluster.getBootstrapControllers())) {
+          var resource =
+              new ConfigResource(ConfigResource.Type.BROKER, Integer.toString(broker.getId()));
+          AdminOperations.setConfig(admin, resource, key, null);
+        }
+      }
+      broker.start();
+
+      cluster.waitUntilServing();
     }
   }
 
