@@ -8,13 +8,17 @@ import io.towline.testkit.Cluster;
 import io.towline.testkit.ClusterBuilder;
 import io.towline.testkit.Distribution;
 import io.towline.testkit.Node;
+import io.towline.testkit.TopicAccess;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.Test;
@@ -125,6 +129,64 @@ class RestoredMetadataTest {
     }
   }
 
+  @Test
+  void toolAbortsATransactionWhoseCoordinatorStateIsLost() throws Exception {
+    try (Cluster cluster = startTransactionCluster(directory)) {
+      restoreDuringTransaction(cluster);
+
+      assertThat(
+              runTransactionsTool(
+                  cluster, "find-hanging --broker-id 101 --max-transaction-timeout 0"))
+          .containsPattern("events\\s+0\\s");
+      runTransactionsTool(cluster, "abort --topic events --partition 0 --start-offset 0");
+
+      assertThat(TopicAccess.readCommitted(cluster, "events"))
+          .extracting(ConsumerRecord::value)
+          .containsExactly("value-0");
+    }
+  }
+
+  static Cluster startTransactionCluster(Path directory) throws Exception {
+    return new ClusterBuilder(directory)
+        .addControllers(1, Distribution.TOWLINE)
+        .addBrokers(1, Distribution.TOWLINE)
+        .setProperty("transaction.state.log.num.partitions", "1")
+        .setProperty("transaction.state.log.replication.factor", "1")
+        .setProperty("transaction.state.log.min.isr", "1")
+        .start();
+  }
+
+  /**
+   * Restores a backup without {@code __transaction_state} while the id {@code writer} has an open
+   * transaction in the topic {@code events}, and then appends a record outside a transaction.
+   */
+  static void restoreDuringTransaction(Cluster cluster) throws Exception {
+    var topic = TopicFixture.create(cluster, "events");
+    cluster.getNode(1).pause();
+    VolumeSnapshot backup = VolumeSnapshot.create(cluster.getNode(1));
+    cluster.getNode(1).resume();
+    var producer = TopicAccess.createTransactionalProducer(cluster, "writer");
+    try {
+      producer.beginTransaction();
+      producer.send(new ProducerRecord<>("events", "open")).get();
+    } finally {
+      // A graceful close would abort the transaction.
+      producer.close(Duration.ZERO);
+    }
+    restoreQuorum(cluster, backup);
+    topic.waitForIsrSize(1);
+    topic.sendRecords(1);
+  }
+
+  private String runTransactionsTool(Cluster cluster, String arguments) {
+    String line = "--bootstrap-server " + cluster.getBootstrapServers() + " " + arguments;
+    return ChildProcess.run(
+            Distribution.STOCK_4_4.createCommand(
+                "org.apache.kafka.tools.TransactionsCommand", line.split(" ")),
+            directory)
+        .requireSuccess();
+  }
+
   private static long readStartOffset(Cluster cluster) throws Exception {
     var partition = new TopicPartition("events", 0);
     return cluster
@@ -135,7 +197,7 @@ class RestoredMetadataTest {
         .offset();
   }
 
-  private void restoreQuorum(Cluster cluster, VolumeSnapshot backup) throws Exception {
+  private static void restoreQuorum(Cluster cluster, VolumeSnapshot backup) throws Exception {
     cluster.getNodes().stream().filter(Node::isStarted).forEach(Node::kill);
 
     backup.restore();
@@ -146,7 +208,7 @@ class RestoredMetadataTest {
                 "--config",
                 cluster.getNode(1).getConfigFile().toString(),
                 "--execute"),
-            directory)
+            cluster.getDirectory())
         .requireSuccess();
     for (Node broker : cluster.getBrokers()) {
       Files.move(
