@@ -234,8 +234,8 @@ final class LogSurvey {
 
   /**
    * Raises the epoch, which the other voters adopt. So that this deposes no working leader, a
-   * majority must have reported that it has none. This node alone is no majority while its log may
-   * lack an added voter.
+   * majority must have reported that it has none. This node alone is no majority while its lost
+   * records may have added a voter.
    */
   private void leaveEpochFloor() {
     VoterSet voterSet = scope.listVoterSets().getLast();
@@ -245,7 +245,7 @@ final class LogSurvey {
             .count();
     if (replica.getEpoch() == epochFloor
         && leaderlessCount >= voterSet.getMajoritySize()
-        && (voterSet.size() > 1 || isVoterSetUsable())
+        && (voterSet.size() > 1 || replica.isLogIntact() || isVoterSetUsable())
         && context.clock().hasExpired(electionGraceEndMs)) {
       replica.observeLeader(LeaderHint.createLeaderless(epochFloor + 1));
     }
