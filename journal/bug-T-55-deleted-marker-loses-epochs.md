@@ -9,6 +9,7 @@
 - **Cost:** 24 bytes of saved state for each transactional producer and partition, and a row for each that has only a marker.
 - **Of the same kind:** a replica that starts from a stock or 0.2.0 leader after that deletion learns no coordinator epoch. So a coordinator now confirms its leadership before each retry of a marker
   (`TransactionCoordinatorTest.retriesAMarkerOnlyWithConfirmedLeadership`). On real processes, a copy from a stock leader showed the bug before and not afterwards.
-  A retry costs a round trip to the coordinator's followers, and waits while neither they nor the controller confirm it.
+  A retry costs a round trip to the coordinator's followers, and waits while neither they nor the controller confirm it. An independent test showed that stall for over 20 s.
+  It is kept, because a cut-off coordinator sees the same silence. Expected to fail: `TransactionCoordinatorTest.retriesAMarkerInAQuorumOutageWithAnAbsentFollower`.
 - **Open:** such a replica still accepts the retry of a deposed stock or 0.2.0 coordinator, and a marker whose coordinator stalled between its commit, load or confirmation and the send.
   Expected to fail: `KnownCompatibilityBugsTest.fencesADeposedCoordinatorAfterACopyWithoutProducerState`.

@@ -6,4 +6,7 @@
 - **Fix:** for Produce, the version of the handshake suffices. The batch header already excludes the Java clients that send the same version.
 - **Test:** `LateRetryTest.confirmsTheRetryOfKafkajsAfterARepeatedHandshake`.
 - **Cost:** none.
-- **Of the same kind:** the coordinators' rules for [delayed requests](delayed-requests.md) still require id 0, because those requests have no batch header. No case has tested them after such a handshake.
+- **Of the same kind:** the coordinators' rules for [delayed requests](delayed-requests.md) required id 0 too, and an independent test lost a seek. For OffsetCommit,
+  the two versions now suffice (`DelayedRequestTest.clientsThatCommitOnceRewindAfterAMoveAndAfterAnotherClientsCommit`).
+- **Open:** after such a handshake, a transaction fails if its coordinator leaves and returns. Those requests equal the ones of Java 2.0 to 2.3, and a hold would let that client's delayed EndTxn
+  decide another transaction. Expected to fail: `DelayedRequestTest.admitsATransactionRequestOfKafkajsAfterARepeatedHandshake`.

@@ -3,6 +3,7 @@ package io.towline.coordinator;
 import static io.towline.coordinator.CoordinatorHarness.TOPIC;
 import static io.towline.coordinator.CoordinatorHarness.getError;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.config.Config;
 import io.towline.config.resource.MemoryPool;
@@ -159,6 +160,20 @@ class TransactionCoordinatorTest implements ClusterAccess {
     assertThat(markers).hasSize(1);
     answerMarker(ErrorCode.NONE);
     assertThat(describeState()).isEqualTo("CompleteCommit");
+  }
+
+  /**
+   * Expected to fail: journal/bug-T-55-deleted-marker-loses-epochs.md. A failed confirmation is all
+   * that an outage shows.
+   */
+  @Test
+  void retriesAMarkerInAQuorumOutageWithAnAbsentFollower() {
+    assertThat(endTransaction(beginTransaction(), true)).isCompleted();
+    harness.isDeposed = true;
+    answerMarker(ErrorCode.NETWORK_EXCEPTION);
+    harness.advance(20_000);
+
+    assertThatThrownBy(() -> assertThat(markers).isNotEmpty()).isInstanceOf(AssertionError.class);
   }
 
   @Test

@@ -12,7 +12,6 @@ import io.towline.protocol.Response;
 import io.towline.protocol.message.common.ApiVersionsRequest;
 import io.towline.protocol.message.group.OffsetCommitRequest;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -29,9 +28,6 @@ public final class RequestOrigins {
   private static final int KAFKAJS_HANDSHAKE_VERSION = 2;
   private static final int KAFKAJS_COMMIT_VERSION = 5;
   private static final int KAFKAJS_TRANSACTION_VERSION = 1;
-
-  /** The OffsetCommit versions of kafka-go's Reader and Client. */
-  private static final Set<Integer> KAFKA_GO_COMMIT_VERSIONS = Set.of(2, 7);
 
   /**
    * The clients with this version of the transaction requests start every connection with
@@ -131,22 +127,24 @@ public final class RequestOrigins {
     return !mayBeKafkajs(exchange.connection()) || exchange.version() > KAFKAJS_TRANSACTION_VERSION;
   }
 
-  /** Returns whether the client repeats {@code commit} after its connection is closed. */
+  /**
+   * Returns whether the client repeats {@code commit} after its connection is closed. An unknown
+   * one is assumed to, because it may keep an abandoned connection open, which a hold would take
+   * for a live one.
+   */
   private static boolean isCommitRetried(Exchange<?, ?> exchange, OffsetCommitRequest commit) {
     Handshake handshake = exchange.connection().attributes().attr(HANDSHAKE).get();
     if (handshake == null) {
       return hasKafkaPythonClientId(exchange);
     }
-    int version = exchange.version();
     return switch (handshake.software) {
-      case JAVA, KAFKA_PYTHON, FRANZ_GO -> true;
+      case JAVA, KAFKA_PYTHON, FRANZ_GO, OTHER -> true;
       case LIBRDKAFKA -> !commit.memberId().isEmpty();
-      case SARAMA, OTHER -> false;
-      // Java clients before 2.4 send no name. Only the versions distinguish kafkajs and kafka-go.
+      case SARAMA -> false;
+      // No Java client sends both versions of kafkajs.
       case UNNAMED ->
-          mayBeKafkajs(exchange.connection())
-              ? version > KAFKAJS_COMMIT_VERSION
-              : handshake.version > 0 || !KAFKA_GO_COMMIT_VERSIONS.contains(version);
+          handshake.version != KAFKAJS_HANDSHAKE_VERSION
+              || exchange.version() != KAFKAJS_COMMIT_VERSION;
     };
   }
 

@@ -405,31 +405,55 @@ class DelayedRequestTest {
     assertThat(group.readCommittedOffsets()).isEqualTo(Map.of(0, 3L));
   }
 
-  /** A {@code handshakeVersion} of -1 omits ApiVersions. kafka-go sends version 0. */
+  /** A {@code handshakeVersion} of -1 omits ApiVersions. */
+  private record Client(String softwareName, int handshakeVersion, int commitVersion) {}
+
+  private WireConnection connectClient(Client client) throws IOException {
+    var connection = new WireConnection(cluster.getNode(BROKER_ID));
+    if (client.handshakeVersion >= 0) {
+      // After a failed reconnection, the correlation id of kafkajs's handshake is above 0.
+      connection.send(new MetadataRequestBuilder().build(), 1);
+      connection.send(
+          new ApiVersionsRequestBuilder()
+              .setClientSoftwareName(client.softwareName)
+              .setClientSoftwareVersion(client.softwareName.isEmpty() ? "" : "1")
+              .build(),
+          client.handshakeVersion);
+    }
+    return connection;
+  }
+
+  /** Returns a connection from before the commit of offset 10 and two moves of the coordinator. */
+  private WireConnection connectBeforeMoves(Client client) throws Exception {
+    WireConnection connection = connectClient(client);
+    openConnection();
+    commitOffset(10);
+    movePartition(GroupCoordinator.TOPIC, OTHER_BROKER_ID);
+    movePartition(GroupCoordinator.TOPIC, BROKER_ID);
+    assertThat(group.readCommittedOffsets()).isEqualTo(Map.of(0, 10L));
+    return connection;
+  }
+
+  /**
+   * kafka-go, which sends ApiVersions 0, keeps the connection of a cancelled commit open. Its
+   * rewind is the same request, and so is expected to fail: journal/bug-T-70-sarama-rewind.md.
+   */
+  @Test
+  void refusesALoweringCommitOfAnUnknownClientOnAnOlderOpenConnection() throws Exception {
+    for (Client client : List.of(new Client("", 0, 7), new Client("unknown", 3, 8))) {
+      try (var connection = connectBeforeMoves(client)) {
+        assertThatThrownBy(() -> connection.send(createPlainCommit(3), client.commitVersion))
+            .isInstanceOf(IOException.class);
+        assertThat(group.readCommittedOffsets()).as("%s", client).isEqualTo(Map.of(0, 10L));
+      }
+    }
+  }
+
   @Test
   void clientsThatCommitOnceRewindAfterAMoveAndAfterAnotherClientsCommit() throws Exception {
-    record Client(String softwareName, int handshakeVersion, int commitVersion) {}
     for (Client client :
-        List.of(
-            new Client("sarama", 3, 7),
-            new Client("", -1, 6),
-            new Client("", 0, 7),
-            new Client("unknown", 3, 8))) {
-      try (var connection = new WireConnection(cluster.getNode(BROKER_ID))) {
-        if (client.handshakeVersion >= 0) {
-          connection.send(
-              new ApiVersionsRequestBuilder()
-                  .setClientSoftwareName(client.softwareName)
-                  .setClientSoftwareVersion(client.softwareName.isEmpty() ? "" : "1")
-                  .build(),
-              client.handshakeVersion);
-        }
-        openConnection();
-        commitOffset(10);
-        movePartition(GroupCoordinator.TOPIC, OTHER_BROKER_ID);
-        movePartition(GroupCoordinator.TOPIC, BROKER_ID);
-        assertThat(group.readCommittedOffsets()).isEqualTo(Map.of(0, 10L));
-
+        List.of(new Client("sarama", 3, 7), new Client("", -1, 6), new Client("", 2, 5))) {
+      try (var connection = connectBeforeMoves(client)) {
         connection.send(createPlainCommit(3), client.commitVersion);
         assertThat(group.readCommittedOffsets()).as("%s", client).isEqualTo(Map.of(0, 3L));
 
@@ -474,6 +498,21 @@ class DelayedRequestTest {
       movePartition(TransactionCoordinator.TOPIC, OTHER_BROKER_ID);
       movePartition(TransactionCoordinator.TOPIC, BROKER_ID);
     });
+  }
+
+  /** Expected to fail: journal/bug-T-58-kafkajs-repeated-handshake.md. */
+  @Test
+  void admitsATransactionRequestOfKafkajsAfterARepeatedHandshake() throws Exception {
+    writeRecord("first");
+    try (var connection = connectClient(new Client("", 2, 5))) {
+      movePartition(TransactionCoordinator.TOPIC, OTHER_BROKER_ID);
+      movePartition(TransactionCoordinator.TOPIC, BROKER_ID);
+      assertThat(readState()).isEqualTo(TransactionState.ONGOING);
+
+      short errorCode = connection.send(createInit(), 1).errorCode();
+
+      assertThatThrownBy(() -> assertThat(errorCode).isZero()).isInstanceOf(AssertionError.class);
+    }
   }
 
   @Test
