@@ -20,8 +20,8 @@
   - Open: the renewed retry of the first or the latest batch is still refused, because it equals new records that an application resends. Expected to fail: `KnownCompatibilityBugsTest.confirmsTheRenewedRetryOfADeletedBatchOfAnUnrecognizedClient`.
   - That reopened a loss, for an application's resend by a client that does not retry that error itself. franz-go 1.18.1 and 1.21.7 without retries showed it on real processes.
     The rule now excludes franz-go by name, and all Produce versions above 9, which it sends from 1.17; the case sends version 9. Both now store the record, also with a custom client id.
-    Test: `RestartedSequenceTest.refusesResentRecordsWithTheSequenceOfAnEarlierDeletedBatch`. The earlier tests of the rule now send version 9 instead of 12.
-    The cost is the refusal of a renewed retry in those versions. Expected to fail: `KnownCompatibilityBugsTest.confirmsTheRenewedRetryOfAnEarlierDeletedBatchInProduceVersion10`.
+    Test: `RestartedSequenceTest.refusesResentRecordsWithTheSequenceOfAnEarlierDeletedBatch`. The earlier tests of the rule run with versions 9 and 12.
+    The cost is the refusal of a renewed retry in those versions. Expected to fail: `KnownCompatibilityBugsTest.confirmsTheRenewedRetryOfAnEarlierDeletedBatchFromProduceVersion10`.
   - Open, as on stock: that resend from franz-go before 1.17 with a custom client id, which sends the same requests as the case.
     Expected to fail: `.refusesResentRecordsWithTheSequenceOfAnEarlierDeletedBatch`.
 - **Cost:** one log read for each retry of a stored batch. A retry whose key or value an interceptor or an encoder has changed gets that error, although its first version is stored.

@@ -8,15 +8,20 @@
 
   | The stored first batch | Client | Answer |
   |---|---|---|
-  | Is not cached, and has no fingerprint | Any but Java and librdkafka | OUT_OF_ORDER_SEQUENCE_NUMBER, as on stock |
+  | Is not cached, and has no fingerprint | franz-go | OUT_OF_ORDER_SEQUENCE_NUMBER, as on stock |
   | Precedes five cached batches | franz-go, which has at most five in flight | The same |
-  | Is cached, deleted or compacted, and has no fingerprint | Any but Java, librdkafka and Sarama | UNKNOWN_SERVER_ERROR, because a confirmation could lose it and a new epoch duplicate it. Other records then get OUT_OF_ORDER_SEQUENCE_NUMBER |
+  | Is cached, deleted or compacted, and has no fingerprint | franz-go | UNKNOWN_SERVER_ERROR, because a confirmation could lose it and a new epoch duplicate it. Other records then get OUT_OF_ORDER_SEQUENCE_NUMBER |
 
 - **Tests:** `RestartedSequenceTest.refusesAnotherFirstBatchOnANewReplicaOfACompactedLog`, `.refusesAnotherFirstBatchOfAProducerThatStockHasServed` and
   `.refusesARestartOfFranzGoWithAnEqualFirstBatch`. On real processes, franz-go stores every record in both cases.
-- **Cost:** a true retry gets those errors too. Java is recognized by its software name, so only from 2.4. After an upgrade from 0.2.0 between a first batch's deletion and its retry,
-  kafka-python and Java 0.11 and 2.3 failed two sends and continued; before, they failed none. librdkafka and Java 2.8 and 4.4 saw no error.
+- **Regression, narrowed:** the first and third rules first applied to every client that may reuse sequences, which includes Java before 2.4. An independent check of producers showed that Java 1.1.1 and 2.3.1
+  lower the sequences of their other batches after a refused retry. Those were confirmed at wrong offsets, and one was never stored. kafka-python's resend failed too.
+  Both rules, and the same refusal of an invalid batch, now apply only to franz-go (`RestartedSequenceTest.confirmsTheRetryOfADeletedFirstBatchWithoutAFingerprint`).
+- **Cost:** a true retry of franz-go gets those errors too.
   Expected to fail: `KnownConversionBugsTest.confirmsTheRetryOfADeletedFirstBatchThatStockHasStored`.
 - **Open:** before 1.21, franz-go sends no ApiVersions on its produce connection, so a custom client id hides it. So does a custom client id with a custom software name.
   Its restart with an equal first batch then equals another client's late retry. A comparison of the later batches needs their offsets, which are forgotten; that was not built.
   Expected to fail: `KnownCompatibilityBugsTest.refusesOtherRecordsAfterAnEqualFirstBatchOfAnUnrecognizedClient`.
+  Since the narrowing, such a client's other first batch is also confirmed again where the leader has no fingerprint.
+  Expected to fail: `KnownConversionBugsTest.refusesAnotherFirstBatchOfAnUnrecognizedProducerThatStockHasServed`.
+  Left to try: the same refusal for unnamed clients above Produce version 7, which Java before 2.4 never sends.

@@ -330,8 +330,9 @@ final class ProducerEntry {
     if (stored.equals(AppendResult.FORGOTTEN)) {
       // No later sequence has a fingerprint, so a wrong confirmation loses those batches too.
       // franz-go's in-flight limit spans its connections, so a full cache has any batch it retries.
-      return (request.isFranzGo() && batches.length >= MIN_BATCH_COUNT * STRIDE)
-          || (request.mayReuseSequences() && firstBatchFingerprint == BatchFingerprints.UNKNOWN);
+      return request.isFranzGo()
+          && (batches.length >= MIN_BATCH_COUNT * STRIDE
+              || firstBatchFingerprint == BatchFingerprints.UNKNOWN);
     }
     // kafkajs and Sarama renew the timestamps of a retry, which changes its fingerprint. So does a
     // stock leader's recompression with LogAppendTime.

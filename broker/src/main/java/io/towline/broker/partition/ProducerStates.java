@@ -260,13 +260,10 @@ final class ProducerStates {
       }
     }
     if (batch.baseSequence() != expectedSequence) {
-      String message =
+      throw new ApiException(
+          ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER,
           "Producer %d sent sequence %d, expected %d"
-              .formatted(batch.producerId(), batch.baseSequence(), expectedSequence);
-      int skippedCount = (batch.baseSequence() - expectedSequence) & Integer.MAX_VALUE;
-      throw skippedCount < ProducerEntry.MAX_WRITTEN_COUNT
-          ? new SequenceGapException(message)
-          : new ApiException(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER, message);
+              .formatted(batch.producerId(), batch.baseSequence(), expectedSequence));
     }
     return null;
   }

@@ -76,7 +76,7 @@ public final class ReusedSequences {
             || produceVersion > MAX_RENEWED_RETRY_VERSION
             || !isRenewedRetry(replica, offset, batch, refusals);
       }
-      if (!lacksFirstBatchFingerprint(replica, batch)) {
+      if (!mayBeSequenceRestart(replica, batch, request)) {
         return false;
       }
     }
@@ -109,10 +109,11 @@ public final class ReusedSequences {
    * malformed or of any decompressed size.
    */
   public static boolean differsFromStoredBatch(
-      PartitionReplica replica, long offset, RecordBatch batch) throws IOException {
+      PartitionReplica replica, long offset, RecordBatch batch, AppendRequest request)
+      throws IOException {
     RecordBatch stored = offset == UNKNOWN_OFFSET ? null : readCompleteBatch(replica, offset);
     return stored == null
-        ? lacksFirstBatchFingerprint(replica, batch)
+        ? mayBeSequenceRestart(replica, batch, request)
         : !(BatchFingerprints.mayMatch(BatchFingerprints.computeFingerprint(stored), batch)
             && RecordDigests.haveEqualRecords(stored, batch));
   }
@@ -158,14 +159,22 @@ public final class ReusedSequences {
     return attempt == RefusedRetries.Attempt.RENEWED_RETRY;
   }
 
-  /** Whether {@code batch} has sequence 0, and its producer's entry no fingerprint for that. */
-  private static boolean lacksFirstBatchFingerprint(PartitionReplica replica, RecordBatch batch) {
+  /**
+   * Whether {@code batch} is franz-go's at sequence 0, and its producer's entry has no fingerprint
+   * for that. Other clients are excluded: after a refused retry, Java before 2.4 lowers the
+   * sequences of its later batches, which then match stored ones.
+   */
+  private static boolean mayBeSequenceRestart(
+      PartitionReplica replica, RecordBatch batch, AppendRequest request) {
+    if (!request.isFranzGo() || batch.baseSequence() != 0) {
+      return false;
+    }
     long fingerprint =
         replica.accessProducers(producers -> {
           ProducerEntry entry = producers.findEntry(batch.producerId());
           return entry == null ? BatchFingerprints.UNKNOWN : entry.getFirstBatchFingerprint();
         });
-    return batch.baseSequence() == 0 && fingerprint == BatchFingerprints.UNKNOWN;
+    return fingerprint == BatchFingerprints.UNKNOWN;
   }
 
   private static long findLastBatchOffset(PartitionReplica replica, RecordBatch batch) {

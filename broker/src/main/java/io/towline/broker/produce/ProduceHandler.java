@@ -11,7 +11,6 @@ import io.towline.broker.partition.RefusedRetries;
 import io.towline.broker.partition.Replicas;
 import io.towline.broker.partition.ReusedSequences;
 import io.towline.broker.partition.Scheduler;
-import io.towline.broker.partition.SequenceGapException;
 import io.towline.broker.partition.TopicPolicy;
 import io.towline.broker.partition.TrafficCounters;
 import io.towline.broker.partition.TransactionWatch;
@@ -51,7 +50,6 @@ public final class ProduceHandler {
   private final TransactionalAppends transactionalAppends;
 
   private final DiskBacklogs backlogs = new DiskBacklogs();
-  private final SequenceGaps sequenceGaps = new SequenceGaps();
   private final RefusedRetries refusedRetries = new RefusedRetries();
   private final TrafficCounters traffic;
 
@@ -285,7 +283,8 @@ public final class ProduceHandler {
                     new ReusedSequences.Comparison(
                         offset,
                         invalidity != null
-                            ? ReusedSequences.differsFromStoredBatch(replica, offset, batch)
+                            ? ReusedSequences.differsFromStoredBatch(
+                                replica, offset, batch, appendRequest)
                             : ReusedSequences.hasNewRecords(
                                 replica,
                                 offset,
@@ -377,8 +376,6 @@ public final class ProduceHandler {
           setResult(replica.append(batch, createRequest(batch), guard));
         } catch (ReusedSequences.StaleComparisonException _) {
           startOnceCompared();
-        } catch (SequenceGapException e) {
-          throw producer.isLibrdkafka() ? sequenceGaps.recordAttempt(replica.getId(), batch, e) : e;
         }
       }
 

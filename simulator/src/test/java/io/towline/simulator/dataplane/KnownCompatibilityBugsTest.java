@@ -13,6 +13,8 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Open bugs. The final assertion of each test is the correct behavior, and is expected to fail. */
 class KnownCompatibilityBugsTest {
@@ -159,9 +161,10 @@ class KnownCompatibilityBugsTest {
   }
 
   // journal/bug-T-48-reused-cached-sequence.md
-  @Test
-  void confirmsTheRenewedRetryOfAnEarlierDeletedBatchInProduceVersion10() {
-    first.produceVersion = 10;
+  @ParameterizedTest
+  @ValueSource(ints = {10, 12})
+  void confirmsTheRenewedRetryOfAnEarlierDeletedBatchFromProduceVersion10(int version) {
+    first.produceVersion = version;
     first.mayClientReuseSequences = true;
     for (int sequence = 0; sequence < 3; sequence++) {
       cluster.writeAndCommit(Batches.createIdempotentBatch(0, sequence, "unanswered"));
@@ -194,9 +197,10 @@ class KnownCompatibilityBugsTest {
   }
 
   // journal/bug-T-57-librdkafka-sequence-gap.md
-  @Test
-  void defersABatchOfAnUnrecognizedLibrdkafkaAfterAGap() {
-    first.mayClientReuseSequences = true;
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void defersABatchOfLibrdkafkaAfterAGap(boolean isRecognized) {
+    first.mayClientReuseSequences = !isRecognized;
     cluster.writeAndCommit(Batches.createIdempotentBatch(0, 0, "first"));
     assertThat(cluster.awaitError(cluster.getBroker(2).produce(-1, createSecondBatch(0, "second"))))
         .isEqualTo(ErrorCode.NOT_LEADER_OR_FOLLOWER);

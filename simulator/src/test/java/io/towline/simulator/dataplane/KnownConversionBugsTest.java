@@ -53,8 +53,25 @@ class KnownConversionBugsTest {
 
   // journal/bug-T-56-first-batch-without-fingerprint.md
   @Test
-  void confirmsTheRetryOfADeletedFirstBatchThatStockHasStored() throws IOException {
+  void refusesAnotherFirstBatchOfAnUnrecognizedProducerThatStockHasServed() throws IOException {
     first.mayClientReuseSequences = true;
+    cluster.writeAndCommit(Batches.createIdempotentBatch(0, 0, "old"));
+    StockFiles.stopAsStock(first);
+    convertAndElect();
+    first.getReplica(0).deleteRecords(1);
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+    ErrorCode error =
+        cluster.awaitError(first.produce(-1, Batches.createIdempotentBatch(0, 0, "new")));
+    assertThat(first.getReplica(0).getLog().getEndOffset()).isOne();
+
+    assertThatThrownBy(() -> assertThat(error).isNotEqualTo(ErrorCode.NONE))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  // journal/bug-T-56-first-batch-without-fingerprint.md
+  @Test
+  void confirmsTheRetryOfADeletedFirstBatchThatStockHasStored() throws IOException {
+    first.isClientFranzGo = true;
     cluster.writeAndCommit(Batches.createIdempotentBatch(0, 0, "unanswered"));
     StockFiles.stopAsStock(first);
     convertAndElect();

@@ -74,26 +74,6 @@ class ProduceTest {
     assertThat(first.readLog()).containsExactly("a", "other", "b");
   }
 
-  /** After OUT_OF_ORDER_SEQUENCE_NUMBER, librdkafka resends other partitions' stored batches. */
-  @Test
-  void defersABatchOfLibrdkafkaAfterAGap() throws IOException {
-    first.isClientLibrdkafka = true;
-    cluster.writeAndCommit(createIdempotentBatch(0, 0, "v0"));
-    assertThat(produce(createIdempotentBatch(0, 2, "v2"))).isEqualTo(ErrorCode.NOT_ENOUGH_REPLICAS);
-    cluster.writeAndCommit(createIdempotentBatch(0, 1, "v1"));
-    cluster.writeAndCommit(createIdempotentBatch(0, 2, "v2"));
-    assertThat(produce(createIdempotentBatch(0, 0, "reused")))
-        .isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
-
-    for (int attempt = 0; attempt < 3; attempt++) {
-      assertThat(produce(createIdempotentBatch(1, 1, "gap")))
-          .isEqualTo(ErrorCode.NOT_ENOUGH_REPLICAS);
-    }
-    assertThat(produce(createIdempotentBatch(1, 1, "gap")))
-        .isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
-    assertThat(first.readLog()).containsExactly("v0", "v1", "v2");
-  }
-
   @Test
   void recognizesARetryThatFiveLaterBatchesHaveOvertaken() throws IOException {
     cluster.electLeader(1, 1, 2, 3);

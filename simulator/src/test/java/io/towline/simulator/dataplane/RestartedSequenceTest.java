@@ -100,6 +100,9 @@ class RestartedSequenceTest {
     assertThat(produce(createKeyedBatch(0, "old"))).isEqualTo(ErrorCode.DUPLICATE_SEQUENCE_NUMBER);
 
     third.mayClientReuseSequences = true;
+    assertThat(produce(createKeyedBatch(0, "old"))).isEqualTo(ErrorCode.DUPLICATE_SEQUENCE_NUMBER);
+
+    third.isClientFranzGo = true;
     assertThat(produce(createKeyedBatch(0, "new")))
         .isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
     assertThat(produce(createBatch(0, 0, "no key"))).isEqualTo(ErrorCode.INVALID_RECORD);
@@ -112,21 +115,33 @@ class RestartedSequenceTest {
     first.mayClientReuseSequences = true;
     cluster.writeAndCommit(createBatch(0, 0, "old"));
     assertThat(produce(createBatch(0, 0, "new"))).isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
-    StockFiles.stopAsStock(first);
-    StockFiles.convertDirectory(first);
-    cluster.start(1);
-    cluster.electLeader(1, 1);
-    cluster.electLeaderOnceInSync(1);
+    convertLeaderFromStock();
     assertThat(produce(createBatch(0, 0, "new"))).isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
     assertThat(cluster.writeAndCommit(createBatch(0, 0, "old"))).isZero();
 
     deleteRecords(1);
+    first.isClientFranzGo = true;
     assertThat(produce(createBatch(0, 0, "new"))).isEqualTo(ErrorCode.UNKNOWN_SERVER_ERROR);
     assertThat(produce(createBatch(0, 0, "next")))
         .isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
     cluster.setTopicConfig("max.message.bytes", "1");
     assertThat(produce(createBatch(0, 0, "new"))).isEqualTo(ErrorCode.MESSAGE_TOO_LARGE);
     assertThat(first.getReplica(0).getLog().getEndOffset()).isOne();
+  }
+
+  /** After a refusal, Java before 2.4 gives its later batches the sequences of stored ones. */
+  @ParameterizedTest
+  @ValueSource(strings = {"1000", "1"})
+  void confirmsTheRetryOfADeletedFirstBatchWithoutAFingerprint(String maxMessageBytes)
+      throws IOException {
+    ScriptedBroker first = cluster.getBroker(1);
+    first.mayClientReuseSequences = true;
+    cluster.writeAndCommit(createBatch(0, 0, "unanswered"));
+    convertLeaderFromStock();
+    deleteRecords(1);
+    cluster.setTopicConfig("max.message.bytes", maxMessageBytes);
+
+    assertThat(cluster.writeAndCommit(createBatch(0, 0, "unanswered"))).isZero();
   }
 
   /** After a confirmation, other records at the following sequences would be confirmed too. */
@@ -140,11 +155,10 @@ class RestartedSequenceTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"true, 9", "false, 10"})
+  @CsvSource({"true, 9", "false, 10", "false, 12"})
   void refusesResentRecordsWithTheSequenceOfAnEarlierDeletedBatch(boolean isFranzGo, int version) {
-    writeAndDeleteThreeBatches();
+    writeAndDeleteThreeBatches(version);
     cluster.getBroker(1).isClientFranzGo = isFranzGo;
-    cluster.getBroker(1).produceVersion = version;
     for (int timestampOffsetMs = 1; timestampOffsetMs <= 2; timestampOffsetMs++) {
       assertThat(produce(createBatch(1, timestampOffsetMs, "new")))
           .isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
@@ -304,7 +318,7 @@ class RestartedSequenceTest {
 
   @Test
   void confirmsTheRetryOfADeletedBatchOnceItsClientHasRenewedTheTimestamp() {
-    writeAndDeleteThreeBatches();
+    writeAndDeleteThreeBatches(/* produceVersion= */ 9);
     assertThat(produce(createBatch(1, 1, "old"))).isEqualTo(ErrorCode.NOT_ENOUGH_REPLICAS);
     assertThat(cluster.writeAndCommit(createBatch(1, 2, "old"))).isOne();
     assertThat(cluster.writeAndCommit(createBatch(3, 3, "next"))).isEqualTo(3);
@@ -312,19 +326,24 @@ class RestartedSequenceTest {
 
   /** franz-go fails all of its batches in flight, and reuses the sequence of the first. */
   @ParameterizedTest
-  @CsvSource({"1, new", "2, next"})
+  @CsvSource({
+    "9, NOT_ENOUGH_REPLICAS, 1, new",
+    "9, NOT_ENOUGH_REPLICAS, 2, next",
+    "12, OUT_OF_ORDER_SEQUENCE_NUMBER, 1, new",
+    "12, OUT_OF_ORDER_SEQUENCE_NUMBER, 2, next"
+  })
   void refusesOtherRecordsWithTheSequenceOfAnEarlierDeletedBatch(
-      long secondTimestampOffsetMs, String secondValue) {
-    writeAndDeleteThreeBatches();
-    assertThat(produce(createBatch(1, 1, "new"))).isEqualTo(ErrorCode.NOT_ENOUGH_REPLICAS);
+      int version, ErrorCode expectedFirstError, long secondTimestampOffsetMs, String secondValue) {
+    writeAndDeleteThreeBatches(version);
+    assertThat(produce(createBatch(1, 1, "new"))).isEqualTo(expectedFirstError);
     assertThat(produce(createBatch(1, secondTimestampOffsetMs, secondValue)))
         .isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 2})
-  void refusesRecordsThatAnApplicationResendsWithTheFirstOrLastSequence(int sequence) {
-    writeAndDeleteThreeBatches();
+  @CsvSource({"9, 0", "9, 2", "12, 0", "12, 2"})
+  void refusesRecordsThatAnApplicationResendsWithTheFirstOrLastSequence(int version, int sequence) {
+    writeAndDeleteThreeBatches(version);
     for (int timestampOffsetMs = 1; timestampOffsetMs <= 2; timestampOffsetMs++) {
       assertThat(produce(createBatch(sequence, timestampOffsetMs, "new")))
           .isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
@@ -439,14 +458,23 @@ class RestartedSequenceTest {
     assertThat(produce(retry)).isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
   }
 
+  private void convertLeaderFromStock() throws IOException {
+    ScriptedBroker first = cluster.getBroker(1);
+    StockFiles.stopAsStock(first);
+    StockFiles.convertDirectory(first);
+    cluster.start(1);
+    cluster.electLeader(1, 1);
+    cluster.electLeaderOnceInSync(1);
+  }
+
   private void writeBatches() {
     for (int sequence = 0; sequence < BATCH_COUNT; sequence++) {
       cluster.writeAndCommit(createBatch(sequence, 0, "old"));
     }
   }
 
-  private void writeAndDeleteThreeBatches() {
-    cluster.getBroker(1).produceVersion = 9;
+  private void writeAndDeleteThreeBatches(int produceVersion) {
+    cluster.getBroker(1).produceVersion = produceVersion;
     cluster.getBroker(1).mayClientReuseSequences = true;
     for (int sequence = 0; sequence < 3; sequence++) {
       cluster.writeAndCommit(createBatch(sequence, 0, "old"));

@@ -79,7 +79,6 @@ final class ScriptedBroker {
   boolean isClientKafkajs;
   boolean isClientSarama;
   boolean isClientFranzGo;
-  boolean isClientLibrdkafka;
   boolean mayClientReuseSequences;
   int produceVersion = 12;
   int followerFetchCount;
@@ -255,7 +254,6 @@ final class ScriptedBroker {
                 isClientKafkajs,
                 isClientSarama,
                 isClientFranzGo,
-                isClientLibrdkafka,
                 isClientKafkajs || isClientSarama || isClientFranzGo || mayClientReuseSequences));
     return result;
   }
