@@ -17,7 +17,8 @@
 - **Regression, narrowed:** the first and third rules first applied to every client that may reuse sequences, which includes Java before 2.4. An independent check of producers showed that Java 1.1.1 and 2.3.1
   lower the sequences of their other batches after a refused retry. Those were confirmed at wrong offsets, and one was never stored. kafka-python's resend failed too.
   Both rules, and the same refusal of an invalid batch, now apply only to franz-go (`RestartedSequenceTest.confirmsTheRetryOfADeletedFirstBatchWithoutAFingerprint`).
-- **Cost:** a true retry of franz-go gets those errors too.
+  On real processes, Java 0.11 to 4.4 and kafka-python then saw no error, loss or wrong offset, after a reassignment or an upgrade from 0.2.0.
+- **Cost:** a true retry of franz-go gets those errors too, and an application that then resends the record stores it twice.
   Expected to fail: `KnownConversionBugsTest.confirmsTheRetryOfADeletedFirstBatchThatStockHasStored`.
 - **Open:** before 1.21, franz-go sends no ApiVersions on its produce connection, so a custom client id hides it. So does a custom client id with a custom software name.
   Its restart with an equal first batch then equals another client's late retry. A comparison of the later batches needs their offsets, which are forgotten; that was not built.
