@@ -265,14 +265,11 @@ final class DirectoryLoader {
    */
   private void checkSoleVoterCommit(LogPosition logEnd, boolean isSoleVoterInLog)
       throws IOException {
-    LogPosition committed =
-        readMark(
-            isSoleVoterInLog && !isSoleVoterCommitLatest()
-                ? LogMark.COMMIT_POINT
-                : LogMark.SOLE_VOTER_COMMIT);
-    if (logEnd.compareTo(committed) < 0) {
-      damage.add("the log ends at %s, but had committed up to %s".formatted(logEnd, committed));
-    }
+    LogMark mark =
+        (isSoleVoterInLog && !isSoleVoterCommitLatest())
+            ? LogMark.COMMIT_POINT
+            : LogMark.SOLE_VOTER_COMMIT;
+    LogMarkFiles.findLoss(disk, partitionDirectory, mark, logEnd).ifPresent(damage::add);
   }
 
   /** A later COMMIT_POINT shows a later voter set, in which this node is not the only voter. */

@@ -5,6 +5,7 @@ import io.towline.protocol.Uuid;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.raft.LogPosition;
 import io.towline.raft.core.log.VoterRecords;
+import io.towline.raft.core.model.LogMark;
 import io.towline.raft.core.model.LogTail;
 import io.towline.raft.core.model.LogView;
 import io.towline.raft.core.model.SnapshotFile;
@@ -54,6 +55,11 @@ public record DirectorySummary(
       view =
           DirectoryLoader.describeLog(
               log, snapshot == null ? List.of() : List.of(snapshot), snapshotId);
+      for (LogMark mark : List.of(LogMark.SOLE_VOTER_COMMIT, LogMark.COMMIT_POINT)) {
+        if (damage == null) {
+          damage = LogMarkFiles.findLoss(disk, directory, mark, view.end()).orElse(null);
+        }
+      }
     }
     VoterHistory history = VoterHistory.createStatic(staticVoters);
     for (ByteBuffer batch : controlBatches) {

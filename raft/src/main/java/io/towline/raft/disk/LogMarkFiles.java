@@ -7,6 +7,7 @@ import io.towline.storage.log.Log;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,15 @@ final class LogMarkFiles {
       return null;
     }
     return new LogPosition(Long.parseLong(matcher.group(1)), Integer.parseInt(matcher.group(2)));
+  }
+
+  /** Returns a description of the loss if the commit in {@code mark} is beyond {@code logEnd}. */
+  static Optional<String> findLoss(
+      Disk disk, Path partitionDirectory, LogMark mark, LogPosition logEnd) throws IOException {
+    return Optional.ofNullable(readPosition(disk, partitionDirectory, mark))
+        .filter(committed -> logEnd.compareTo(committed) < 0)
+        .map(committed ->
+            "the log ends at %s, but had committed up to %s".formatted(logEnd, committed));
   }
 
   /** Returns whether {@code log} has or had {@code position}. */

@@ -8,6 +8,8 @@ import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.raft.LogPosition;
 import io.towline.raft.core.model.RecoveryPhase;
+import io.towline.raft.core.model.VoterSet;
+import io.towline.raft.disk.DirectorySummary;
 import io.towline.raft.disk.MetadataPaths;
 import io.towline.simulator.disk.MemoryDisk;
 import io.towline.storage.disk.DiskFile;
@@ -17,6 +19,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -141,6 +144,33 @@ class DamagedDiskTest {
 
     assertThatThrownBy(voter::start)
         .hasMessageContainingAll("is damaged and was left unchanged", "had committed up to");
+  }
+
+  @Test
+  void summaryReportsAZeroedSectorBelowACommit() {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(1), 0, true);
+    QuorumNode voter = quorum.getLeader();
+    IntStream.range(0, 30).forEach(_ -> quorum.commitRecord());
+    quorum.runFor(61_000);
+    assertThat(readSummary(quorum, voter).damage()).isNull();
+
+    zeroSector(voter);
+
+    assertThat(readSummary(quorum, voter).damage()).contains("had committed up to");
+  }
+
+  private static DirectorySummary readSummary(ScriptedQuorum quorum, QuorumNode node) {
+    var summary = new AtomicReference<DirectorySummary>();
+    node.changeDisk(
+        "read the summary",
+        disk ->
+            summary.set(
+                DirectorySummary.read(
+                    disk,
+                    QuorumNode.METADATA_DIRECTORY,
+                    quorum.cluster.createDirectoryConfig().logConfig(),
+                    VoterSet.EMPTY)));
+    return summary.get();
   }
 
   @Test
