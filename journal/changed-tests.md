@@ -75,6 +75,9 @@ An independent review compared these tests and checkers with release 0.2.0, or w
 | `RestartedSequenceTest`, three tests of a deleted batch; `KnownCompatibilityBugsTest`, the resend of T-48 | Sent Produce version 9 instead of 12 (T-48) | Was weaker. **Restored:** each history runs with both. With version 12, the renewed retry is expected to fail, and other records are refused at their first attempt |
 | `RestartedSequenceTest` and `KnownConversionBugsTest`, the first batch without a fingerprint | The refused client is franz-go (T-56) | **Weaker** for an unrecognized client, whose case is expected to fail again. Its true retry must now be confirmed |
 | `ProduceTest.defersABatchOfLibrdkafkaAfterAGap` | Replaced by a case of `KnownCompatibilityBugsTest` when its fix was undone (T-57) | **Weaker** than with the fix: the deferral is now expected to fail |
+| `CommitOrderTest.refusesALoweringCommitOnAnyConnectionOfAPool` | Its client counts as retrying (T-70) | **Weaker** for Sarama and clients without ApiVersions, whose commit is now held. kafka-go counts as retrying again |
+| `DelayedRequestTest.clientsThatCommitOnceRewindAfterAMoveAndAfterAnotherClientsCommit` | kafka-go and an unknown name moved to a test that expects both refusals | **Weaker** than with the first fix of T-70, which was narrowed |
+| `RecordCheck` | Counts a reordering that stock caused (C-12) | As strict for Towline, after two reviews each found an order that passed |
 
 ## Regression tests that were run without their fix
 

@@ -441,8 +441,15 @@ class DelayedRequestTest {
   @Test
   void refusesALoweringCommitOfAnUnknownClientOnAnOlderOpenConnection() throws Exception {
     for (Client client : List.of(new Client("", 0, 7), new Client("unknown", 3, 8))) {
-      try (var connection = connectBeforeMoves(client)) {
-        assertThatThrownBy(() -> connection.send(createPlainCommit(3), client.commitVersion))
+      try (var beforeMoves = connectBeforeMoves(client);
+          var beforeCommit = connectClient(client)) {
+        assertThatThrownBy(() -> beforeMoves.send(createPlainCommit(3), client.commitVersion))
+            .isInstanceOf(IOException.class);
+        assertThat(group.readCommittedOffsets()).as("%s", client).isEqualTo(Map.of(0, 10L));
+
+        openConnection();
+        commitOffset(10);
+        assertThatThrownBy(() -> beforeCommit.send(createPlainCommit(4), client.commitVersion))
             .isInstanceOf(IOException.class);
         assertThat(group.readCommittedOffsets()).as("%s", client).isEqualTo(Map.of(0, 10L));
       }

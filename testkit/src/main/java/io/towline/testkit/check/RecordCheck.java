@@ -186,13 +186,25 @@ final class RecordCheck {
         report.addWrongAnswer(
             !isCausedByStock(id, offset)
                 && findRecordReorderedByStock(id)
-                    .filter(first -> first.sequence() <= lastSequence)
+                    .filter(first -> !hasSequenceBetween(id, first.sequence(), offset))
                     .isEmpty(),
             "producer order",
             formatLocation(id, offset),
             "after " + lastSequence);
       }
     });
+  }
+
+  /**
+   * Returns whether a record before {@code endOffset} lies between {@code id} and {@code
+   * endSequence}.
+   */
+  private boolean hasSequenceBetween(RecordId id, long endSequence, long endOffset) {
+    return recordsByOffset.headMap(endOffset).values().stream()
+        .anyMatch(other ->
+            other.producerId() == id.producerId()
+                && other.sequence() > id.sequence()
+                && other.sequence() < endSequence);
   }
 
   private void checkReader(String reader, List<Consumed> records, CleanupCheck cleanup) {

@@ -280,6 +280,18 @@ class ReportTest {
   void rejectsReorderingAmongTheRecordsThatStockSkipped() {
     assertThat(
             findViolationsWithStockBroker(
+                new Produced(PLAIN, 0, 1, "key", false, true, 4, 10, 40),
+                new Produced(PLAIN, 0, 2, "key", false, true, 2, 11, 40),
+                new Produced(PLAIN, 0, 3, "key", false, true, 1, 12, 20),
+                new Produced(PLAIN, 0, 4, "key", false, true, 3, 13, 40),
+                createFinalRecord(3, 1, 3),
+                createFinalRecord(2, 2, 4),
+                createFinalRecord(4, 3, 4),
+                createFinalRecord(1, 4, 4),
+                createLeaderReply(105, 3)))
+        .containsExactly("producer order");
+    assertThat(
+            findViolationsWithStockBroker(
                 new Produced(PLAIN, 0, 1, "key", false, true, 3, 10, 40),
                 new Produced(PLAIN, 0, 2, "key", false, true, 2, 11, 40),
                 new Produced(PLAIN, 0, 3, "key", false, true, 1, 12, 20),
