@@ -8,5 +8,6 @@
 - **Test:** `ProducerStateTest.prefersADescribedPositionToAnEarlierEntry`. On real processes with stock 4.4.0, the retry is refused and the next batch is accepted.
 - **Cost:** the retry of a batch in the earlier entry also gets `UNKNOWN_SERVER_ERROR`. DescribeProducers still shows that entry's sequence.
 - **Of the same kind:** a copied marker removed the described position, and left an entry that expected sequence 0. It no longer does.
+- **A second independent test** stored a delayed batch of an earlier epoch, which erased the described position. That epoch now fences batches too (`.refusesAnEpochBelowADescribedOne`).
 - **Open:** without `Read` on the topic, the leader describes nothing, so both symptoms remain. No fix was attempted: the follower's own later batches may have diverged.
   Expected to fail: `KnownReplicationBugsTest.acceptsTheNextBatchAfterAnEarlierEntryWithoutADescription`.

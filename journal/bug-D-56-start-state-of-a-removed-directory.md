@@ -7,5 +7,7 @@
   The fetcher now also resends a position of which only the last epoch has changed. Without that, the fetch session repeated the request indefinitely.
 - **Test:** `ProducerStateTest.recognizesTheRetryOfADeletedBatchAfterTheRemovalOfItsDirectory`. On real processes, the retry is confirmed after a copy from this release, and refused after one from 0.2.0 or stock 4.4.0.
 - **Cost:** one more fetch for such a log.
+- **Regression:** an independent test found that an intact log without producers restarted too, and lost its last epoch, so a later log comparison elected no leader.
+  It now ignores an empty state (`.keepsTheLastEpochOfAnEmptiedLogWithoutProducerState`).
 - **Open:** after a crash, the write-ahead log can restore all records of a removed directory. That log is not empty, and requests nothing. Neither does one that has lost only its two state files.
   It would have to replay its records on the leader's state, which was not attempted for lack of time. Expected to fail: `KnownReplicationBugsTest.logThatTheWriteAheadLogRestoresKeepsItsDeletedProducers`.

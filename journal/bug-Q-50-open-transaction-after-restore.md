@@ -6,4 +6,5 @@
 - **Open; no fix was built.** An automatic abort would lose data: EndTxn is acknowledged before the markers are written, so an open transaction can be a committed one,
   and only the stray tells. Adopting the strays as the new topic's logs remains to be tried; it must find the latest copy among brokers that may be absent.
 - **Mitigation:** Step 8 of [Lost majority](../docs/recovery.md#lost-majority) finds the transaction, reads its state from the strays and aborts it.
+  An independent test that followed it lost a committed transaction's offsets. The step now restores them; that part was not run.
 - **Test:** `RestoredMetadataTest.toolAbortsATransactionWhoseCoordinatorStateIsLost`. Expected to fail: `KnownRestoreBugsTest.endsATransactionWhoseCoordinatorStateIsLost`.

@@ -8,4 +8,5 @@
 - **Test:** `DamagedDiskTest.isolatedFormerSoleVoterRejoinsAnUnchangedLeader`.
 - **Cost:** None.
 - **Same kind:** A majority of any larger set includes a peer that has reported that it has no leader.
-  A copy that a reboot makes look intact still raises its epoch by one at each start. Several such starts while it is cut off were not tested.
+- **Open:** A copy that a reboot makes look intact still raises its epoch by one at each start. In an independent test, three such starts while it was cut off kept it from rejoining
+  a stock leader. The attempt above is the only one. Expected to fail: `StockObserverRecoveryTest.restoredSoleVoterRejoinsAStockLeaderAfterRepeatedIsolatedStarts`.

@@ -16,4 +16,6 @@
   kafka-go keeps a cancelled request's connection open, and the pipelined commits of librdkafka with a custom name hid its FIN. Both are refused again.
 - **Open:** so their rewind on an older connection gets an EOF, which the application sees and can repeat. No fix is possible for kafka-go, whose rewind and cancelled commit are the
   same bytes on an open connection. `DelayedRequestTest.refusesALoweringCommitOfAnUnknownClientOnAnOlderOpenConnection` shows both.
+- **Also open:** Sarama's `Broker.CommitOffset` keeps its connection after a timeout too. In an independent test of 1.22, the hold admitted such a commit after the coordinator's return,
+  which lowered an offset from 2500 to 2000. 0.2.0 refuses it, and with it the equal rewind of `OffsetManager`. Expected to fail: `KnownCoordinatorBugsTest.discardsAHeldCommitWhoseFinIsLate`.
 - **Of the same kind:** [T-71](bug-T-71-sarama-init.md). A member that rewinds on an older connection of a pool is still refused.

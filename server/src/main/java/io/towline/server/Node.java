@@ -7,6 +7,7 @@ import io.towline.config.NodeSettings.Role;
 import io.towline.controller.BootstrapCleaner;
 import io.towline.controller.ControllerServer;
 import io.towline.metadata.Broker;
+import io.towline.network.Network;
 import io.towline.network.transport.NettyNetwork;
 import io.towline.node.BuildId;
 import io.towline.node.IgnoredDynamicKeys;
@@ -37,7 +38,7 @@ public final class Node implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
 
   private final NodeDirectories directories;
-  private final NettyNetwork network;
+  private final Network network;
   private final RaftNode raft;
   private final MetadataPublisher publisher;
   private final @Nullable ControllerServer controller;
@@ -65,7 +66,6 @@ public final class Node implements AutoCloseable {
     var security = new ClusterSecurity(config);
     network = new NettyNetwork(config, security);
     directories = new NodeDirectories(config);
-    StoredTlsSettings.applySettings(config, network);
     Broker predecessor = null;
     if (!NodeDirectories.listStockDirectories(config).isEmpty()) {
       // A conversion would discard what stock knows about the remote segments of a tiered topic.

@@ -64,10 +64,15 @@ final class ExpiredProducers {
     return positions.get(producerId) >= DESCRIBED_FLAG;
   }
 
+  /** Returns the epoch that a stock leader has described for the producer, or -1. */
+  short getDescribedEpoch(long producerId) {
+    return isDescribed(producerId) ? (short) (positions.get(producerId) >>> Integer.SIZE) : -1;
+  }
+
   /** Whether a stock leader has described later batches of the producer than {@code entry} has. */
   boolean supersedesEntry(long producerId, ProducerEntry entry) {
     return isDescribed(producerId)
-        && ((short) (positions.get(producerId) >>> Integer.SIZE) > entry.getEpoch()
+        && (getDescribedEpoch(producerId) > entry.getEpoch()
             || precedesDescribed(producerId, entry.getEpoch(), entry.getNextSequence()));
   }
 

@@ -227,6 +227,8 @@ final class ProducerStates {
     }
     ProducerEntry entry = entries.get(batch.producerId());
     requireCurrentEpoch(entry, batch.producerId(), batch.producerEpoch());
+    requireCurrentEpoch(
+        expired.getDescribedEpoch(batch.producerId()), batch.producerId(), batch.producerEpoch());
     if (batch.baseSequence() == RecordBatch.NO_SEQUENCE) {
       // A coordinator's batch, which is never resent.
       return null;
@@ -445,11 +447,17 @@ final class ProducerStates {
 
   private static void requireCurrentEpoch(
       @Nullable ProducerEntry entry, long producerId, short epoch) {
-    if (entry != null && epoch < entry.getEpoch()) {
+    if (entry != null) {
+      requireCurrentEpoch(entry.getEpoch(), producerId, epoch);
+    }
+  }
+
+  private static void requireCurrentEpoch(short latestEpoch, long producerId, short epoch) {
+    if (epoch < latestEpoch) {
       throw new ApiException(
           ErrorCode.INVALID_PRODUCER_EPOCH,
           "Producer %d has epoch %d, below its latest epoch %d"
-              .formatted(producerId, epoch, entry.getEpoch()));
+              .formatted(producerId, epoch, latestEpoch));
     }
   }
 

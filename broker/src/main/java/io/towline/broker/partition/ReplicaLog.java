@@ -541,8 +541,12 @@ public final class ReplicaLog {
     }
     startStateEpoch = EpochCache.NO_EPOCH;
     // The end offset of a log that has lost no record must not decrease for that state alone.
+    // A restart also drops the epoch of its last record, which an empty state does not justify.
     boolean keepsEndOffset =
-        lacksStartState && startOffset < log.getEndOffset() && !log.hasMissingRecords();
+        lacksStartState
+            && !log.hasMissingRecords()
+            && (startOffset < log.getEndOffset()
+                || (startOffset == log.getEndOffset() && batches.isEmpty()));
     lacksStartState = false;
     if (keepsEndOffset || (!isEmpty && !isRequested && startOffset <= log.getEndOffset())) {
       return false;

@@ -184,15 +184,6 @@ public final class NettyNetwork implements Network {
     return result;
   }
 
-  /**
-   * Blocks to load the controller listener's TLS stores from {@code stored}, the dynamic settings
-   * of this node's previous run. Either those or the properties file can be outdated, so the
-   * listener alternates between the two until the first call of {@link #reconfigure}.
-   */
-  public void setStoredConfig(Config stored) {
-    security.setStoredConfig(stored);
-  }
-
   @Override
   public void reconfigure(Config next) {
     latestConfig = next;

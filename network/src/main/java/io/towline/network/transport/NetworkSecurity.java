@@ -33,9 +33,6 @@ import org.slf4j.LoggerFactory;
 final class NetworkSecurity {
   private static final Logger LOG = LoggerFactory.getLogger(NetworkSecurity.class);
 
-  /** Above 2, so that any two starting nodes use their stored settings at the same time. */
-  private static final int RELOADS_PER_START_UP_CYCLE = 3;
-
   private final Listeners listeners;
   private final Map<String, TlsContext> tlsContexts = new HashMap<>();
   private final Map<String, ListenerSecurity> inbound = new HashMap<>();
@@ -46,12 +43,6 @@ final class NetworkSecurity {
 
   @GuardedBy("this")
   private boolean hasLoadedDynamicConfig;
-
-  @GuardedBy("this")
-  private @Nullable Config storedConfig;
-
-  @GuardedBy("this")
-  private long startUpReloadCount;
 
   NetworkSecurity(Config config, Listeners listeners, CredentialStore credentials) {
     this.config = config;
@@ -137,11 +128,6 @@ final class NetworkSecurity {
     dynamicConfig = next;
   }
 
-  synchronized void setStoredConfig(Config stored) {
-    storedConfig = stored;
-    reloadChangedStores();
-  }
-
   void validateStores(Config next) {
     tlsContexts.values().forEach(tls -> tls.validate(next));
   }
@@ -149,18 +135,11 @@ final class NetworkSecurity {
   /** Reloads each key store and trust store whose settings or file have changed. */
   synchronized void reloadChangedStores() {
     Config latest = dynamicConfig;
-    for (TlsContext tls : tlsContexts.values()) {
-      if (latest != null) {
-        tls.reloadIfChanged(latest, /* isStartUp= */ !hasLoadedDynamicConfig);
-      } else if (storedConfig != null && tls.equals(findOutboundTls(Role.CONTROLLER))) {
-        startUpReloadCount++;
-        boolean usesFile = startUpReloadCount % RELOADS_PER_START_UP_CYCLE == 0;
-        tls.reloadIfChanged(usesFile ? config : storedConfig, /* isStartUp= */ true);
-      } else {
-        tls.reloadIfChanged(config, /* isStartUp= */ false);
-      }
-    }
+    boolean isStartUp = latest != null && !hasLoadedDynamicConfig;
     hasLoadedDynamicConfig = latest != null;
+    tlsContexts
+        .values()
+        .forEach(tls -> tls.reloadIfChanged(latest == null ? config : latest, isStartUp));
   }
 
   private void loadOutbound(Role peerRole, Setting<SaslMechanism> mechanism) {

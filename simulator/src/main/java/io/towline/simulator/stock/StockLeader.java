@@ -1,7 +1,5 @@
 package io.towline.simulator.stock;
 
-import static java.util.Objects.requireNonNull;
-
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Records;
 import io.towline.protocol.Uuid;
@@ -212,9 +210,12 @@ final class StockLeader {
           BeginQuorumEpochResponse.class,
           response -> {
             state.requests.delayNextRequest(voter.nodeId(), state.config.timeouts().fetchMs() / 2);
-            state.acceptResponse(
-                requireNonNull(LeaderHint.read(response, state.config.listenerName())),
-                response.topics().getFirst().partitions().getFirst().errorCode());
+            // A response with a top-level error has no partition.
+            LeaderHint hint = LeaderHint.read(response, state.config.listenerName());
+            if (hint != null) {
+              state.acceptResponse(
+                  hint, response.topics().getFirst().partitions().getFirst().errorCode());
+            }
           },
           _ -> {});
     }

@@ -196,6 +196,21 @@ class KnownCompatibilityBugsTest {
         .isInstanceOf(AssertionError.class);
   }
 
+  // journal/bug-T-72-retry-of-deleted-batch.md
+  @Test
+  void confirmsTheRetryOfADeletedBatchOfAClientThatMayBeKafkajs() {
+    first.isClientKafkajs = true;
+    cluster.writeAndCommit(Batches.createIdempotentBatch(0, 0, "first"));
+    cluster.writeAndCommit(Batches.createIdempotentBatch(0, 1, "unanswered"));
+    first.getReplica(0).deleteRecords(2);
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+    ErrorCode error =
+        cluster.awaitError(first.produce(-1, Batches.createIdempotentBatch(0, 1, "unanswered")));
+
+    assertThatThrownBy(() -> assertThat(error).isEqualTo(ErrorCode.NONE))
+        .isInstanceOf(AssertionError.class);
+  }
+
   // journal/bug-T-57-librdkafka-sequence-gap.md
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

@@ -85,6 +85,26 @@ class KnownConversionBugsTest {
         .isInstanceOf(AssertionError.class);
   }
 
+  // journal/bug-T-72-retry-of-deleted-batch.md
+  @Test
+  void storesARetryOnceAfterASwapOfAnEmptiedLog() throws IOException {
+    cluster.writeAndCommit(Batches.createIdempotentBatch(0, 0, "unanswered"));
+    first.getReplica(0).deleteRecords(1);
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+    StockFiles.stopAsStock(first);
+    // Stock keeps no producer of an emptied log.
+    for (var path : first.disk.list(log.getDirectory())) {
+      if (path.toString().endsWith(".snapshot")) {
+        first.disk.delete(path);
+      }
+    }
+    convertAndElect();
+
+    long offset = cluster.writeAndCommit(Batches.createIdempotentBatch(0, 0, "unanswered"));
+
+    assertThatThrownBy(() -> assertThat(offset).isZero()).isInstanceOf(AssertionError.class);
+  }
+
   private void deleteSegmentFiles(long baseOffset, String... suffixes) throws IOException {
     for (String suffix : suffixes) {
       first.disk.delete(StockFiles.getPath(log.getDirectory(), baseOffset, suffix));

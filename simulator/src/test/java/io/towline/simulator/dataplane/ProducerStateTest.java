@@ -240,6 +240,32 @@ class ProducerStateTest {
   }
 
   @Test
+  void refusesAnEpochBelowADescribedOne() throws IOException {
+    cluster.writeAndCommit(createBatch(1, 0, 0));
+    deleteRecords(1);
+    var producer = new DescribeProducersResponse.Producer(1, 1, 0, Batches.TIMESTAMP, -1, -1);
+    cluster.getBroker(2).responseEditor =
+        response ->
+            response.errorCode() == ErrorCode.OFFSET_OUT_OF_RANGE.code()
+                ? new FetchResponseBuilder.Partition(response)
+                    .setRecords(ReplicaLog.encodeDescribedProducers(List.of(producer)))
+                    .build()
+                : response;
+
+    ScriptedBroker leader = electFrom("new replica");
+
+    assertThat(cluster.awaitError(leader.produce(-1, createBatch(1, 0, 0))))
+        .isEqualTo(ErrorCode.INVALID_PRODUCER_EPOCH);
+  }
+
+  @Test
+  void keepsTheLastEpochOfAnEmptiedLogWithoutProducerState() throws IOException {
+    cluster.writeAndCommit("deleted");
+    deleteRecords(1);
+    assertThat(electFrom("replay").getReplica(0).getLog().getRevision().lastEpoch()).isZero();
+  }
+
+  @Test
   void keepsTheOffsetsOfAnIntactEmptyLogWithoutProducerState() throws IOException {
     cluster.writeAndCommit("expired");
     ScriptedBroker second = cluster.getBroker(2);

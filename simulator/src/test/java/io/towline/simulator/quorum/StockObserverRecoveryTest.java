@@ -1,6 +1,7 @@
 package io.towline.simulator.quorum;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.quorum.VoteRequest;
@@ -38,6 +39,28 @@ class StockObserverRecoveryTest {
     voter.start();
 
     quorum.waitForConvergence();
+  }
+
+  /** Expected to fail: journal/bug-Q-52-former-sole-voter-raises-epoch.md. */
+  @Test
+  void restoredSoleVoterRejoinsAStockLeaderAfterRepeatedIsolatedStarts() {
+    MemoryDisk.Backup backup = voter.createBackup(QuorumNode.METADATA_DIRECTORY);
+    assertThat(VoterChangeTest.addVoter(quorum, 2)).isEqualTo(ErrorCode.NONE);
+    assertThat(VoterChangeTest.addVoter(quorum, 3)).isEqualTo(ErrorCode.NONE);
+    quorum.waitForConvergence();
+    voter.losePower();
+    voter.restore(backup);
+    quorum.commitRecord();
+    quorum.isolate(voter);
+    for (int startCount = 0; startCount < 5; startCount++) {
+      voter.start();
+      quorum.runFor(8_000);
+      voter.losePower();
+    }
+    quorum.network.heal();
+    voter.start();
+
+    assertThatThrownBy(quorum::waitForConvergence).isInstanceOf(AssertionError.class);
   }
 
   @Test

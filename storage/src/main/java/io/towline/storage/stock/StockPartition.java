@@ -276,10 +276,7 @@ record StockPartition(Disk disk, Path directory) {
         return FillerSegments.writeCompactedFiller(disk, previous, endOffset, gapEpochs);
       }
       // Above the recovery point, a power loss may have removed the unsynced end of a segment.
-      // A matching time index does not exclude that, so such a log still counts as incomplete.
-      if (endOffset > recoveryPoint
-          && previous.getBaseOffset() >= compactedOffset
-          && !StockIndexes.matchesTimeIndex(disk, previous)) {
+      if (endOffset > recoveryPoint && previous.getBaseOffset() >= compactedOffset) {
         return null;
       }
       List<RecordBatch> markers =

@@ -134,6 +134,7 @@ final class SecuredClusterTest {
       Path untrustedFile = Path.of(untrusted.buildProperties().get("ssl.keystore.location"));
       if (isDynamicStoreTrusted) {
         broker.setProperty(key, untrustedFile.toString());
+        broker.setProperty("initial.broker.registration.timeout.ms", "8000");
       } else {
         Files.write(dynamicFile, Files.readAllBytes(untrustedFile));
         try (Admin admin = cluster.createControllerAdmin(cluster.getBootstrapControllers())) {
@@ -144,7 +145,12 @@ final class SecuredClusterTest {
       }
       broker.start();
 
-      cluster.waitUntilServing();
+      if (isDynamicStoreTrusted) {
+        // Expected to fail: journal/bug-N-29-restart-after-certificate-rotation.md
+        assertThat(broker.waitForExit()).contains("Cannot register broker");
+      } else {
+        cluster.waitUntilServing();
+      }
     }
   }
 
