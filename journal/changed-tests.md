@@ -78,7 +78,8 @@ An independent review compared these tests and checkers with release 0.2.0, or w
 | `CommitOrderTest.refusesALoweringCommitOnAnyConnectionOfAPool` | Its client counts as retrying (T-70) | **Weaker** for Sarama and clients without ApiVersions, whose commit is now held. kafka-go counts as retrying again |
 | `DelayedRequestTest.clientsThatCommitOnceRewindAfterAMoveAndAfterAnotherClientsCommit` | kafka-go and an unknown name moved to a test that expects both refusals | **Weaker** than with the first fix of T-70, which was narrowed |
 | `RecordCheck` | Counts a reordering that stock caused (C-12) | As strict for Towline, after two reviews each found an order that passed |
-| `StockConversionTest` and `SecuredClusterTest`, the cases of D-49 and N-29 | Expected to fail since their fixes were undone | **Weaker** than with those fixes. Not reviewed |
+| `StockConversionTest` and `SecuredClusterTest`, the cases of D-49 and N-29 | Expected to fail since their fixes were undone | **Weaker** than with those fixes |
+| `StockLeader`, the simulator's model | Ignores a BeginQuorumEpoch response without a partition, as a real stock leader survives it (Q-52) | **Weaker:** such a response used to end the simulation |
 
 ## Regression tests that were run without their fix
 
