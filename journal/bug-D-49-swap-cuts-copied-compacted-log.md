@@ -1,9 +1,17 @@
-# D-49: a swap after a crash cut a compacted log that stock had just copied (open)
+# D-49: a swap after a crash cut a compacted log that stock had just copied
 
 - **Found by:** an independent test of operations.
 - **Symptom:** a stock broker copied a compacted partition, was killed before its next checkpoint, and started as Towline. 10 of 11 records became a stray, and their offsets were reused.
 - **Cause:** the copy had gaps between its segments, but no recovery point or cleaner offset. The conversion took the first gap for a tail that a power loss had removed.
 - **What failed:** 6c1d5966 kept the later segments if the `.timeindex` ended with the segment's greatest timestamp, and counted the gap as a missing segment. A lost tail with equal
   timestamps passes that check. In an independent test, such a log outranked its shorter, intact followers, and led without `acks=all` records that they had. It was undone.
-- **Left to try:** keep the segments, and rank the log by the start of its first gap.
-- **Expected to fail:** the first case of `StockConversionTest.keepsTheSegmentsAfterAnUnsyncedGapUnlessTheTimeIndexShowsALoss`.
+- **Fix:** the conversion fills the gap if the time index matches, and stock's snapshot after the gap shows neither a producer's batch nor a marker in it. `towline-unsynced-gap` records
+  the first such gap. If this replica leads next, it keeps the whole log. If another does, it truncates at the gap, with a stray, before its first fetch.
+- **Why no `acks=all` record is lost:** until then the replica answers a log comparison with the end, epochs, start offset and high watermark of the log that is cut at the gap.
+  So it wins exactly when it won before, and then has more records. As a follower it has the same records as before. A follower that fetched the whole partition again, as after a missing
+  segment, would not: the controller can still count it as complete if the new leader fails.
+- **Test:** `StockConversionTest.keepsTheSegmentsAfterAnUnsyncedGapUnlessTheTimeIndexShowsALoss`, `.remembersTheFirstUnsyncedGapAtAnyInterruption` and `UnsyncedGapTest`.
+  The original case and the one that broke 6c1d5966 were rebuilt on real processes, and pass.
+- **Cost:** a new file, and a second read of the segments before such a gap. If a power loss did cause the gap and no replica has its records, the leader serves the later ones
+  without them, as stock does. A rollback waits until the partition has had a leader.
+- **Of the same kind:** a power loss that also removes the unsynced snapshot or time index still cuts the log, since nothing then shows that the segment is complete.

@@ -172,8 +172,10 @@ public final class LogDirectories {
               topic,
               producerPool);
     }
-    // Only a conversion from stock gives an adopted log a high watermark.
+    // Only a conversion from stock gives an adopted log a high watermark. The truncation at an
+    // unsynced gap must keep a stray of all later records.
     if (log.get().getOrigin() == LogOrigin.ADOPTED
+        && !log.get().hasUnsyncedGap()
         && (log.get().getHighWatermark() > log.get().getStartOffset()
             || log.get().getSizeBytes() == 0)) {
       log.get().setOrigin(LogOrigin.OWN);

@@ -4,8 +4,11 @@ import io.towline.metadata.Partition;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchResponse;
+import io.towline.protocol.message.fetch.FetchResponseBuilder;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.log.PartitionLog;
+import io.towline.storage.store.LogStore;
+import io.towline.storage.wal.Revision;
 import java.util.List;
 
 /**
@@ -60,6 +63,28 @@ final class FollowerRole {
       replica.notifyWatchers(ReplicaWatcher.Change.COMMITTED);
     }
     return isUsable;
+  }
+
+  /**
+   * Takes the next step to remove the records after an unsynced gap, whose offsets the leader may
+   * have records for. The log has no such gap once that truncation is durable.
+   */
+  void truncateAtUnsyncedGap() {
+    PartitionLog log = replica.getLog();
+    Revision kept = log.getComparedExtent();
+    if (kept.endOffset() < log.getEndOffset()) {
+      applyFetch(
+          new FetchResponseBuilder.Partition()
+              .setHighWatermark(-1)
+              .setDivergingEpoch(
+                  new FetchResponse.DivergingEpoch(kept.lastEpoch(), kept.endOffset()))
+              .build(),
+          List.of());
+    }
+    if (kept.endOffset() >= log.getEndOffset()) {
+      LogStore store = replica.getStore();
+      broker.getDiskExecutor().execute(() -> store.forgetUnsyncedGap(log));
+    }
   }
 
   /**

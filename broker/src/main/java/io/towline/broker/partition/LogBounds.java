@@ -93,16 +93,27 @@ final class LogBounds {
   static ReadBounds computeWholeLogBounds(ReplicaLog replicaLog, FetchRequest.Partition position) {
     PartitionLog log = replicaLog.get();
     if (position.lastFetchedEpoch() >= 0) {
-      Revision extent = log.getRevision();
+      Revision extent = log.getComparedExtent();
       int epoch = position.lastFetchedEpoch();
       var atLogEnd =
           new EpochCache.EpochEnd(Math.min(epoch, extent.lastEpoch()), extent.endOffset());
       EpochCache.EpochEnd end =
           extent.startOffset() == extent.endOffset()
               ? atLogEnd
-              : log.getEpochs().findEnd(epoch, extent.endOffset()).orElse(atLogEnd);
+              : log.getEpochs()
+                  .truncateFromEnd(extent.endOffset())
+                  .findEnd(epoch, extent.endOffset())
+                  .orElse(atLogEnd);
       if (isDiverged(position, end)) {
-        ReadBounds bounds = createDivergence(replicaLog, PartitionReplica.ANY_EPOCH, end);
+        var bounds =
+            new ReadBounds(
+                ErrorCode.NONE,
+                extent.startOffset(),
+                Math.min(log.getHighWatermark(), extent.endOffset()),
+                Math.min(replicaLog.getLastStableOffset(), extent.endOffset()),
+                -1,
+                PartitionReplica.ANY_EPOCH,
+                new DivergingEpoch(end.epoch(), end.endOffset()));
         return log.getOrigin() == LogOrigin.MISSING_SEGMENTS
             ? bounds.withStartOffset(FetchResponse.MISSING_SEGMENTS_START_OFFSET)
             : bounds;

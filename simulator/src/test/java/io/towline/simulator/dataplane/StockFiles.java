@@ -75,6 +75,12 @@ final class StockFiles {
     broker.losePower();
   }
 
+  /** Like {@link #stopAsStock}, but for a crash before stock's first recovery point. */
+  static void crashAsStock(ScriptedBroker broker) throws IOException {
+    stopAsStock(broker);
+    broker.disk.delete(broker.paths.getFirst().resolve(".kafka_cleanshutdown"));
+  }
+
   static void convertDirectory(ScriptedBroker broker) throws IOException {
     var location = new WitnessLocation.OtherDevice(broker.paths.getFirst(), Path.of("/witness"));
     DirectoryHandover.acquireDirectory(broker.disk, location, broker.getDirectoryId(0), 1);

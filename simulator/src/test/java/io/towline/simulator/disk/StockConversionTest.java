@@ -11,6 +11,7 @@ import io.towline.protocol.record.RecordBatchBuilder;
 import io.towline.storage.disk.DiskFile;
 import io.towline.storage.log.LogOrigin;
 import io.towline.storage.log.PartitionLog;
+import io.towline.storage.segment.UnsyncedGap;
 import io.towline.storage.stock.DirectoryHandover;
 import io.towline.storage.store.LogStore;
 import io.towline.storage.store.StoreConfig;
@@ -117,27 +118,68 @@ class StockConversionTest {
 
   /** A time index with timestamp 1 describes a batch that the first segment has lost. */
   @ParameterizedTest
-  @CsvSource({"0, 0, true", "1, 1, false"})
+  @CsvSource({"0, true", "1, false"})
   void keepsTheSegmentsAfterAnUnsyncedGapUnlessTheTimeIndexShowsALoss(
-      long indexedTimestamp, int indexedOffset, boolean keepsSegments) throws IOException {
+      long indexedTimestamp, boolean keepsSegments) throws IOException {
     createDirectory(0);
-    writeSegment(0, ".log", 0);
+    writeRolledSegment(0, indexedTimestamp, 2);
     writeSegment(2, ".log", 2, 3);
-    disk.replace(
-        getPath(0, ".timeindex"),
-        ByteBuffer.allocate(12).putLong(indexedTimestamp).putInt(indexedOffset).array());
     try (LogStore store = openStore()) {
       PartitionLog log = store.getLogs().getFirst();
-      List<Long> offsets = readOffsets(log);
-      if (keepsSegments) {
-        // Expected to fail: journal/bug-D-49-swap-cuts-copied-compacted-log.md
-        assertThatThrownBy(() -> assertThat(offsets).containsExactly(0L, 2L, 3L))
-            .isInstanceOf(AssertionError.class);
-      } else {
-        assertThat(offsets).containsExactly(0L);
-        assertThat(log.getOrigin()).isEqualTo(LogOrigin.ADOPTED);
-      }
+      assertThat(readOffsets(log)).isEqualTo(keepsSegments ? List.of(0L, 2L, 3L) : List.of(0L));
+      assertThat(log.getComparedExtent().endOffset()).isOne();
+      assertThat(log.getOrigin()).isEqualTo(LogOrigin.ADOPTED);
       assertThat(store.getCleanShutdownEpoch()).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void remembersTheFirstUnsyncedGapAtAnyInterruption(boolean losesPower) throws IOException {
+    boolean isInterrupted = true;
+    for (int seed = 0; isInterrupted; seed++) {
+      createDirectory(0);
+      writeRolledSegment(0, 0, 2);
+      writeRolledSegment(2, 0, 5);
+      writeSegment(5, ".log", 5);
+      disk.failAfterOperations(seed / 5);
+      try {
+        acquireDirectory();
+        isInterrupted = false;
+      } catch (IOException e) {
+        assertThat(e).hasMessageContaining("Injected failure");
+      }
+      disk.killProcess();
+      if (losesPower) {
+        disk.losePower(new Random(seed));
+      }
+      try (LogStore store = openStore()) {
+        PartitionLog log = store.getLogs().getFirst();
+        assertThat(readOffsets(log)).as("seed %d", seed).containsExactly(0L, 2L, 5L);
+        assertThat(log.getComparedExtent().endOffset()).as("seed %d", seed).isOne();
+      }
+    }
+  }
+
+  @Test
+  void forgetsAnUnsyncedGapAfterACleanShutdownOfStock() throws IOException {
+    writeCleanLog();
+    new UnsyncedGap(2, 6).writeFile(disk, PARTITION);
+    try (LogStore store = openStore()) {
+      assertThat(store.getLogs().getFirst().hasUnsyncedGap()).isFalse();
+    }
+  }
+
+  @Test
+  void forgetsAnUnsyncedGapOnceTheLogHasGrown() throws IOException {
+    createDirectory(0);
+    writeRolledSegment(0, 0, 2);
+    writeSegment(2, ".log", 2);
+    LogStore first = openStore();
+    first.getLogs().getFirst().append(createBatch(3));
+    first.close(7);
+    try (LogStore store = openStore()) {
+      assertThat(store.getLogs().getFirst().getComparedExtent().endOffset()).isEqualTo(4);
     }
   }
 
@@ -459,6 +501,18 @@ class StockConversionTest {
     writeText(PARTITION.resolve("partition.metadata"), "version: 0\ntopic_id: " + new Uuid(7, 7));
     writeText(PARTITION.resolve("leader-epoch-checkpoint"), "0\n1\n3 0\n");
     writeText(RECOVERY_POINTS, "0\n1\nevents 0 " + recoveryPoint + "\n");
+  }
+
+  /** Writes one batch, and the files of stock's roll at {@code nextOffset}. */
+  private void writeRolledSegment(long offset, long indexedTimestamp, long nextOffset)
+      throws IOException {
+    writeSegment(offset, ".log", offset);
+    disk.replace(
+        getPath(offset, ".timeindex"), ByteBuffer.allocate(12).putLong(indexedTimestamp).array());
+    // Version 1, the CRC-32C of the producer count, and that count.
+    disk.replace(
+        getPath(nextOffset, ".snapshot"),
+        ByteBuffer.allocate(10).putShort((short) 1).putInt(0x48674bc7).putInt(0).array());
   }
 
   private void writeSegment(long baseOffset, String suffix, long... offsets) throws IOException {

@@ -38,6 +38,7 @@ public final class DirectoryNames {
               "\\d{20}\\.log(\\.cleaned|\\.deleted)?",
               "partition\\.metadata(\\.tmp)?",
               "towline-gap",
+              UnsyncedGap.FILE_NAME,
               StrayMarker.FILE_NAME,
               TOWLINE_FILE_NAME.pattern(),
               STOCK_FILE_NAME.pattern()));

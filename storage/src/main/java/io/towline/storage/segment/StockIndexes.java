@@ -52,6 +52,23 @@ public final class StockIndexes {
     }
   }
 
+  /**
+   * Returns whether the {@code .timeindex} of a loaded {@code segment} ends with its greatest
+   * timestamp, as it does once stock has rolled it. A segment without timestamps has no entry.
+   */
+  public static boolean matchesTimeIndex(Disk disk, Segment segment) throws IOException {
+    Path path = segment.getSibling(".timeindex");
+    if (!disk.exists(path)) {
+      return false;
+    }
+    try (DiskFile file = disk.openForRead(path)) {
+      long position = file.getSize() - TIME_ENTRY_BYTES;
+      return position < 0
+          ? segment.maxTimestamp < 0
+          : file.read(position, Long.BYTES).getLong(0) == segment.maxTimestamp;
+    }
+  }
+
   /** Leaves the last entry in the segment's {@code endOffset} and {@code sizeBytes}. */
   private static boolean readEntries(Segment segment, byte[] offsetIndex, byte[] timeIndex) {
     if (offsetIndex.length == 0

@@ -4,12 +4,8 @@ import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.TransactionMarker;
 import io.towline.storage.batch.AbortedTransactions;
 import io.towline.storage.batch.Batches;
-import io.towline.storage.batch.Boundary;
 import io.towline.storage.batch.OpenTransactions;
-import io.towline.storage.disk.DiskFile;
-import io.towline.storage.log.Log;
 import io.towline.storage.segment.Segment;
-import io.towline.storage.segment.SegmentScanner;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -88,11 +84,7 @@ record GapMarkers(StockPartition partition, long baseOffset, long endOffset) {
   private OpenTransactions readTransactions(List<Segment> segments) throws IOException {
     var open = new OpenTransactions();
     for (Segment segment : segments) {
-      try (DiskFile file = partition.disk().openForRead(segment.getPath())) {
-        var start = new Boundary(segment.getBaseOffset(), 0);
-        new SegmentScanner(file, segment.getPath(), start, file.getSize(), Log.SCAN_BYTES)
-            .forEachValidBatch(open::addBatch);
-      }
+      partition.forEachValidBatch(segment, open::addBatch);
     }
     return open;
   }

@@ -14,6 +14,7 @@ import io.towline.storage.recovery.Parallel;
 import io.towline.storage.recovery.StoreRecovery;
 import io.towline.storage.segment.DirectoryNames;
 import io.towline.storage.segment.PartitionMetadataFile;
+import io.towline.storage.segment.UnsyncedGap;
 import io.towline.storage.wal.LogIdentity;
 import io.towline.storage.wal.Revision;
 import io.towline.storage.wal.WalPosition;
@@ -148,6 +149,10 @@ public final class StockDirectory {
     var partition = new StockPartition(disk, directory.resolve(name));
     long startOffset = startOffsets.getOrDefault(name, 0L);
     long compactedOffset = compactedOffsets.getOrDefault(name, 0L);
+    if (wasShutDown) {
+      // Stock has run since an interrupted conversion, and this replica may be eligible to lead.
+      UnsyncedGap.deleteFile(disk, partition.directory());
+    }
     partition.detectMissingSegments(startOffset, compactedOffset, wasShutDown);
     boolean trustsDerivedFiles = wasShutDown && partition.hasAllIndexes();
     if (trustsDerivedFiles) {

@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.LongToIntFunction;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
@@ -216,6 +217,20 @@ record StockPartition(Disk disk, Path directory) {
     }
   }
 
+  /** Returns an upper bound of the end offset that {@link #scanSegments} finds. */
+  long readEndOffset() throws IOException {
+    var last = listFiles(".log").lastEntry();
+    return Math.max(last.getKey(), readEndOffset(last.getKey(), last.getValue()));
+  }
+
+  void forEachValidBatch(Segment segment, Consumer<RecordBatch> action) throws IOException {
+    try (DiskFile file = disk.openForRead(segment.getPath())) {
+      var start = new Boundary(segment.getBaseOffset(), 0);
+      new SegmentScanner(file, segment.getPath(), start, file.getSize(), Log.SCAN_BYTES)
+          .forEachValidBatch(action);
+    }
+  }
+
   private long readEndOffset(long baseOffset, Path path) throws IOException {
     try (DiskFile file = disk.openForRead(path)) {
       return new SegmentScanner(
@@ -260,6 +275,7 @@ record StockPartition(Disk disk, Path directory) {
     NavigableMap<Long, Path> replaced = listFiles(".log.deleted");
     var loader = new LogLoader(disk, directory, true, 0);
     EpochCache epochs = readEpochs();
+    var unsyncedGaps = new UnsyncedGapFiller(this);
     loader.setGapFiller((previous, endOffset) -> {
       LongToIntFunction gapEpochs =
           offset -> Math.max(loader.getEpochs().getLastEpoch(), epochs.getEpochAt(offset));
@@ -277,7 +293,7 @@ record StockPartition(Disk disk, Path directory) {
       }
       // Above the recovery point, a power loss may have removed the unsynced end of a segment.
       if (endOffset > recoveryPoint && previous.getBaseOffset() >= compactedOffset) {
-        return null;
+        return unsyncedGaps.fillGap(loader.getSegments(), endOffset, gapEpochs);
       }
       List<RecordBatch> markers =
           new GapMarkers(this, previous.getEndOffset(), endOffset)
