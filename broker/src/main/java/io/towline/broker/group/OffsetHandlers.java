@@ -40,11 +40,11 @@ record OffsetHandlers(GroupRequests requests, Supplier<MetadataImage> images) {
 
   private void handleFetch(Exchange<OffsetFetchRequest, OffsetFetchResponse> exchange) {
     OffsetFetchRequest request = exchange.request();
+    CompletableFuture<OffsetFetchResponse> response;
     if (exchange.version() >= BATCHED_FETCH_VERSION) {
-      respond(
-          exchange,
+      response =
           Responses.mapAll(unifyFullFetches(request.groups()), group -> fetchGroup(exchange, group))
-              .thenApply(groups -> new OffsetFetchResponseBuilder().setGroups(groups).build()));
+              .thenApply(groups -> new OffsetFetchResponseBuilder().setGroups(groups).build());
     } else {
       List<OffsetFetchRequest.Topic> topics =
           request.topics() == null
@@ -54,8 +54,7 @@ record OffsetHandlers(GroupRequests requests, Supplier<MetadataImage> images) {
                       new OffsetFetchRequest.Topic(
                           topic.name(), Uuid.ZERO, topic.partitionIndexes()))
                   .toList();
-      respond(
-          exchange,
+      response =
           fetchGroup(exchange, new OffsetFetchRequest.Group(request.groupId(), null, -1, topics))
               .thenApply(group ->
                   new OffsetFetchResponse(
@@ -65,8 +64,9 @@ record OffsetHandlers(GroupRequests requests, Supplier<MetadataImage> images) {
                               new OffsetFetchResponse.NamedTopic(topic.name(), topic.partitions()))
                           .toList(),
                       group.errorCode(),
-                      List.of())));
+                      List.of()));
     }
+    respond(exchange, AbandonedCommits.recordResponse(exchange, response));
   }
 
   /**
