@@ -28,6 +28,8 @@
 | A held transaction request takes effect after its refusal | An independent test of the coordinators' fixes | Harmless before its retry; a later effect is fixed in [T-50](bug-T-50-retry-overtakes-allocation.md) | A unit test |
 | Two committed transactions of stock brokers were unread | A check of client histories | Probably [T-59](bug-T-59-stock-loads-uncommitted-decision.md) | It needs neither a delayed EndTxn nor a skipped marker. That history is gone, so the match is an inference |
 | 40 groups with costly patterns are assigned slowly | A check of T-38 | Slow, but no other client waits | With 3,000 topics on a loaded machine, they got their partitions after 34 to 50 s and lost no session. A short pattern took 2.1 s meanwhile, as on the idle broker |
+| A delayed commit of current Sarama's admin client lowers an offset | A review of T-70 | Reproduced, and fixed in [T-70](bug-T-70-sarama-rewind.md) | It keeps its connection after a timeout. The offset fell from 2500 to 2000 when a second client made the later commit, and stayed when the first one did after `RefreshCoordinator` |
+| Sarama's InitProducerId 2 renews the exemption from suspicion | A review of T-71 | Reproduced, and fixed in [T-77](bug-T-77-sarama-init-exempts-broker.md) | `SuspicionExemptionTest` |
 
 ## Stalls under repeated restarts
 

@@ -18,6 +18,9 @@ import java.util.function.Consumer;
  * offsets.
  */
 final class ExemptionRecorder implements ApiRegistry {
+  /** The latest InitProducerId of kafkajs and kafka-python. Sarama sends the next one. */
+  private static final int MAX_INIT_VERSION = 1;
+
   private final ApiRegistry registry;
   private final LocalBroker broker;
 
@@ -45,7 +48,9 @@ final class ExemptionRecorder implements ApiRegistry {
           && KafkajsRequest.tryCreate(request, exchange.version()) != null;
     }
     if (exchange.request() instanceof InitProducerIdRequest request) {
-      return request.transactionalId() != null && !RequestOrigins.isRetried(exchange);
+      return request.transactionalId() != null
+          && exchange.version() <= MAX_INIT_VERSION
+          && !RequestOrigins.isRetried(exchange);
     }
     return switch (exchange.api()) {
       case ADD_PARTITIONS_TO_TXN, ADD_OFFSETS_TO_TXN, TXN_OFFSET_COMMIT, END_TXN ->

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.protocol.Records;
 import io.towline.protocol.Uuid;
+import io.towline.protocol.message.data.InitProducerIdRequest;
 import io.towline.protocol.message.data.ProduceRequest;
 import io.towline.protocol.message.transaction.TxnOffsetCommitRequest;
 import io.towline.protocol.record.RecordBatchBuilder;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 class SuspicionExemptionTest {
   private static final int KAFKAJS_PRODUCE_VERSION = 7;
   private static final int KAFKA_PYTHON_COMMIT_VERSION = 2;
+  private static final int SARAMA_INIT_VERSION = 2;
 
   /** Many heartbeat intervals, and several suspicion timeouts. */
   private static final long PAUSE_MS = 2_000;
@@ -41,6 +43,9 @@ class SuspicionExemptionTest {
           lookalike.setClientId(clientId);
           lookalike.send(createKafkajsRequest(), KAFKAJS_PRODUCE_VERSION);
         }
+        lookalike.setClientId("orders");
+        lookalike.send(
+            new InitProducerIdRequest("orders", 60_000, -1, (short) -1), SARAMA_INIT_VERSION);
         kafkajs.send(createKafkajsRequest(), KAFKAJS_PRODUCE_VERSION);
         kafkaPython.send(
             new TxnOffsetCommitRequest("billing", "billing", 1, (short) 0, -1, "", null, List.of()),
