@@ -36,5 +36,13 @@
   the broker confirms none of its own partitions was rejected: it misses a broker that leads none.
 - **Test:** `OutdatedLookupTest`.
 - **Cost:** in a quorum outage, a round trip for each lookup, and a disconnect instead of an answer if the coordinator cannot serve.
-- **Not covered:** a lookup of several keys, which only admin clients send; and a reachable former coordinator that denies the broker's principal Describe on that key.
-  No fix has been tried for the second. Expected to fail: `KnownProbeBugsTest`.
+- **Not covered:** a lookup of several keys. A group member or producer of the tested clients looks up one.
+
+## A denied probe confirmed a former coordinator
+
+- **Found by:** a review of the fix above.
+- **Cause:** a broker authorizes a key before it checks whether it coordinates it, and the probe took the denial for a confirmation.
+- **Fix:** after a denial, the probe sends OffsetForLeaderEpoch for the partition, which needs only CLUSTER_ACTION. A Towline leader confirms its leadership for that answer.
+- **Test:** `CoordinatorProbeTest`, and `OutdatedLookupTest` with ACLs that deny the key.
+- **Cost:** a second round trip under such ACLs.
+- **Of the same kind:** the probe of a stock successor before a listing ([T-22](bug-T-22-inexact-listings.md)), which is the same code.

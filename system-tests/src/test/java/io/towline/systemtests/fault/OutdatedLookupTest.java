@@ -20,8 +20,16 @@ import java.util.Optional;
 import java.util.Set;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
-import org.junit.jupiter.api.Test;
+import org.apache.kafka.common.acl.AccessControlEntry;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.acl.AclPermissionType;
+import org.apache.kafka.common.resource.PatternType;
+import org.apache.kafka.common.resource.ResourcePattern;
+import org.apache.kafka.common.resource.ResourceType;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** FindCoordinator on a broker that coordinates nothing and reaches no controller. */
 @NeedsCompiler
@@ -33,8 +41,13 @@ class OutdatedLookupTest {
   private static final byte GROUP = 0;
   private static final byte TRANSACTION = 1;
 
-  @Test
-  void namesOnlyACoordinatorThatConfirmsItsRole(@TempDir Path directory) throws Exception {
+  /** The key that a broker describes to probe partition 0 of 1. */
+  private static final String PROBE_KEY = Character.toString(1);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void namesOnlyACoordinatorThatConfirmsItsRole(boolean isProbeDenied, @TempDir Path directory)
+      throws Exception {
     try (Cluster cluster =
             new ClusterBuilder(directory)
                 .addControllers(1, Distribution.TOWLINE)
@@ -48,6 +61,10 @@ class OutdatedLookupTest {
                 .setProperty("broker.session.timeout.ms", "600000")
                 .setProperty("broker.heartbeat.interval.ms", "300")
                 .setProperty("auto.leader.rebalance.enable", "false")
+                .setProperty(
+                    "authorizer.class.name",
+                    "org.apache.kafka.metadata.authorizer.StandardAuthorizer")
+                .setProperty("allow.everyone.if.no.acl.found", "true")
                 .format();
         var network = new ProxyNetwork(cluster)) {
       cluster.getNodes().forEach(Node::start);
@@ -56,6 +73,14 @@ class OutdatedLookupTest {
       Node former = cluster.getNode(FORMER_ID);
       Node outdated = cluster.getNode(OUTDATED_ID);
       Admin admin = cluster.getAdmin();
+      if (isProbeDenied) {
+        for (ResourceType type : List.of(ResourceType.GROUP, ResourceType.TRANSACTIONAL_ID)) {
+          var pattern = new ResourcePattern(type, PROBE_KEY, PatternType.LITERAL);
+          var entry =
+              new AccessControlEntry("User:*", "*", AclOperation.ALL, AclPermissionType.DENY);
+          admin.createAcls(List.of(new AclBinding(pattern, entry))).all().get();
+        }
+      }
       Map<Integer, List<Integer>> assignment = Map.of(0, List.of(FORMER_ID, SUCCESSOR_ID));
       for (String topic : List.of(GroupCoordinator.TOPIC, TransactionCoordinator.TOPIC)) {
         admin.createTopics(List.of(new NewTopic(topic, assignment))).all().get();
