@@ -7,4 +7,6 @@
 - **Test:** `TransactionalOffsetsTest.writesTheSequenceThatStocksCompactionNeeds`. `DelayedRequestTest` commits several batches in one
   epoch.
 - **Cost:** none.
-- **Of the same kind:** batches that 0.2.0 wrote remain until all their offsets are replaced and compacted; docs/swap.md says so.
+- **Open:** batches that 0.2.0 wrote remain until all their offsets are replaced and compacted. Nothing is lost, but that stock replica's log grows. No fix was built. Committing those offsets again at a load
+  would not suffice, because stock still rebuilds the old batch while only some of the new records are in its cleanable range. Rewriting the batch in each replica's stored log is untried.
+  Expected to fail: `ReleasedDataTest.leavesNoTransactionalOffsetWithoutASequence`.

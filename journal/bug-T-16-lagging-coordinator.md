@@ -21,7 +21,11 @@
   deleting it makes the second one's group follow `auto.offset.reset`. Likewise, a known lag of three records may be a re-creation, and only the quorum can tell.
 - **Tried:** refusing requests while the query is unanswered. In unit tests, that closes the case, but it refuses every commit and fetch of a quorum outage
   (`MetadataLagTest.asksTheQuorumAgainOnceItHasSentMetadata` fails), so it was left out.
-- **Not built:** the argument above covers only the coordinator. A Towline controller could refuse a deleted topic's name until every leader of `__consumer_offsets`
-  has applied the deletion. Snapshots have no deleted names, so after a failover one silent coordinator would block every creation. Stock controllers would keep the bug.
+- **Untried:** the argument above covers only a coordinator without clocks. No code was written for these two changes, and neither is small.
+  - A Towline controller could refuse a deleted topic's name until every leader of `__consumer_offsets` has applied the deletion. Fencing that leader is not enough, because a cut-off ISR keeps acknowledging commits.
+    Snapshots have no deleted names, so after a failover one silent coordinator would block every creation, for as long as it is absent. Avoiding that needs a metadata record that stock does not have.
+    Stock controllers would keep the bug.
+  - A returning coordinator could keep the offsets whose commit timestamp follows the new topic's creation. The image and its snapshots have no creation times, a wrong clock would make a group skip records,
+    and a fetch during the cut would still return the old offset.
 - **Expected to fail:** `KnownMetadataLagBugsTest.refusesACommitWhileALiveQuorumIsUnreachableThroughEveryBroker` and
   `.servesDuringAnOutageThatBeganWithALagOfThreeRecords`.

@@ -13,8 +13,8 @@
 - **Of the same kind:** librdkafka opens new connections with an outdated broker list, so another client's listing with the same id made it miss
   entries. The former coordinator now spares no duplicates within 4 s of a listing with that id on another connection.
 - **A stock successor** that had not applied its election listed nothing and no error, as a check of client histories found. The former coordinator now first
-  describes a key of each partition there, and fails retriably at a refusal (`CoordinatorProbe`; `LaggingSuccessorTest`). A broker principal without Describe on
-  that key gets no such protection.
+  describes a key of each partition there, and fails retriably at a refusal (`CoordinatorProbe`; `LaggingSuccessorTest`). If ACLs deny that key, it asks whether the successor
+  leads ([T-7](bug-T-7-deposed-coordinator-heartbeat.md)). Transactions need [a permission](bug-T-78-stock-hides-transactions.md) too.
 - **A partition without a leader** was omitted if its replicas returned between a client's Metadata and its listing, as the same check found. Every serving broker
   now counts that state as its own resignation (`GroupReadTest.listsThePartitionsThatHadNoLeaderWhenTheClientReadItsBrokerList`). A client that is not spared
   the duplicates then gets one from each broker, for 60 s.
@@ -22,6 +22,9 @@
   other request is late or absent. Both brokers see the same as when one client asks both. Supplying the entries gives that one client
   duplicates, and omitting them fails X. The same holds for the duplicates of a client whose broker list has no known age.
 - **The promise of 0.2.0** was no duplicate after an unfencing without a restart, and no omission. That release kept the first half only, and the two cases above
-  show that no rule at the former coordinator keeps both. Duplicates are the lesser error. The new coordinator could instead leave its partitions to the
-  former one for each client id that keeps listing; that is a new protocol between brokers, which was not built.
+  show that no rule at the former coordinator keeps both. Duplicates are the lesser error.
+- **No protocol between brokers is exact.** In a rolling restart, brokers F and S return one after the other. Three clients share an id: X knows only F, Z only S, and Y both. F cannot tell Y's request
+  from X's, even if it knows of every request to S, since Z may have sent that one. The same holds for S. X needs an entry from F and Z needs it from S, so Y gets it twice.
+- **Untried:** if only S has returned, it could leave its partitions to F for each client id that keeps listing. That would end both errors in that case. Every listing would then depend on F and on state that
+  must survive a restart of either, and a mistake in the hand-back omits entries, where today's error is mostly a duplicate. No code was written for it.
 - **Expected to fail:** `KnownListingBugsTest`, for that omission and for the duplicates.

@@ -11,5 +11,7 @@
   (`TransactionCoordinatorTest.retriesAMarkerOnlyWithConfirmedLeadership`). On real processes, a copy from a stock leader showed the bug before and not afterwards.
   A retry costs a round trip to the coordinator's followers, and waits while neither they nor the controller confirm it. An independent test showed that stall for over 20 s.
   It is kept, because a cut-off coordinator sees the same silence. Expected to fail: `TransactionCoordinatorTest.retriesAMarkerInAQuorumOutageWithAnAbsentFollower`.
+  Two ways to retry without the confirmation were examined and not built, because each admits a wrong outcome again. A leader whose epoch is unchanged since the coordinator's last confirmation has seen any successor's marker,
+  but forgets it when that producer's state expires or is evicted. A marker of `transaction.version` 2 is fenced by its producer epoch, but not by stock 4.0, and a cut-off coordinator cannot tell from its image what the leader runs now.
 - **Open:** such a replica still accepts the retry of a deposed stock or 0.2.0 coordinator, and a marker whose coordinator stalled between its commit, load or confirmation and the send.
   Expected to fail: `KnownCompatibilityBugsTest.fencesADeposedCoordinatorAfterACopyWithoutProducerState`.

@@ -7,10 +7,13 @@ import static io.towline.systemtests.release.ReleasedData.LEDGER;
 import static io.towline.systemtests.release.ReleasedData.RECENT;
 import static io.towline.systemtests.release.ReleasedData.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.towline.protocol.record.RecordBatch;
 import io.towline.testkit.Cluster;
 import io.towline.testkit.Node;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -64,6 +67,36 @@ class ReleasedDataTest {
         }
         cluster.getNodes().reversed().forEach(Node::terminate);
       }
+    }
+  }
+
+  /**
+   * Expected to fail: journal/bug-M-16-stock-cleaner-fails.md. Stock's cleaner cannot rebuild a
+   * producer's batch without a sequence.
+   */
+  @Test
+  void leavesNoTransactionalOffsetWithoutASequence() throws Exception {
+    try (Cluster cluster = ReleasedData.describeCluster(directory).format()) {
+      replaceData(cluster, ReleasedData.ARCHIVE_DIRECTORY.resolve("0.2.0.zip"));
+      cluster.getNodes().forEach(Node::start);
+      cluster.waitUntilServing();
+      assertGroups(cluster.getAdmin());
+      cluster.getNodes().reversed().forEach(Node::terminate);
+      Path segment =
+          cluster
+              .getBrokers()
+              .getFirst()
+              .getDataDirectory()
+              .resolve("__consumer_offsets-0/00000000000000000000.log");
+
+      List<Integer> sequences =
+          RecordBatch.split(ByteBuffer.wrap(Files.readAllBytes(segment))).stream()
+              .filter(batch -> batch.isTransactional() && !batch.isControl())
+              .map(RecordBatch::baseSequence)
+              .toList();
+
+      assertThatThrownBy(() -> assertThat(sequences).doesNotContain(RecordBatch.NO_SEQUENCE))
+          .isInstanceOf(AssertionError.class);
     }
   }
 
