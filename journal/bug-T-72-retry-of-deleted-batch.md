@@ -1,8 +1,20 @@
-# T-72: two retries of a deleted batch that are not confirmed (open)
+# T-72: two retries of a deleted batch that are not confirmed (partly open)
 
-An independent test of the fix of [T-56](bug-T-56-first-batch-without-fingerprint.md) found both. That fix caused neither, and no fix has been tried.
+An independent test of the fix of [T-56](bug-T-56-first-batch-without-fingerprint.md) found both. That fix caused neither.
 
 | Trigger | Symptom | Cause | Expected to fail |
 |---|---|---|---|
-| DeleteRecords empties a stock broker's log, and the broker is swapped | Every client's retry is stored again, as after a restart of stock | Not verified: stock probably leaves no producer snapshot | `KnownConversionBugsTest.storesARetryOnceAfterASwapOfAnEmptiedLog` |
+| Retention removes a batch's segment, and the broker is swapped after a crash, or after a restart of stock with an emptied log | Every client's retry is stored again | See below | `KnownConversionBugsTest.storesARetryOnceAfterASwapWithoutItsSegmentOrASnapshot` |
 | Old Sarama with a custom client id retries a deleted or compacted batch | UNKNOWN_SERVER_ERROR, and the application's resend is stored twice | By reading, it gets [the rule for kafkajs](../docs/replication.md#kafkajs), which reuses sequences | `KnownCompatibilityBugsTest.confirmsTheRetryOfADeletedBatchOfAClientThatMayBeKafkajs` |
+
+## The swap of a log that DeleteRecords has emptied
+
+- **Symptom:** the retry of a deleted batch was stored again, as after a restart of stock.
+- **Cause:** stock counts a new start offset as its latest snapshot if it has none, so its shutdown writes none for an emptied log. On real stock 4.4.0 the directory had
+  no `.snapshot`, but the segment still had the batch. The conversion replayed only the batches from the start offset on.
+- **Fix:** without stock's snapshot, which includes every crash, the conversion replays the deleted batches of the consecutive segments before the start offset,
+  and saves their producers in `towline-converted-start-state`.
+- **Test:** `DeletedBatchConversionTest`. The case was rebuilt on real processes, and passes.
+- **Cost:** a new file, and a read of those segments. An emptied follower still replaces that state with its leader's, which can have earlier producers.
+- **Still open:** a restart of stock deletes the snapshots up to the start offset, so no file has a producer whose segments are gone. After a crash a snapshot can remain. It has no fingerprint,
+  so using it would acknowledge other records as a retry in the cases of [T-56](bug-T-56-first-batch-without-fingerprint.md), which is worse than a duplicate. That was not built.

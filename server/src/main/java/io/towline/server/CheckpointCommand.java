@@ -2,6 +2,7 @@ package io.towline.server;
 
 import io.towline.broker.directory.DataDirectory;
 import io.towline.broker.directory.LogDirectories;
+import io.towline.broker.partition.DeletedProducers;
 import io.towline.config.Config;
 import io.towline.config.ConfigFile;
 import io.towline.config.NodeSettings;
@@ -55,6 +56,7 @@ public final class CheckpointCommand implements Callable<Integer> {
                 config,
                 identities,
                 ResourceBudget.createForProcess(),
+                () -> new DeletedProducers(System.currentTimeMillis()),
                 (path, error) -> failures.add(path + ": " + Main.describeFailure(error)));
         removeDuplicateLogs(stores);
         for (LogStore store : stores.values()) {

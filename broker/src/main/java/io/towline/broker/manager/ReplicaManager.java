@@ -11,6 +11,7 @@ import io.towline.broker.fetch.FetchHandler;
 import io.towline.broker.fetch.FetchOrigin;
 import io.towline.broker.fetch.OffsetLookups;
 import io.towline.broker.latency.ProcessorCounters;
+import io.towline.broker.partition.DeletedProducers;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
 import io.towline.config.resource.MemoryOwner;
@@ -286,6 +287,7 @@ public final class ReplicaManager implements Closeable {
             config,
             identities,
             budget,
+            () -> new DeletedProducers(System.currentTimeMillis()),
             (path, error) -> LOG.error("Log directory {} is offline: {}", path, error.toString()));
     var directories = new ArrayList<DataDirectory>();
     identities.forEach((path, identity) ->

@@ -3,6 +3,7 @@ package io.towline.broker.partition;
 import io.towline.config.resource.MemoryPool;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.log.BatchCursor;
+import io.towline.storage.log.ConvertedStartState;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.log.StateSnapshot;
 import io.towline.storage.segment.FillerSegments;
@@ -46,7 +47,10 @@ final class ProducerRecovery {
   static ProducerStates readSavedStates(PartitionLog log, long wallClockMs, MemoryPool pool)
       throws IOException {
     Optional<StateSnapshot> saved = log.getRecoveredState();
-    StateSnapshot snapshot = saved.orElse(new StateSnapshot(0, new byte[0]));
+    StateSnapshot snapshot =
+        saved.isPresent()
+            ? saved.get()
+            : ConvertedStartState.loadFile(log).orElse(new StateSnapshot(0, new byte[0]));
     Optional<StockProducers> stock = StockProducers.decode(snapshot.bytes());
     var states = new ProducerStates(pool);
     if (stock.isPresent()) {

@@ -87,12 +87,12 @@ class KnownConversionBugsTest {
 
   // journal/bug-T-72-retry-of-deleted-batch.md
   @Test
-  void storesARetryOnceAfterASwapOfAnEmptiedLog() throws IOException {
+  void storesARetryOnceAfterASwapWithoutItsSegmentOrASnapshot() throws IOException {
     cluster.writeAndCommit(Batches.createIdempotentBatch(0, 0, "unanswered"));
     first.getReplica(0).deleteRecords(1);
     cluster.runFor(ScriptedCluster.EXCHANGE_MS);
     StockFiles.stopAsStock(first);
-    // Stock keeps no producer of an emptied log.
+    // Retention has removed the segment, and a restart of stock the snapshot.
     for (var path : first.disk.list(log.getDirectory())) {
       if (path.toString().endsWith(".snapshot")) {
         first.disk.delete(path);

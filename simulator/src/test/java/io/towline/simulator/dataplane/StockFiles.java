@@ -2,6 +2,7 @@ package io.towline.simulator.dataplane;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.towline.broker.partition.DeletedProducers;
 import io.towline.protocol.WireWriter;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.TransactionMarker;
@@ -83,7 +84,12 @@ final class StockFiles {
 
   static void convertDirectory(ScriptedBroker broker) throws IOException {
     var location = new WitnessLocation.OtherDevice(broker.paths.getFirst(), Path.of("/witness"));
-    DirectoryHandover.acquireDirectory(broker.disk, location, broker.getDirectoryId(0), 1);
+    DirectoryHandover.acquireDirectory(
+        broker.disk,
+        location,
+        broker.getDirectoryId(0),
+        1,
+        () -> new DeletedProducers(broker.getScheduler().getWallClockMs()));
   }
 
   private void writeFiles(Disk disk, Path directory) throws IOException {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.towline.broker.partition.DeletedProducers;
 import io.towline.config.Config;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.record.RecordBatch;
@@ -533,7 +534,7 @@ class StockConversionTest {
   }
 
   private void acquireDirectory() throws IOException {
-    DirectoryHandover.acquireDirectory(disk, LOCATION, Uuid.ZERO, 1);
+    DirectoryHandover.acquireDirectory(disk, LOCATION, Uuid.ZERO, 1, () -> new DeletedProducers(0));
   }
 
   private LogStore openStore() throws IOException {

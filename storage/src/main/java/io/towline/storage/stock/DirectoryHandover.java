@@ -3,6 +3,7 @@ package io.towline.storage.stock;
 import io.towline.protocol.Uuid;
 import io.towline.storage.disk.Disk;
 import io.towline.storage.disk.Volume;
+import io.towline.storage.log.ConvertedStartState;
 import io.towline.storage.log.LogOrigin;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.recovery.Checkpoint;
@@ -15,6 +16,7 @@ import io.towline.storage.witness.WitnessLocation;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Decides whether stock may start on a data directory. The caller holds the directory's lock. */
 public final class DirectoryHandover {
@@ -50,13 +52,18 @@ public final class DirectoryHandover {
 
   /** Converts the directory if stock owns it, and keeps stock from starting on it. */
   public static void acquireDirectory(
-      Disk disk, WitnessLocation location, Uuid directoryId, int threadCount) throws IOException {
+      Disk disk,
+      WitnessLocation location,
+      Uuid directoryId,
+      int threadCount,
+      Supplier<ConvertedStartState.Builder> stateBuilders)
+      throws IOException {
     Path directory = location.dataDirectory();
     if (isOwnedByStock(disk, directory)) {
       try (var witness = new CommitWitness(disk, location, directoryId);
           Volume volume = disk.openVolume(directory)) {
         new StockDirectory(disk, directory)
-            .convertLogs(volume, witness.getInitialCount(), threadCount);
+            .convertLogs(volume, witness.getInitialCount(), threadCount, stateBuilders);
       }
     }
     // After a kill, the end of a conversion may be visible but not durable.

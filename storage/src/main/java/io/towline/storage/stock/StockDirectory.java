@@ -6,6 +6,7 @@ import io.towline.storage.EpochCache;
 import io.towline.storage.disk.Disk;
 import io.towline.storage.disk.Volume;
 import io.towline.storage.log.CompactionProgress;
+import io.towline.storage.log.ConvertedStartState;
 import io.towline.storage.log.LogCheckpoint;
 import io.towline.storage.log.LogOrigin;
 import io.towline.storage.log.PartitionLog;
@@ -27,6 +28,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -85,7 +87,12 @@ public final class StockDirectory {
   }
 
   /** Converts the directory. The write-ahead log continues at the witness's {@code commitCount}. */
-  void convertLogs(Volume volume, long commitCount, int threadCount) throws IOException {
+  void convertLogs(
+      Volume volume,
+      long commitCount,
+      int threadCount,
+      Supplier<ConvertedStartState.Builder> stateBuilders)
+      throws IOException {
     LOG.info(
         "Converting the stock broker's directory {}, which has {} bytes of segments",
         directory,
@@ -108,7 +115,9 @@ public final class StockDirectory {
     volume.sync();
     var entries = new ConcurrentSkipListMap<Long, LogCheckpoint>();
     Parallel.forEach(
-        identities, threadCount, identity -> entries.put(identity.logId(), scanLog(identity)));
+        identities,
+        threadCount,
+        identity -> entries.put(identity.logId(), scanLog(identity, stateBuilders)));
     renameFutureLogs();
 
     // From here on stock would recover every segment, so it trusts none of the files deleted next.
@@ -144,7 +153,9 @@ public final class StockDirectory {
         indexedBytes.sum());
   }
 
-  private LogCheckpoint scanLog(LogIdentity identity) throws IOException {
+  private LogCheckpoint scanLog(
+      LogIdentity identity, Supplier<ConvertedStartState.Builder> stateBuilders)
+      throws IOException {
     String name = identity.getDirectoryName();
     var partition = new StockPartition(disk, directory.resolve(name));
     long startOffset = startOffsets.getOrDefault(name, 0L);
@@ -166,6 +177,8 @@ public final class StockDirectory {
             highWatermarks.getOrDefault(name, 0L));
     if (trustsDerivedFiles && partition.convertProducers(extent)) {
       snapshotCount.increment();
+    } else {
+      partition.convertDeletedBatches(extent.startOffset(), stateBuilders);
     }
     return new LogCheckpoint(
         identity,

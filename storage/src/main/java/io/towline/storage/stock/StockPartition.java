@@ -5,6 +5,7 @@ import io.towline.storage.EpochCache;
 import io.towline.storage.batch.Boundary;
 import io.towline.storage.disk.Disk;
 import io.towline.storage.disk.DiskFile;
+import io.towline.storage.log.ConvertedStartState;
 import io.towline.storage.log.Log;
 import io.towline.storage.log.StateFile;
 import io.towline.storage.log.StateSnapshot;
@@ -24,12 +25,14 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongToIntFunction;
+import java.util.function.Supplier;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -119,6 +122,38 @@ record StockPartition(Disk disk, Path directory) {
       StateFile.write(disk, directory, new StateSnapshot(extent.endOffset(), state.get()), epoch);
     }
     return state.isPresent();
+  }
+
+  /**
+   * Saves the producers of the batches below {@code startOffset} that retention has not removed
+   * yet. Stock writes no snapshot for a log that DeleteRecords has emptied.
+   */
+  void convertDeletedBatches(long startOffset, Supplier<ConvertedStartState.Builder> builders)
+      throws IOException {
+    // After a gap, the state of a producer may lack its latest batches.
+    var segments = new ArrayDeque<Segment>();
+    long nextOffset = startOffset;
+    for (var file : listFiles(".log").headMap(startOffset, false).reversed().entrySet()) {
+      if (readEndOffset(file.getKey(), file.getValue()) < nextOffset) {
+        break;
+      }
+      segments.addFirst(new Segment(directory, file.getKey()));
+      nextOffset = file.getKey();
+    }
+    ConvertedStartState.Builder builder = builders.get();
+    for (Segment segment : segments) {
+      forEachValidBatch(
+          segment,
+          batch -> {
+            if (batch.baseOffset() < startOffset) {
+              builder.addBatch(batch);
+            }
+          });
+    }
+    byte[] state = builder.encodeState();
+    if (state.length > 0) {
+      ConvertedStartState.writeFile(disk, directory, new StateSnapshot(startOffset, state));
+    }
   }
 
   /**

@@ -6,6 +6,7 @@ import io.towline.protocol.Uuid;
 import io.towline.storage.MetaProperties;
 import io.towline.storage.disk.Disk;
 import io.towline.storage.disk.LocalDisk;
+import io.towline.storage.log.ConvertedStartState;
 import io.towline.storage.recovery.MovedLog;
 import io.towline.storage.stock.DirectoryHandover;
 import io.towline.storage.witness.WitnessLocation;
@@ -15,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 
 /** Opens the data directories of a broker together, since logs may have moved between them. */
 public final class LogStores {
@@ -27,6 +29,7 @@ public final class LogStores {
       Config config,
       Map<Path, MetaProperties> identities,
       ResourceBudget budget,
+      Supplier<ConvertedStartState.Builder> stateBuilders,
       BiConsumer<Path, IOException> failureHandler)
       throws IOException {
     StoreConfig storeConfig = StoreConfig.from(config, budget, identities.size());
@@ -40,7 +43,7 @@ public final class LogStores {
           throw new IOException("It could not be read or locked");
         }
         DirectoryHandover.acquireDirectory(
-            LocalDisk.INSTANCE, location, id, storeConfig.threadCount());
+            LocalDisk.INSTANCE, location, id, storeConfig.threadCount(), stateBuilders);
       } catch (IOException e) {
         failures.put(location.dataDirectory(), e);
       }

@@ -1,0 +1,34 @@
+package io.towline.broker.partition;
+
+import io.towline.config.resource.MemoryPool;
+import io.towline.protocol.record.RecordBatch;
+import io.towline.storage.log.ConvertedStartState;
+
+/**
+ * Replays the deleted batches in a stock broker's segments, so that their retries are recognized.
+ */
+public final class DeletedProducers implements ConvertedStartState.Builder {
+  /** Each thread of a conversion has one instance. Beyond this size, producers are evicted. */
+  private static final int MAX_STATE_BYTES = 32 << 20;
+
+  private final ProducerStates states = new ProducerStates(new MemoryPool(MAX_STATE_BYTES));
+  private final long wallClockMs;
+
+  public DeletedProducers(long wallClockMs) {
+    this.wallClockMs = wallClockMs;
+  }
+
+  @Override
+  public void addBatch(RecordBatch batch) {
+    // Only committed records are deleted.
+    states.add(batch, batch.endOffset(), wallClockMs);
+    states.getTransactions().deletePrefix(batch.endOffset());
+  }
+
+  @Override
+  public byte[] encodeState() {
+    // The copy keeps the coordinator epochs of the markers, but not their offsets.
+    return ProducerSnapshots.encodeProducers(
+        states.copyBefore(Long.MAX_VALUE, new MemoryPool(MAX_STATE_BYTES)));
+  }
+}
