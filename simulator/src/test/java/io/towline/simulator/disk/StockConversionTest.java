@@ -293,6 +293,33 @@ class StockConversionTest {
     }
   }
 
+  /**
+   * Only the first row is a retention pass. In the others, the segment at offset 2 or 6 is lost.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "2.snapshot.deleted 4.snapshot.deleted, 6, 6",
+    "2.snapshot 4.snapshot.deleted, 6, 2",
+    "4.snapshot.deleted, 6, 2",
+    "2.snapshot 2.snapshot.deleted 4.snapshot.deleted, 6, 2",
+    "2.snapshot.deleted 4.snapshot.deleted, 8, 2"
+  })
+  void recognizesARetentionPassByItsRenamedSnapshots(
+      String snapshots, long firstOffset, long expectedStartOffset) throws IOException {
+    createDirectory(firstOffset + 1);
+    writeText(PARTITION.resolve("leader-epoch-checkpoint"), "0\n1\n3 2\n");
+    writeSegment(2, ".log.deleted", 2, 3);
+    writeSegment(4, ".log.deleted", 4, 5);
+    writeSegment(firstOffset, ".log", firstOffset);
+    for (String name : snapshots.split(" ", -1)) {
+      writeText(PARTITION.resolve("0".repeat(19) + name), "");
+    }
+    writeText(CLEAN_SHUTDOWN, "{\"version\":0,\"brokerEpoch\":9}");
+    try (LogStore store = openStore()) {
+      assertThat(store.getLogs().getFirst().getStartOffset()).isEqualTo(expectedStartOffset);
+    }
+  }
+
   // Expected to fail: journal/bug-D-45-stale-epochs-after-retention.md
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -308,6 +335,7 @@ class StockConversionTest {
     try (LogStore store = openStore()) {
       long startOffset = store.getLogs().getFirst().getStartOffset();
 
+      assertThat(startOffset).isIn(0L, 2L);
       assertThatThrownBy(() -> assertThat(startOffset).isEqualTo(2))
           .isInstanceOf(AssertionError.class);
     }

@@ -26,9 +26,11 @@ import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongToIntFunction;
@@ -182,8 +184,10 @@ record StockPartition(Disk disk, Path directory) {
     if (startOffset < firstOffset && !isCompacted) {
       if (wasShutDown
           && checkpointedStartOffset < startOffset
-          && isInsideDeletedSegment(startOffset)) {
-        // Stock checkpoints a start offset inside a segment, so retention has raised this one.
+          && (isInsideDeletedSegment(startOffset)
+              || hasRetentionRenamed(startOffset, firstOffset))) {
+        // Stock checkpoints a start offset above the first segment's base, so retention has raised
+        // this one.
         startOffset = firstOffset;
       } else {
         firstOffset = restoreDeletedSegments(checkpointedStartOffset, startOffset, firstOffset);
@@ -244,6 +248,25 @@ record StockPartition(Disk disk, Path directory) {
     return file != null
         && readFirstOffset(file.getValue()) < offset
         && readEndOffset(file.getKey(), file.getValue()) > offset;
+  }
+
+  /**
+   * Returns whether the renamed segments have all offsets from {@code startOffset} to {@code
+   * endOffset}, and each has lost its producer snapshot too. Compaction keeps that of its first
+   * input.
+   */
+  private boolean hasRetentionRenamed(long startOffset, long endOffset) throws IOException {
+    Set<Long> renamedSnapshots = new HashSet<>(listFiles(".snapshot.deleted").keySet());
+    renamedSnapshots.removeAll(listFiles(".snapshot").keySet());
+    long nextOffset = endOffset;
+    for (var file : listFiles(".log.deleted").headMap(endOffset, false).reversed().entrySet()) {
+      if (!renamedSnapshots.contains(file.getKey())
+          || readEndOffset(file.getKey(), file.getValue()) != nextOffset) {
+        return false;
+      }
+      nextOffset = file.getKey();
+    }
+    return nextOffset <= startOffset;
   }
 
   private long readFirstOffset(Path path) throws IOException {
