@@ -218,6 +218,56 @@ def check_stock_coordinator_loads_uncommitted_abort():
         return error_code == 0 and bool(result["abortedTransactions"]), f"the commit has error_code={error_code}, and the aborted ranges are {result['abortedTransactions']}"
 
 
+SHORT_SESSIONS = ["broker.session.timeout.ms=4000", "broker.heartbeat.interval.ms=500", "auto.leader.rebalance.enable=false"]
+
+
+def delete_records(cluster, offset):
+    result = cluster.send_request(1, "DeleteRecords", 1, {"timeoutMs": 10000, "topics": [
+        {"name": "orders", "partitions": [{"partitionIndex": 0, "offset": offset}]}]})["topics"][0]["partitions"][0]
+    assert (result["errorCode"], result["lowWatermark"]) == (0, offset), result
+
+
+def restart_both_brokers(cluster):
+    cluster.start_nodes(1, 2)
+    cluster.wait_for_brokers(1, 2)
+    cluster.wait_for_state(1, "orders", isr=[1, 2])
+
+
+@register_case
+def check_stock_leader_forgets_deletion():
+    """A stock leader is killed before it checkpoints the start offset of a DeleteRecords, and leads again. CONTROL=1 stops it cleanly."""
+    # The delay only keeps the periodic checkpoint from preceding the kill.
+    with Cluster(RELEASE, [TOWLINE], [RELEASE, TOWLINE], properties=[*SHORT_SESSIONS, "log.initial.task.delay.ms=3600000"]) as cluster:
+        cluster.create_topic(1, "orders", [[1, 2]], {"min.insync.replicas": 1})
+        cluster.commit_batch(1, "orders", ["deleted"] * 3)
+        delete_records(cluster, 3)
+        cluster.stop_nodes(2)
+        cluster.commit_batch(1, "orders", ["kept"])
+        cluster.kill_nodes(1, signal_number=signal.SIGTERM if IS_CONTROL else signal.SIGKILL)
+        restart_both_brokers(cluster)
+        result = wait_until(lambda: (result := cluster.fetch_partition(1, "orders", 3))["errorCode"] == 0 and result, 20, "a Fetch response")
+        return result["logStartOffset"] == 0, f"the start offset is {result['logStartOffset']}, expected 3"
+
+
+@register_case
+def check_retry_after_restart_of_emptied_log():
+    """The stock leader of an emptied log restarts, and a new copy of that log gets the retry of a deleted batch. CONTROL=1 omits the restart."""
+    with Cluster(RELEASE, [TOWLINE], [RELEASE, TOWLINE], properties=SHORT_SESSIONS) as cluster:
+        cluster.create_topic(1, "orders", [[1, 2]], {"min.insync.replicas": 1})
+        batch = encode_batch(["unanswered"], cluster.create_producer_id(1), 0, 0)
+        cluster.commit_batch(1, "orders", batch)
+        delete_records(cluster, 1)
+        cluster.stop_nodes(2)
+        cluster.wait_for_state(1, "orders", isr=[1])
+        if not IS_CONTROL:
+            cluster.stop_nodes(1)
+        shutil.rmtree(cluster.nodes[2].log_directories[0] / "orders-0")
+        restart_both_brokers(cluster)
+        move_leader(cluster, "orders", [2, 1])
+        result = wait_until(lambda: (result := cluster.produce_batch(2, "orders", batch))[0] not in (3, 6, 19) and result, 20, "a Produce response")
+        return result == (0, 1), f"the retry of the batch at offset 0 got (error code, offset) {result}"
+
+
 def run_case(name):
     try:
         has_bug, verdict = CASES[name]()
