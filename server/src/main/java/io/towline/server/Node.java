@@ -18,6 +18,7 @@ import io.towline.node.security.ClusterSecurity;
 import io.towline.raft.RaftNode;
 import io.towline.raft.driver.RaftDriver;
 import io.towline.server.inspect.ConversionCheck;
+import io.towline.server.inspect.StoredTlsSettings;
 import io.towline.server.logging.LogbackLevels;
 import io.towline.server.status.NodeComponents;
 import io.towline.storage.MetaProperties;
@@ -64,7 +65,7 @@ public final class Node implements AutoCloseable {
     }
     Set<Role> roles = config.get(NodeSettings.PROCESS_ROLES);
     var security = new ClusterSecurity(config);
-    network = new NettyNetwork(config, security);
+    network = new NettyNetwork(StoredTlsSettings.replaceExpiredStores(config), security);
     directories = new NodeDirectories(config);
     Broker predecessor = null;
     if (!NodeDirectories.listStockDirectories(config).isEmpty()) {

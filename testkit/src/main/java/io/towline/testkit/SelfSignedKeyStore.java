@@ -19,6 +19,8 @@ public record SelfSignedKeyStore(Path directory) {
     keytool.command().addAll(List.of("-keystore", getFile().toString(), "-storepass", PASSWORD));
     keytool.command().addAll(List.of("-genkeypair", "-keyalg", "EC", "-dname", "CN=node"));
     keytool.command().addAll(List.of("-ext", "SAN=ip:" + PortBlock.HOST + ",dns:localhost"));
+    // So that a test can issue further certificates with this key.
+    keytool.command().addAll(List.of("-ext", "BasicConstraints=ca:true"));
     ChildProcess.run(keytool, directory).requireSuccess();
   }
 

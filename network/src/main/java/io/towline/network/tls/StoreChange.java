@@ -24,7 +24,7 @@ record StoreChange(Config config, KeyMaterial previous, KeyMaterial next) {
   /** The key exchange name with which the JDK checks a certificate for TLS 1.3. */
   private static final String AUTHENTICATION_TYPE = "UNKNOWN";
 
-  private enum Usage {
+  enum Usage {
     SERVER,
     CLIENT
   }
@@ -73,7 +73,7 @@ record StoreChange(Config config, KeyMaterial previous, KeyMaterial next) {
     }
   }
 
-  private static boolean isTrusted(KeyMaterial owner, KeyMaterial verifier, Usage usage) {
+  static boolean isTrusted(KeyMaterial owner, KeyMaterial verifier, Usage usage) {
     var trustManager = (X509TrustManager) verifier.trustManagers().getTrustManagers()[0];
     return owner.chains().stream()
         .anyMatch(

@@ -113,7 +113,7 @@ public final class ConversionCheck {
   private static Optional<MetadataImage> readQuorumImage(Config config, String clusterId) {
     try (var quorum =
         new QuorumClient(
-            ToolClient.openWithNodeConfig(config),
+            ToolClient.openWithNodeConfig(StoredTlsSettings.replaceExpiredStores(config)),
             QuorumOptions.getControllerAddresses(config),
             clusterId)) {
       return Optional.of(ImageReader.readRemote(quorum));

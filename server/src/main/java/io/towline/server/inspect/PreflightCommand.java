@@ -239,7 +239,7 @@ public final class PreflightCommand implements Callable<Integer> {
 
   private QuorumClient openQuorum(Config config) {
     return new QuorumClient(
-        ToolClient.openWithNodeConfig(config),
+        ToolClient.openWithNodeConfig(StoredTlsSettings.replaceExpiredStores(config)),
         QuorumOptions.getControllerAddresses(config),
         clusterId);
   }

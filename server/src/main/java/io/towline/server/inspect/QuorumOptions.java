@@ -89,7 +89,8 @@ public final class QuorumOptions {
   private QuorumClient connectAsNode(Config config) {
     List<InetSocketAddress> addresses =
         addressTexts.isEmpty() ? getControllerAddresses(config) : parseAddresses();
-    return new QuorumClient(ToolClient.openWithNodeConfig(config), addresses);
+    return new QuorumClient(
+        ToolClient.openWithNodeConfig(StoredTlsSettings.replaceExpiredStores(config)), addresses);
   }
 
   private List<InetSocketAddress> parseAddresses() {

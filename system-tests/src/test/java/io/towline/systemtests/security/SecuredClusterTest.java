@@ -147,10 +147,14 @@ final class SecuredClusterTest {
 
       if (isDynamicStoreTrusted) {
         // Expected to fail: journal/bug-N-29-restart-after-certificate-rotation.md
-        assertThat(broker.waitForExit()).contains("Cannot register broker");
-      } else {
-        cluster.waitUntilServing();
+        assertThat(broker.waitForExit())
+            .contains("Cannot register broker", "Received fatal alert: certificate_unknown");
+        // Nothing but the file's key store has kept the broker out.
+        broker.setProperty(key, dynamicFile.toString());
+        broker.setProperty("initial.broker.registration.timeout.ms", "60000");
+        broker.start();
       }
+      cluster.waitUntilServing();
     }
   }
 

@@ -1,0 +1,47 @@
+package io.towline.server.inspect;
+
+import io.towline.config.Config;
+import io.towline.config.NodeSettings;
+import io.towline.config.NodeSettings.Role;
+import io.towline.metadata.MetadataImage;
+import io.towline.metadata.config.BrokerConfigs;
+import io.towline.metadata.config.NodeOverrides;
+import io.towline.network.Listeners;
+import io.towline.network.tls.StartUpStores;
+import java.io.IOException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The controller listener's dynamic TLS stores in a node's own copy of the metadata. */
+public final class StoredTlsSettings {
+  private static final Logger LOG = LoggerFactory.getLogger(StoredTlsSettings.class);
+
+  private StoredTlsSettings() {}
+
+  /** Returns {@code config} with the stores that {@link StartUpStores} selects for the quorum. */
+  public static Config replaceExpiredStores(Config config) {
+    var listeners = new Listeners(config);
+    if (!listeners.getOutboundProtocol(Role.CONTROLLER).usesTls()) {
+      return config;
+    }
+    String listenerName = listeners.getOutboundName(Role.CONTROLLER);
+    return StartUpStores.selectConfig(
+        config, listenerName, () -> readStoredConfig(config, listenerName));
+  }
+
+  private static Config readStoredConfig(Config config, String listenerName) {
+    String prefix = Listeners.getListenerConfig(config, listenerName).prefixes().getFirst();
+    try {
+      MetadataImage image =
+          new StoredMetadata(NodeSettings.getMetadataDirectory(config)).replayUntilDamage();
+      return NodeOverrides.read(config, image)
+          .resolveConfig(key ->
+              key.startsWith(prefix)
+                  && BrokerConfigs.isTlsStoreKey(key.substring(prefix.length())));
+    } catch (IOException | RuntimeException e) {
+      // Opening the quorum's log repairs or reports the damage.
+      LOG.warn("Cannot read the dynamic TLS stores from the stored metadata: {}", e.toString());
+      return config;
+    }
+  }
+}
