@@ -8,4 +8,4 @@
   request reaches those of an unregistered one. A new active controller moves the former list there.
 - **Test:** `ReplicaExpansionTest.listsAnyNumberOfTopicsOutsideTheClusterDefaults`, `.movesTheListOfAnEarlierBuildOutOfTheClusterDefaults`
 - **Cost:** One more record for the creation and for the deletion of such a topic. A stock controller's deletion leaves the key behind.
-- **Same kind:** [`towline.fixed.replication.topics`](bug-M-19-towline-key-breaks-tool.md) stays a cluster default, because 0.2.0 reads it.
+- **Same kind:** [`towline.fixed.replication.topics`](bug-M-19-towline-key-breaks-tool.md) stays a cluster default unless stock brokers are registered, because 0.2.0 reads it.

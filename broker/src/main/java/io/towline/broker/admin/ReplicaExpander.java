@@ -14,7 +14,6 @@ import io.towline.metadata.Cluster;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Partition;
 import io.towline.metadata.Topic;
-import io.towline.metadata.config.BrokerConfigs;
 import io.towline.metadata.config.ExpandableTopics;
 import io.towline.network.Futures;
 import io.towline.protocol.ControllerResponse;
@@ -122,9 +121,7 @@ final class ReplicaExpander implements AutoCloseable {
     var topics = new ArrayList<Topic>();
     for (String name : coordinatorTopics) {
       Topic topic = image.getTopic(name);
-
-      if (topic != null && !BrokerConfigs.listFixedReplicationTopics(image).contains(name)) {
-
+      if (topic != null && !ExpandableTopics.isFixed(image, name)) {
         topics.add(topic);
       }
     }

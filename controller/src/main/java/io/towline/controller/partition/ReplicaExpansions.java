@@ -3,6 +3,7 @@ package io.towline.controller.partition;
 import io.towline.config.Setting;
 import io.towline.controller.operation.ChangeSet;
 import io.towline.controller.operation.RequestContext;
+import io.towline.metadata.Broker;
 import io.towline.metadata.BrokerIds;
 import io.towline.metadata.ConfigResource;
 import io.towline.metadata.MetadataView;
@@ -12,6 +13,7 @@ import io.towline.metadata.Topic;
 import io.towline.metadata.TopicNames;
 import io.towline.metadata.config.BrokerConfigs;
 import io.towline.metadata.config.ExpandableTopics;
+import io.towline.node.BuildId;
 import io.towline.node.EpochFence;
 import io.towline.node.IncarnationIds;
 import io.towline.protocol.ApiException;
@@ -103,31 +105,46 @@ public final class ReplicaExpansions {
    */
   static void recordReassignment(ChangeSet changes, String topicName, int[] target) {
     MetadataView image = changes.getImage();
-    if (TopicNames.isInternal(topicName)
-        && endsExpansion(image, target)
-        && hasTowlineBroker(image)) {
-      var topicNames = new TreeSet<>(BrokerConfigs.listFixedReplicationTopics(image));
-      if (topicNames.add(topicName)) {
-        changes.append(
-            new ConfigRecord(
-                ConfigResource.BROKER,
-                "",
-                BrokerConfigs.FIXED_REPLICATION_TOPICS,
-                String.join(",", topicNames)));
+    if (!TopicNames.isInternal(topicName)
+        || !endsExpansion(image, target)
+        || !hasTowlineBroker(image)
+        || ExpandableTopics.isFixed(image, topicName)) {
+      return;
+    }
+    // On a stock broker the cluster default breaks the kafka-configs of Kafka 3.9.
+    if (!IncarnationIds.listStockBrokerIds(image).isEmpty() && !hasBrokerOfOtherBuild(image)) {
+      changes.append(ExpandableTopics.createFixedRecord(topicName));
+      return;
+    }
+    var topicNames = new TreeSet<>(BrokerConfigs.listFixedReplicationTopics(image));
+    topicNames.add(topicName);
+    changes.append(
+        new ConfigRecord(
+            ConfigResource.BROKER,
+            "",
+            BrokerConfigs.FIXED_REPLICATION_TOPICS,
+            String.join(",", topicNames)));
+  }
+
+  /** Returns whether a broker may run 0.2.0, which reads only the cluster default. */
+  private static boolean hasBrokerOfOtherBuild(MetadataView image) {
+    for (Broker broker : image.getBrokers()) {
+      if (!IncarnationIds.findBuild(broker.incarnationId())
+          .orElse(BuildId.CURRENT)
+          .equals(BuildId.CURRENT)) {
+        return true;
       }
     }
+    return false;
   }
 
   private static boolean isExpandable(MetadataView image, Topic topic) {
     return TopicNames.isInternal(topic.name())
-        ? !BrokerConfigs.listFixedReplicationTopics(image).contains(topic.name())
+        ? !ExpandableTopics.isFixed(image, topic.name())
         : ExpandableTopics.isListed(image, topic.id());
   }
 
-  /**
-   * Only Towline brokers expand, and on a stock one the cluster default breaks the kafka-configs of
-   * Kafka 3.9.
-   */
+  /** Only Towline brokers expand. */
   private static boolean hasTowlineBroker(MetadataView image) {
     return IncarnationIds.listStockBrokerIds(image).size() < image.cluster().brokers().size();
   }

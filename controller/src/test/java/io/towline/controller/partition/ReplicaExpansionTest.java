@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.controller.ControllerFixture;
 import io.towline.metadata.ConfigResource;
+import io.towline.metadata.IncarnationChecksum;
 import io.towline.metadata.config.BrokerConfigs;
 import io.towline.metadata.config.ExpandableTopics;
 import io.towline.node.EpochFence;
@@ -86,11 +87,40 @@ class ReplicaExpansionTest {
     assertThat(BrokerConfigs.listFixedReplicationTopics(stockCluster.getImage())).isEmpty();
   }
 
-  // Expected to fail: journal/bug-M-19-towline-key-breaks-tool.md
   @Test
   void storesNoClusterDefaultBesideAStockBroker() {
     reassignPartition(TOPIC, 2);
-    var topicNames = BrokerConfigs.listFixedReplicationTopics(controller.getImage());
+
+    assertThat(BrokerConfigs.listFixedReplicationTopics(controller.getImage())).isEmpty();
+  }
+
+  @Test
+  void storesTheClusterDefaultForABrokerOfAnotherBuild() {
+    // The first 24 bits are the build. The last 64 are derived as in IncarnationIds.generate.
+    long high = 1L << 40;
+    long low = (~high & ~IncarnationChecksum.MASK) | IncarnationChecksum.computeChecksum(high);
+    controller.startBroker(
+        controller.beginRegistration(3).setIncarnationId(new Uuid(high, low)).build());
+
+    reassignPartition(TOPIC, 2);
+
+    assertThat(BrokerConfigs.listFixedReplicationTopics(controller.getImage()))
+        .containsExactly(TOPIC);
+  }
+
+  // Expected to fail: journal/bug-M-19-towline-key-breaks-tool.md
+  @Test
+  void removesTheClusterDefaultWhenAStockBrokerJoins() {
+    var cluster = new ControllerFixture();
+    for (int brokerId : List.of(1, 2)) {
+      Uuid incarnationId = IncarnationIds.generate(new SplittableRandom(brokerId));
+      cluster.startBroker(
+          cluster.beginRegistration(brokerId).setIncarnationId(incarnationId).build());
+    }
+    cluster.createTopic(TOPIC, 1);
+    cluster.reassignPartition(TOPIC, 2);
+    cluster.startBrokers(3);
+    var topicNames = BrokerConfigs.listFixedReplicationTopics(cluster.getImage());
 
     assertThatThrownBy(() -> assertThat(topicNames).isEmpty()).isInstanceOf(AssertionError.class);
   }

@@ -22,7 +22,24 @@ public final class ExpandableTopics {
   /** A change copies one resource's keys. */
   private static final int SHARD_COUNT = 256;
 
+  /** Has a key for each coordinator's topic that {@link #createFixedRecord} has marked. */
+  private static final ConfigResource FIXED_TOPICS = getResource(SHARD_COUNT);
+
+  private static final String FIXED_KEY_PREFIX = "towline.fixed.";
+
   private ExpandableTopics() {}
+
+  /** Returns whether the coordinator's topic {@code topicName} keeps its replica count. */
+  public static boolean isFixed(MetadataView image, String topicName) {
+    return BrokerConfigs.listFixedReplicationTopics(image).contains(topicName)
+        || image.configs().get(FIXED_TOPICS).containsKey(FIXED_KEY_PREFIX + topicName);
+  }
+
+  /** Returns a record that makes {@link #isFixed} true, and that 0.2.0 and clients ignore. */
+  public static ConfigRecord createFixedRecord(String topicName) {
+    return new ConfigRecord(
+        ConfigResource.BROKER, FIXED_TOPICS.name(), FIXED_KEY_PREFIX + topicName, "true");
+  }
 
   /** Returns the listed topics that exist and still lack replicas. */
   public static List<Topic> listTopics(MetadataView image) {
