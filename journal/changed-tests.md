@@ -79,7 +79,7 @@ An independent review compared these tests and checkers with release 0.2.0, or w
 | `DelayedRequestTest.clientsThatCommitOnceRewindAfterAMoveAndAfterAnotherClientsCommit` | kafka-go and an unknown name moved to a test that expects both refusals | **Weaker** than with the first fix of T-70, which was narrowed |
 | `RecordCheck` | Counts a reordering that stock caused (C-12) | As strict for Towline, after two reviews each found an order that passed |
 | `StockConversionTest` and `SecuredClusterTest`, the cases of D-49 and N-29 | Expected to fail since their fixes were undone | **Weaker** than with those fixes |
-| `StockLeader`, the simulator's model | Ignores a BeginQuorumEpoch response without a partition, as a real stock leader survives it (Q-52) | **Weaker:** such a response used to end the simulation |
+| `StockLeader`, the simulator's model | Ignores a BeginQuorumEpoch response with the top-level error BROKER_NOT_AVAILABLE, as stock does (Q-52) | Was weaker. **Narrowed** to that error, which `ForkCheck` sends on purpose. Any other response without a partition ends the simulation, although stock halts only at CLUSTER_AUTHORIZATION_FAILED |
 | `DelayedRequestTest.clientsThatCommitOnceRewindAfterAMoveAndAfterAnotherClientsCommit` | Its Sarama clients fetch the offset before the move, as an `OffsetManager` does (T-70) | **Weaker** for a rewind without that fetch, which another test now expects to be refused |
 
 ## Regression tests that were run without their fix

@@ -210,14 +210,25 @@ final class StockLeader {
           BeginQuorumEpochResponse.class,
           response -> {
             state.requests.delayNextRequest(voter.nodeId(), state.config.timeouts().fetchMs() / 2);
-            // A response with a top-level error has no partition.
-            LeaderHint hint = LeaderHint.read(response, state.config.listenerName());
-            if (hint != null) {
-              state.acceptResponse(
-                  hint, response.topics().getFirst().partitions().getFirst().errorCode());
-            }
+            handleBeginEpochResponse(response);
           },
           _ -> {});
     }
+  }
+
+  /**
+   * Stock ignores a response with BROKER_NOT_AVAILABLE. It halts at CLUSTER_AUTHORIZATION_FAILED
+   * and logs any other top-level error, which no voter has a reason to send.
+   */
+  private void handleBeginEpochResponse(BeginQuorumEpochResponse response) {
+    ErrorCode error = ErrorCode.forCode(response.errorCode());
+    if (error == ErrorCode.BROKER_NOT_AVAILABLE) {
+      return;
+    }
+    LeaderHint hint = LeaderHint.read(response, state.config.listenerName());
+    if (error != ErrorCode.NONE || hint == null) {
+      throw state.createFatalError("unexpected " + response);
+    }
+    state.acceptResponse(hint, response.topics().getFirst().partitions().getFirst().errorCode());
   }
 }
