@@ -29,6 +29,7 @@
   its snapshot, and brokers keep strays. An attempt that kept the last 16 ranges refused the broker, but on real processes the copy's epoch still deposed the majority, whose next
   epoch lay beyond every range, and its voters halted. A node without a snapshot reports no voters until it has had a leader after its upgrade, because it
   knows of no commit. Reporting its log end instead would refuse a healthy node with an uncommitted change of voters.
+- **Left to try:** nothing known for senders that run stock or 0.2.0, whose Fetch equals a valid one, nor for a copy that runs them. For the copy that adds a voter, only the attempt above was made, and no other design is known.
 - **Expected to fail:** `KnownForkBugsTest`.
 
 An independent check found four healthy nodes that the first version refused. `ForkTest` covers each.
