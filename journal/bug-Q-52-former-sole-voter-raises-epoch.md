@@ -8,5 +8,6 @@
 - **Test:** `DamagedDiskTest.isolatedFormerSoleVoterRejoinsAnUnchangedLeader`.
 - **Cost:** None.
 - **Same kind:** A majority of any larger set includes a peer that has reported that it has no leader.
-- **Open:** A copy that a reboot makes look intact still raises its epoch by one at each start. In an independent test, three such starts while it was cut off kept it from rejoining
-  a stock leader. The attempt above is the only one. Expected to fail: `StockObserverRecoveryTest.restoredSoleVoterRejoinsAStockLeaderAfterRepeatedIsolatedStarts`.
+- **Second case:** A copy that a reboot makes look intact still raised its epoch by one at each start. In an independent test, three such starts while it was cut off kept it from rejoining
+  a stock leader. It now raises its epoch only once a bootstrap server has answered without confirming the voter set and without naming another leader in a later epoch, or if it waits for no server.
+  `StockObserverRecoveryTest.restoredSoleVoterRejoinsAStockLeaderAfterRepeatedIsolatedStarts` shows it. Nothing is left to try.

@@ -1,7 +1,6 @@
 package io.towline.simulator.quorum;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.quorum.VoteRequest;
@@ -41,7 +40,18 @@ class StockObserverRecoveryTest {
     quorum.waitForConvergence();
   }
 
-  /** Expected to fail: journal/bug-Q-52-former-sole-voter-raises-epoch.md. */
+  @Test
+  void rebootedSoleVoterLeadsOnceItReachesItsStockObservers() {
+    voter.losePower();
+    quorum.isolate(voter);
+    restartRepeatedly();
+    voter.start();
+    quorum.runFor(8_000);
+    quorum.network.heal();
+
+    quorum.waitForConvergence();
+  }
+
   @Test
   void restoredSoleVoterRejoinsAStockLeaderAfterRepeatedIsolatedStarts() {
     MemoryDisk.Backup backup = voter.createBackup(QuorumNode.METADATA_DIRECTORY);
@@ -52,15 +62,11 @@ class StockObserverRecoveryTest {
     voter.restore(backup);
     quorum.commitRecord();
     quorum.isolate(voter);
-    for (int startCount = 0; startCount < 5; startCount++) {
-      voter.start();
-      quorum.runFor(8_000);
-      voter.losePower();
-    }
+    restartRepeatedly();
     quorum.network.heal();
     voter.start();
 
-    assertThatThrownBy(quorum::waitForConvergence).isInstanceOf(AssertionError.class);
+    quorum.waitForConvergence();
   }
 
   @Test
@@ -81,5 +87,13 @@ class StockObserverRecoveryTest {
     assertThat(quorum.cluster.findLeader()).isNull();
     quorum.network.heal();
     quorum.waitForConvergence();
+  }
+
+  private void restartRepeatedly() {
+    for (int startCount = 0; startCount < 5; startCount++) {
+      voter.start();
+      quorum.runFor(8_000);
+      voter.losePower();
+    }
   }
 }

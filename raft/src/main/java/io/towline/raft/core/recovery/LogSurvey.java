@@ -245,7 +245,7 @@ final class LogSurvey {
             .count();
     if (replica.getEpoch() == epochFloor
         && leaderlessCount >= voterSet.getMajoritySize()
-        && (voterSet.size() > 1 || replica.isLogIntact() || isVoterSetUsable())
+        && (voterSet.size() > 1 || smallQuorumCheck.needsLaterEpoch() || isVoterSetUsable())
         && context.clock().hasExpired(electionGraceEndMs)) {
       replica.observeLeader(LeaderHint.createLeaderless(epochFloor + 1));
     }

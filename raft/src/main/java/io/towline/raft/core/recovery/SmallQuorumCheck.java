@@ -25,6 +25,9 @@ final class SmallQuorumCheck {
   /** By request id, the bootstrap servers that have not confirmed the voter set. */
   private final Map<Integer, Endpoint> unconfirmedServers = new TreeMap<>();
 
+  /** Whether a server has answered without a confirmation, and without another, later leader. */
+  private boolean hasUndecidedServer;
+
   SmallQuorumCheck(ReplicaContext context, Replica replica, SurveyScope scope, Coverage coverage) {
     this.context = context;
     this.replica = replica;
@@ -57,6 +60,15 @@ final class SmallQuorumCheck {
             && coverage.hasAbsenceTimeoutExpired());
   }
 
+  /**
+   * Returns whether an intact sole voter has a reason to raise its epoch before {@link #hasPassed}.
+   * A stock server confirms the voter set only in a later epoch. Without any answer, repeated
+   * starts would raise the epoch above that of a leader that this node must follow.
+   */
+  boolean needsLaterEpoch() {
+    return replica.isLogIntact() && (unconfirmedServers.isEmpty() || hasUndecidedServer);
+  }
+
   /** Asks the bootstrap servers for their voter sets, and returns what the node waits for. */
   String pollServers() {
     if (!replica.isLogIntact()) {
@@ -87,10 +99,12 @@ final class SmallQuorumCheck {
     // The scope adopts listed voters, which restarts the survey.
     if (hasNoLaterRecord || answer.listsVoters() || answer.hasVoterIds(context.getVoterSet())) {
       unconfirmedServers.remove(requestId);
-    } else if (logEnd == null
-        && answer.senderId() < 0
-        && answer.hint().leaderId() < 0
-        && answer.hint().epoch() > context.log().getEnd().epoch()) {
+      return;
+    }
+    int leaderId = answer.hint().leaderId();
+    boolean isLaterEpoch = answer.hint().epoch() > context.log().getEnd().epoch();
+    hasUndecidedServer |= !isLaterEpoch || leaderId < 0 || leaderId == context.config().localId();
+    if (logEnd == null && answer.senderId() < 0 && leaderId < 0 && isLaterEpoch) {
       prober.compareLogEnd(
           requestId, server, answer.hint().epoch(), () -> unconfirmedServers.remove(requestId));
     }
