@@ -23,5 +23,10 @@ so only one that ends exactly with the gap was missed. The leader of a compacted
 its epoch and not electable. If that is compacted, the follower truncates its last batch, meets the gap and copies the log again. A Towline follower requests this
 check by sending its high watermark, and only if its last record is above it. That costs one read, and a new copy even if the follower had not diverged.
 `StockLeaderEpochsTest.detectsADivergenceInsideAGapWithoutTheStartOfItsEpoch` and `StockFollowerTest.truncatesAFollowerThatEndsWithAGapBeforeAnEpoch`.
-A leader that is stock or an earlier release, and a follower of an earlier release, have no such check.
+
+A stock leader has no such check, which real stock 4.4.0 showed with a Towline follower. That follower now makes it itself, under the same conditions: it first fetches its own
+last offset (`LastRecordCheck`, `StockLeaderEpochsTest.detectsADivergenceInsideAGapOfAStockLeader`). That costs one more round trip, and the same new copy.
+
+A leader or follower of an earlier release, and a stock follower of a stock leader, still have no check. No node of this release is the follower there, except under a leader of an earlier release,
+which only a rolling upgrade has. Extending the check to that leader was not built.
 That is open: `StockLeaderEpochsTest.detectsADivergenceInsideAGapWithoutTheCheckOfTheLastRecord` is expected to fail.

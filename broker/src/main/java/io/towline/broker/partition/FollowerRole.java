@@ -1,5 +1,6 @@
 package io.towline.broker.partition;
 
+import io.towline.metadata.BrokerIds;
 import io.towline.metadata.Partition;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.fetch.FetchRequest;
@@ -10,6 +11,7 @@ import io.towline.storage.log.PartitionLog;
 import io.towline.storage.store.LogStore;
 import io.towline.storage.wal.Revision;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a {@link PartitionReplica} does while it does not lead: it applies its leader's responses,
@@ -24,6 +26,10 @@ final class FollowerRole {
   /** Whether the leader's last response has shown this log to be a prefix of its own. */
   private boolean matchesLeader;
 
+  /** The log's end after this epoch's latest {@link LastRecordCheck}, or -1. */
+  private long checkedEndOffset = -1;
+
+  private @Nullable LastRecordCheck lastRecordCheck;
   private boolean hasServedConsumer;
   private volatile long lag;
 
@@ -37,6 +43,8 @@ final class FollowerRole {
     matchesLeader &= state.leader() == leaderId && state.leaderEpoch() == leaderEpoch + 1;
     leaderId = state.leader();
     lag = 0;
+    checkedEndOffset = -1;
+    lastRecordCheck = null;
     leaderEpoch = state.leaderEpoch();
   }
 
@@ -73,18 +81,72 @@ final class FollowerRole {
     PartitionLog log = replica.getLog();
     Revision kept = log.getComparedExtent();
     if (kept.endOffset() < log.getEndOffset()) {
-      applyFetch(
-          new FetchResponseBuilder.Partition()
-              .setHighWatermark(-1)
-              .setDivergingEpoch(
-                  new FetchResponse.DivergingEpoch(kept.lastEpoch(), kept.endOffset()))
-              .build(),
-          List.of());
+      truncateLog(kept.lastEpoch(), kept.endOffset());
     }
     if (kept.endOffset() >= log.getEndOffset()) {
       LogStore store = replica.getStore();
       broker.getDiskExecutor().execute(() -> store.forgetUnsyncedGap(log));
     }
+  }
+
+  /** Returns {@code endPosition}, or that of a {@link LastRecordCheck} which must precede it. */
+  FetchRequest.Partition choosePosition(FetchRequest.Partition endPosition) {
+    // The position has a high watermark if a Towline leader is to make this check.
+    boolean needsCheck =
+        endPosition.highWatermark() < endPosition.fetchOffset()
+            && endPosition.fetchOffset() != checkedEndOffset
+            && endPosition.lastFetchedEpoch() < leaderEpoch
+            && broker.isStockBroker(leaderId)
+            && !isElectable();
+    lastRecordCheck = needsCheck ? LastRecordCheck.create(endPosition) : null;
+    return lastRecordCheck == null ? endPosition : lastRecordCheck.position();
+  }
+
+  boolean isCheckingLastRecord() {
+    return lastRecordCheck != null;
+  }
+
+  /**
+   * Like {@link #applyFetch}. After a truncation, the next fetch meets the gap and starts a new
+   * copy.
+   */
+  boolean applyLastRecordCheck(
+      FetchRequest.Partition position,
+      FetchResponse.Partition response,
+      List<RecordBatch> batches) {
+    if (lastRecordCheck == null || !lastRecordCheck.position().equals(position)) {
+      return false;
+    }
+    boolean isComplete =
+        switch (lastRecordCheck.evaluateResponse(response, batches)) {
+          case UNKNOWN -> false;
+          case COMPARABLE -> true;
+          case COMPACTED -> truncateLog(position.lastFetchedEpoch(), position.fetchOffset());
+        };
+    if (isComplete) {
+      checkedEndOffset = replica.getLog().getEndOffset();
+      lastRecordCheck = null;
+    }
+    return isComplete;
+  }
+
+  /** An electable replica has every record that compaction can remove, and must keep them. */
+  private boolean isElectable() {
+    Partition state =
+        broker.getImage().getPartition(replica.getId().topicId(), replica.getId().index());
+    return state == null
+        || state.isInIsr(broker.getId())
+        || BrokerIds.contains(state.elr(), broker.getId());
+  }
+
+  /** Returns false if the truncation must wait for a stray or a read. */
+  private boolean truncateLog(int lastEpoch, long endOffset) {
+    return applyFetch(
+        new FetchResponseBuilder.Partition()
+            .setHighWatermark(-1)
+            .setDivergingEpoch(new FetchResponse.DivergingEpoch(lastEpoch, endOffset))
+            .build(),
+        List.of());
   }
 
   /**

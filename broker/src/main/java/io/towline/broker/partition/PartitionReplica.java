@@ -488,7 +488,9 @@ public final class PartitionReplica {
       return null;
     }
     // After a role change the position is only a placeholder, which no leader counts as progress.
-    return log.getFetchPosition(isFollowing(epoch) ? epoch : Integer.MAX_VALUE, maxBytes);
+    return isFollowing(epoch)
+        ? follower.choosePosition(log.getFetchPosition(epoch, maxBytes))
+        : log.getFetchPosition(Integer.MAX_VALUE, maxBytes);
   }
 
   /**
@@ -501,9 +503,13 @@ public final class PartitionReplica {
       FetchRequest.Partition position,
       FetchResponse.Partition response,
       List<RecordBatch> batches) {
-    return isFollowing(position.currentLeaderEpoch())
-        && position.fetchOffset() == getLog().getEndOffset()
-        && follower.applyFetch(response, batches);
+    if (!isFollowing(position.currentLeaderEpoch())) {
+      return false;
+    }
+    return follower.isCheckingLastRecord()
+        ? follower.applyLastRecordCheck(position, response, batches)
+        : position.fetchOffset() == getLog().getEndOffset()
+            && follower.applyFetch(response, batches);
   }
 
   /**

@@ -16,6 +16,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Broker 3 copies a log in which stock's compaction has removed the first batch of an epoch. */
 class StockLeaderEpochsTest {
@@ -46,6 +47,27 @@ class StockLeaderEpochsTest {
     assertThat(first.disk.list(first.paths.getFirst())).noneMatch(DirectoryNames::isStray);
   }
 
+  /** With two uncommitted records, the leader first reports a divergence at the gap's end. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void detectsADivergenceInsideAGapOfAStockLeader(int uncommittedCount) throws IOException {
+    writeDivergentLogs(uncommittedCount);
+    copyAcrossGap(1, 2);
+    cluster.setTopicConfig("cleanup.policy", "compact");
+    registerAsStock(3);
+    // Broker 3 makes the check itself, where stock sends the batch after the gap.
+    ByteBuffer nextBatch = third.getReplica(0).getLog().read(2, Long.MAX_VALUE, 1, true);
+    first.responseEditor =
+        response ->
+            response.divergingEpoch().endOffset() == 1
+                ? new FetchResponseBuilder.Partition(response)
+                    .setDivergingEpoch(FetchResponse.DivergingEpoch.NONE)
+                    .setRecords(new Records.Memory(nextBatch.duplicate()))
+                    .build()
+                : response;
+    assertFormerLeaderTruncates();
+  }
+
   // Expected to fail: journal/bug-M-31-copy-lacks-epoch-start.md
   @Test
   void detectsADivergenceInsideAGapWithoutTheCheckOfTheLastRecord() throws IOException {
@@ -74,9 +96,15 @@ class StockLeaderEpochsTest {
   }
 
   private void writeDivergentLogs() {
+    writeDivergentLogs(1);
+  }
+
+  private void writeDivergentLogs(int uncommittedCount) {
     cluster.writeAndCommit("common");
     first.isIsolated = true;
-    var _ = first.produce(-1, Batches.createBatch("uncommitted"));
+    for (int index = 0; index < uncommittedCount; index++) {
+      var _ = first.produce(-1, Batches.createBatch("uncommitted"));
+    }
     cluster.runFor(ScriptedCluster.EXCHANGE_MS);
     first.losePower();
     cluster.electLeader(2, 2);
@@ -94,6 +122,11 @@ class StockLeaderEpochsTest {
   }
 
   private void copyFromStockLeader(int leaderId, long startOffset, long endOffset) {
+    registerAsStock(leaderId);
+    copyAcrossGap(startOffset, endOffset);
+  }
+
+  private void registerAsStock(int leaderId) {
     // A stock leader has an incarnation id without Towline's mark.
     cluster.applyRecord(
         new RegisterBrokerRecordBuilder()
@@ -102,7 +135,6 @@ class StockLeaderEpochsTest {
                 cluster.getBroker(leaderId).getPlane().getReplicas().getBroker().getEpoch())
             .setFenced(false)
             .build());
-    copyAcrossGap(startOffset, endOffset);
   }
 
   /** The leader's responses lack the batches from {@code startOffset} up to {@code endOffset}. */
