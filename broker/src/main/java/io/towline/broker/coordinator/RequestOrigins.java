@@ -182,6 +182,11 @@ public final class RequestOrigins {
         || (handshake != null && handshake.software == Software.FRANZ_GO);
   }
 
+  public static boolean isLibrdkafka(Connection connection) {
+    Handshake handshake = connection.attributes().attr(HANDSHAKE).get();
+    return handshake != null && handshake.software == Software.LIBRDKAFKA;
+  }
+
   public static boolean isJavaOrLibrdkafka(Connection connection) {
     Handshake handshake = connection.attributes().attr(HANDSHAKE).get();
     return handshake != null

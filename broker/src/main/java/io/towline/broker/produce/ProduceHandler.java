@@ -11,6 +11,7 @@ import io.towline.broker.partition.RefusedRetries;
 import io.towline.broker.partition.Replicas;
 import io.towline.broker.partition.ReusedSequences;
 import io.towline.broker.partition.Scheduler;
+import io.towline.broker.partition.SequenceGaps;
 import io.towline.broker.partition.TopicPolicy;
 import io.towline.broker.partition.TrafficCounters;
 import io.towline.broker.partition.TransactionWatch;
@@ -51,6 +52,7 @@ public final class ProduceHandler {
 
   private final DiskBacklogs backlogs = new DiskBacklogs();
   private final RefusedRetries refusedRetries = new RefusedRetries();
+  private final SequenceGaps sequenceGaps = new SequenceGaps();
   private final TrafficCounters traffic;
 
   public ProduceHandler(Replicas replicas) {
@@ -344,6 +346,9 @@ public final class ProduceHandler {
               .getBroker()
               .getDeferredBatches()
               .recordRefusal(index, received, clock.getNowMs());
+          if (producer.isLibrdkafka() && target != null && refusal.error().isRetriable()) {
+            sequenceGaps.recordRetriableRefusal(target, received);
+          }
         }
         if (target == null || refusal.error().isRetriable()) {
           fail(refusal);
@@ -376,6 +381,8 @@ public final class ProduceHandler {
           setResult(replica.append(batch, createRequest(batch), guard));
         } catch (ReusedSequences.StaleComparisonException _) {
           startOnceCompared();
+        } catch (ApiException e) {
+          throw producer.isLibrdkafka() ? sequenceGaps.deferOrRefuse(replica, batch, e) : e;
         }
       }
 

@@ -17,6 +17,8 @@ import java.util.function.Consumer;
  * @param isKafkajs whether the batches may be from kafkajs, which can lose records in any retry
  * @param isSarama whether the client is recognized as Sarama, which renews a retry's timestamps
  * @param isFranzGo whether the client is recognized as franz-go, which keeps a retry's timestamps
+ * @param isLibrdkafka whether the client is recognized as librdkafka, which raises its epoch after
+ *     a sequence error
  * @param mayReuseSequences whether the client may send other records with a stored batch's
  *     sequences
  */
@@ -32,6 +34,7 @@ public record ProduceOrigin(
     boolean isKafkajs,
     boolean isSarama,
     boolean isFranzGo,
+    boolean isLibrdkafka,
     boolean mayReuseSequences) {
   /** Creates the origin of a request whose client handles its own retries. */
   public ProduceOrigin(
@@ -55,6 +58,7 @@ public record ProduceOrigin(
         /* isKafkajs= */ false,
         /* isSarama= */ false,
         /* isFranzGo= */ false,
+        /* isLibrdkafka= */ false,
         /* mayReuseSequences= */ false);
   }
 }

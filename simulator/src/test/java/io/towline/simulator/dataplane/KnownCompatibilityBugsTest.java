@@ -212,17 +212,16 @@ class KnownCompatibilityBugsTest {
   }
 
   // journal/bug-T-57-librdkafka-sequence-gap.md
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void defersABatchOfLibrdkafkaAfterAGap(boolean isRecognized) {
-    first.mayClientReuseSequences = !isRecognized;
+  @Test
+  void defersABatchOfAnUnrecognizedLibrdkafkaAfterAGap() {
+    first.mayClientReuseSequences = true;
     cluster.writeAndCommit(Batches.createIdempotentBatch(0, 0, "first"));
     assertThat(cluster.awaitError(cluster.getBroker(2).produce(-1, createSecondBatch(0, "second"))))
         .isEqualTo(ErrorCode.NOT_LEADER_OR_FOLLOWER);
     ErrorCode error =
         cluster.awaitError(first.produce(-1, Batches.createIdempotentBatch(0, 2, "third")));
 
-    assertThatThrownBy(() -> assertThat(error).isEqualTo(ErrorCode.NOT_ENOUGH_REPLICAS))
+    assertThatThrownBy(() -> assertThat(error.isRetriable()).isTrue())
         .isInstanceOf(AssertionError.class);
   }
 

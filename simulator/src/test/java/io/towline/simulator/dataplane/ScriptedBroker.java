@@ -79,6 +79,7 @@ final class ScriptedBroker {
   boolean isClientKafkajs;
   boolean isClientSarama;
   boolean isClientFranzGo;
+  boolean isClientLibrdkafka;
   boolean mayClientReuseSequences;
   int produceVersion = 12;
   int followerFetchCount;
@@ -254,6 +255,7 @@ final class ScriptedBroker {
                 isClientKafkajs,
                 isClientSarama,
                 isClientFranzGo,
+                isClientLibrdkafka,
                 isClientKafkajs || isClientSarama || isClientFranzGo || mayClientReuseSequences));
     return result;
   }
