@@ -3,6 +3,7 @@ package io.towline.broker.partition;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.record.RecordBatch;
+import io.towline.protocol.record.RecordChecksum;
 import io.towline.protocol.record.RecordDigests;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -62,11 +63,27 @@ public final class ReusedSequences {
       PartitionReplica replica,
       long offset,
       RecordBatch batch,
+      RecordChecksum checksum,
       AppendRequest request,
       short produceVersion,
+      AppendedChecksums appendedChecksums,
       RefusedRetries refusals)
       throws IOException {
     RecordBatch stored = offset == UNKNOWN_OFFSET ? null : readCompleteBatch(replica, offset);
+    AppendedChecksums.Entry appended =
+        stored == null ? appendedChecksums.findEntry(replica, batch.producerId(), offset) : null;
+    if (appended != null) {
+      boolean isEqual =
+          RecordChecksum.areEqual(
+              appended.checksum(), checksum.getValue(), /* includesHeaders= */ !request.isSarama());
+      if (isEqual && request.isKafkajs()) {
+        return followsTransaction(replica, offset, appended.baseTimestamp(), batch);
+      }
+      // For kafkajs, one batch can be a prefix of the other.
+      if (!isEqual && !request.isKafkajs()) {
+        return true;
+      }
+    }
     if (stored == null && offset != UNKNOWN_OFFSET && !request.isKafkajs()) {
       if (request.isSarama()) {
         return false;
@@ -95,7 +112,7 @@ public final class ReusedSequences {
     // A delete horizon replaces the base timestamp.
     boolean isLater = !stored.hasDeleteHorizon() && stored.baseTimestamp() <= batch.baseTimestamp();
     if (haveEqualPrefix(stored, batch, /* includesHeaders= */ true)) {
-      return isLater && followsTransaction(replica, stored, batch);
+      return isLater && followsTransaction(replica, offset, stored.baseTimestamp(), batch);
     }
     if (!isLater) {
       // A delayed request has an earlier timestamp, but so can an application's new records.
@@ -200,19 +217,19 @@ public final class ReusedSequences {
   }
 
   /**
-   * Whether {@code batch} was created after the marker that ended the transaction of {@code
-   * stored}, unlike a delayed retry.
+   * Whether {@code batch} was created after the marker that ended the transaction of the batch at
+   * {@code storedOffset}, unlike a delayed retry.
    */
   private static boolean followsTransaction(
-      PartitionReplica replica, RecordBatch stored, RecordBatch batch) {
+      PartitionReplica replica, long storedOffset, long storedTimestamp, RecordBatch batch) {
     long endTimeMs =
         replica.accessProducers(producers -> {
           ProducerEntry entry = producers.findEntry(batch.producerId());
-          return entry != null && entry.getTransactionEndOffset() > stored.baseOffset()
+          return entry != null && entry.getTransactionEndOffset() > storedOffset
               ? entry.getUpdateTimeMs()
               : Long.MAX_VALUE;
         });
-    return Math.max(endTimeMs, stored.baseTimestamp()) < batch.baseTimestamp();
+    return Math.max(endTimeMs, storedTimestamp) < batch.baseTimestamp();
   }
 
   /**

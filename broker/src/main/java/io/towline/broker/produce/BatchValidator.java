@@ -10,6 +10,7 @@ import io.towline.protocol.message.data.ProduceResponse;
 import io.towline.protocol.record.Compression;
 import io.towline.protocol.record.DecompressionLimitException;
 import io.towline.protocol.record.RecordBatch;
+import io.towline.protocol.record.RecordChecksum;
 import io.towline.protocol.record.RecordCursor;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -66,9 +67,15 @@ final class BatchValidator {
   /**
    * Returns the batch as the log is to store it, or throws {@link ApiException}. If {@code budget}
    * throws {@link ValidationBudget.InlineLimitException}, {@code batch} is unchanged.
+   *
+   * @param checksum receives the records, unless it is null
    */
   static RecordBatch validate(
-      RecordBatch batch, TopicPolicy policy, long wallClockMs, ValidationBudget budget) {
+      RecordBatch batch,
+      TopicPolicy policy,
+      long wallClockMs,
+      ValidationBudget budget,
+      @Nullable RecordChecksum checksum) {
     checkSize(batch, policy, budget);
     if (!batch.isValid()) {
       throw new ApiException(
@@ -76,7 +83,7 @@ final class BatchValidator {
     }
     checkHeader(batch);
     try {
-      ScanResult scan = scanBatch(batch, policy, wallClockMs, budget);
+      ScanResult scan = scanBatch(batch, policy, wallClockMs, budget, checksum);
       long maxTimestamp = scan.maxTimestamp();
       RecordBatch stored = batch;
       if (policy.compression() != null && policy.compression() != batch.compression()) {
@@ -104,9 +111,13 @@ final class BatchValidator {
   }
 
   private static ScanResult scanBatch(
-      RecordBatch batch, TopicPolicy policy, long wallClockMs, ValidationBudget budget) {
+      RecordBatch batch,
+      TopicPolicy policy,
+      long wallClockMs,
+      ValidationBudget budget,
+      @Nullable RecordChecksum checksum) {
     if (batch.compression() == Compression.NONE) {
-      return checkRecords(batch.openCursor(), policy, wallClockMs, budget);
+      return checkRecords(batch.openCursor(), policy, wallClockMs, budget, checksum);
     }
     int batchLimitBytes = budget.getBatchLimitBytes(policy.maxDecompressedBytes());
     int scanLimitBytes = budget.startDecompression(batch.sizeBytes(), batchLimitBytes);
@@ -115,7 +126,9 @@ final class BatchValidator {
     try {
       ScanResult scan =
           batch.scanRecords(
-              scanLimitBytes, budget, cursor -> checkRecords(cursor, policy, wallClockMs, budget));
+              scanLimitBytes,
+              budget,
+              cursor -> checkRecords(cursor, policy, wallClockMs, budget, checksum));
       decompressedBytes = scan.decompressedBytes();
       return scan;
     } catch (InvalidRecordsException e) {
@@ -179,7 +192,14 @@ final class BatchValidator {
   }
 
   private static ScanResult checkRecords(
-      RecordCursor cursor, TopicPolicy policy, long wallClockMs, ValidationBudget budget) {
+      RecordCursor cursor,
+      TopicPolicy policy,
+      long wallClockMs,
+      ValidationBudget budget,
+      @Nullable RecordChecksum checksum) {
+    if (checksum != null) {
+      cursor.setChecksum(checksum);
+    }
     long maxTimestamp = NO_TIMESTAMP;
     List<ProduceResponse.RecordError> recordErrors = new ArrayList<>(0);
     ErrorCode error = ErrorCode.INVALID_RECORD;

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.towline.broker.partition.AppendRequest;
 import io.towline.broker.partition.AppendResult;
+import io.towline.broker.partition.AppendedChecksums;
 import io.towline.broker.partition.LeaderHint;
 import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.PartitionReplica;
@@ -28,6 +29,7 @@ import io.towline.protocol.acl.ResourceType;
 import io.towline.protocol.message.data.ProduceRequest;
 import io.towline.protocol.message.data.ProduceResponse;
 import io.towline.protocol.record.RecordBatch;
+import io.towline.protocol.record.RecordChecksum;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -52,6 +54,7 @@ public final class ProduceHandler {
 
   private final DiskBacklogs backlogs = new DiskBacklogs();
   private final RefusedRetries refusedRetries = new RefusedRetries();
+  private final AppendedChecksums appendedChecksums = new AppendedChecksums();
   private final SequenceGaps sequenceGaps = new SequenceGaps();
   private final TrafficCounters traffic;
 
@@ -213,6 +216,7 @@ public final class ProduceHandler {
       private int targetEpoch = -1;
       private @Nullable RecordBatch received;
       private @Nullable RecordBatch validBatch;
+      private @Nullable RecordChecksum checksum;
       private @Nullable ApiException validationFailure;
       private @Nullable TransactionWatch watch;
       private boolean usesLogAppendTime;
@@ -249,7 +253,12 @@ public final class ProduceHandler {
           TopicPolicy policy = target.getPolicy();
           usesLogAppendTime = policy.usesLogAppendTime();
           logStartOffset = target.getLog().getStartOffset();
-          validBatch = BatchValidator.validate(received, policy, clock.getWallClockMs(), budget);
+          checksum =
+              producer.mayReuseSequences() && received.producerId() >= 0
+                  ? new RecordChecksum()
+                  : null;
+          validBatch =
+              BatchValidator.validate(received, policy, clock.getWallClockMs(), budget, checksum);
         } catch (ApiException e) {
           validationFailure = e;
         }
@@ -291,8 +300,10 @@ public final class ProduceHandler {
                                 replica,
                                 offset,
                                 batch,
+                                requireNonNull(checksum),
                                 appendRequest,
                                 producer.version(),
+                                appendedChecksums,
                                 refusedRetries));
               } catch (ApiException e) {
                 executor.execute(() -> refuse(e));
@@ -378,7 +389,15 @@ public final class ProduceHandler {
       private void append(
           PartitionReplica replica, RecordBatch batch, @Nullable VerificationGuard guard) {
         try {
-          setResult(replica.append(batch, createRequest(batch), guard));
+          AppendResult result = replica.append(batch, createRequest(batch), guard);
+          // A confirmed retry has the compared offset, or none.
+          if (checksum != null
+              && result.baseOffset() >= 0
+              && result.baseOffset() != comparison.offset()) {
+            appendedChecksums.recordAppend(
+                replica.getId(), targetEpoch, batch, result.baseOffset(), checksum.getValue());
+          }
+          setResult(result);
         } catch (ReusedSequences.StaleComparisonException _) {
           startOnceCompared();
         } catch (ApiException e) {

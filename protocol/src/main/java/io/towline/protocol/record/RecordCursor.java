@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,8 @@ public final class RecordCursor {
   private int keySize;
   private int valueIndex;
   private int valueSize;
+  private @Nullable CRC32C contentChecksum;
+  private @Nullable CRC32C headerChecksum;
 
   RecordCursor(RecordBatch batch, ByteBuffer records) {
     this(batch, records, null, Integer.MAX_VALUE);
@@ -61,6 +64,12 @@ public final class RecordCursor {
     }
   }
 
+  /** Adds the following records to {@code checksum}. */
+  public void setChecksum(RecordChecksum checksum) {
+    contentChecksum = checksum.keysAndValues;
+    headerChecksum = checksum.headers;
+  }
+
   /**
    * Moves to the next record and returns whether there is one.
    *
@@ -78,17 +87,20 @@ public final class RecordCursor {
     reader.skipBytes(1); // The record attributes have no defined bits.
     timestampDelta = reader.readVarlong();
     offsetDelta = reader.readVarint();
-    keySize = skipNullableBytes();
+    keySize = skipNullableBytes(contentChecksum);
     keyIndex = (int) getPosition() - keySize;
-    valueSize = skipNullableBytes();
+    valueSize = skipNullableBytes(contentChecksum);
     valueIndex = (int) getPosition() - valueSize;
     int headerCount = reader.readVarint();
     if (headerCount < 0) {
       throw new MalformedInputException("Record has invalid headerCount=" + headerCount);
     }
+    hashLength(headerCount, headerChecksum);
     for (int index = 0; index < headerCount; index++) {
-      skipBytes(reader.readVarint());
-      skipNullableBytes();
+      int nameSize = reader.readVarint();
+      hashLength(nameSize, headerChecksum);
+      skipBytes(nameSize, headerChecksum);
+      skipNullableBytes(headerChecksum);
     }
     requirePosition(endPosition);
     return true;
@@ -146,22 +158,39 @@ public final class RecordCursor {
     return size < 0 ? null : records.slice(index, size);
   }
 
-  private int skipNullableBytes() {
+  private int skipNullableBytes(@Nullable CRC32C checksum) {
     int size = Math.max(-1, reader.readVarint());
-    skipBytes(Math.max(0, size));
+    hashLength(size, checksum);
+    skipBytes(Math.max(0, size), checksum);
     return size;
   }
 
   /** Skips {@code count} bytes, and makes the lengths that follow them readable. */
-  private void skipBytes(int count) {
+  private void skipBytes(int count, @Nullable CRC32C checksum) {
     int remainingBytes = count;
     while (source != null && remainingBytes > reader.remaining()) {
       remainingBytes -= reader.remaining();
-      reader.skipBytes(reader.remaining());
+      skipLoadedBytes(reader.remaining(), checksum);
       fillWindow();
     }
-    reader.skipBytes(remainingBytes);
+    skipLoadedBytes(remainingBytes, checksum);
     fillWindow();
+  }
+
+  private void skipLoadedBytes(int count, @Nullable CRC32C checksum) {
+    if (checksum == null) {
+      reader.skipBytes(count);
+    } else {
+      checksum.update(reader.readSlice(count));
+    }
+  }
+
+  private static void hashLength(int length, @Nullable CRC32C checksum) {
+    if (checksum != null) {
+      for (int shift = 0; shift < Integer.SIZE; shift += Byte.SIZE) {
+        checksum.update(length >>> shift);
+      }
+    }
   }
 
   private void fillWindow() {

@@ -42,6 +42,7 @@ class KnownCompatibilityBugsTest {
     first.mayClientReuseSequences = true;
     cluster.writeAndCommit(Batches.createIdempotentBatch(0, 0, "first"));
     cluster.writeAndCommit(Batches.createIdempotentBatch(0, 1, "failed"));
+    cluster.electLeader(1, 1, 2, 3);
     first.getReplica(0).deleteRecords(2);
     cluster.runFor(ScriptedCluster.EXCHANGE_MS);
     ErrorCode error =
@@ -149,6 +150,7 @@ class KnownCompatibilityBugsTest {
     cluster.writeAndCommit(Batches.createIdempotentBatch(0, 0, "first"));
     cluster.writeAndCommit(Batches.createIdempotentBatch(0, 1, "failed"));
     cluster.writeAndCommit(Batches.createIdempotentBatch(0, 2, "also failed"));
+    cluster.electLeader(1, 1, 2, 3);
     first.getReplica(0).deleteRecords(3);
     cluster.runFor(ScriptedCluster.EXCHANGE_MS);
     assertThat(cluster.awaitError(first.produce(-1, createSecondBatch(1, "new"))))
@@ -203,6 +205,7 @@ class KnownCompatibilityBugsTest {
     cluster.writeAndCommit(Batches.createIdempotentBatch(0, 0, "first"));
     cluster.writeAndCommit(Batches.createIdempotentBatch(0, 1, "unanswered"));
     first.getReplica(0).deleteRecords(2);
+    cluster.electLeader(1, 1, 2, 3);
     cluster.runFor(ScriptedCluster.EXCHANGE_MS);
     ErrorCode error =
         cluster.awaitError(first.produce(-1, Batches.createIdempotentBatch(0, 1, "unanswered")));

@@ -249,7 +249,7 @@ class RestartedSequenceTest {
     cluster.writeAndCommit(createBatch(0, 0, "first"));
     cluster.writeAndCommit(createBatch(1, 1, "failed"));
     if (isDeleted) {
-      deleteRecords(2);
+      deleteRecordsAndChecksums(2);
     }
     assertThat(produce(createBatch(1, 2, "new"))).isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
     assertThat(cluster.writeAndCommit(createBatch(1, 1, "failed"))).isOne();
@@ -372,17 +372,92 @@ class RestartedSequenceTest {
     assertThat(cluster.writeAndCommit(createBatch(0, 1, "unanswered"))).isZero();
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, 0", "false, 1", "false, 4", "true, 0", "true, 1", "true, 4"})
+  void refusesOtherRecordsWithTheSequenceAndTimestampOfADeletedBatch(
+      boolean isSarama, int sequence) {
+    cluster.getBroker(1).mayClientReuseSequences = true;
+    cluster.getBroker(1).isClientSarama = isSarama;
+    for (int index = 0; index < 5; index++) {
+      cluster.writeAndCommit(createBatch(index, 0, "old" + index));
+    }
+    deleteRecords(5);
+    for (int attempt = 0; attempt < 6; attempt++) {
+      assertThat(cluster.writeAndCommit(createBatch(sequence, 0, "old" + sequence)))
+          .isEqualTo(sequence);
+      assertThat(produce(createBatch(sequence, 0, "new")))
+          .isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(Compression.class)
+  void comparesADeletedBatchInAnyCompression(Compression compression) {
+    cluster.getBroker(1).mayClientReuseSequences = true;
+    String prefix = "v".repeat(300_000);
+    Function<String, ByteBuffer> batches =
+        value ->
+            RecordBatch.wrap(createBatch(1, 0, value))
+                .recompress(compression, Integer.MAX_VALUE)
+                .toBuffer();
+    cluster.writeAndCommit(createBatch(0, 0, "first"));
+    cluster.writeAndCommit(createBatch(1, 0, prefix + "a" + prefix));
+    deleteRecords(2);
+    assertThat(produce(batches.apply(prefix + "b" + prefix)))
+        .isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
+    assertThat(cluster.writeAndCommit(batches.apply(prefix + "a" + prefix))).isOne();
+  }
+
+  @Test
+  void ignoresOnlyTheHeadersOfSaramaInADeletedBatch() {
+    cluster.getBroker(1).mayClientReuseSequences = true;
+    cluster.writeAndCommit(createBatch(0, 0, "first"));
+    cluster.writeAndCommit(createBatch(1, 0, "old"));
+    deleteRecords(2);
+    assertThat(produce(addHeader(createBatch(1, 0, "old"))))
+        .isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
+    cluster.getBroker(1).isClientSarama = true;
+    assertThat(cluster.writeAndCommit(addHeader(createBatch(1, 1, "old")))).isOne();
+  }
+
+  @Test
+  void confirmsTheRetryOfADeletedBatchOfAClientThatMayBeKafkajs() {
+    cluster.getBroker(1).isClientKafkajs = true;
+    cluster.writeAndCommit(createBatch(0, 0, "first"));
+    cluster.writeAndCommit(createBatch(1, 1, "unanswered"));
+    deleteRecords(2);
+    assertThat(cluster.writeAndCommit(createBatch(1, 2, "unanswered"))).isOne();
+    assertThat(cluster.writeAndCommit(createBatch(2, 3, "next"))).isEqualTo(2);
+  }
+
+  @Test
+  void ignoresTheChecksumOfATruncatedBatch() {
+    ScriptedBroker first = cluster.getBroker(1);
+    first.mayClientReuseSequences = true;
+    cluster.writeAndCommit(createBatch(0, 0, "first"));
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+    first.isIsolated = true;
+    var _ = first.produce(-1, createBatch(1, 0, "truncated"));
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+    cluster.electLeader(2, 2, 3);
+    cluster.writeAndCommit(createBatch(1, 0, "unanswered"));
+    first.isIsolated = false;
+    cluster.electLeaderOnceInSync(1);
+    deleteRecords(2);
+    assertThat(cluster.writeAndCommit(createBatch(1, 0, "unanswered"))).isOne();
+  }
+
   @Test
   void storesOtherRecordsOfKafkajsAfterARefusalOfTheirSequence() {
     cluster.getBroker(1).isClientKafkajs = true;
     cluster.writeAndCommit(createBatch(0, 0, "unanswered"));
-    deleteRecords(1);
+    deleteRecordsAndChecksums(1);
     assertThat(produce(createBatch(0, 2, "unanswered"))).isEqualTo(ErrorCode.UNKNOWN_SERVER_ERROR);
     assertThat(produce(createBatch(0, 3, "unanswered"))).isEqualTo(ErrorCode.UNKNOWN_SERVER_ERROR);
     assertThat(produce(createBatch(0, 1, "delayed"))).isEqualTo(ErrorCode.UNKNOWN_SERVER_ERROR);
     assertThat(cluster.writeAndCommit(createBatch(0, 4, "other"))).isOne();
 
-    deleteRecords(2);
+    deleteRecordsAndChecksums(2);
     assertThat(produce(createBatch(0, 5, "other")))
         .as("its retry")
         .isEqualTo(ErrorCode.UNKNOWN_SERVER_ERROR);
@@ -479,7 +554,7 @@ class RestartedSequenceTest {
     for (int sequence = 0; sequence < 3; sequence++) {
       cluster.writeAndCommit(createBatch(sequence, 0, "old"));
     }
-    deleteRecords(3);
+    deleteRecordsAndChecksums(3);
   }
 
   /** Returns {@code batch}, which has one short record, with a header in that record. */
@@ -503,6 +578,12 @@ class RestartedSequenceTest {
   private void deleteRecords(long offset) {
     cluster.getBroker(1).getReplica(0).deleteRecords(offset);
     cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+  }
+
+  /** A leader keeps the checksums of its appends only within its leader epoch. */
+  private void deleteRecordsAndChecksums(long offset) {
+    deleteRecords(offset);
+    cluster.electLeader(1, 1, 2, 3);
   }
 
   private ErrorCode produce(ByteBuffer batch) {
