@@ -1,5 +1,6 @@
 package io.towline.broker.coordinator;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.netty.util.AttributeKey;
 import io.towline.coordinator.shard.RequestOrder;
 import io.towline.coordinator.shard.SenderConnection;
@@ -7,12 +8,18 @@ import io.towline.network.ApiRegistry;
 import io.towline.network.Connection;
 import io.towline.network.Exchange;
 import io.towline.protocol.ApiKey;
+import io.towline.protocol.Records;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
 import io.towline.protocol.message.common.ApiVersionsRequest;
+import io.towline.protocol.message.data.ProduceRequest;
 import io.towline.protocol.message.group.OffsetCommitRequest;
+import io.towline.protocol.record.RecordBatch;
+import java.net.InetAddress;
+import java.util.LinkedHashMap;
 import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Describes a request's connection and client to a coordinator's {@link RequestOrder}.
@@ -34,6 +41,24 @@ public final class RequestOrigins {
    * ApiVersions.
    */
   private static final int NEGOTIATED_TRANSACTION_VERSION = 3;
+
+  /** franz-go sends it from 1.17. */
+  private static final int FIRST_RENAMED_FRANZ_GO_VERSION = 10;
+
+  /** Beyond this count the least recent client is forgotten. */
+  private static final int MAX_CLIENT_COUNT = 10_000;
+
+  /** The hash bounds the memory, because a client id can have 32 KiB. */
+  private record ClientKey(InetAddress address, int clientIdHash) {
+    ClientKey(Exchange<?, ?> exchange) {
+      this(exchange.clientAddress(), Objects.hashCode(exchange.clientId()));
+    }
+  }
+
+  /** The clients that may be franz-go, which before 1.21 sends ApiVersions once to each broker. */
+  @GuardedBy("SOFTWARE_BY_CLIENT")
+  private static final LinkedHashMap<ClientKey, Software> SOFTWARE_BY_CLIENT =
+      new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
 
   /** A connection's first ApiVersions request. */
   private record Handshake(short version, int correlationId, Software software) {}
@@ -60,15 +85,14 @@ public final class RequestOrigins {
             requestType,
             exchange -> {
               if (exchange.request() instanceof ApiVersionsRequest request) {
+                Software software = classifySoftware(request);
+                recordClient(exchange, software);
                 exchange
                     .connection()
                     .attributes()
                     .attr(HANDSHAKE)
                     .setIfAbsent(
-                        new Handshake(
-                            exchange.version(),
-                            exchange.correlationId(),
-                            classifySoftware(request)));
+                        new Handshake(exchange.version(), exchange.correlationId(), software));
               }
               handler.accept(exchange);
             });
@@ -175,22 +199,62 @@ public final class RequestOrigins {
         || (handshake != null && handshake.software == Software.SARAMA);
   }
 
-  /** Without ApiVersions, it recognizes only franz-go's default client id. */
-  public static boolean isFranzGo(Exchange<?, ?> exchange) {
+  /** With a custom software name, it is recognized by its Produce version and batch header. */
+  public static boolean isFranzGo(Exchange<ProduceRequest, ?> exchange) {
+    if ("kgo".equals(exchange.clientId())) {
+      return true;
+    }
     Handshake handshake = exchange.connection().attributes().attr(HANDSHAKE).get();
-    return "kgo".equals(exchange.clientId())
-        || (handshake != null && handshake.software == Software.FRANZ_GO);
+    Software software = handshake == null ? findClientSoftware(exchange) : handshake.software;
+    return (software == Software.FRANZ_GO
+            || (software == Software.OTHER && exchange.version() >= FIRST_RENAMED_FRANZ_GO_VERSION))
+        && hasBatchLeaderEpoch(exchange.request(), -1);
   }
 
-  public static boolean isLibrdkafka(Connection connection) {
-    Handshake handshake = connection.attributes().attr(HANDSHAKE).get();
-    return handshake != null && handshake.software == Software.LIBRDKAFKA;
+  /** With a custom software name, it is recognized by its batch header. */
+  public static boolean isLibrdkafka(Exchange<ProduceRequest, ?> exchange) {
+    Handshake handshake = exchange.connection().attributes().attr(HANDSHAKE).get();
+    return handshake != null
+        && (handshake.software == Software.LIBRDKAFKA
+            || (handshake.software == Software.OTHER
+                && hasBatchLeaderEpoch(exchange.request(), 0)));
   }
 
   public static boolean isJavaOrLibrdkafka(Connection connection) {
     Handshake handshake = connection.attributes().attr(HANDSHAKE).get();
     return handshake != null
         && (handshake.software == Software.JAVA || handshake.software == Software.LIBRDKAFKA);
+  }
+
+  /** Whether the first batch of {@code request}, before its append, has {@code leaderEpoch}. */
+  private static boolean hasBatchLeaderEpoch(ProduceRequest request, int leaderEpoch) {
+    if (request.topicData().isEmpty() || request.topicData().getFirst().partitionData().isEmpty()) {
+      return false;
+    }
+    Records records = request.topicData().getFirst().partitionData().getFirst().records();
+    return records != null
+        && records.sizeBytes() >= RecordBatch.HEADER_BYTES
+        && records.toBuffer().getInt(RecordBatch.LEADER_EPOCH_INDEX) == leaderEpoch;
+  }
+
+  private static void recordClient(Exchange<?, ?> exchange, Software software) {
+    if (software != Software.FRANZ_GO && software != Software.OTHER) {
+      return;
+    }
+    var key = new ClientKey(exchange);
+    synchronized (SOFTWARE_BY_CLIENT) {
+      SOFTWARE_BY_CLIENT.put(key, software);
+      if (SOFTWARE_BY_CLIENT.size() > MAX_CLIENT_COUNT) {
+        SOFTWARE_BY_CLIENT.pollFirstEntry();
+      }
+    }
+  }
+
+  private static @Nullable Software findClientSoftware(Exchange<?, ?> exchange) {
+    var key = new ClientKey(exchange);
+    synchronized (SOFTWARE_BY_CLIENT) {
+      return SOFTWARE_BY_CLIENT.get(key);
+    }
   }
 
   private static Software classifySoftware(ApiVersionsRequest request) {

@@ -59,7 +59,7 @@ final class ProduceEndpoint {
             || (RequestOrigins.mayBeKafkajsProducer(exchange)
                 && KafkajsRequest.hasSaramaEncoding(exchange.request(), exchange.version())),
         RequestOrigins.isFranzGo(exchange),
-        RequestOrigins.isLibrdkafka(exchange.connection()),
+        RequestOrigins.isLibrdkafka(exchange),
         !RequestOrigins.isJavaOrLibrdkafka(exchange.connection()));
   }
 

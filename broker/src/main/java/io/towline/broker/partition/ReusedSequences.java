@@ -24,7 +24,7 @@ public final class ReusedSequences {
 
   /**
    * The latest Produce version for {@link #isRenewedRetry}. franz-go 1.17 to 1.20 sends later ones
-   * without ApiVersions, so a custom client id hides it.
+   * without ApiVersions, so a custom client id can hide it.
    */
   private static final int MAX_RENEWED_RETRY_VERSION = 9;
 
