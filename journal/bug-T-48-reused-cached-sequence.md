@@ -22,12 +22,17 @@
     The rule now excludes franz-go by name, and all Produce versions above 9, which it sends from 1.17; the case sends version 9. Both now store the record, also with a custom client id.
     Test: `RestartedSequenceTest.refusesResentRecordsWithTheSequenceOfAnEarlierDeletedBatch`. The earlier tests of the rule run with versions 9 and 12.
     The cost is the refusal of a renewed retry in those versions. Expected to fail: `KnownCompatibilityBugsTest.confirmsTheRenewedRetryOfAnEarlierDeletedBatchFromProduceVersion10`.
-  - Open, as on stock: that resend from franz-go before 1.17 with a custom client id, which sends the same requests as the case.
+  - Open, as on stock: that resend from unrecognized franz-go before 1.17 to a leader without a checksum, which sends the same requests as the case.
     Expected to fail: `.refusesResentRecordsWithTheSequenceOfAnEarlierDeletedBatch`.
 - **Cost:** one log read for each retry of a stored batch. A retry whose key or value an interceptor or an encoder has changed gets that error, although its first version is stored.
 - **Regression:** an independent check found that Sarama 1.46.3 with a header interceptor failed every retry. Its headers are now ignored (`.confirmsTheRetryOfSaramaWithOtherHeaders`).
-- **Open:** other records pass for the retry if the stored batch is deleted or compacted and they have no later timestamp, or if Sarama's differ only in headers. The second equals a retry. So does the first,
-  unless every replica keeps a checksum of each batch, which was not built; a refusal would fail true retries ([T-20](bug-T-20-retry-after-delete-records.md)).
+- **Checksums:** other records passed for the retry of a deleted or compacted batch if they were Sarama's or had no later timestamp. The leader now keeps a checksum of each batch that it appends for such a client,
+  without timestamps, and refuses a batch with another one. The validation computes it, so nothing is decompressed twice. It costs one CRC32C of those records and up to 4 MiB, and changes no format.
+  Tests: `RestartedSequenceTest.refusesOtherRecordsWithTheSequenceAndTimestampOfADeletedBatch`, `.comparesADeletedBatchInAnyCompression` and `.ignoresTheChecksumOfATruncatedBatch`.
+  On real processes, kafka-python 2.3.0 lost such a record before, and now gets the error. The tests of the rules above now elect the leader again, so that it has no checksum.
+- **Open:** the same loss after an election, beyond 10,000 more recent producers or for an invalid batch, and for Sarama's records that differ only in headers. The last equals a retry.
+  A refusal without a checksum would fail true retries ([T-20](bug-T-20-retry-after-delete-records.md)), and a replica that copies a compacted log or follows stock cannot have one.
+  Checksums on the other replicas were not built: a follower does not know the client, so it would decompress every idempotent batch, and the producer state's format would change.
   Expected to fail: `KnownCompatibilityBugsTest.refusesOtherRecordsWithTheSequenceAndTimestampOfADeletedBatch`.
 - **Of the same kind:** an independent check found that a batch which failed validation was still confirmed without the comparison (`.confirmsNoInvalidRecordsWithTheSequenceOfAFailedBatch`). kafkajs was compared only with its last batch; now with any cached one. For a cached batch, the comparison also covers the state without a checksum in [T-1](bug-T-1-reused-sequences.md).
 - **Large invalid batches:** an independent check with single requests found that an invalid batch was still confirmed if it and the stored one exceeded 1 MiB decompressed and had the same base timestamp and record count.

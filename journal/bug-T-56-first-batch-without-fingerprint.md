@@ -20,9 +20,13 @@
   On real processes, Java 0.11 to 4.4 and kafka-python then saw no error, loss or wrong offset, after a reassignment or an upgrade from 0.2.0.
 - **Cost:** a true retry of franz-go gets those errors too, and an application that then resends the record stores it twice.
   Expected to fail: `KnownConversionBugsTest.confirmsTheRetryOfADeletedFirstBatchThatStockHasStored`.
-- **Open:** before 1.21, franz-go sends no ApiVersions on its produce connection, so a custom client id hides it. So does a custom client id with a custom software name.
-  Its restart with an equal first batch then equals another client's late retry. A comparison of the later batches needs their offsets, which are forgotten; that was not built.
-  Expected to fail: `KnownCompatibilityBugsTest.refusesOtherRecordsAfterAnEqualFirstBatchOfAnUnrecognizedClient`.
-  Since the narrowing, such a client's other first batch is also confirmed again where the leader has no fingerprint.
-  Expected to fail: `KnownConversionBugsTest.refusesAnotherFirstBatchOfAnUnrecognizedProducerThatStockHasServed`.
-  Left to try: the same refusal for unnamed clients above Produce version 7, which Java before 2.4 never sends.
+- **Custom names:** before 1.21, franz-go sends ApiVersions only on its first connection to a broker, so a custom client id hid it. So did a custom client id with a custom software name.
+  - Failed attempt: the same refusals for every unnamed client above Produce version 7. They hit true retries: `ReleasedDataTest` got UNKNOWN_SERVER_ERROR for all three archives, and
+    `LateRetryTest.confirmsRetryOfOldBatchWithoutStoringItAgain` failed.
+  - Fix: a connection without ApiVersions takes the software name of an earlier one with the same address and client id. An unknown name counts as franz-go from Produce version 10, if the batch has the leader epoch -1.
+  - Test: `ProducerRecognitionTest`. On real processes, franz-go 1.18.1 with a custom client id, and 1.18.1 and 1.21.7 with a custom software name too, lost all 5 records after a purge, and now lose none.
+  - Cost: another client with an unknown name and that header shares franz-go's refusals of a true retry at sequence 0.
+- **Open:** franz-go with a custom client id stays hidden if it is older than 1.21 and the broker has restarted since its ApiVersions, or if it has a custom software name and a Produce version below 10.
+  In the first case, its restart has the same requests as the retries of those two tests, which need the opposite answer. In the second, recognition would also remove
+  [the confirmation of renewed retries](bug-T-48-reused-cached-sequence.md) from other named clients; that was not built.
+  Expected to fail: `KnownCompatibilityBugsTest.refusesOtherRecordsAfterAnEqualFirstBatchOfAnUnrecognizedClient` and `KnownConversionBugsTest.refusesAnotherFirstBatchOfAnUnrecognizedProducerThatStockHasServed`.

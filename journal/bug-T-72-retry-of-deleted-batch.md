@@ -5,7 +5,7 @@ An independent test of the fix of [T-56](bug-T-56-first-batch-without-fingerprin
 | Trigger | Symptom | Cause | Expected to fail |
 |---|---|---|---|
 | Retention removes a batch's segment, and the broker is swapped after a crash, or after a restart of stock with an emptied log | Every client's retry is stored again | See below | `KnownConversionBugsTest.storesARetryOnceAfterASwapWithoutItsSegmentOrASnapshot` |
-| Old Sarama with a custom client id retries a deleted or compacted batch | UNKNOWN_SERVER_ERROR, and the application's resend is stored twice | By reading, it gets [the rule for kafkajs](../docs/replication.md#kafkajs), which reuses sequences | `KnownCompatibilityBugsTest.confirmsTheRetryOfADeletedBatchOfAClientThatMayBeKafkajs` |
+| kafkajs, or Sarama that passes for it, retries a deleted or compacted batch after an election | UNKNOWN_SERVER_ERROR, and the application's resend is stored twice | See below | `KnownCompatibilityBugsTest.confirmsTheRetryOfADeletedBatchOfAClientThatMayBeKafkajs` |
 
 ## The swap of a log that DeleteRecords has emptied
 
@@ -18,3 +18,12 @@ An independent test of the fix of [T-56](bug-T-56-first-batch-without-fingerprin
 - **Cost:** a new file, and a read of those segments. An emptied follower still replaces that state with its leader's, which can have earlier producers.
 - **Still open:** a restart of stock deletes the snapshots up to the start offset, so no file has a producer whose segments are gone. After a crash a snapshot can remain. It has no fingerprint,
   so using it would acknowledge other records as a retry in the cases of [T-56](bug-T-56-first-batch-without-fingerprint.md), which is worse than a duplicate. That was not built.
+
+## The retry of a client that may be kafkajs
+
+- **Symptom:** on real processes, kafkajs 2.2.4 and Sarama 1.46.3, with a custom client id and without ApiVersions, got UNKNOWN_SERVER_ERROR for the retry of a deleted batch. Sarama 1.22.1 did not.
+- **Cause:** from 1.45.1, Sarama's batch header equals that of kafkajs, so it gets [that client's rule](../docs/replication.md#kafkajs). kafkajs reuses sequences, and the leader had nothing to compare.
+- **Fix:** a batch with [the checksum of the deleted one](bug-T-48-reused-cached-sequence.md) counts as the same records. Both clients then got the stored offset.
+- **Test:** `RestartedSequenceTest.confirmsTheRetryOfADeletedBatchOfAClientThatMayBeKafkajs`.
+- **Cost:** a new `send` of kafkajs that repeats a failed one is confirmed at its offset, as it is before the deletion.
+- **Still open:** a leader without that checksum. A confirmation there would lose other records of kafkajs.
