@@ -9,6 +9,7 @@ import io.towline.node.follower.MetadataUpdate;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,6 +31,10 @@ public final class IgnoredDynamicKeys implements MetadataListener {
           "leader.replication.throttled.rate",
           "producer.id.expiration.ms",
           "replica.alter.log.dirs.io.max.bytes.per.second");
+
+  /** The keys of SASL mechanisms that no Towline listener can enable. */
+  private static final Pattern UNUSED_LOGIN_KEY =
+      Pattern.compile("sasl\\.(kerberos|login\\.refresh)\\..+");
 
   private final int nodeId;
   private List<Map<String, String>> examinedOverrides = List.of();
@@ -65,6 +70,14 @@ public final class IgnoredDynamicKeys implements MetadataListener {
     return List.of(
         image.configs().get(ConfigResource.CLUSTER_DEFAULT),
         image.configs().get(ConfigResource.ofBroker(nodeId)));
+  }
+
+  /** Returns whether {@code key} configures listeners, and Towline reads it only from the file. */
+  public static boolean isStaticListenerKey(String key) {
+    return BrokerConfigs.isPerBroker(key)
+        && !key.equals(BrokerConfigs.CORDONED_LOG_DIRS)
+        && !UNUSED_LOGIN_KEY.matcher(BrokerConfigs.removeListenerPrefix(key)).matches()
+        && !NetworkReconfigurer.isDynamic(key);
   }
 
   /** Returns whether the dynamic broker key {@code key} has an effect on a Towline node. */

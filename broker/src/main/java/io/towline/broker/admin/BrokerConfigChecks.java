@@ -12,6 +12,7 @@ import io.towline.metadata.config.BrokerConfigs;
 import io.towline.metadata.config.NodeOverrides;
 import io.towline.network.Network;
 import io.towline.network.NetworkSettings;
+import io.towline.node.IgnoredDynamicKeys;
 import io.towline.node.NetworkReconfigurer;
 import io.towline.node.admin.ConfigAccess;
 import io.towline.protocol.ApiException;
@@ -23,7 +24,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,10 +31,6 @@ import org.slf4j.LoggerFactory;
 /** The checks of a dynamic broker config that only the broker itself can make. */
 final class BrokerConfigChecks {
   private static final Logger LOG = LoggerFactory.getLogger(BrokerConfigChecks.class);
-
-  /** The keys of SASL mechanisms that no Towline listener can enable. */
-  private static final Pattern UNUSED_LOGIN_KEY =
-      Pattern.compile("sasl\\.(kerberos|login\\.refresh)\\..+");
 
   private final Config config;
   private final Network network;
@@ -119,8 +115,6 @@ final class BrokerConfigChecks {
   }
 
   private void checkKey(MetadataImage image, String key, String value, boolean isClusterDefault) {
-    String plainKey = BrokerConfigs.removeListenerPrefix(key);
-
     if (BrokerConfigs.findDynamicType(key) == null && knownKeys.contains(key)) {
       throw createError(
           key + " cannot be changed at run time. Change the properties file and restart.");
@@ -132,10 +126,7 @@ final class BrokerConfigChecks {
       throw createError(key + " can be set only for one broker, not as the cluster default.");
     }
     // Accepting a security change that does not take effect would mislead the operator.
-    if (BrokerConfigs.isPerBroker(key)
-        && !key.equals(BrokerConfigs.CORDONED_LOG_DIRS)
-        && !UNUSED_LOGIN_KEY.matcher(plainKey).matches()
-        && !NetworkReconfigurer.isDynamic(key)) {
+    if (IgnoredDynamicKeys.isStaticListenerKey(key)) {
       throw createError(
           "Towline cannot change %s at run time. Change the properties file and restart."
               .formatted(key));

@@ -97,6 +97,7 @@ public final class ConversionCheck {
       throws BrokerStartException {
     StockFeatureCheck.requireAdmission(image, config.get(NodeSettings.NODE_ID), network);
     checkTimestamps(config, image);
+    ListenerOverrideCheck.requireFileValues(config, image);
   }
 
   static void checkTimestamps(Config config, MetadataImage image) throws BrokerStartException {

@@ -159,6 +159,9 @@ public final class PreflightCommand implements Callable<Integer> {
         .filter(IgnoredDynamicKeys::isApplied)
         .flatMap(key -> overrides.findReferenceError(image, key).stream())
         .forEach(isBroker ? findings::reportFailure : findings::reportWarning);
+    if (isBroker && !NodeDirectories.listStockDirectories(config).isEmpty()) {
+      ListenerOverrideCheck.requireFileValues(config, image);
+    }
   }
 
   private void reportComparison(StoredMetadata.Comparison comparison) {
