@@ -81,7 +81,7 @@ final class OffsetTransactions {
     VerificationGuard guard;
     try {
       replica = requireGroupReplica(request.groupId());
-      guard = replica.startVerification(request.producerId(), request.producerEpoch());
+      guard = replica.startVerification(request.producerId(), request.producerEpoch(), !verifyOnly);
     } catch (ApiException e) {
       return CompletableFuture.failedFuture(e);
     }

@@ -16,6 +16,8 @@ import io.towline.protocol.record.TransactionMarker;
 import io.towline.storage.batch.Batches;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.segment.FillerSegments;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +37,9 @@ public final class LeaderRole {
   private final int leaderEpoch;
   private final long electionTimeMs;
   private final Leadership leadership;
+
+  /** The producers to whose open transaction this leader has added the partition. */
+  private final LongSet addedProducerIds = new LongOpenHashSet(0);
 
   LeaderRole(PartitionReplica replica, LocalBroker broker, ReplicaWaiters waiters) {
     this.replica = replica;
@@ -75,10 +80,16 @@ public final class LeaderRole {
   }
 
   /** See {@link PartitionReplica#startVerification}. */
-  @Nullable VerificationGuard startVerification(long producerId, short producerEpoch) {
+  @Nullable VerificationGuard startVerification(
+      long producerId, short producerEpoch, boolean addsPartition) {
     requireClusterContact(/* waitsForReplicas= */ true);
     if (getProducers().hasOpenTransaction(producerId, producerEpoch)) {
-      return null;
+      // When transaction.version rises to 2, the open transaction can be the previous one of this
+      // epoch. No AddPartitionsToTxn of the client has then waited for its marker.
+      return !addsPartition || addedProducerIds.contains(producerId)
+          ? null
+          : new VerificationGuard(
+              leaderEpoch, getLog().getEndOffset(), addsPartition, /* opensTransaction= */ false);
     }
     leadership.requireTransactionSupport();
     long sizeBytes = getProducers().recountTransactionBytes();
@@ -89,7 +100,8 @@ public final class LeaderRole {
           "%s accepts no new transaction: its open and aborted ones take %d bytes, above the limit of %d. Raise the heap or lower the retention"
               .formatted(replica, sizeBytes, broker.getMaxTransactionBytes()));
     }
-    return new VerificationGuard(leaderEpoch, getLog().getEndOffset());
+    return new VerificationGuard(
+        leaderEpoch, getLog().getEndOffset(), addsPartition, /* opensTransaction= */ true);
   }
 
   /** See {@link PartitionReplica#append}. */
@@ -118,6 +130,9 @@ public final class LeaderRole {
                 replica.getId(), batch, causeTimeMs, request.timeoutMs(), nowMs);
       }
       result = writeBatch(batch, nowMs);
+      if (guard != null && guard.addsPartition()) {
+        addedProducerIds.add(batch.producerId());
+      }
     }
     // A retry waits for the log end too, which keeps the waiters in order of offset.
     acknowledgeAtLogEnd(request, nowMs);
@@ -147,6 +162,7 @@ public final class LeaderRole {
                 broker.getScheduler().getWallClockMs());
     boolean isFirstOfEpoch = !getProducers().mayHaveEndedSince(batch, 0);
     AppendResult result = writeBatch(batch, nowMs);
+    addedProducerIds.remove(marker.producerId());
     if (marker.endsEarlierEpoch() && isFirstOfEpoch) {
       // The next transaction's verification usually overlaps this marker, and need not be repeated.
       requireNonNull(getProducers().findEntry(marker.producerId())).attributeMarkerToEarlierEpoch();

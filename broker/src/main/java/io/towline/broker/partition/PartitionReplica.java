@@ -315,14 +315,14 @@ public final class PartitionReplica {
   }
 
   /**
-   * Returns null if the producer's transaction is open in this partition. Otherwise the caller
-   * verifies it with the coordinator, and passes the result to {@code append}.
+   * Returns null if the producer's current transaction is known to be open in this partition.
+   * Otherwise the caller verifies it with the coordinator, and passes the result to {@code append}.
    *
    * @throws ApiException if this replica does not lead, or {@code producerEpoch} is fenced
    */
   public synchronized @Nullable VerificationGuard startVerification(
-      long producerId, short producerEpoch) {
-    return requireLeadership(ANY_EPOCH).startVerification(producerId, producerEpoch);
+      long producerId, short producerEpoch, boolean addsPartition) {
+    return requireLeadership(ANY_EPOCH).startVerification(producerId, producerEpoch, addsPartition);
   }
 
   /**

@@ -113,7 +113,9 @@ final class TransactionalAppends {
     PartitionReplica replica = submission.replica;
     VerificationGuard guard;
     try {
-      guard = replica.startVerification(batch.producerId(), batch.producerEpoch());
+      guard =
+          replica.startVerification(
+              batch.producerId(), batch.producerEpoch(), !submission.sharesEpoch());
     } catch (ApiException e) {
       complete(submission, e);
       return;
@@ -153,7 +155,8 @@ final class TransactionalAppends {
       }
       // With implicit additions, each transaction has an epoch of its own and starts at sequence 0.
       if (guard != null
-          && !submission.sharesEpoch()
+          && guard.addsPartition()
+          && guard.opensTransaction()
           && submission.replica.lacksPredecessor(submission.batch)) {
         throw new ApiException(
             ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER,

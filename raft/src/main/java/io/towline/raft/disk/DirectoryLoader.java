@@ -20,6 +20,7 @@ import io.towline.raft.core.model.VoterSet;
 import io.towline.raft.core.model.Witness;
 import io.towline.storage.EpochCache;
 import io.towline.storage.disk.Disk;
+import io.towline.storage.disk.Volume;
 import io.towline.storage.log.Log;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -61,7 +62,10 @@ final class DirectoryLoader {
     disk.createDirectories(partitionDirectory);
     // A killed process may have renamed a file without syncing the directory.
     disk.syncDirectory(partitionDirectory);
-    disk.syncDirectory(config.metadataDirectory());
+    // Neither the copy of a backup nor stock's format syncs its files.
+    try (Volume volume = disk.openVolume(config.metadataDirectory())) {
+      volume.sync();
+    }
     ensureNoFork();
     QuorumStateFile.Content quorumState = QuorumStateFile.read(disk, partitionDirectory);
     Witness witness = witnesses == null ? null : witnesses.read();

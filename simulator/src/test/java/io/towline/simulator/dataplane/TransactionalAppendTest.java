@@ -59,6 +59,29 @@ class TransactionalAppendTest {
     assertThat(listOffset(ListOffsetsRequest.LATEST, 1)).isEqualTo(8);
   }
 
+  /** franz-go keeps its epoch when transaction.version rises to 2 between two transactions. */
+  @Test
+  void addsNoBatchOfVersion12ToTheEndingTransactionOfAnEarlierVersion() {
+    transactions.setVerificationResult(ErrorCode.NONE);
+    assertThat(cluster.awaitError(leader.produce(0, -1, createBatch(1, 0, 0, "aborted"), 11)))
+        .isEqualTo(ErrorCode.NONE);
+    transactions.setVerificationResult(ErrorCode.CONCURRENT_TRANSACTIONS);
+    var early = leader.produce(0, -1, createBatch(1, 0, 1, "next"), 12);
+    cluster.runFor(200);
+    assertThat(cluster.awaitError(early)).isEqualTo(ErrorCode.CONCURRENT_TRANSACTIONS);
+
+    transactions.abortTransaction(1, 0);
+    transactions.setVerificationResult(ErrorCode.NONE);
+    assertThat(cluster.awaitError(leader.produce(0, -1, createBatch(1, 0, 1, "next"), 12)))
+        .isEqualTo(ErrorCode.NONE);
+    transactions.setVerificationResult(ErrorCode.NOT_COORDINATOR);
+    assertThat(cluster.awaitError(leader.produce(0, -1, createBatch(1, 0, 2, "last"), 12)))
+        .as("a later batch needs no coordinator")
+        .isEqualTo(ErrorCode.NONE);
+    transactions.commitTransaction(1, 0);
+    assertThat(transactions.readCommitted(0)).containsExactly("next", "last");
+  }
+
   /** librdkafka reuses the sequence of an unanswered batch that its abort has purged. */
   @Test
   void confirmsNoBatchAsARetryOfAnEndedTransaction() {
