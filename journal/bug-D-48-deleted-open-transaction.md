@@ -6,5 +6,10 @@
 - **Fix:** it drops one that starts below the start offset only if the log has a gap after the saved state.
 - **Test:** `DeletedOpenTransactionTest.keepsTheTransactionOfASavedState`.
 - **Cost:** such a recovery reads the batches after the saved state twice. A restart no longer ends a hanging transaction whose records are deleted; `kafka-transactions.sh` aborts it.
-- **Still open:** the start state has no open transactions, so a new copy, or a crash before the next checkpoint, still forgets one. So does a compaction after the saved state.
-  Adding them to the start state changes its format, and has not been tried. `DeletedOpenTransactionTest.keepsTheTransactionWithoutASavedState` is expected to fail.
+- **Second fix:** a new copy, or a crash before the next checkpoint, still forgot one. The start state now has row -4 with the transactions that are open at its offset, which release 0.2.0 reads too.
+  A copy from stock takes them from DescribeProducers. A rebuild before a truncation keeps them; no test covers that.
+- **Its risk** is a transaction that hangs, because compaction removes its marker before the copy gets there. Compaction passes no open transaction, so a gap ends each one that has no batch in the copy.
+  For the same reason, the rule of the first fix forgets none that is open.
+- **Tests:** `DeletedOpenTransactionTest.keepsTheTransactionWithoutASavedState`, `.keepsTheTransactionThatAStockLeaderDescribes`, `.endsTheTransactionIfCompactionHasRemovedItsMarker`.
+- **Open:** a copy from a 0.2.0 leader, or from stock without `Read`. No fix is exact: their fetch responses report a last stable offset at the start offset, but no producer, so the copy cannot tell which marker ends the transaction.
+  Expected to fail: `.keepsTheTransactionAfterACopyWithoutProducerState`.

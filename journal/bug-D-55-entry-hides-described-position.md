@@ -1,4 +1,4 @@
-# D-55: an earlier entry hid the position that a stock leader described (partly open)
+# D-55: an earlier entry hid the position that a stock leader described
 
 - **Found by:** an independent test of storage. The fix of T-55 extended it to producers with only a marker.
 - **Symptom:** a follower crashed with a saved high watermark below a producer's last batch. Its stock leader restarted, and deleted the records up to the follower's end.
@@ -9,5 +9,6 @@
 - **Cost:** the retry of a batch in the earlier entry also gets `UNKNOWN_SERVER_ERROR`. DescribeProducers still shows that entry's sequence.
 - **Of the same kind:** a copied marker removed the described position, and left an entry that expected sequence 0. It no longer does.
 - **A second independent test** stored a delayed batch of an earlier epoch, which erased the described position. That epoch now fences batches too (`.refusesAnEpochBelowADescribedOne`).
-- **Open:** without `Read` on the topic, the leader describes nothing, so both symptoms remain. No fix was attempted: the follower's own later batches may have diverged.
-  Expected to fail: `KnownReplicationBugsTest.acceptsTheNextBatchAfterAnEarlierEntryWithoutADescription`.
+- **Without a description,** as without `Read` on the topic, both symptoms remained. The follower's batches above its high watermark may or may not be the leader's, which is also all that a description says.
+  It now keeps their positions as described ones, and the leader's replace them (`.storesNoRetryOfItsOwnUnverifiableBatchWithoutADescription`).
+  If such a batch had diverged and stock got no retry, that retry is refused although nothing is stored. Batches that the follower never copied are [M-33](bug-M-33-retry-after-copy-from-stock.md).

@@ -9,5 +9,7 @@
 - **Cost:** one more fetch for such a log.
 - **Regression:** an independent test found that an intact log without producers restarted too, and lost its last epoch, so a later log comparison elected no leader.
   It now ignores an empty state (`.keepsTheLastEpochOfAnEmptiedLogWithoutProducerState`).
-- **Open:** after a crash, the write-ahead log can restore all records of a removed directory. That log is not empty, and requests nothing. Neither does one that has lost only its two state files.
-  It would have to replay its records on the leader's state, which was not attempted for lack of time. Expected to fail: `KnownReplicationBugsTest.logThatTheWriteAheadLogRestoresKeepsItsDeletedProducers`.
+- **Second fix:** after a crash, the write-ahead log can restore all records of a removed directory, if the log was empty at its checkpoint. That log requested nothing.
+  The first append to an emptied log now puts the start state into the write-ahead log too, which also helps a sole replica (`.logThatTheWriteAheadLogRestoresKeepsItsDeletedProducers`).
+  It costs a second write of that state for each deletion that empties a log.
+- **Open:** a log with records that has lost only its two state files requests nothing.

@@ -1,11 +1,16 @@
-# M-40: a retry that stock stored again makes Towline repeat the later batches (open)
+# M-40: a retry that stock stored again makes Towline repeat the later batches (partly open)
 
 - **Found by:** an independent check of mixed histories.
 - **Symptom:** a stock leader that had lost a producer's state stored a retry again. A later Towline leader then stored the retries of the following batches too, in 3 cases.
 - **Cause:** every replica takes the repeated batch for the producer's latest, which lowers its next sequence.
 - **What failed:** in 414a7e2c, a replica ignored a batch with the sequences and timestamp of an earlier cached one. If stock stored all unanswered retries again, which is the usual case,
   an independent test then got OUT_OF_ORDER_SEQUENCE_NUMBER and so a third copy. The repeat of the last batch looks like a sequence that kafkajs reuses. It was undone.
-- **Left to try:** remember that a run of repeats has begun, and ignore its last batch too. That state would have to survive truncations and restarts.
+- **Fix:** a batch with the sequences and timestamp of a cached one before the last starts a run of repeats. The entry follows stock's sequence, but keeps the originals in its cache.
+  It confirms their retries, and also accepts the sequence after the last original, which removes the repeats. The cache alone shows such a run, so it survives restarts and truncations in the same format.
+- **Tests:** `RepeatedBatchTest`, and `LateRetryTest.confirmsTheLaterRetriesAfterStockHasStoredOneAgain` with stock 4.4.0.
+- **Cost:** the entry is up to twice as large until the producer continues.
+- **Open:** a repeat with another timestamp, from `LogAppendTime`, kafkajs or Sarama. Its header equals that of other records with a reused sequence, and confirming their successors would lose them.
+  A comparison of the records could tell, but a follower would have to read its log while it applies a fetch. That was not attempted.
 - **Also open:** stock's own duplicate stays, since a follower must copy its leader's log. A restarted stock leader also knows only each producer's last batch, and refuses the retry of an earlier one.
   The Java client then writes it again in a new epoch. No Towline node takes part in either.
-- **Expected to fail:** `KnownCompatibilityBugsTest.confirmsTheLaterRetriesAfterAStockLeaderHasStoredOneAgain`, and the stock broker's answer in `LateRetryTest.confirmsARetryThatARestartedStockBrokerRefuses`.
+- **Expected to fail:** `RepeatedBatchTest.confirmsTheLaterRetriesAfterARepeatWithAnotherTimestamp`, and the stock broker's answer in `LateRetryTest.confirmsARetryThatARestartedStockBrokerRefuses`.

@@ -28,3 +28,5 @@ Suspicions from the reports of independent tests and from a design review, which
 | Older segments overflow stock's index at a rollback | D-24 | Reproduced; open | Stock exits and nothing is lost. It needs a lowered `segment.index.bytes` or `index.interval.bytes`; raise them first |
 | Nothing tests that the earlier `towline-registration` is deleted | A review of the tests | Tested | `InterruptedRegistrationTest` |
 | No random seed has compaction or several directories | A review of the simulator (C-8) | Added | The `compaction` scenario finds D-7 when its fix is removed. It does not find R-11, and cannot stop a process within start-up, as D-4 needs |
+| Expiry overwrites a described position | Storage tests | Reproduced and fixed | [D-63](bug-D-63-expiry-overwrites-described-position.md) |
+| A described epoch never expires | Storage tests | True, but no wrong answer | It refuses only an epoch that its producer has left, which an entry refuses too. The described epoch's next batch is accepted after an expiry, and removes it (`ProducerStateTest.refusesAnEpochBelowADescribedOne`). At most 50,000 are kept |

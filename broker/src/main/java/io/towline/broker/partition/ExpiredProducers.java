@@ -32,7 +32,15 @@ final class ExpiredProducers {
   }
 
   void addProducer(long producerId, ProducerEntry entry) {
-    putPosition(producerId, packPosition(entry.getEpoch(), entry.getNextSequence()));
+    if (!supersedesEntry(producerId, entry)) {
+      putPosition(producerId, packPosition(entry.getEpoch(), entry.getNextSequence()));
+    }
+  }
+
+  /** Adds the position after batches that may or may not be stored, as a described one. */
+  void addUnverified(long producerId, ProducerEntry entry) {
+    putPosition(
+        producerId, DESCRIBED_FLAG | packPosition(entry.getEpoch(), entry.getNextSequence()));
   }
 
   void addDescribed(DescribeProducersResponse.Producer producer) {

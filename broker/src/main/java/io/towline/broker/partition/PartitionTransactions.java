@@ -7,10 +7,13 @@ import io.towline.storage.stock.StockProducers;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongIterator;
 import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.longs.LongSets;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +46,11 @@ final class PartitionTransactions {
 
   /** The transactions whose markers a truncation may still remove, in the order of those. */
   private final ArrayDeque<Ending> ending = new ArrayDeque<>(0);
+
+  /**
+   * The producers that were open while the log was empty, and have had no batch since. Not saved.
+   */
+  private LongSet idsWithoutBatches = LongSets.EMPTY_SET;
 
   private final AbortedTransactions aborted = new AbortedTransactions();
 
@@ -79,6 +87,41 @@ final class PartitionTransactions {
     return List.copyOf(open.values());
   }
 
+  /**
+   * Returns the transactions that were open at {@code offset}, unless they have left {@code
+   * ending}.
+   */
+  List<Open> listOpenAt(long offset) {
+    return Stream.concat(
+            open.values().stream(),
+            ending.stream().filter(entry -> entry.markerOffset >= offset).map(Ending::transaction))
+        .filter(transaction -> transaction.firstOffset < offset)
+        .toList();
+  }
+
+  /** Adds {@code transactions}, which replace the open ones of their producers. */
+  void addOpen(List<Open> transactions) {
+    transactions.forEach(transaction -> open.put(transaction.producerId, transaction));
+    List<Open> sorted =
+        open.values().stream().sorted(Comparator.comparingLong(Open::firstOffset)).toList();
+    open.clear();
+    sorted.forEach(transaction -> open.put(transaction.producerId, transaction));
+  }
+
+  /** Records that the log is empty. */
+  void markBatchesDeleted() {
+    idsWithoutBatches = open.isEmpty() ? LongSets.EMPTY_SET : new LongOpenHashSet(open.keySet());
+  }
+
+  /**
+   * Handles a gap in a copy. Compaction passes no open transaction, so each has ended, and it keeps
+   * only the markers of those with batches.
+   */
+  void removeOpenWithoutBatches() {
+    idsWithoutBatches.forEach(this::removeOpen);
+    idsWithoutBatches = LongSets.EMPTY_SET;
+  }
+
   void removeOpen(long producerId) {
     open.remove(producerId);
   }
@@ -109,6 +152,9 @@ final class PartitionTransactions {
   void add(RecordBatch batch, long highWatermark) {
     long producerId = batch.producerId();
     Open current = open.get(producerId);
+    if (!idsWithoutBatches.isEmpty()) {
+      idsWithoutBatches.remove(producerId);
+    }
     if (!batch.isControl()) {
       if (current == null || current.epoch != batch.producerEpoch()) {
         open.put(
@@ -149,14 +195,10 @@ final class PartitionTransactions {
   }
 
   void truncate(long endOffset) {
-    var candidates = new ArrayList<>(open.values());
-    while (!ending.isEmpty() && ending.getLast().markerOffset >= endOffset) {
-      candidates.add(ending.removeLast().transaction);
-    }
-    candidates.removeIf(transaction -> transaction.firstOffset >= endOffset);
-    candidates.sort(Comparator.comparingLong(Open::firstOffset));
+    List<Open> remaining = listOpenAt(endOffset);
+    ending.removeIf(entry -> entry.markerOffset >= endOffset);
     open.clear();
-    candidates.forEach(transaction -> open.put(transaction.producerId, transaction));
+    addOpen(remaining);
     aborted.removeByMarkerOffset(offset -> offset >= endOffset);
   }
 

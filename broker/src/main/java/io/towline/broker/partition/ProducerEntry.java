@@ -13,6 +13,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * One producer's epoch and recent batches in one partition: the last five, and back to one that is
  * committed, so that a truncation leaves an exact state without reading the log.
+ *
+ * <p>A stock leader that has lost the producer's state stores its retries again. Such
+ * <em>repeats</em> follow their originals in the cache, until the producer continues after the last
+ * original.
  */
 final class ProducerEntry {
   /** Producers have this many batches in flight on each connection. */
@@ -200,6 +204,10 @@ final class ProducerEntry {
         return new AppendResult(batches[index + OFFSET], batches[index + TIMESTAMP]);
       }
     }
+    int originalIndex = findBatch(sequences, batch.maxTimestamp(), findRepeatStart());
+    if (originalIndex >= 0) {
+      return new AppendResult(batches[originalIndex + OFFSET], batch.maxTimestamp());
+    }
     // A producer can send five more batches to a new leader while five are unanswered by the old
     // one. Refusing the late retries as out of order would make it write them again in a new epoch.
     int oldestCached = batches.length == 0 ? nextSequence : getBaseSequence(runStart);
@@ -209,6 +217,18 @@ final class ProducerEntry {
             && !hasNewRecords(batch)
         ? AppendResult.FORGOTTEN
         : null;
+  }
+
+  /** Whether the latest batches are repeats, and {@code batch} follows the last original. */
+  boolean followsOriginals(RecordBatch batch) {
+    int repeatStart = findRepeatStart();
+    return repeatStart > 0
+        && batch.producerEpoch() == epoch
+        && batch.baseSequence() == getEndSequence(repeatStart - STRIDE);
+  }
+
+  boolean hasBatchFrom(long offset) {
+    return batches.length > 0 && batches[batches.length - STRIDE + OFFSET] >= offset;
   }
 
   /** Returns the offset of the last batch if {@code batch} starts at its sequence. */
@@ -257,10 +277,16 @@ final class ProducerEntry {
       // The state at a start offset inside a batch includes that batch, and so does the log.
       return;
     }
+    boolean isRepeat = isRepeat(batch);
+    if (followsOriginals(batch) || (isRepeat && batch.baseSequence() != nextSequence)) {
+      removeRepeats();
+    }
     if (batch.baseSequence() == 0) {
       firstBatchFingerprint = BatchFingerprints.computeFingerprint(batch);
     }
-    if (batch.baseSequence() != nextSequence) {
+    if (isRepeat) {
+      writtenCount = Math.max(0, writtenCount - countSequencesSince(batch.baseSequence()));
+    } else if (batch.baseSequence() != nextSequence) {
       // The truncation of a reused sequence restores the earlier batches. A gap can be
       // compaction's.
       if (findLastBatchOffset(batch) == ReusedSequences.NO_OFFSET) {
@@ -269,7 +295,8 @@ final class ProducerEntry {
       writtenCount = 0;
     }
     int start = 0;
-    while (batches.length - start >= MIN_BATCH_COUNT * STRIDE
+    while (!isRepeat
+        && batches.length - start >= MIN_BATCH_COUNT * STRIDE
         && (batches[start + STRIDE + OFFSET] < highWatermark
             || batches.length - start >= MAX_BATCH_COUNT * STRIDE)) {
       start += STRIDE;
@@ -302,6 +329,9 @@ final class ProducerEntry {
     int length = batches.length;
     while (length > 0 && batches[length - STRIDE + OFFSET] >= endOffset) {
       length -= STRIDE;
+    }
+    if (length <= findRepeatStart()) {
+      removeRepeats();
     }
     if (length > 0 && length <= findRunStart()) {
       batches = Arrays.copyOf(batches, length);
@@ -360,11 +390,66 @@ final class ProducerEntry {
 
   /** Returns the index from which the cached batches have consecutive sequences. */
   private int findRunStart() {
-    int index = Math.max(0, batches.length - STRIDE);
+    return findRunStart(batches.length);
+  }
+
+  private int findRunStart(int endIndex) {
+    int index = Math.max(0, endIndex - STRIDE);
     while (index > 0 && getEndSequence(index - STRIDE) == getBaseSequence(index)) {
       index -= STRIDE;
     }
     return index;
+  }
+
+  /** Returns the index of a batch in the run that ends at {@code endIndex}, or -1. */
+  private int findBatch(long sequences, long timestamp, int endIndex) {
+    for (int index = findRunStart(endIndex); index < endIndex; index += STRIDE) {
+      if (batches[index] == sequences && batches[index + TIMESTAMP] == timestamp) {
+        return index;
+      }
+    }
+    return -1;
+  }
+
+  /**
+   * Returns the index of the first repeat, or 0 unless the latest run has only repeats. A run that
+   * starts at the last batch's sequence does not count, because kafkajs reuses that for other
+   * records.
+   */
+  private int findRepeatStart() {
+    int runStart = findRunStart();
+    for (int index = runStart; index < batches.length; index += STRIDE) {
+      int originalIndex = findBatch(batches[index], batches[index + TIMESTAMP], runStart);
+      if (originalIndex < 0 || (index == runStart && originalIndex == runStart - STRIDE)) {
+        return 0;
+      }
+    }
+    return runStart;
+  }
+
+  /** Whether {@code batch} starts or continues a run that {@link #findRepeatStart} recognizes. */
+  private boolean isRepeat(RecordBatch batch) {
+    if (batch.isTransactional() || hasNewRecords(batch)) {
+      return false;
+    }
+    int repeatStart = findRepeatStart();
+    int endIndex = repeatStart > 0 ? repeatStart : batches.length;
+    int originalIndex = findBatch(packSequences(batch), batch.maxTimestamp(), endIndex);
+    return originalIndex >= 0
+        && (batch.baseSequence() == nextSequence
+            ? repeatStart > 0
+            : originalIndex < endIndex - STRIDE);
+  }
+
+  private void removeRepeats() {
+    int repeatStart = findRepeatStart();
+    if (repeatStart > 0) {
+      int endSequence = getEndSequence(repeatStart - STRIDE);
+      long addedCount = ((long) endSequence - nextSequence) & Integer.MAX_VALUE;
+      writtenCount = (int) Math.min(MAX_WRITTEN_COUNT, writtenCount + addedCount);
+      nextSequence = endSequence;
+      batches = Arrays.copyOf(batches, repeatStart);
+    }
   }
 
   private int countSequencesSince(int sequence) {

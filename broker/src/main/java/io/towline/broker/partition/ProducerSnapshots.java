@@ -112,6 +112,16 @@ final class ProducerSnapshots {
     return writeProducers(writer, states);
   }
 
+  /**
+   * Encodes the state of the records below {@code startOffset}, which is empty if they have no
+   * producer.
+   */
+  static byte[] encodeStartState(ProducerStates states, long startOffset) {
+    return states.getTransactions().listOpen().isEmpty()
+        ? encodeProducers(states)
+        : encode(states, startOffset);
+  }
+
   /** Encodes the state without its transactions. */
   static byte[] encodeProducers(ProducerStates states) {
     return writeProducers(new WireWriter(), states);

@@ -53,6 +53,8 @@ final class ProducerStates {
   ProducerStates copyBefore(long endOffset, MemoryPool targetPool) {
     var copy = new ProducerStates(targetPool);
     copy.evicted = evicted;
+    copy.transactions.addOpen(transactions.listOpenAt(endOffset));
+    copy.recountTransactionBytes();
     forEachEntry((entry, producerId) -> {
       ProducerEntry earlier = entry.copyBefore(endOffset);
       if (earlier != null) {
@@ -61,6 +63,20 @@ final class ProducerStates {
     });
     copy.addExpired(encodeExpired());
     return copy;
+  }
+
+  /**
+   * Returns the positions of the producers with a batch from {@code offset} on, for {@link
+   * #addExpired}.
+   */
+  long[] encodeUnverifiedFrom(long offset) {
+    var positions = new ExpiredProducers();
+    forEachEntry((entry, producerId) -> {
+      if (entry.hasBatchFrom(offset)) {
+        positions.addUnverified(producerId, entry);
+      }
+    });
+    return positions.encodeValues();
   }
 
   long getSizeBytes() {
@@ -261,7 +277,7 @@ final class ProducerStates {
         return duplicate;
       }
     }
-    if (batch.baseSequence() != expectedSequence) {
+    if (batch.baseSequence() != expectedSequence && !entry.followsOriginals(batch)) {
       throw new ApiException(
           ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER,
           "Producer %d sent sequence %d, expected %d"

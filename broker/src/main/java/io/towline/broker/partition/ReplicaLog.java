@@ -252,7 +252,18 @@ public final class ReplicaLog {
   }
 
   void append(RecordBatch batch, long highWatermark, long wallClockMs) {
-    log.append(batch.toBuffer());
+    long startOffset = log.getStartOffset();
+    if (startOffset > 0 && startOffset == log.getEndOffset()) {
+      // If the directory is lost, the write-ahead log restores this log as intact, so it needs the
+      // state too.
+      byte[] state = encodeStateBefore(startOffset);
+      synchronized (log) {
+        log.getStartState().saveState(startOffset, state);
+        log.append(batch.toBuffer());
+      }
+    } else {
+      log.append(batch.toBuffer());
+    }
     lacksStartState = false;
     producers.add(batch, highWatermark, wallClockMs);
   }
@@ -279,6 +290,24 @@ public final class ReplicaLog {
     return wrapState(ProducerSnapshots.encodeProducers(states));
   }
 
+  /** Returns the same for the transactions that it describes as open below {@code startOffset}. */
+  public static Records encodeDescribedTransactions(
+      List<DescribeProducersResponse.Producer> described, long startOffset) {
+    var states = new ProducerStates(new MemoryPool(MAX_START_STATE_BYTES));
+    states
+        .getTransactions()
+        .addOpen(
+            described.stream()
+                .map(producer ->
+                    new PartitionTransactions.Open(
+                        producer.producerId(),
+                        (short) producer.producerEpoch(),
+                        producer.currentTxnStartOffset()))
+                .filter(open -> open.firstOffset() >= 0 && open.firstOffset() < startOffset)
+                .toList());
+    return wrapState(ProducerSnapshots.encodeStartState(states, startOffset));
+  }
+
   private static Records wrapState(byte[] state) {
     return state.length == 0
         ? Records.EMPTY
@@ -300,8 +329,8 @@ public final class ReplicaLog {
   }
 
   private byte[] encodeStateBefore(long offset) {
-    return ProducerSnapshots.encodeProducers(
-        producers.copyBefore(offset, new MemoryPool(MAX_START_STATE_BYTES)));
+    return ProducerSnapshots.encodeStartState(
+        producers.copyBefore(offset, new MemoryPool(MAX_START_STATE_BYTES)), offset);
   }
 
   /** Returns a follower's request for what follows the log end. */
@@ -403,6 +432,12 @@ public final class ReplicaLog {
         return true;
       }
       restoreProducers(batch.baseOffset());
+      if (log.getStartOffset() == log.getEndOffset()) {
+        producers.getTransactions().markBatchesDeleted();
+      }
+      if (LogCopy.hasGap(log.getEndOffset(), batch)) {
+        producers.getTransactions().removeOpenWithoutBatches();
+      }
       append(batch, response.highWatermark(), wallClockMs);
     }
     logCopy.recordProgress(log.getEndOffset(), response.highWatermark());
@@ -557,6 +592,12 @@ public final class ReplicaLog {
     if (isRequested && (isLeaderStock || batches.isEmpty())) {
       // A stock leader's description has no batches.
       producers = previous.copyBefore(log.getHighWatermark(), producerPool);
+      // The leader's records after that offset can have ended any transaction.
+      producers.setTransactions(new PartitionTransactions());
+      if (isLeaderStock) {
+        // It may describe nothing, and have stored the later batches of this log.
+        producers.addExpired(previous.encodeUnverifiedFrom(log.getHighWatermark()));
+      }
     }
     for (RecordBatch batch : batches) {
       RecordCursor cursor = batch.openCursor();
@@ -659,6 +700,13 @@ public final class ReplicaLog {
     }
     if (transactions == null || !log.tryTruncate(offset)) {
       return false;
+    }
+    if (transactions != producers.getTransactions()) {
+      // A rebuild finds no transaction in deleted records.
+      transactions.addOpen(
+          producers.getTransactions().listOpenAt(offset).stream()
+              .filter(open -> open.firstOffset() < log.getStartOffset())
+              .toList());
     }
     rebuild = null;
     producers.setTransactions(transactions);

@@ -36,6 +36,7 @@ import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.function.IntSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -405,7 +406,11 @@ final class LeaderFetcher {
                       .setErrorCode(response.errorCode())
                       .setLogStartOffset(startOffset)
                       .build(),
-                  RecordBatch.split(ReplicaLog.encodeDescribedProducers(producers).toBuffer()),
+                  Stream.of(
+                          ReplicaLog.encodeDescribedProducers(producers),
+                          ReplicaLog.encodeDescribedTransactions(producers, startOffset))
+                      .flatMap(state -> RecordBatch.split(state.toBuffer()).stream())
+                      .toList(),
                   /* byteCount= */ 0));
     } else {
       applyResponse(entry, response);

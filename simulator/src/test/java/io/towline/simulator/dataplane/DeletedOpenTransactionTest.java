@@ -3,8 +3,21 @@ package io.towline.simulator.dataplane;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.towline.broker.partition.ReplicaLog;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Records;
+import io.towline.protocol.message.data.DescribeProducersResponse;
+import io.towline.protocol.message.fetch.FetchResponseBuilder;
+import io.towline.protocol.record.RecordBatch;
+import io.towline.storage.log.FollowerOffsets;
+import io.towline.storage.log.PartitionLog;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** DeleteRecords has removed the only record of an open transaction, and a follower restarts. */
 class DeletedOpenTransactionTest {
@@ -31,13 +44,112 @@ class DeletedOpenTransactionTest {
     assertThat(transactions.readCommitted(1)).containsExactly("later");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsTheTransactionWithoutASavedState(boolean erasesDisk) throws IOException {
+    second.losePower();
+    cluster.restartSecondBroker(erasesDisk);
+    cluster.electLeaderOnceInSync(2);
+    assertThat(transactions.fetchCommitted(1).lastStableOffset()).isOne();
+
+    transactions.writeRecord(1, 0, 1, "aborted");
+    transactions.abortTransaction(1, 0);
+    assertThat(transactions.readCommitted(1)).containsExactly("later");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void endsTheTransactionOfTheStartStateAtItsMarker(boolean erasesDisk) throws IOException {
+    transactions.commitTransaction(1, 0);
+    second.losePower();
+    cluster.restartSecondBroker(erasesDisk);
+    cluster.electLeaderOnceInSync(2);
+    assertThat(transactions.fetchCommitted(1).lastStableOffset()).isEqualTo(3);
+  }
+
+  @Test
+  void keepsTheTransactionThatAStockLeaderDescribes() throws IOException {
+    var described =
+        List.of(
+            new DescribeProducersResponse.Producer(1, 0, 0, Batches.TIMESTAMP, -1, 0),
+            new DescribeProducersResponse.Producer(2, 0, 0, Batches.TIMESTAMP, -1, -1),
+            // The leader can still truncate this transaction's first batch.
+            new DescribeProducersResponse.Producer(3, 0, 0, Batches.TIMESTAMP, -1, 2));
+    copyAndElectSecond(ReplicaLog.encodeDescribedTransactions(described, 1));
+    assertThat(transactions.fetchCommitted(1).lastStableOffset()).isOne();
+
+    transactions.abortTransaction(1, 0);
+    assertThat(transactions.fetchCommitted(1).lastStableOffset()).isEqualTo(3);
+  }
+
   // Expected to fail: journal/bug-D-48-deleted-open-transaction.md
   @Test
-  void keepsTheTransactionWithoutASavedState() throws IOException {
-    restartAndElectSecond();
+  void keepsTheTransactionAfterACopyWithoutProducerState() throws IOException {
+    copyAndElectSecond(Records.EMPTY);
     long offset = transactions.fetchCommitted(1).lastStableOffset();
 
     assertThatThrownBy(() -> assertThat(offset).isOne()).isInstanceOf(AssertionError.class);
+  }
+
+  /** So a gap above the start offset proves that the transaction has ended. */
+  @Test
+  void compactsNothingWhileTheTransactionIsOpen() throws IOException {
+    cluster.setTopicConfig("cleanup.policy", "compact,delete");
+    transactions.writeRecord(2, 0, 0, "key=1");
+    transactions.abortTransaction(2, 0);
+    cluster.runFor(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
+    second.compactLog(Duration.ofDays(2));
+    restartAndElectSecond();
+
+    assertThat(second.readLog()).contains("later", "key=1");
+    assertThat(transactions.fetchCommitted(1).lastStableOffset()).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false"})
+  void endsTheTransactionIfCompactionHasRemovedItsMarker(boolean isEmptied, boolean restarts)
+      throws IOException {
+    cluster.setTopicConfig("cleanup.policy", "compact,delete");
+    cluster.setTopicConfig("min.cleanable.dirty.ratio", "0");
+    ScriptedBroker first = cluster.getBroker(1);
+    if (isEmptied) {
+      first.getReplica(0).deleteRecords(2);
+      cluster.runFor(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
+    }
+    second.isIsolated = true;
+    cluster.electLeader(1, 1, 3);
+    // Compaction keeps the first batch of an epoch.
+    transactions.writeRecord(3, 0, 0, "first");
+    transactions.commitTransaction(3, 0);
+    transactions.commitTransaction(1, 0);
+    first.getReplica(0).expireProducers(Long.MAX_VALUE);
+    first.getReplica(0).getLog().setFollowerOffsetsSupplier(() -> FollowerOffsets.NONE);
+    for (int pass = 1; pass <= 3; pass++) {
+      transactions.writeRecord(2, 0, pass - 1, "key=" + pass);
+      transactions.commitTransaction(2, 0);
+      first.compactLog(Duration.ofDays(2L * pass));
+    }
+    PartitionLog log = first.getReplica(0).getLog();
+    assertThat(RecordBatch.wrap(log.read(4, Long.MAX_VALUE, 1, true)))
+        .matches(batch -> batch.baseOffset() > 4 || batch.recordCount() == 0);
+    second.isIsolated = false;
+    cluster.electLeaderOnceInSync(2);
+    if (restarts) {
+      restartAndElectSecond();
+    }
+
+    assertThat(transactions.fetchCommitted(2).lastStableOffset()).isEqualTo(11);
+  }
+
+  private void copyAndElectSecond(Records startState) throws IOException {
+    second.responseEditor =
+        response ->
+            response.errorCode() == ErrorCode.OFFSET_OUT_OF_RANGE.code()
+                ? new FetchResponseBuilder.Partition(response).setRecords(startState).build()
+                : response;
+    second.losePower();
+    cluster.restartSecondBroker(/* erasesDisk= */ true);
+    cluster.electLeaderOnceInSync(2);
   }
 
   private void restartAndElectSecond() throws IOException {

@@ -7,6 +7,7 @@ import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Records;
 import io.towline.protocol.message.data.DescribeProducersResponse;
 import io.towline.protocol.message.fetch.FetchResponseBuilder;
+import io.towline.protocol.metadata.RegisterBrokerRecordBuilder;
 import io.towline.protocol.metadata.RemoveTopicRecord;
 import io.towline.protocol.record.RecordBatchBuilder;
 import java.io.IOException;
@@ -174,8 +175,12 @@ class ProducerStateTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"batch", "marker", "copied marker"})
-  void prefersADescribedPositionToAnEarlierEntry(String entrySource) throws IOException {
+  @CsvSource({
+    "batch, false", "marker, false", "copied marker, false",
+    "batch, true", "marker, true", "copied marker, true"
+  })
+  void prefersADescribedPositionToAnEarlierEntry(String entrySource, boolean expires)
+      throws IOException {
     var transactions = new ScriptedTransactions(cluster);
     transactions.writeRecord(1, 0, 0, "first");
     // The marker starts epoch 1, in which the entry has no batch.
@@ -209,6 +214,9 @@ class ProducerStateTest {
     ScriptedBroker leader = electFrom("new replica");
     // From version 12, no transaction continues the sequences of another.
     leader.produceVersion = 11;
+    if (expires) {
+      leader.getReplica(0).expireProducers(Long.MAX_VALUE);
+    }
 
     transactions.setVerificationResult(ErrorCode.NONE);
     ByteBuffer retry = ScriptedTransactions.createBatch(1, epoch, sequence, "unanswered");
@@ -216,6 +224,10 @@ class ProducerStateTest {
         .isEqualTo(ErrorCode.UNKNOWN_SERVER_ERROR);
     ByteBuffer next = ScriptedTransactions.createBatch(1, epoch, sequence + 1, "next");
     assertThat(cluster.writeAndCommit(next)).isEqualTo(copiesMarker ? 4 : 3);
+    if (expires) {
+      // The coordinator epoch expires with the entry.
+      return;
+    }
     int deposedEpoch = ScriptedTransactions.COORDINATOR_EPOCH - 1;
     var marker = ScriptedTransactions.createMarker(1, epoch, true, deposedEpoch, 0);
     assertThat(transactions.writeMarker(marker))
@@ -256,6 +268,75 @@ class ProducerStateTest {
 
     assertThat(cluster.awaitError(leader.produce(-1, createBatch(1, 0, 0))))
         .isEqualTo(ErrorCode.INVALID_PRODUCER_EPOCH);
+    leader.getReplica(0).expireProducers(Long.MAX_VALUE);
+    assertThat(cluster.awaitError(leader.produce(-1, createBatch(1, 0, 0))))
+        .isEqualTo(ErrorCode.INVALID_PRODUCER_EPOCH);
+    var next = new RecordBatchBuilder().setProducer(1, (short) 1, 1);
+    next.append(Batches.TIMESTAMP, null, ByteBuffer.allocate(1));
+    assertThat(cluster.writeAndCommit(next.build(0, -1))).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void logThatTheWriteAheadLogRestoresKeepsItsDeletedProducers(boolean restartsWhileEmpty)
+      throws IOException {
+    ScriptedBroker second = cluster.getBroker(2);
+    cluster.writeAndCommit(Batches.createIdempotentBatch(0, 0, "deleted"));
+    deleteRecords(1);
+    second.getReplica(0).getStore().checkpoint();
+    if (restartsWhileEmpty) {
+      second.shutDown();
+      cluster.restartSecondBroker(/* erasesDisk= */ false);
+      cluster.electLeaderOnceInSync(1);
+    }
+    cluster.writeAndCommit("restored");
+    Path directory = second.getReplica(0).getLog().getDirectory();
+    second.losePower();
+    second.disk.deleteDirectory(directory);
+    cluster.restartSecondBroker(/* erasesDisk= */ false);
+    cluster.electLeaderOnceInSync(2);
+
+    assertThat(cluster.writeAndCommit(Batches.createIdempotentBatch(0, 0, "deleted"))).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, false", "false, true"})
+  void storesNoRetryOfItsOwnUnverifiableBatchWithoutADescription(
+      boolean isFirstBatch, boolean expires) throws IOException {
+    ScriptedBroker second = cluster.getBroker(2);
+    int sequence = isFirstBatch ? 0 : 1;
+    cluster.writeAndCommit(createBatch(isFirstBatch ? 2 : 1, 0, 0));
+    // The follower learns neither the next high watermark nor the next start offset.
+    second.responseEditor =
+        response ->
+            new FetchResponseBuilder.Partition(response)
+                .setHighWatermark(1)
+                .setLogStartOffset(0)
+                .build();
+    cluster.writeAndCommit(createBatch(1, sequence, 0));
+    second.losePower();
+    cluster.electLeader(1, 1, 3);
+    deleteRecords(2);
+    cluster.applyRecord(
+        new RegisterBrokerRecordBuilder()
+            .setBrokerId(1)
+            .setBrokerEpoch(1)
+            .setFenced(false)
+            .build());
+    second.responseEditor =
+        response ->
+            response.errorCode() == ErrorCode.OFFSET_OUT_OF_RANGE.code()
+                ? new FetchResponseBuilder.Partition(response).setRecords(Records.EMPTY).build()
+                : response;
+    cluster.restartSecondBroker(/* erasesDisk= */ false);
+    cluster.electLeaderOnceInSync(2);
+    if (expires) {
+      second.getReplica(0).expireProducers(Long.MAX_VALUE);
+    }
+
+    assertThat(cluster.awaitError(second.produce(-1, createBatch(1, sequence, 0))))
+        .isEqualTo(ErrorCode.UNKNOWN_SERVER_ERROR);
+    assertThat(cluster.writeAndCommit(createBatch(1, sequence + 1, 0))).isEqualTo(2);
   }
 
   @Test

@@ -19,6 +19,7 @@ import io.towline.testkit.WireConnection;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -132,6 +133,41 @@ class LateRetryTest {
   }
 
   @Test
+  void confirmsTheLaterRetriesAfterStockHasStoredOneAgain(@TempDir Path directory)
+      throws Exception {
+    try (Cluster cluster =
+        new ClusterBuilder(directory)
+            .addControllers(1, Distribution.TOWLINE)
+            .addBrokers(1, Distribution.STOCK_4_4)
+            .addBrokers(1, Distribution.TOWLINE)
+            .setProperty("producer.id.expiration.check.interval.ms", "1000")
+            .start()) {
+      Admin admin = cluster.getAdmin();
+      var topic = new NewTopic(PARTITION.topic(), Map.of(0, List.of(101, 102)));
+      admin.createTopics(List.of(topic)).all().get();
+      Node stock = cluster.getNode(101);
+      for (int sequence = 0; sequence < 4; sequence++) {
+        // Stock expires a producer by the timestamp of its last batch.
+        timestampsBySequence.put(
+            sequence, System.currentTimeMillis() - Duration.ofDays(2).toMillis());
+        assertThat(produce(stock, sequence)).isEqualTo(ErrorCode.NONE);
+      }
+      waitUntilProducersExpire(cluster);
+      assertThat(produce(stock, 1)).isEqualTo(ErrorCode.NONE);
+      var move = Optional.of(new NewPartitionReassignment(List.of(102)));
+      admin.alterPartitionReassignments(Map.of(PARTITION, move)).all().get();
+
+      for (int sequence : List.of(1, 2, 3, 4, 3)) {
+        assertThat(produce(cluster.getNode(102), sequence)).isEqualTo(ErrorCode.NONE);
+      }
+      cluster.waitUntilServing();
+      var endOffset =
+          admin.listOffsets(Map.of(PARTITION, OffsetSpec.latest())).partitionResult(PARTITION);
+      assertThat(endOffset.get().offset()).isEqualTo(6);
+    }
+  }
+
+  @Test
   void confirmsRetryOfCompactedBatchOnNewReplica(@TempDir Path directory) throws Exception {
     try (Cluster cluster =
         new ClusterBuilder(directory)
@@ -185,15 +221,7 @@ class LateRetryTest {
       admin.createTopics(List.of(new NewTopic(PARTITION.topic(), 1, (short) 1))).all().get();
       var record = new ProducerRecord<String, String>(PARTITION.topic(), "x".repeat(20_000));
       producer.send(record).get();
-      cluster.waitUntil(
-          "the expiry",
-          () ->
-              admin
-                  .describeProducers(List.of(PARTITION))
-                  .partitionResult(PARTITION)
-                  .get()
-                  .activeProducers()
-                  .isEmpty());
+      waitUntilProducersExpire(cluster);
 
       // Each record fills a batch, so several are in flight.
       var results = IntStream.range(0, BATCH_COUNT).mapToObj(_ -> producer.send(record)).toList();
@@ -225,6 +253,19 @@ class LateRetryTest {
         assertThat(result.baseOffset()).isZero();
       }
     }
+  }
+
+  private static void waitUntilProducersExpire(Cluster cluster) {
+    cluster.waitUntil(
+        "the expiry",
+        () ->
+            cluster
+                .getAdmin()
+                .describeProducers(List.of(PARTITION))
+                .partitionResult(PARTITION)
+                .get()
+                .activeProducers()
+                .isEmpty());
   }
 
   private ProduceRequest createRequest(int sequence, int leaderEpoch) {
