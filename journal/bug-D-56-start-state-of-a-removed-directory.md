@@ -12,4 +12,7 @@
 - **Second fix:** after a crash, the write-ahead log can restore all records of a removed directory, if the log was empty at its checkpoint. That log requested nothing.
   The first append to an emptied log now puts the start state into the write-ahead log too, which also helps a sole replica (`.logThatTheWriteAheadLogRestoresKeepsItsDeletedProducers`).
   It costs a second write of that state for each deletion that empties a log.
-- **Open:** a log with records that has lost only its two state files requests nothing.
+- **Third fix:** a log with records that has lost only its two state files requests the leader's state too, and replays its records on it before it fetches any (`.requestsTheDeletedProducersAfterTheLossOfItsStateFiles`).
+  It costs one more fetch for a log without either file, and a second read of the log if the leader has producers of deleted records. It restores no deleted open transaction.
+- **Open:** such a log leads first, or its leader starts earlier and so has no state for its start offset. A sole replica has no other copy of that state.
+  Refusing leadership without a state would also stop every log that has no producers, or is from an earlier release. Expected to fail: `.confirmsARetryIfItLeadsDirectlyAfterTheLossOfItsStateFiles`.

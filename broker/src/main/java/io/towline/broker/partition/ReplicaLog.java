@@ -65,8 +65,10 @@ public final class ReplicaLog {
   /** The leader epoch in which the next fetch requests the leader's state at its start offset. */
   private int startStateEpoch = EpochCache.NO_EPOCH;
 
-  /** Whether this log is empty, and its recovery found no state of its deleted records. */
+  /** Whether the recovery found no state of the deleted records, and nothing was appended since. */
   private boolean lacksStartState;
+
+  private @Nullable StartStateReplay replay;
 
   private ReplicaLog(
       LogStore store, PartitionLog log, MemoryPool producerPool, ProducerStates producers) {
@@ -115,10 +117,7 @@ public final class ReplicaLog {
             log,
             producerPool,
             ProducerRecovery.recoverStates(log, wallClockMs, producerPool));
-    recovered.lacksStartState =
-        log.getStartOffset() > 0
-            && log.getStartOffset() == log.getEndOffset()
-            && log.getRecoveredState().isEmpty();
+    recovered.lacksStartState = log.getStartOffset() > 0 && log.getRecoveredState().isEmpty();
     return recovered;
   }
 
@@ -265,6 +264,7 @@ public final class ReplicaLog {
       log.append(batch.toBuffer());
     }
     lacksStartState = false;
+    replay = null;
     producers.add(batch, highWatermark, wallClockMs);
   }
 
@@ -367,6 +367,9 @@ public final class ReplicaLog {
       return false;
     }
     if (response.errorCode() == ErrorCode.OFFSET_OUT_OF_RANGE.code()) {
+      if (!replayOnLeaderState(response.logStartOffset(), batches, broker)) {
+        return false;
+      }
       return restartAtLeaderStart(
           response.logStartOffset(), batches, leaderEpoch, broker.isStockBroker(leaderId));
     }
@@ -599,13 +602,69 @@ public final class ReplicaLog {
         producers.addExpired(previous.encodeUnverifiedFrom(log.getHighWatermark()));
       }
     }
+    decodeState(batches, startOffset, producers);
+    restartAt(startOffset);
+    return true;
+  }
+
+  /**
+   * Gives a log that has records but no start state the producers in {@code batches}. Returns false
+   * while that is running, so that the request is repeated and this replica does not join the ISR.
+   */
+  private boolean replayOnLeaderState(
+      long leaderStartOffset, List<RecordBatch> batches, LocalBroker broker) {
+    if (!lacksStartState) {
+      return true;
+    }
+    long startOffset = log.getStartOffset();
+    if (replay == null) {
+      if (batches.isEmpty()
+          || startOffset == log.getEndOffset()
+          || leaderStartOffset < startOffset
+          || leaderStartOffset > log.getEndOffset()) {
+        return true;
+      }
+      var leaderState = new ProducerStates(new MemoryPool(MAX_START_STATE_BYTES));
+      decodeState(batches, leaderStartOffset, leaderState);
+      replay =
+          new StartStateReplay(
+              log,
+              leaderState.copyBefore(startOffset, new MemoryPool(producerPool.getLimitBytes())),
+              broker.getScheduler().getWallClockMs(),
+              broker.getDiskExecutor());
+    }
+    if (!replay.isDone()) {
+      return false;
+    }
+    ProducerStates replayed = replay.getResult();
+    replay = null;
+    if (replayed != null) {
+      replaceEntries(replayed);
+      log.getRecoveryFiles().markStateOutdated();
+    }
+    return true;
+  }
+
+  private static void decodeState(
+      List<RecordBatch> batches, long startOffset, ProducerStates states) {
     for (RecordBatch batch : batches) {
       RecordCursor cursor = batch.openCursor();
       cursor.next();
-      ProducerSnapshots.decode(cursor.requireValue(), startOffset, producers);
+      ProducerSnapshots.decode(cursor.requireValue(), startOffset, states);
     }
-    restartAt(startOffset);
-    return true;
+  }
+
+  /** Keeps the transactions, which the recovery has read from the same records. */
+  private void replaceEntries(ProducerStates source) {
+    source.setTransactions(producers.getTransactions());
+    long endOffset = log.getEndOffset();
+    byte[] state = ProducerSnapshots.encode(source, endOffset);
+    clearProducers();
+    ProducerSnapshots.decode(ByteBuffer.wrap(state), endOffset, producers);
+    byte[] startState = encodeStateBefore(log.getStartOffset());
+    synchronized (log) {
+      log.getStartState().saveState(log.getStartOffset(), startState);
+    }
   }
 
   /**

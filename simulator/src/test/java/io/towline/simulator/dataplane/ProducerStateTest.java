@@ -1,6 +1,7 @@
 package io.towline.simulator.dataplane;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.broker.partition.ReplicaLog;
 import io.towline.protocol.ErrorCode;
@@ -300,6 +301,39 @@ class ProducerStateTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"1, false", "1, true", "2, false"})
+  void requestsTheDeletedProducersAfterTheLossOfItsStateFiles(
+      long leaderStartOffset, boolean restarts) throws IOException {
+    removeStateFilesOfSecond();
+    deleteRecords(leaderStartOffset);
+    cluster.restartSecondBroker(/* erasesDisk= */ false);
+    cluster.electLeaderOnceInSync(2);
+    if (restarts) {
+      electFrom("replay");
+    }
+
+    assertThat(cluster.writeAndCommit(createBatch(1, 0, 0))).isZero();
+    assertThat(cluster.writeAndCommit(createBatch(2, 0, 0))).isOne();
+    assertThat(cluster.writeAndCommit(createBatch(1, 1, 0))).isEqualTo(2);
+    assertThat(cluster.writeAndCommit(createBatch(1, 2, 0))).isEqualTo(3);
+  }
+
+  // Expected to fail: journal/bug-D-56-start-state-of-a-removed-directory.md
+  @Test
+  void confirmsARetryIfItLeadsDirectlyAfterTheLossOfItsStateFiles() throws IOException {
+    removeStateFilesOfSecond();
+    cluster.electLeader(2, 1, 2, 3);
+    cluster.start(2);
+    cluster.electLeader(2, 1, 2, 3);
+    cluster.runFor(ScriptedCluster.FETCH_TIMEOUT_MS);
+    ErrorCode error = cluster.awaitError(cluster.getBroker(2).produce(-1, createBatch(1, 0, 0)));
+    assertThat(error.isRetriable()).isFalse();
+
+    assertThatThrownBy(() -> assertThat(error).isEqualTo(ErrorCode.NONE))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  @ParameterizedTest
   @CsvSource({"false, false", "true, false", "false, true"})
   void storesNoRetryOfItsOwnUnverifiableBatchWithoutADescription(
       boolean isFirstBatch, boolean expires) throws IOException {
@@ -383,6 +417,18 @@ class ProducerStateTest {
     cluster.writeAndCommit(batch.get());
     cluster.setTopicConfig("max.message.bytes", "1");
     assertThat(cluster.writeAndCommit(batch.get())).isZero();
+  }
+
+  private void removeStateFilesOfSecond() throws IOException {
+    cluster.writeAndCommit(createBatch(1, 0, 0));
+    cluster.writeAndCommit(createBatch(2, 0, 0));
+    cluster.writeAndCommit(createBatch(1, 1, 0));
+    deleteRecords(1);
+    ScriptedBroker second = cluster.getBroker(2);
+    Path directory = second.getReplica(0).getLog().getDirectory();
+    second.shutDown();
+    second.disk.delete(directory.resolve("towline-state"));
+    second.disk.delete(directory.resolve("towline-start-state"));
   }
 
   private void writeWithManyProducers() {
