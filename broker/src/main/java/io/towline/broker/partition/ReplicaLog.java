@@ -11,6 +11,7 @@ import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordBatchBuilder;
 import io.towline.protocol.record.RecordCursor;
 import io.towline.storage.EpochCache;
+import io.towline.storage.log.ConvertedStartState;
 import io.towline.storage.log.LogOrigin;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.log.StateSnapshot;
@@ -117,7 +118,12 @@ public final class ReplicaLog {
             log,
             producerPool,
             ProducerRecovery.recoverStates(log, wallClockMs, producerPool));
-    recovered.lacksStartState = log.getStartOffset() > 0 && log.getRecoveredState().isEmpty();
+    recovered.lacksStartState =
+        log.getStartOffset() > 0
+            && log.getRecoveredState().isEmpty()
+            // A replay would replace the converted entries, of which a stock leader describes less.
+            && (log.getStartOffset() == log.getEndOffset()
+                || ConvertedStartState.loadFile(log).isEmpty());
     return recovered;
   }
 
