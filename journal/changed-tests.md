@@ -71,7 +71,7 @@ An independent review compared these tests and checkers with release 0.2.0, or w
 | `KnownSlowDiskBugsTest` | Syncs of 2 s instead of 800 ms | Stricter: `ElectionTest` must pass the same seeds with 200 ms, 800 ms and 1 s |
 | `LateRetryTest`, `OrphanedConfigSwapTest`, `ReplicaExpansionTest`, `LogComparisonTest`, `RestartedSequenceTest`, `GroupReadTest` and others | Only added cases and assertions | As strict |
 | `KnownCompatibilityBugsTest`, the large invalid batch of T-48 | Moved to `RestartedSequenceTest` | Stricter: it must pass, with every codec |
-| `RestartedSequenceTest`, the case of M-40 | Moved to `KnownCompatibilityBugsTest` when its fix was undone | **Weaker** than with the fix: the same history is now expected to fail |
+| `RestartedSequenceTest`, the case of M-40 | Moved to `KnownCompatibilityBugsTest` when its fix was undone | Was weaker. **Restored** in `RepeatedBatchTest`, with the second fix |
 | `RestartedSequenceTest`, three tests of a deleted batch; `KnownCompatibilityBugsTest`, the resend of T-48 | Sent Produce version 9 instead of 12 (T-48) | Was weaker. **Restored:** each history runs with both. With version 12, the renewed retry is expected to fail, and other records are refused at their first attempt |
 | `RestartedSequenceTest` and `KnownConversionBugsTest`, the first batch without a fingerprint | The refused client is franz-go (T-56) | **Weaker** for an unrecognized client, whose case is expected to fail again. Its true retry must now be confirmed |
 | `ProduceTest.defersABatchOfLibrdkafkaAfterAGap` | Replaced by a case of `KnownCompatibilityBugsTest` when its fix was undone (T-57) | **Weaker** than with the fix: the deferral is now expected to fail |

@@ -6,12 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Records;
 import io.towline.protocol.message.fetch.FetchResponseBuilder;
-import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordBatchBuilder;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -93,37 +91,6 @@ class KnownCompatibilityBugsTest {
 
     assertThatThrownBy(() -> assertThat(error).isNotEqualTo(ErrorCode.NONE))
         .isInstanceOf(AssertionError.class);
-  }
-
-  // journal/bug-M-40-stock-stores-retry-again.md
-  @Test
-  void confirmsTheLaterRetriesAfterAStockLeaderHasStoredOneAgain() throws IOException {
-    for (int sequence = 0; sequence < 4; sequence++) {
-      cluster.writeAndCommit(Batches.createIdempotentBatch(0, sequence, "value" + sequence));
-    }
-    cluster.getBroker(2).responseEditor =
-        response -> {
-          Records records = response.records();
-          if (records == null || records.sizeBytes() == 0) {
-            return response;
-          }
-          RecordBatch repeated = RecordBatch.wrap(Batches.createIdempotentBatch(0, 1, "value1"));
-          repeated.setBaseOffset(4);
-          ByteBuffer bytes =
-              repeated
-                  .toBuffer()
-                  .putInt(RecordBatch.LEADER_EPOCH_INDEX, cluster.getPartition().leaderEpoch());
-          return new FetchResponseBuilder.Partition(response)
-              .setRecords(new Records.Memory(bytes))
-              .build();
-        };
-    cluster.writeAndCommit("replaced");
-    cluster.getBroker(2).responseEditor = UnaryOperator.identity();
-    cluster.electLeader(2, 1, 2, 3);
-
-    long offset = cluster.writeAndCommit(Batches.createIdempotentBatch(0, 2, "value2"));
-
-    assertThatThrownBy(() -> assertThat(offset).isEqualTo(2)).isInstanceOf(AssertionError.class);
   }
 
   // journal/bug-T-48-reused-cached-sequence.md
