@@ -12,6 +12,7 @@ import io.towline.protocol.Uuid;
 import io.towline.protocol.message.group.ConsumerGroupDescribeResponse;
 import io.towline.protocol.message.group.ConsumerGroupHeartbeatRequest;
 import io.towline.protocol.message.group.ConsumerGroupHeartbeatResponse;
+import io.towline.protocol.message.group.OffsetCommitRequest;
 import io.towline.protocol.message.group.TopicPartitions;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -66,6 +67,17 @@ class ConsumerGroupTest {
       epoch = response.memberEpoch();
       owned = response.assignment() == null ? List.of() : response.assignment().topicPartitions();
       return this;
+    }
+
+    ErrorCode commitInTransaction(String topicName, int partition) {
+      var topic =
+          new OffsetCommitRequest.Topic(
+              topicName,
+              harness.getMetadata().getTopic(topicName).id(),
+              List.of(new OffsetCommitRequest.Partition(partition, 5, -1, null)));
+      return getError(
+          harness.commitInTransaction(
+              new OffsetCommitRequest(GROUP, epoch, id, null, -1, List.of(topic)), 1, 1));
     }
 
     List<Integer> getPartitions() {
@@ -132,6 +144,26 @@ class ConsumerGroupTest {
     assertThat(getError(harness.commit(first.id, oldEpoch, 0, 5))).isEqualTo(ErrorCode.NONE);
     assertThat(getError(harness.commit(first.id, oldEpoch, 5, 5)))
         .isEqualTo(ErrorCode.STALE_MEMBER_EPOCH);
+  }
+
+  @Test
+  void acceptsATransactionalCommitOnlyUntilTheMemberHasReleasedThePartition() {
+    harness.createTopic("unsubscribed", new Uuid(2, 2), 1);
+    Member first = new Member("first").sendHeartbeat();
+    Member second = new Member("second").sendHeartbeat();
+    assertThat(first.sendHeartbeat().getPartitions()).containsExactly(0, 1, 2);
+    harness.failOver();
+    assertThat(first.commitInTransaction(TOPIC, 5)).isEqualTo(ErrorCode.NONE);
+
+    first.sendHeartbeat();
+    assertThat(first.commitInTransaction(TOPIC, 5)).isEqualTo(ErrorCode.STALE_MEMBER_EPOCH);
+    second.sendHeartbeat();
+
+    assertThat(first.commitInTransaction(TOPIC, 5)).isEqualTo(ErrorCode.STALE_MEMBER_EPOCH);
+    assertThat(second.commitInTransaction(TOPIC, 5)).isEqualTo(ErrorCode.NONE);
+    assertThat(first.commitInTransaction(TOPIC, 0)).isEqualTo(ErrorCode.NONE);
+    assertThat(first.commitInTransaction("unsubscribed", 0)).isEqualTo(ErrorCode.NONE);
+    assertThat(getError(harness.commit(first.id, first.epoch, 5, 5))).isEqualTo(ErrorCode.NONE);
   }
 
   @Test

@@ -43,6 +43,17 @@ final class CoordinatorHarness implements CoordinatorEnvironment, CoordinatorLog
 
   private record Task(long timeMs, long sequence, Runnable action) {}
 
+  private record HarnessWriter(long producerId, short producerEpoch, CoordinatorHarness harness)
+      implements TransactionalWriter {
+    @Override
+    public void appendBatch(RecordBatch batch, int leaderEpoch, Consumer<ErrorCode> callback) {
+      if (producerEpoch == 0) {
+        throw new ApiException(ErrorCode.INVALID_PRODUCER_EPOCH);
+      }
+      harness.append(batch, callback);
+    }
+  }
+
   final GroupCoordinator coordinator;
   boolean isDeposed;
   boolean isBelowMinIsr;
@@ -154,6 +165,14 @@ final class CoordinatorHarness implements CoordinatorEnvironment, CoordinatorLog
     return run(shard ->
         shard.commitOffsets(
             new OffsetCommitRequest(GROUP, epoch, memberId, null, -1, List.of(topic)), (short) 9));
+  }
+
+  /** Writes a pending offset, in a transaction of {@code producerId}. */
+  CompletableFuture<List<ErrorCode>> commitInTransaction(
+      OffsetCommitRequest request, long producerId, int producerEpoch) {
+    return run(shard ->
+        shard.commitInTransaction(
+            request, new HarnessWriter(producerId, (short) producerEpoch, this)));
   }
 
   CompletableFuture<Long> fetchOffset() {

@@ -5,7 +5,6 @@ import static io.towline.coordinator.CoordinatorHarness.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.coordinator.record.RecordType;
-import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.group.OffsetCommitRequest;
@@ -16,24 +15,12 @@ import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.TransactionMarker;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class TransactionalOffsetsTest {
   private final CoordinatorHarness harness = new CoordinatorHarness("offsets.retention.minutes=1");
-
-  private record HarnessWriter(long producerId, short producerEpoch, CoordinatorHarness harness)
-      implements TransactionalWriter {
-    @Override
-    public void appendBatch(RecordBatch batch, int leaderEpoch, Consumer<ErrorCode> callback) {
-      if (producerEpoch == 0) {
-        throw new ApiException(ErrorCode.INVALID_PRODUCER_EPOCH);
-      }
-      harness.append(batch, callback);
-    }
-  }
 
   /** A step's number is its offset, and also its producer id. */
   @ParameterizedTest
@@ -107,10 +94,8 @@ class TransactionalOffsetsTest {
             TOPIC,
             CoordinatorHarness.TOPIC_ID,
             List.of(new OffsetCommitRequest.Partition(0, producerId, -1, null)));
-    return harness.run(shard ->
-        shard.commitInTransaction(
-            new OffsetCommitRequest(GROUP, -1, "", null, -1, List.of(topic)),
-            new HarnessWriter(producerId, (short) epoch, harness)));
+    return harness.commitInTransaction(
+        new OffsetCommitRequest(GROUP, -1, "", null, -1, List.of(topic)), producerId, epoch);
   }
 
   private void writeMarker(int producerId, boolean isCommit) {

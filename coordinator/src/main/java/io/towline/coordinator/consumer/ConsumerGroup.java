@@ -11,8 +11,10 @@ import io.towline.coordinator.shard.Group;
 import io.towline.coordinator.shard.GroupMemory;
 import io.towline.coordinator.shard.MemberIndex;
 import io.towline.coordinator.shard.ShardContext;
+import io.towline.metadata.Topic;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Uuid;
 import io.towline.protocol.message.group.ConsumerGroupDescribeResponse;
 import io.towline.protocol.message.group.ConsumerGroupDescribeResponseBuilder;
 import io.towline.protocol.message.group.LeaveGroupRequest;
@@ -138,7 +140,15 @@ public final class ConsumerGroup implements Group {
       throw new ApiException(ErrorCode.UNSUPPORTED_VERSION);
     }
     if (claimedEpoch == member.assignment.getEpoch()) {
-      return PartitionCheck.ANY;
+      // A client's background thread takes a new epoch while the application still has records of
+      // a released partition.
+      return (topicId, partition) -> {
+        if (isTransactional
+            && !member.assignment.holdsPartition(new PartitionKey(topicId, partition))
+            && isSubscribed(topicId)) {
+          throw createStaleEpochError(member);
+        }
+      };
     }
     // A commit can cross a heartbeat that raises the epoch; it stands if the partition never moved.
     return (topicId, partition) -> {
@@ -363,6 +373,11 @@ public final class ConsumerGroup implements Group {
       renewSession(member);
       member.resetRebalanceTimer();
     }
+  }
+
+  private boolean isSubscribed(Uuid topicId) {
+    Topic topic = context.getMetadata().getTopic(topicId);
+    return topic != null && topics.getNames().contains(topic.name());
   }
 
   private void raiseEpoch() {

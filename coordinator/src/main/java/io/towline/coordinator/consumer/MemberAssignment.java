@@ -81,6 +81,10 @@ final class MemberAssignment {
         || (claimedEpoch == previousEpoch && owned != null && assigned.keySet().containsAll(owned));
   }
 
+  boolean holdsPartition(PartitionKey partition) {
+    return assigned.containsKey(partition) || revoking.containsKey(partition);
+  }
+
   /** Returns whether the member has held {@code partition} without interruption since an epoch. */
   boolean hasHeldSince(PartitionKey partition, int claimedEpoch) {
     return assigned.getOrDefault(partition, revoking.getOrDefault(partition, Integer.MAX_VALUE))
