@@ -133,6 +133,38 @@ class ClassicGroupTest {
   }
 
   @Test
+  void keepsTheIdThatAStaticMemberGotAfterItsExpiryAcrossAFailover() {
+    String leader = stabilizeFirstMember(null);
+    assertThat(join("", "instance", "range")).isNotDone();
+    assertThat(join(leader, null, "range")).isCompleted();
+    assertThat(sync(leader, 2)).isCompleted();
+    keepAlive(leader, 2, SESSION_MS + 1000);
+    var returned = join("", "instance", "range");
+    assertThat(join(leader, null, "range")).isCompleted();
+
+    harness.failOver();
+
+    assertThat(getError(join(returned.resultNow().memberId(), "instance", "range")))
+        .isEqualTo(ErrorCode.NONE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"sticky, NONE", "other, INCONSISTENT_GROUP_PROTOCOL"})
+  void learnsTheProtocolsOfRestoredMembersBeforeItRefusesAJoin(
+      String protocol, ErrorCode expectedError) {
+    String first = join("", null, "range", "sticky").resultNow().memberId();
+    assertThat(sync(first, 1)).isCompleted();
+    harness.failOver();
+
+    assertThat(getError(join("", null, protocol)))
+        .isEqualTo(ErrorCode.COORDINATOR_LOAD_IN_PROGRESS);
+    assertThat(sendHeartbeat(first, 1)).isEqualTo(ErrorCode.REBALANCE_IN_PROGRESS);
+    assertThat(join(first, null, "range", "sticky")).isCompleted();
+
+    assertThat(getError(join("", null, protocol))).isEqualTo(expectedError);
+  }
+
+  @Test
   void refusesAnIncompatibleOrSurplusMember() {
     stabilizeFirstMember(null);
     assertThat(getError(join("", null, "other"))).isEqualTo(ErrorCode.INCONSISTENT_GROUP_PROTOCOL);

@@ -113,8 +113,13 @@ public final class ClassicGroup implements Group {
             : members.require(request.memberId(), request.groupInstanceId());
     if ((state != State.EMPTY && !protocolType.equals(request.protocolType()))
         || request.protocols().stream()
-            .noneMatch(protocol -> members.isSupported(protocol.name(), known))) {
+            .noneMatch(protocol -> members.mayBeSupported(protocol.name(), known))) {
       throw new ApiException(ErrorCode.INCONSISTENT_GROUP_PROTOCOL);
+    }
+    if (request.protocols().stream()
+        .noneMatch(protocol -> members.isSupported(protocol.name(), known))) {
+      startRebalance("a joining member needs the protocols of restored members");
+      throw new ApiException(ErrorCode.COORDINATOR_LOAD_IN_PROGRESS);
     }
     if (known == null) {
       return joinNewMember(request, client);
@@ -301,8 +306,9 @@ public final class ClassicGroup implements Group {
       }
     }
     protocolType = request.protocolType();
-    CompletableFuture<JoinGroupResponse> response =
-        addMember(memberId, request.groupInstanceId()).beginJoin(request, client);
+    ClassicMember member = addMember(memberId, request.groupInstanceId());
+    CompletableFuture<JoinGroupResponse> response = member.beginJoin(request, client);
+    persistMemberId(member);
     if (state == State.EMPTY) {
       setState(State.JOINING);
       initialDeadlineMs = OptionalLong.of(context.getNowMs() + members.getRebalanceTimeoutMs());
@@ -358,15 +364,17 @@ public final class ClassicGroup implements Group {
       member.completeJoin(
           createJoinResponse(member, canSkip ? leaderId : previousLeaderId, canSkip && isLeader));
     } else {
-      if (stored != null) {
-        // The next coordinator would fence the new member id in favor of the stored one.
-        stored
-            .replaceMemberId(Objects.requireNonNull(member.instanceId), member.id)
-            .ifPresent(this::writeValue);
-      }
+      persistMemberId(member);
       startRebalance(member.id + " replaced a static member");
     }
     return response;
+  }
+
+  /** The next coordinator would otherwise fence a static member in favor of its stored id. */
+  private void persistMemberId(ClassicMember member) {
+    if (stored != null && member.instanceId != null) {
+      stored.replaceMemberId(member.instanceId, member.id).ifPresent(this::writeValue);
+    }
   }
 
   private void startRebalance(String reason) {

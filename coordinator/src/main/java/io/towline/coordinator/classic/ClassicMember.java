@@ -39,6 +39,9 @@ final class ClassicMember implements MemberIndex.Member {
   /** Whether the member has sent SyncGroup in this generation. */
   boolean hasSynced;
 
+  /** False until a restored member rejoins, because the log has only the selected protocol. */
+  boolean hasAllProtocols;
+
   private String clientId = "";
   private String clientHost = "";
   private int sessionTimeoutMs;
@@ -85,6 +88,7 @@ final class ClassicMember implements MemberIndex.Member {
     clientHost = client.host();
     setTimeouts(request.sessionTimeoutMs(), request.rebalanceTimeoutMs());
     protocols = request.protocols();
+    hasAllProtocols = true;
     join = new CompletableFuture<>();
     sessionTimer.cancel();
     return join;

@@ -83,6 +83,13 @@ final class ClassicMembers extends MemberIndex<ClassicMember> {
         .allMatch(member -> member == joining || member.getProtocolNames().contains(protocolName));
   }
 
+  /** Like {@link #isSupported}, but ignores the members whose protocols are partly unknown. */
+  boolean mayBeSupported(String protocolName, @Nullable ClassicMember joining) {
+    return getAll().stream()
+        .filter(member -> member != joining && member.hasAllProtocols)
+        .allMatch(member -> member.getProtocolNames().contains(protocolName));
+  }
+
   /** Returns the protocol that most members prefer among those that all support. */
   String selectProtocol() {
     var votes = new LinkedHashMap<String, Integer>();
