@@ -177,9 +177,11 @@ public final class GroupShard implements Shard {
       return ConsumerHeartbeats.handle(consumer, request, client);
     }
     if (request.memberEpoch() != ConsumerGroupHeartbeatRequest.JOIN_EPOCH) {
-
+      // An expired member must rejoin, and GROUP_ID_NOT_FOUND is fatal unless it is leaving.
       throw new ApiException(
-          ErrorCode.GROUP_ID_NOT_FOUND,
+          group != null && request.memberEpoch() > ConsumerGroupHeartbeatRequest.JOIN_EPOCH
+              ? ErrorCode.UNKNOWN_MEMBER_ID
+              : ErrorCode.GROUP_ID_NOT_FOUND,
           "Consumer group %s not found.".formatted(request.groupId()));
     }
     ConsumerGroup consumer =

@@ -93,6 +93,15 @@ class GroupConversionTest {
   }
 
   @Test
+  void makesAFormerMemberRejoinIfItsGroupHasBecomeClassic() {
+    JoinGroupResponse classic =
+        joinGroup(3, leaveOnlyAClassicMember().memberId(), null).resultNow();
+    assertThat(sendClassicHeartbeat(classic)).isCompleted();
+
+    assertThat(getError(sendConsumerHeartbeat(2, null))).isEqualTo(ErrorCode.UNKNOWN_MEMBER_ID);
+  }
+
+  @Test
   void writesNothingForAClassicHeartbeatBelowTheMinimumIsr() {
     JoinGroupResponse classic = leaveOnlyAClassicMember();
     harness.isBelowMinIsr = true;
