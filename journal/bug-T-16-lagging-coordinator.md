@@ -19,6 +19,7 @@
   as in an outage, so they acknowledge the commit. Nor can they repair it later. A consumer of the old topic and one of the new topic send the same bytes, and
   nothing orders the commit against the deletion without synchronized clocks. Keeping the offset would make the first one's group skip records;
   deleting it makes the second one's group follow `auto.offset.reset`. Likewise, a known lag of three records may be a re-creation, and only the quorum can tell.
+  [T-80](bug-T-80-lag-in-quorum-outage.md) covers the case in which a reachable broker has the re-creation.
 - **Tried:** refusing requests while the query is unanswered. In unit tests, that closes the case, but it refuses every commit and fetch of a quorum outage
   (`MetadataLagTest.asksTheQuorumAgainOnceItHasSentMetadata` fails), so it was left out.
 - **Untried:** the argument above covers only a coordinator without clocks. No code was written for these two changes, and neither is small.

@@ -41,9 +41,8 @@ public final class ApiVersionsHandler {
 
   private final Supplier<MetadataImage> images;
   private final RaftNode raft;
-  private volatile Finalized finalized = new Finalized(Map.of(), -1);
 
-  /** Feature levels, and a log offset at which they held. */
+  /** Feature levels, and the last offset of their image, by which a peer detects its lag. */
   private record Finalized(Map<String, Short> levels, long epoch) {}
 
   public ApiVersionsHandler(Supplier<MetadataImage> images, RaftNode raft) {
@@ -119,11 +118,6 @@ public final class ApiVersionsHandler {
     if (kraftVersion > 0 && !levels.isEmpty()) {
       levels.put(Feature.KRAFT.featureName(), kraftVersion);
     }
-    Finalized current = finalized;
-    if (!current.levels().equals(levels)) {
-      current = new Finalized(levels, image.endOffset() - 1);
-      finalized = current;
-    }
-    return current;
+    return new Finalized(levels, levels.isEmpty() ? -1 : image.endOffset() - 1);
   }
 }

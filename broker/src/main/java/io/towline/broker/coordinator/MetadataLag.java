@@ -28,7 +28,7 @@ public final class MetadataLag {
    * below 4.1, the image of an idle cluster nearly always lacks one NoOpRecord, because an observer
    * learns the high watermark only from its next Fetch response.
    */
-  private static final int SAFE_LAG_RECORD_COUNT = 2;
+  public static final int SAFE_LAG_RECORD_COUNT = 2;
 
   /** The first and last index of a connection's requests that an earlier one's check covers. */
   private record CheckedRequests(long firstIndex, long lastIndex) {}
@@ -163,10 +163,11 @@ public final class MetadataLag {
 
   private void waitForImage(List<Caller> round, long deadlineMs) {
     for (Caller caller : round) {
-      int maxLagRecordCount =
-          unansweredOffset < 0 ? caller.maxLagRecordCount() : SAFE_LAG_RECORD_COUNT;
-      imageWaits.add(
-          new ImageWait(committedOffset - maxLagRecordCount, deadlineMs, caller.result()));
+      long endOffset =
+          unansweredOffset < 0
+              ? committedOffset - caller.maxLagRecordCount()
+              : Math.max(committedOffset, query.getReplacementOffset()) - SAFE_LAG_RECORD_COUNT;
+      imageWaits.add(new ImageWait(endOffset, deadlineMs, caller.result()));
     }
     pollImage();
   }

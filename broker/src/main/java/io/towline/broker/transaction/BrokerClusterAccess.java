@@ -78,6 +78,11 @@ public final class BrokerClusterAccess implements ClusterAccess {
   }
 
   @Override
+  public long getReplacementOffset() {
+    return offsetQuery.getReplacementOffset();
+  }
+
+  @Override
   public void sendMarker(
       int brokerId,
       WriteTxnMarkersRequest.Marker marker,

@@ -5,15 +5,22 @@ import static java.util.Objects.requireNonNull;
 import io.towline.broker.coordinator.CoordinatorThread;
 import io.towline.broker.forward.QuorumPosition;
 import io.towline.broker.replication.Peers;
+import io.towline.coordinator.GroupCoordinator;
+import io.towline.coordinator.transaction.TransactionCoordinator;
 import io.towline.metadata.Broker;
+import io.towline.metadata.Partition;
+import io.towline.metadata.Topic;
 import io.towline.network.Futures;
 import io.towline.network.VersionRange;
 import io.towline.protocol.message.quorum.DescribeQuorumRequest;
 import io.towline.protocol.message.quorum.DescribeQuorumResponse;
 import io.towline.raft.core.wire.QuorumRequests;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -24,6 +31,7 @@ import java.util.function.Supplier;
  */
 final class RelayedOffsetQuery {
   private static final int DIRECT_TIMEOUT_MS = 250;
+  private static final int COMPARISON_DELAY_MS = 500;
   private static final int RELAY_TIMEOUT_MS = 1_000;
   private static final int MAX_RELAY_COUNT = 3;
 
@@ -31,6 +39,7 @@ final class RelayedOffsetQuery {
   private final CoordinatorThread thread;
   private final Supplier<CompletableFuture<Long>> directQuery;
   private final BatchingChannel<DescribeQuorumRequest, DescribeQuorumResponse> channel;
+  private final TopicComparison comparison;
 
   RelayedOffsetQuery(
       int brokerId,
@@ -43,6 +52,7 @@ final class RelayedOffsetQuery {
     channel =
         new BatchingChannel<>(
             peers, thread.images(), List::getFirst, VersionRange.ALL, RELAY_TIMEOUT_MS);
+    comparison = new TopicComparison(peers, thread.images(), thread);
   }
 
   /** Returns -1 if {@code directQuery} fails before another broker has answered. */
@@ -56,7 +66,33 @@ final class RelayedOffsetQuery {
             selectRelays().forEach(relayId -> queryRelay(relayId, result));
           }
         });
+    thread.schedule(
+        COMPARISON_DELAY_MS,
+        () -> {
+          if (!result.isDone()) {
+            selectRelaysAndFollowers().forEach(comparison::compareWithBroker);
+          }
+        });
     return result;
+  }
+
+  long getReplacementOffset() {
+    return comparison.getReplacementOffset();
+  }
+
+  /** A coordinator that can still write reaches its followers, but perhaps no other broker. */
+  private Set<Integer> selectRelaysAndFollowers() {
+    var ids = new TreeSet<>(selectRelays());
+    for (String name : List.of(GroupCoordinator.TOPIC, TransactionCoordinator.TOPIC)) {
+      Topic topic = thread.getMetadata().getTopic(name);
+      for (int index = 0; topic != null && index < topic.partitionCount(); index++) {
+        Partition partition = topic.requirePartition(index);
+        if (partition.leader() == brokerId) {
+          Arrays.stream(partition.isr()).filter(id -> id != brokerId).forEach(ids::add);
+        }
+      }
+    }
+    return ids;
   }
 
   private List<Integer> selectRelays() {
