@@ -282,6 +282,17 @@ final class ReplicaRoles {
   }
 
   private void applyRole(PartitionReplica replica, Partition state) {
+    int lastEpoch = replica.getLog().getEpochs().getLastEpoch();
+    if (state.leader() == broker.getId() && state.leaderEpoch() < lastEpoch) {
+      // As the leader it could append nothing, and would delete records by outdated configs.
+      LOG.error(
+          "Not leading {}: leaderEpoch={} is below lastEpoch={} of its log, so the quorum has lost metadata. See Lost majority in docs/recovery.md",
+          replica,
+          state.leaderEpoch(),
+          lastEpoch);
+      fetchers.stopFollowing(replica.getId());
+      return;
+    }
     boolean wasLeader = replica.isLeader();
     boolean isNewEpoch = replica.getLeaderEpoch() != state.leaderEpoch();
     replica.applyMetadata(state, getPolicy(replica.getTopic()));

@@ -1,0 +1,53 @@
+package io.towline.simulator.dataplane;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.metadata.PartitionRecordBuilder;
+import java.io.IOException;
+import java.util.Collections;
+import org.junit.jupiter.api.Test;
+
+/** journal/bug-Q-61-sole-voter-restored-without-recovery.md */
+class OutdatedLeaderEpochTest {
+  private final ScriptedCluster cluster = ScriptedCluster.createWithTopic(1);
+  private final ScriptedBroker broker = cluster.getBroker(1);
+
+  OutdatedLeaderEpochTest() throws IOException {}
+
+  @Test
+  void leadsInNoEpochBelowThatOfItsLog() throws IOException {
+    cluster.electLeader(1, 1, 2, 3);
+    cluster.electLeader(1, 1, 2, 3);
+    cluster.writeAndCommit("kept");
+    broker.shutDown();
+    restoreFirstEpoch();
+    cluster.start(1);
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+
+    broker.getReplica(0).getStore().applyRetention(Long.MAX_VALUE);
+    cluster.runFor(5 * ScriptedCluster.FETCH_TIMEOUT_MS);
+    assertThat(broker.readLog()).containsExactly("kept");
+    assertThat(cluster.awaitError(broker.produce(-1, Batches.createBatch("refused"))))
+        .isEqualTo(ErrorCode.NOT_LEADER_OR_FOLLOWER);
+
+    cluster.electLeader(1, 1);
+    cluster.electLeader(1, 1);
+    cluster.electLeader(1, 1);
+    assertThat(cluster.writeAndCommit("next")).isOne();
+  }
+
+  private void restoreFirstEpoch() {
+    cluster.applyRecord(
+        new PartitionRecordBuilder()
+            .setTopicId(cluster.getTopicId())
+            .setPartitionId(0)
+            .setReplicas(new int[] {1})
+            .setIsr(new int[] {1})
+            .setLeader(1)
+            .setLeaderEpoch(0)
+            .setPartitionEpoch(cluster.getPartition().partitionEpoch() + 1)
+            .setDirectories(Collections.singletonList(broker.getDirectoryId(0)))
+            .build());
+  }
+}
