@@ -10,5 +10,5 @@
 - **Test:** `ConsumerGroupTest.acceptsATransactionalCommitOnlyUntilTheMemberHasReleasedThePartition`. On real processes, Java 4.0, 4.1 and 4.4 abort and write 60 records.
   Members that join and leave, and commit in their revocation callbacks, got no refusal: those clients, librdkafka, and eager and cooperative classic members of a converted group.
 - **Cost:** an application that commits other members' partitions under its own member id now aborts.
-- **Of the same kind:** commits outside transactions are unchanged, because they promise only at-least-once. So are classic groups, including Kafka Streams',
+- **Of the same kind:** [T-84](bug-T-84-commit-of-regained-partition.md). Commits outside transactions are unchanged, because they promise only at-least-once. So are classic groups, including Kafka Streams',
   whose assignments the leader member computes; Java takes a new generation only inside `poll`. librdkafka without a rebalance callback was not tested there.

@@ -6,6 +6,7 @@ import io.towline.coordinator.consumer.ClassicConversion;
 import io.towline.coordinator.consumer.ConsumerGroup;
 import io.towline.coordinator.consumer.ConsumerGroupLoader;
 import io.towline.coordinator.consumer.ConsumerHeartbeats;
+import io.towline.coordinator.consumer.ExpiredMembers;
 import io.towline.coordinator.consumer.HeartbeatOrder;
 import io.towline.coordinator.record.LatestRecords;
 import io.towline.coordinator.record.OffsetKey;
@@ -64,6 +65,7 @@ public final class GroupShard implements Shard {
   private final CommittedOffsets offsets;
   private final OffsetTopics offsetTopics;
   private final HeartbeatOrder heartbeatOrder;
+  private final ExpiredMembers expiredMembers = new ExpiredMembers();
   private final Timers.Timer expiryTimer;
 
   GroupShard(ShardContext context, MetadataCatchUp.OffsetQuery offsetQuery, LatestRecords records) {
@@ -173,8 +175,17 @@ public final class GroupShard implements Shard {
           ConsumerHeartbeats.estimateJoinBytes(request, client));
     }
     Group group = groups.get(request.groupId());
+    expiredMembers.recordIfExpired(group, request);
+    ConsumerGroup consumer = getOrCreateConsumerGroup(group, request);
+    ConsumerGroupHeartbeatResponse response = ConsumerHeartbeats.handle(consumer, request, client);
+    expiredMembers.markIfRejoined(consumer, request);
+    return response;
+  }
+
+  private ConsumerGroup getOrCreateConsumerGroup(
+      @Nullable Group group, ConsumerGroupHeartbeatRequest request) {
     if (group instanceof ConsumerGroup consumer) {
-      return ConsumerHeartbeats.handle(consumer, request, client);
+      return consumer;
     }
     if (request.memberEpoch() != ConsumerGroupHeartbeatRequest.JOIN_EPOCH) {
       // An expired member must rejoin, and GROUP_ID_NOT_FOUND is fatal unless it is leaving.
@@ -189,7 +200,7 @@ public final class GroupShard implements Shard {
             ? convertToConsumerGroup(request.groupId(), request.instanceId(), classic)
             : new ConsumerGroup(context, request.groupId());
     groups.put(request.groupId(), consumer);
-    return ConsumerHeartbeats.handle(consumer, request, client);
+    return consumer;
   }
 
   /** Checks whether {@code request} could undo a later heartbeat of its member. */
@@ -324,6 +335,10 @@ public final class GroupShard implements Shard {
     Group group = groups.get(request.groupId());
     if (group != null) {
       group.validateFetch(request);
+    }
+    // Consumers require stable offsets, whereas monitoring tools do not.
+    if (group instanceof ConsumerGroup consumer && requiresStable && request.memberEpoch() < 0) {
+      ExpiredMembers.clearMarks(consumer);
     }
     return offsets.fetch(
         request.groupId(),

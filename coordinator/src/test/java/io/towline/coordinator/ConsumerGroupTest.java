@@ -6,6 +6,7 @@ import static io.towline.coordinator.CoordinatorHarness.TOPIC;
 import static io.towline.coordinator.CoordinatorHarness.TOPIC_ID;
 import static io.towline.coordinator.CoordinatorHarness.getError;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
@@ -13,6 +14,7 @@ import io.towline.protocol.message.group.ConsumerGroupDescribeResponse;
 import io.towline.protocol.message.group.ConsumerGroupHeartbeatRequest;
 import io.towline.protocol.message.group.ConsumerGroupHeartbeatResponse;
 import io.towline.protocol.message.group.OffsetCommitRequest;
+import io.towline.protocol.message.group.OffsetFetchRequest;
 import io.towline.protocol.message.group.TopicPartitions;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -22,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ConsumerGroupTest {
@@ -166,6 +169,45 @@ class ConsumerGroupTest {
     assertThat(getError(harness.commit(first.id, first.epoch, 5, 5))).isEqualTo(ErrorCode.NONE);
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, false, STALE_MEMBER_EPOCH", "true, false, NONE", "false, true, NONE"})
+  void refusesOneTransactionalCommitOfAnExpiredMemberUnlessItHasFetchedOffsets(
+      boolean hasMemberId, boolean requiresStable, ErrorCode expectedError) {
+    Member member = rejoinAfterExpiry();
+    var request =
+        hasMemberId
+            ? new OffsetFetchRequest.Group(GROUP, member.id, member.epoch, null)
+            : new OffsetFetchRequest.Group(GROUP, null, -1, null);
+    assertThat(harness.run(shard -> shard.fetchOffsets(request, requiresStable))).isCompleted();
+
+    assertThat(member.commitInTransaction(TOPIC, 0)).isEqualTo(expectedError);
+    assertThat(member.commitInTransaction(TOPIC, 0)).isEqualTo(ErrorCode.NONE);
+  }
+
+  // Expected to fail: journal/bug-T-84-commit-of-regained-partition.md
+  @Test
+  void refusesATransactionalCommitOfAnExpiredMemberAfterAFailover() {
+    Member member = rejoinAfterExpiry();
+    harness.failOver();
+
+    assertThatCommitIsWronglyAccepted(member.commitInTransaction(TOPIC, 0));
+  }
+
+  // Expected to fail: journal/bug-T-84-commit-of-regained-partition.md
+  @Test
+  void refusesATransactionalCommitOfAPartitionThatWasReleasedAndRegained() {
+    Member first = new Member("first").sendHeartbeat();
+    Member second = new Member("second").sendHeartbeat();
+    first.sendHeartbeat().sendHeartbeat();
+    assertThat(second.sendHeartbeat().getPartitions()).contains(5);
+    assertThat(harness.commit(second.id, second.epoch, 5, 5)).isCompleted();
+    second.epoch = -1;
+    second.sendHeartbeat();
+    assertThat(first.sendHeartbeat().getPartitions()).contains(5);
+
+    assertThatCommitIsWronglyAccepted(first.commitInTransaction(TOPIC, 5));
+  }
+
   @Test
   void keepsAStaticMembersPartitionsUntilItsSessionEnds() {
     Member old = new Member("old");
@@ -280,6 +322,21 @@ class ConsumerGroupTest {
     member.regex = "unrelated";
 
     assertThat(member.sendHeartbeat().getPartitions()).isEmpty();
+  }
+
+  private static void assertThatCommitIsWronglyAccepted(ErrorCode error) {
+    assertThatThrownBy(() -> assertThat(error).isEqualTo(ErrorCode.STALE_MEMBER_EPOCH))
+        .hasMessageContaining("but was: NONE");
+  }
+
+  private Member rejoinAfterExpiry() {
+    Member member = new Member("member").sendHeartbeat();
+    harness.advance(45_000);
+    assertThat(getError(member.send())).isEqualTo(ErrorCode.UNKNOWN_MEMBER_ID);
+    member.epoch = 0;
+    member.owned = List.of();
+    assertThat(member.sendHeartbeat().getPartitions()).hasSize(PARTITION_COUNT);
+    return member;
   }
 
   private void heartbeatOrRejoin(Member member) {

@@ -139,6 +139,11 @@ public final class ConsumerGroup implements Group {
     if (!isTransactional && !member.isClassic() && version < MEMBER_EPOCH_COMMIT_VERSION) {
       throw new ApiException(ErrorCode.UNSUPPORTED_VERSION);
     }
+    if (isTransactional && member.mayHaveStaleRecords) {
+      // Only once, because an application need not fetch offsets under its member id.
+      member.mayHaveStaleRecords = false;
+      throw createStaleEpochError(member);
+    }
     if (claimedEpoch == member.assignment.getEpoch()) {
       // A client's background thread takes a new epoch while the application still has records of
       // a released partition.
@@ -167,6 +172,7 @@ public final class ConsumerGroup implements Group {
       if (request.memberEpoch() != member.assignment.getEpoch()) {
         throw createStaleEpochError(member);
       }
+      member.mayHaveStaleRecords = false;
     }
   }
 
