@@ -111,6 +111,7 @@ public final class BrokerServer implements Closeable {
             identity.nodeId(),
             applier);
     publisher.addListener(forwarder.getLogListener());
+    replicas.getDataPlane().getReplicas().getBroker().setMetadataCheck(forwarder::confirmCommitted);
     admin =
         new AdminApis(
             config,

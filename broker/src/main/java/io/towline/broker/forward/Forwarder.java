@@ -201,7 +201,12 @@ public final class Forwarder implements AutoCloseable {
 
   /** Waits until the replicas have applied all that is committed now, or until a timeout. */
   public CompletableFuture<Void> waitForCommitted() {
-    return barrier.waitForCommitted();
+    return confirmCommitted().thenAccept(_ -> {});
+  }
+
+  /** Like {@link #waitForCommitted}, but returns false after a timeout or a failed query. */
+  public CompletableFuture<Boolean> confirmCommitted() {
+    return barrier.confirmCommitted();
   }
 
   /** Returns the current high watermark of the metadata log, or -1 if the query fails. */

@@ -46,11 +46,17 @@ final class ReadBarrier {
         : queryHighWatermark().thenCompose(highWatermark -> waitForOffset(change, highWatermark));
   }
 
-  /** Waits until the replicas reflect everything that is committed now. The future never fails. */
-  CompletableFuture<Void> waitForCommitted() {
+  /**
+   * Waits until the replicas reflect everything that is committed now. The result is false after a
+   * timeout or a failed query. The future never fails.
+   */
+  CompletableFuture<Boolean> confirmCommitted() {
+    WatchedImage applied = applier.getAppliedImage();
     return queryHighWatermark()
         .thenCompose(highWatermark ->
-            waitForImage(applier.getAppliedImage(), highWatermark, link.getNowMs() + TIMEOUT_MS));
+            waitForImage(applied, highWatermark, link.getNowMs() + TIMEOUT_MS)
+                .thenApply(
+                    _ -> highWatermark >= 0 && applied.getImage().endOffset() >= highWatermark));
   }
 
   private CompletableFuture<Void> waitForOffset(Request<?> change, long endOffset) {

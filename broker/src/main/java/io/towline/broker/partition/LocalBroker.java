@@ -8,10 +8,12 @@ import io.towline.node.IncarnationIds;
 import io.towline.node.LeadershipLease;
 import io.towline.protocol.Uuid;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /** What all replicas of a broker share: its identity, its clock and the latest metadata. */
 public final class LocalBroker {
@@ -33,6 +35,8 @@ public final class LocalBroker {
   private volatile long maxTransactionBytes = Long.MAX_VALUE;
   private volatile MetadataImage image = MetadataImage.EMPTY;
   private volatile LongSupplier controllerClockMs;
+  private volatile Supplier<CompletableFuture<Boolean>> metadataCheck =
+      () -> CompletableFuture.completedFuture(true);
 
   /** Creates a broker whose leaders remove a follower that lags by more than {@code maxLagMs}. */
   public LocalBroker(
@@ -70,6 +74,15 @@ public final class LocalBroker {
   /** Returns a lower bound of the active controller's wall clock. */
   public long getControllerClockMs() {
     return controllerClockMs.getAsLong();
+  }
+
+  public void setMetadataCheck(Supplier<CompletableFuture<Boolean>> check) {
+    metadataCheck = check;
+  }
+
+  /** Returns whether the replicas have applied all metadata that was committed at this call. */
+  CompletableFuture<Boolean> confirmMetadata() {
+    return metadataCheck.get();
   }
 
   public long getMaxLagMs() {

@@ -15,6 +15,7 @@ import io.towline.protocol.metadata.ConfigRecord;
 import io.towline.protocol.metadata.RegisterBrokerRecordBuilder;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -146,6 +147,50 @@ class RetentionTest {
     cluster.getBroker(1).getPlane().getReplicas().getBroker().getLease().invalidate();
     applyRetention(1);
     assertStartOffsets(0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deletesNothingByTheFormerRetentionOfLaggingMetadata(boolean catchesUp) throws IOException {
+    ScriptedBroker leader = cluster.getBroker(1);
+    var check = new CompletableFuture<Boolean>();
+    leader.getPlane().getReplicas().getBroker().setMetadataCheck(() -> check);
+    leader.isMetadataDelayed = true;
+    cluster.setTopicConfig("retention.ms", "-1");
+    applyRetention(1);
+
+    leader.isMetadataDelayed = !catchesUp;
+    cluster.publishImage();
+    check.complete(catchesUp);
+    cluster.runFor(5 * ScriptedCluster.FETCH_TIMEOUT_MS);
+
+    assertStartOffsets(0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void compactsNothingByTheFormerPolicyOfLaggingMetadata(boolean catchesUp) throws IOException {
+    cluster.setTopicConfig("cleanup.policy", "compact");
+    ScriptedBroker follower = cluster.getBroker(2);
+    follower.isMetadataDelayed = true;
+    cluster.setTopicConfig("cleanup.policy", "delete");
+    for (int sequence = 0; sequence < 3; sequence++) {
+      cluster.writeAndCommit(Batches.createKeyedBatch("key", sequence, "v"));
+    }
+    cluster.runFor(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
+    follower
+        .getPlane()
+        .getReplicas()
+        .getBroker()
+        .setMetadataCheck(() -> {
+          follower.isMetadataDelayed = !catchesUp;
+          cluster.publishImage();
+          return CompletableFuture.completedFuture(catchesUp);
+        });
+
+    follower.compactLog(Duration.ofDays(2));
+
+    assertThat(follower.readLog()).containsExactly("a", "v", "v", "v");
   }
 
   @Test

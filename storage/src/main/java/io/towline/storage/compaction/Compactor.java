@@ -70,7 +70,11 @@ public final class Compactor {
    */
   public boolean compact() throws IOException {
     GapScan.completeChecksums(log, isCanceled);
-    if (!selectSegments()) {
+    if (!selectSegments() || isCanceled.getAsBoolean()) {
+      return false;
+    }
+    // After the selection, so that the check covers every change that preceded a selected record.
+    if (!log.hasCurrentPolicy() || !log.getPolicy().equals(policy)) {
       return false;
     }
     // This moves the recovery point past the cleanable range, so no replay starts inside it.

@@ -189,7 +189,7 @@ public final class PartitionLog extends Log {
     return isCompactionPaused;
   }
 
-  /** Sets the test of whether the policy may still be current, without which no pass starts. */
+  /** Sets the test of whether the policy is current, without which no pass starts. It may block. */
   public void setPolicyCheck(BooleanSupplier check) {
     policyCheck = check;
   }

@@ -393,7 +393,7 @@ public final class LogStore implements Closeable {
     double maxDirtyRatio = 0;
     int uncleanableCount = 0;
     for (PartitionLog log : registry.getLogs()) {
-      if (!log.getPolicy().compacts() || log.isCompactionPaused() || !log.hasCurrentPolicy()) {
+      if (!log.getPolicy().compacts() || log.isCompactionPaused()) {
         continue;
       }
       try {
