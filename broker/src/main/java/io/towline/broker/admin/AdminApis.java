@@ -88,7 +88,7 @@ public final class AdminApis implements AutoCloseable {
       ApiRegistry registry, Supplier<Map<ApiKey, VersionRange>> localVersions) {
     new ApiVersionsHandler(images, raft)
         .register(
-            RequestOrigins.recordHandshakes(registry),
+            new DiskProbe(config, images).wrapRegistry(RequestOrigins.recordHandshakes(registry)),
             () -> getAdvertisedVersions(localVersions.get()),
             request -> clusterId.equals(request.clusterId()) && request.nodeId() == brokerId);
     var gate = new LiveBrokerGate(images);

@@ -1,5 +1,6 @@
 package io.towline.server.client;
 
+import io.towline.broker.admin.DiskProbe;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
 import io.towline.network.Client;
@@ -45,7 +46,8 @@ public final class ToolClient implements AutoCloseable {
   public static ToolClient openWithClientConfig(Config config) {
     var network = new ClientNetwork(config);
     Client client = network.createClient(CLIENT_ID);
-    return new ToolClient(client, _ -> client, network::close);
+    Client probeClient = network.createClient(DiskProbe.CLIENT_ID);
+    return new ToolClient(client, _ -> probeClient, network::close);
   }
 
   /** Connects without TLS or SASL. */
@@ -58,7 +60,7 @@ public final class ToolClient implements AutoCloseable {
     Network network = new NettyNetwork(config);
     return new ToolClient(
         network.createClient(NodeSettings.Role.CONTROLLER, CLIENT_ID),
-        protocol -> network.findBrokerClient(protocol, CLIENT_ID),
+        protocol -> network.findBrokerClient(protocol, DiskProbe.CLIENT_ID),
         network::close);
   }
 
@@ -75,7 +77,9 @@ public final class ToolClient implements AutoCloseable {
     return waitForResponse(address, sendAsync(address, request));
   }
 
-  /** Returns whether a broker's listener answers ApiVersions to this client's credentials. */
+  /**
+   * Returns whether a broker's listener answers a {@link DiskProbe} with this client's credentials.
+   */
   public boolean isBrokerResponding(RegisteredEndpoint endpoint, SecurityProtocol protocol) {
     Client brokerClient = brokerClients.apply(protocol);
     if (brokerClient == null) {

@@ -1,5 +1,8 @@
 package io.towline.server.inspect;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.towline.broker.admin.DiskProbe;
 import io.towline.metadata.Broker;
 import io.towline.network.SecurityProtocol;
 import io.towline.protocol.ApiKey;
@@ -19,7 +22,8 @@ import java.util.function.BiPredicate;
 
 /**
  * Tells a serving broker from its restarted process, which fetches metadata under the same id but
- * opens its listeners only once it is registered and unfenced.
+ * opens its listeners only once it is registered and unfenced. A Towline broker also responds only
+ * after its {@link DiskProbe}.
  */
 final class ListenerProbe {
   private static final int TIMEOUT_MS = 3_000;
@@ -83,12 +87,14 @@ final class ListenerProbe {
 
   /** Version 0 has an empty body, and precedes SASL authentication. */
   private static ByteBuffer createApiVersionsRequest() {
-    int headerBytes = 10;
+    byte[] clientId = DiskProbe.CLIENT_ID.getBytes(UTF_8);
+    int headerBytes = 10 + clientId.length;
     return ByteBuffer.allocate(Integer.BYTES + headerBytes)
         .putInt(headerBytes)
         .putShort(ApiKey.API_VERSIONS.id())
         .putShort((short) 0) // version
         .putInt(0) // correlation id
-        .putShort((short) 0); // length of the client id
+        .putShort((short) clientId.length)
+        .put(clientId);
   }
 }

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.condition.EnabledIf;
 @EnabledIf(
     value = "io.towline.systemtests.fault.NeedsCompiler$Condition#isEnabled",
     disabledReason = "cc is not installed")
-@interface NeedsCompiler {
+public @interface NeedsCompiler {
   /** The condition that JUnit evaluates. */
   final class Condition {
     private Condition() {}

@@ -2,11 +2,15 @@ package io.towline.systemtests.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.towline.systemtests.fault.NeedsCompiler;
 import io.towline.testkit.ChildProcess;
 import io.towline.testkit.Cluster;
 import io.towline.testkit.ClusterBuilder;
 import io.towline.testkit.Distribution;
 import io.towline.testkit.Node;
+import io.towline.testkit.fault.FaultShim;
+import io.towline.testkit.fault.ProxyNetwork;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -63,6 +67,31 @@ class SafeToStopTest {
               new NewTopic("orders", 1, (short) 2).configs(Map.of("min.insync.replicas", "1")))
           .waitForIsrSize(2);
 
+      cluster.waitUntil("exit status 0", () -> runSafeToStop(cluster).exitStatus() == 0);
+    }
+  }
+
+  @Test
+  @NeedsCompiler
+  void idleBrokerDoesNotCountWhileItsDiskIsStalled() throws Exception {
+    try (Cluster cluster =
+            new ClusterBuilder(directory)
+                .addControllers(1, Distribution.TOWLINE)
+                .addBrokers(2, Distribution.TOWLINE)
+                .format();
+        var _ = new ProxyNetwork(cluster)) {
+      cluster.getNodes().forEach(Node::start);
+      cluster.waitUntilServing();
+      new TopicFixture(
+              cluster,
+              new NewTopic("orders", 1, (short) 2).configs(Map.of("min.insync.replicas", "1")))
+          .waitForIsrSize(2);
+
+      Path stallFile = Files.createFile(FaultShim.getStallFile(cluster.getNode(102)));
+      ChildProcess.Result result = runSafeToStop(cluster);
+      Files.delete(stallFile);
+
+      assertThat(result.exitStatus()).as(result.output()).isEqualTo(1);
       cluster.waitUntil("exit status 0", () -> runSafeToStop(cluster).exitStatus() == 0);
     }
   }
