@@ -88,6 +88,7 @@ final class StockFiles {
         broker.disk,
         location,
         broker.getDirectoryId(0),
+        List.of(location.dataDirectory()),
         1,
         () -> new DeletedProducers(broker.getScheduler().getWallClockMs()));
   }

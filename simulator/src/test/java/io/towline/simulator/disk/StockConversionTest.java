@@ -34,6 +34,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Converts stock directories in states that a real broker reaches only by chance. */
 class StockConversionTest {
   private static final Path DATA = Path.of("/data");
+  private static final Path OTHER_DATA = DATA.resolveSibling("other");
   private static final Path PARTITION = DATA.resolve("events-0");
   private static final Path RECOVERY_POINTS = DATA.resolve("recovery-point-offset-checkpoint");
   private static final Path CLEAN_SHUTDOWN = DATA.resolve(".kafka_cleanshutdown");
@@ -433,6 +434,18 @@ class StockConversionTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void keepsTheCleanEpochBesideAFutureLogOnlyWithItsSource(boolean hasSource) throws IOException {
+    writeCleanLog();
+    disk.createDirectories(OTHER_DATA.resolve(hasSource ? "moving-0" : "moving-1"));
+    disk.createDirectories(DATA.resolve("moving-0" + STOCK_SUFFIX + "-future"));
+    writeText(RECOVERY_POINTS, "0\n2\nevents 0 6\nmoving 0 3\n");
+    try (LogStore store = openStore()) {
+      assertThat(store.getCleanShutdownEpoch().isPresent()).isEqualTo(hasSource);
+    }
+  }
+
   @Test
   void usesNoneOfItsEarlierFilesAfterStockHasRun() throws IOException {
     createDirectory(0);
@@ -562,7 +575,8 @@ class StockConversionTest {
   }
 
   private void acquireDirectory() throws IOException {
-    DirectoryHandover.acquireDirectory(disk, LOCATION, Uuid.ZERO, 1, () -> new DeletedProducers(0));
+    DirectoryHandover.acquireDirectory(
+        disk, LOCATION, Uuid.ZERO, List.of(DATA, OTHER_DATA), 1, () -> new DeletedProducers(0));
   }
 
   private LogStore openStore() throws IOException {

@@ -15,6 +15,7 @@ import io.towline.storage.wal.CommitWitness;
 import io.towline.storage.witness.WitnessLocation;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -50,11 +51,16 @@ public final class DirectoryHandover {
     return false;
   }
 
-  /** Converts the directory if stock owns it, and keeps stock from starting on it. */
+  /**
+   * Converts the directory if stock owns it, and keeps stock from starting on it.
+   *
+   * @param logDirectories all of the broker's log directories
+   */
   public static void acquireDirectory(
       Disk disk,
       WitnessLocation location,
       Uuid directoryId,
+      Collection<Path> logDirectories,
       int threadCount,
       Supplier<ConvertedStartState.Builder> stateBuilders)
       throws IOException {
@@ -63,7 +69,8 @@ public final class DirectoryHandover {
       try (var witness = new CommitWitness(disk, location, directoryId);
           Volume volume = disk.openVolume(directory)) {
         new StockDirectory(disk, directory)
-            .convertLogs(volume, witness.getInitialCount(), threadCount, stateBuilders);
+            .convertLogs(
+                volume, witness.getInitialCount(), logDirectories, threadCount, stateBuilders);
       }
     }
     // After a kill, the end of a conversion may be visible but not durable.

@@ -44,7 +44,7 @@ public final class StockDirectory {
 
   static final String CLEAN_SHUTDOWN_FILE = ".kafka_cleanshutdown";
   private static final Pattern BROKER_EPOCH = Pattern.compile("\"brokerEpoch\":\\s*(\\d{1,18})");
-  private static final Pattern FUTURE_NAME = Pattern.compile("(.+\\.\\p{XDigit}{32})-future");
+  private static final Pattern FUTURE_NAME = Pattern.compile("((.+)\\.\\p{XDigit}{32})-future");
 
   private final Disk disk;
   private final Path directory;
@@ -61,9 +61,9 @@ public final class StockDirectory {
     this.disk = disk;
     this.directory = directory;
     wasShutDown = disk.exists(directory.resolve(CLEAN_SHUTDOWN_FILE));
-    recoveryPoints = OffsetFile.RECOVERY_POINTS.readOffsets(disk, directory);
+    recoveryPoints = new TreeMap<>(OffsetFile.RECOVERY_POINTS.readOffsets(disk, directory));
     startOffsets = OffsetFile.START_OFFSETS.readOffsets(disk, directory);
-    highWatermarks = OffsetFile.HIGH_WATERMARKS.readOffsets(disk, directory);
+    highWatermarks = new TreeMap<>(OffsetFile.HIGH_WATERMARKS.readOffsets(disk, directory));
     compactedOffsets = OffsetFile.COMPACTED_OFFSETS.readOffsets(disk, directory);
   }
 
@@ -90,6 +90,7 @@ public final class StockDirectory {
   void convertLogs(
       Volume volume,
       long commitCount,
+      Collection<Path> logDirectories,
       int threadCount,
       Supplier<ConvertedStartState.Builder> stateBuilders)
       throws IOException {
@@ -118,7 +119,13 @@ public final class StockDirectory {
         identities,
         threadCount,
         identity -> entries.put(identity.logId(), scanLog(identity, stateBuilders)));
-    renameFutureLogs();
+    for (String name : renameFutureLogs()) {
+      // Stock lists a future log in its checkpoint files under the name of the source.
+      if (isInOtherDirectory(name, logDirectories)) {
+        recoveryPoints.remove(name);
+        highWatermarks.remove(name);
+      }
+    }
 
     // From here on stock would recover every segment, so it trusts none of the files deleted next.
     long brokerEpoch =
@@ -209,16 +216,35 @@ public final class StockDirectory {
     return expectedEndOffsets.isEmpty();
   }
 
-  /** Ends stock's moves between log directories. The source of each still has all records. */
-  private void renameFutureLogs() throws IOException {
+  private boolean isInOtherDirectory(String name, Collection<Path> logDirectories) {
+    for (Path other : logDirectories) {
+      try {
+        if (!other.equals(directory) && disk.isDirectory(other.resolve(name))) {
+          return true;
+        }
+      } catch (IOException e) {
+        LOG.warn("Cannot look for {} in {}: {}", name, other, e.toString());
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Ends stock's moves between log directories, and returns the directory names of their sources,
+   * which still have all records.
+   */
+  private List<String> renameFutureLogs() throws IOException {
+    var sourceNames = new ArrayList<String>();
     for (Path path : disk.list(directory)) {
       Matcher name = FUTURE_NAME.matcher(path.getFileName().toString());
       if (name.matches()) {
         Path stray = path.resolveSibling(name.group(1) + DirectoryNames.STRAY_SUFFIX);
         LOG.warn("Renaming {} to {}: it is the target of an unfinished move", path, stray);
         disk.rename(path, stray);
+        sourceNames.add(name.group(2));
       }
     }
+    return sourceNames;
   }
 
   private long readBrokerEpoch() throws IOException {

@@ -43,7 +43,12 @@ public final class LogStores {
           throw new IOException("It could not be read or locked");
         }
         DirectoryHandover.acquireDirectory(
-            LocalDisk.INSTANCE, location, id, storeConfig.threadCount(), stateBuilders);
+            LocalDisk.INSTANCE,
+            location,
+            id,
+            identities.keySet(),
+            storeConfig.threadCount(),
+            stateBuilders);
       } catch (IOException e) {
         failures.put(location.dataDirectory(), e);
       }
