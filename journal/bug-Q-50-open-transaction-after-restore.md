@@ -16,5 +16,5 @@
   A stray with `PrepareCommit` proves nothing either, since it can be a former leader's unreplicated tail. Only an operator knows that every broker is back.
 - **Left to try:** nothing automatic.
 - **Mitigation:** Step 8 of [Lost majority](../docs/recovery.md#lost-majority) finds the transaction, reads its state from the strays and aborts it.
-  An independent test that followed it lost a committed transaction's offsets. The step now restores them; that part was not run.
+  An independent test that followed it lost a committed transaction's offsets. The step now restores them, which another independent test ran successfully on real processes.
 - **Test:** `RestoredMetadataTest.toolAbortsATransactionWhoseCoordinatorStateIsLost`. Expected to fail: `KnownRestoreBugsTest.endsATransactionWhoseCoordinatorStateIsLost`.

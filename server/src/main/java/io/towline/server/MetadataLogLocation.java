@@ -55,7 +55,8 @@ public final class MetadataLogLocation {
     if (!config.isSet(NodeSettings.METADATA_LOG_DIR) && mayHaveBeenLaterEntry(directory)) {
       throw new ConfigException(
           ("%s has been in use but has no %s, so the former first entry of log.dirs seems to be gone. Restore that entry."
-                  + " If its disk is lost, put an empty directory first and run 'towline format --ignore-formatted'.")
+                  + " If its disk is lost, put an empty directory first and run 'towline format --ignore-formatted'."
+                  + " If you moved the log out of this directory to fetch it from the other controllers, set metadata.log.dir to this directory.")
               .formatted(directory, Log.METADATA_DIRECTORY_NAME));
     }
   }

@@ -59,6 +59,20 @@ class NodeDirectoriesTest {
   }
 
   @Test
+  void namesTheSettingThatStartsWithoutAMovedMetadataLog() throws IOException {
+    new Checkpoint(5, -1, true, new WalPosition(0, 0, 0), List.of(), List.of(), List.of())
+        .write(LocalDisk.INSTANCE, root.resolve("first"));
+    Files.delete(root.resolve("first/__cluster_metadata-0"));
+    Config config = createConfig("broker,controller", "first,second");
+    assertThatThrownBy(() -> new NodeDirectories(config).close())
+        .hasMessageContaining("set metadata.log.dir");
+
+    var values = new HashMap<>(config.values());
+    values.put("metadata.log.dir", root.resolve("first").toString());
+    new NodeDirectories(new Config("test", values)).close();
+  }
+
+  @Test
   void acceptsAnyOrderWithAnExplicitMetadataDirectory() throws IOException {
     var values = new HashMap<>(createConfig("broker,controller", "second,first").values());
     values.put("metadata.log.dir", root.resolve("first").toString());
