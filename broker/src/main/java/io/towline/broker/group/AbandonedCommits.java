@@ -2,7 +2,6 @@ package io.towline.broker.group;
 
 import io.netty.util.AttributeKey;
 import io.towline.broker.coordinator.RequestOrigins;
-import io.towline.broker.manager.EventLoopScheduler;
 import io.towline.network.Connection;
 import io.towline.network.Exchange;
 import io.towline.protocol.message.group.OffsetCommitRequest;
@@ -50,7 +49,6 @@ final class AbandonedCommits {
       return response;
     }
     Connection connection = exchange.connection();
-    var scheduler = new EventLoopScheduler(exchange.eventLoop());
     long minSendTimeMs = getMinSendTimeMs(connection);
     return response.thenApplyAsync(
         value -> {
@@ -58,10 +56,10 @@ final class AbandonedCommits {
           connection
               .attributes()
               .attr(LATEST_RESPONSE)
-              .set(new LatestResponse(scheduler.getNowMs(), lastIndex, minSendTimeMs));
+              .set(new LatestResponse(connection.getNowMs(), lastIndex, minSendTimeMs));
           return value;
         },
-        scheduler);
+        exchange.executor());
   }
 
   /**

@@ -99,6 +99,8 @@ final class SimulatedCoordinators implements ApiRegistry {
                         call.getSocket(),
                         _ ->
                             new SocketConnection(
-                                call.getOpenTimeMs(), new DefaultAttributeMap())))));
+                                call.getOpenTimeMs(),
+                                thread::getNowMs,
+                                new DefaultAttributeMap())))));
   }
 }

@@ -143,8 +143,8 @@ class PlantedTransactionBugTest {
                 "Aborted read:|Atomicity:",
                 new Mutation(
                     PARTITION_PACKAGE + "PartitionTransactions",
-                    "candidates.add(ending.removeLast().transaction);",
-                    "ending.removeLast();")),
+                    "List<Open> remaining = listOpenAt(endOffset);",
+                    "ending.removeIf(entry -> entry.markerOffset >= endOffset); List<Open> remaining = listOpenAt(endOffset);")),
             new PlantedBug(
                 "ignore a failed verification",
                 "no transaction hangs|Aborted read:|Atomicity:",
