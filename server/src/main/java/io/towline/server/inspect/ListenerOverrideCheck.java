@@ -3,10 +3,12 @@ package io.towline.server.inspect;
 import io.towline.broker.lifecycle.BrokerStartException;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
+import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataView;
 import io.towline.metadata.config.BrokerConfigs;
 import io.towline.metadata.config.NodeOverrides;
 import io.towline.node.IgnoredDynamicKeys;
+import io.towline.node.IncarnationIds;
 import java.util.List;
 import java.util.Map;
 
@@ -21,6 +23,11 @@ final class ListenerOverrideCheck {
    * Throws if such a value differs from the file's. The message omits values, which can be secret.
    */
   static void requireFileValues(Config config, MetadataView image) throws BrokerStartException {
+    Broker predecessor = image.getBroker(config.get(NodeSettings.NODE_ID));
+    if (predecessor != null && IncarnationIds.isFromTowline(predecessor.incarnationId())) {
+      // This start is no swap, although an unreadable log directory counts as stock's.
+      return;
+    }
     List<String> keys =
         NodeOverrides.read(config, image)
             .resolveConfig(ListenerOverrideCheck::isAppliedOnlyByStock)

@@ -159,9 +159,6 @@ public final class PreflightCommand implements Callable<Integer> {
         .filter(IgnoredDynamicKeys::isApplied)
         .flatMap(key -> overrides.findReferenceError(image, key).stream())
         .forEach(isBroker ? findings::reportFailure : findings::reportWarning);
-    if (isBroker && !NodeDirectories.listStockDirectories(config).isEmpty()) {
-      ListenerOverrideCheck.requireFileValues(config, image);
-    }
   }
 
   private void reportComparison(StoredMetadata.Comparison comparison) {
@@ -237,6 +234,7 @@ public final class PreflightCommand implements Callable<Integer> {
             "the brokers %s did not list their groups, which may be share or streams groups"
                 .formatted(silentIds));
       }
+      ListenerOverrideCheck.requireFileValues(config, current);
     }
   }
 

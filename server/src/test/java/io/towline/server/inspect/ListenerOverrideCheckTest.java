@@ -8,8 +8,12 @@ import io.towline.config.Config;
 import io.towline.metadata.ConfigResource;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.MetadataImageBuilder;
+import io.towline.node.IncarnationIds;
 import io.towline.protocol.metadata.ConfigRecord;
+import io.towline.protocol.metadata.RegisterBrokerRecordBuilder;
 import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -53,6 +57,18 @@ class ListenerOverrideCheckTest {
   void acceptsAValueThatChangesNoAuthenticationAtTheSwap(String resourceName, String key) {
     MetadataImage image = createImage(resourceName, key);
     assertThatCode(() -> ListenerOverrideCheck.requireFileValues(FILE, image))
+        .doesNotThrowAnyException();
+  }
+
+  @Test
+  void acceptsAnyValueOnceTowlineHasRegistered() {
+    MetadataImageBuilder builder = createImage("1", "ssl.client.auth").toBuilder();
+    builder.replay(
+        new RegisterBrokerRecordBuilder()
+            .setBrokerId(1)
+            .setIncarnationId(IncarnationIds.generateWithLeases(new Random(1)))
+            .build());
+    assertThatCode(() -> ListenerOverrideCheck.requireFileValues(FILE, builder.build()))
         .doesNotThrowAnyException();
   }
 
