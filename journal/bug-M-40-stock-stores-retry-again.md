@@ -9,7 +9,9 @@
   It confirms their retries, and also accepts the sequence after the last original, which removes the repeats. The cache alone shows such a run, so it survives restarts and truncations in the same format.
 - **Tests:** `RepeatedBatchTest`, and `LateRetryTest.confirmsTheLaterRetriesAfterStockHasStoredOneAgain` with stock 4.4.0.
 - **Cost:** the entry is up to twice as large until the producer continues.
-- **Open:** a repeat with another timestamp, from `LogAppendTime`, kafkajs or Sarama. Its header equals that of other records with a reused sequence, and confirming their successors would lose them.
+- **Second fix:** an independent test found that compaction kept only the headers of the repeats, so a copy of that log stored the later retries again.
+  The entry now describes the run of its originals to compaction (`RepeatedBatchTest.storesNoFurtherCopyAfterAReplayOfTheCompactedLog`).
+- **Open:** a repeat with another timestamp, from `LogAppendTime`, kafkajs, Sarama, or a compaction that removes its latest record but not all. Its header equals that of other records with a reused sequence, and confirming their successors would lose them.
   A comparison of the records could tell, but a follower would have to read its log while it applies a fetch. That was not attempted.
 - **Also open:** stock's own duplicate stays, since a follower must copy its leader's log. A restarted stock leader also knows only each producer's last batch, and refuses the retry of an earlier one.
   The Java client then writes it again in a new epoch. No Towline node takes part in either.

@@ -77,7 +77,7 @@ An independent review compared these tests and checkers with release 0.2.0, or w
 | `ProduceTest.defersABatchOfLibrdkafkaAfterAGap` | Replaced by a case of `KnownCompatibilityBugsTest` when its fix was undone (T-57) | **Weaker** than with the fix: the deferral is now expected to fail |
 | `CommitOrderTest.refusesALoweringCommitOnAnyConnectionOfAPool` | Its client counts as retrying (T-70) | **Weaker** for Sarama and clients without ApiVersions, whose commit is now held. kafka-go counts as retrying again |
 | `DelayedRequestTest.clientsThatCommitOnceRewindAfterAMoveAndAfterAnotherClientsCommit` | kafka-go and an unknown name moved to a test that expects both refusals | **Weaker** than with the first fix of T-70, which was narrowed |
-| `KnownReplicationBugsTest`, the case of D-55 | Replaced by `ProducerStateTest.storesNoRetryOfItsOwnUnverifiableBatchWithoutADescription`. It had erased the follower's disk and injected its state, so it lacked the follower's own later batch | Not yet reviewed. It must now pass, and checks the retry too |
+| `KnownReplicationBugsTest`, the case of D-55 | Replaced by `ProducerStateTest.storesNoRetryOfItsOwnUnverifiableBatchWithoutADescription`. It had erased the follower's disk and injected its state, so it lacked the follower's own later batch | Was weaker: an independent test reached the old history on real processes. **Restored** as the expected failure `ProducerStateTest.acceptsTheSuccessorOfADeletedBatchThatReplacedItsUnreplicatedOne` |
 | `RecordCheck` | Counts a reordering that stock caused (C-12) | As strict for Towline, after two reviews each found an order that passed |
 | `StockConversionTest` and `SecuredClusterTest`, the cases of D-49 and N-29 | Expected to fail since their fixes were undone | **Weaker** than with those fixes |
 | `StockLeader`, the simulator's model | Ignores a BeginQuorumEpoch response with the top-level error BROKER_NOT_AVAILABLE, as stock does (Q-52) | Was weaker. **Narrowed** to that error, which `ForkCheck` sends on purpose. Any other response without a partition ends the simulation, although stock halts only at CLUSTER_AUTHORIZATION_FAILED |

@@ -13,6 +13,7 @@ public final class DeletedProducers implements ConvertedStartState.Builder {
 
   private final ProducerStates states = new ProducerStates(new MemoryPool(MAX_STATE_BYTES));
   private final long wallClockMs;
+  private long nextOffset;
 
   public DeletedProducers(long wallClockMs) {
     this.wallClockMs = wallClockMs;
@@ -20,15 +21,23 @@ public final class DeletedProducers implements ConvertedStartState.Builder {
 
   @Override
   public void addBatch(RecordBatch batch) {
+    if (LogCopy.hasGap(nextOffset, batch)) {
+      // A missing batch can be the marker of any open transaction.
+      states.setTransactions(new PartitionTransactions());
+    }
+    nextOffset = batch.endOffset();
     // Only committed records are deleted.
     states.add(batch, batch.endOffset(), wallClockMs);
     states.getTransactions().deletePrefix(batch.endOffset());
   }
 
   @Override
-  public byte[] encodeState() {
+  public byte[] encodeState(long startOffset) {
+    if (nextOffset < startOffset) {
+      states.setTransactions(new PartitionTransactions());
+    }
     // The copy keeps the coordinator epochs of the markers, but not their offsets.
-    return ProducerSnapshots.encodeProducers(
-        states.copyBefore(Long.MAX_VALUE, new MemoryPool(MAX_STATE_BYTES)));
+    return ProducerSnapshots.encodeStartState(
+        states.copyBefore(Long.MAX_VALUE, new MemoryPool(MAX_STATE_BYTES)), startOffset);
   }
 }

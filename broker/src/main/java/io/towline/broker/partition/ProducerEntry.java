@@ -8,6 +8,7 @@ import io.towline.storage.batch.EmptyBatches;
 import io.towline.storage.batch.SequenceRun;
 import io.towline.storage.stock.StockProducers;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -264,6 +265,13 @@ final class ProducerEntry {
 
   /** Describes this entry to compaction, which keeps what another replica needs to rebuild it. */
   SequenceRun getSequenceRun() {
+    if (findRepeatStart() > 0) {
+      // The run of the originals includes the repeats, which a replay recognizes only after them.
+      ProducerEntry originals = Objects.requireNonNull(copyBefore(Long.MAX_VALUE));
+      originals.markerOffset = markerOffset;
+      originals.removeRepeats();
+      return originals.getSequenceRun();
+    }
     return new SequenceRun(
         epoch,
         nextSequence,

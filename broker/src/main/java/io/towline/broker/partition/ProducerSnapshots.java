@@ -38,6 +38,12 @@ final class ProducerSnapshots {
    */
   private static final long COORDINATOR_EPOCHS_ROW_ID = -7;
 
+  /**
+   * Replaces {@link #TRANSACTIONS_ROW_ID} in a start state. Release 0.2.0 must ignore that, because
+   * it would never end a transaction whose marker compaction has removed.
+   */
+  private static final long START_TRANSACTIONS_ROW_ID = -8;
+
   /** Release 0.1.0 reads a row's values in groups of this size. */
   private static final int VALUE_GROUP_SIZE = 3;
 
@@ -76,7 +82,8 @@ final class ProducerSnapshots {
         readCoordinatorEpochs(values, states);
       } else if (id == SCAN_ROW_ID) {
         states.markIncompleteBelow(values[2]);
-      } else if (id == TRANSACTIONS_ROW_ID && values[0] == endOffset) {
+      } else if ((id == TRANSACTIONS_ROW_ID || id == START_TRANSACTIONS_ROW_ID)
+          && values[0] == endOffset) {
         markers = LongIterators.wrap(values, 1, values.length - 1);
         states.setTransactions(PartitionTransactions.readFrom(markers));
       }
@@ -89,6 +96,10 @@ final class ProducerSnapshots {
 
   /** Encodes the whole state of a log that ends at {@code endOffset}. */
   static byte[] encode(ProducerStates states, long endOffset) {
+    return encode(states, endOffset, TRANSACTIONS_ROW_ID);
+  }
+
+  private static byte[] encode(ProducerStates states, long endOffset, long transactionsRowId) {
     var values = LongArrayList.of(endOffset);
     states.getTransactions().writeTo(values);
     var markers = new LongArrayList();
@@ -104,7 +115,7 @@ final class ProducerSnapshots {
     // A last group of zeros keeps release 0.1.0 from shortening the row when it truncates the log.
     values.size((Math.ceilDiv(values.size(), VALUE_GROUP_SIZE) + 1) * VALUE_GROUP_SIZE);
     var writer = new WireWriter();
-    writeRow(writer, TRANSACTIONS_ROW_ID, 0, values.toLongArray());
+    writeRow(writer, transactionsRowId, 0, values.toLongArray());
     SequenceScan scan = states.getSequenceScan();
     if (scan != null) {
       writeRow(writer, SCAN_ROW_ID, 0, 0, 0, scan.getEndOffset());
@@ -119,7 +130,7 @@ final class ProducerSnapshots {
   static byte[] encodeStartState(ProducerStates states, long startOffset) {
     return states.getTransactions().listOpen().isEmpty()
         ? encodeProducers(states)
-        : encode(states, startOffset);
+        : encode(states, startOffset, START_TRANSACTIONS_ROW_ID);
   }
 
   /** Encodes the state without its transactions. */

@@ -3,14 +3,18 @@ package io.towline.simulator.dataplane;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.towline.broker.partition.DeletedProducers;
 import io.towline.broker.partition.ReplicaLog;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Records;
 import io.towline.protocol.message.data.DescribeProducersResponse;
 import io.towline.protocol.message.fetch.FetchResponseBuilder;
 import io.towline.protocol.record.RecordBatch;
+import io.towline.protocol.record.RecordCursor;
+import io.towline.storage.log.ConvertedStartState;
 import io.towline.storage.log.FollowerOffsets;
 import io.towline.storage.log.PartitionLog;
+import io.towline.storage.log.StateSnapshot;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -24,10 +28,12 @@ class DeletedOpenTransactionTest {
   private final ScriptedCluster cluster = ScriptedCluster.createWithTopic(1);
   private final ScriptedTransactions transactions = new ScriptedTransactions(cluster);
   private final ScriptedBroker second = cluster.getBroker(2);
+  private final RecordBatch deletedBatch;
 
   DeletedOpenTransactionTest() throws IOException {
     transactions.writeRecord(1, 0, 0, "deleted");
     cluster.writeAndCommit("later");
+    deletedBatch = RecordBatch.wrap(second.getReplica(0).getLog().read(0, 1, 1, true));
     cluster.getBroker(1).getReplica(0).deleteRecords(1);
     cluster.runFor(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
     assertThat(transactions.fetchCommitted(1).lastStableOffset()).isOne();
@@ -80,6 +86,49 @@ class DeletedOpenTransactionTest {
 
     transactions.abortTransaction(1, 0);
     assertThat(transactions.fetchCommitted(1).lastStableOffset()).isEqualTo(3);
+  }
+
+  /** Release 0.2.0 reads row -4, and would keep it open if compaction removed the marker. */
+  @Test
+  void sendsTheTransactionInARowThatEarlierReleasesIgnore() {
+    Records state = cluster.getBroker(1).getReplica(0).encodeDeletedProducers(1);
+    RecordCursor cursor = RecordBatch.wrap(state.toBuffer()).openCursor();
+    cursor.next();
+
+    assertThat(cursor.requireValue().getLong()).isEqualTo(-8);
+  }
+
+  /** Each digit of {@code readOffsets} is a deleted batch that is neither damaged nor compacted. */
+  @ParameterizedTest
+  @CsvSource({"0123, false, 4", "0123, true, 5", "013, true, 5", "01, true, 5"})
+  void keepsTheTransactionOfAConvertedStartStateUnlessItsMarkerMayBeMissing(
+      String readOffsets, boolean isCommitted, long expectedOffset) throws IOException {
+    if (isCommitted) {
+      transactions.commitTransaction(1, 0);
+    } else {
+      cluster.writeAndCommit("second");
+    }
+    cluster.writeAndCommit("third");
+    cluster.writeAndCommit("kept");
+    PartitionLog log = second.getReplica(0).getLog();
+    var builder = new DeletedProducers(Batches.TIMESTAMP);
+    builder.addBatch(deletedBatch);
+    for (char digit : readOffsets.substring(1).toCharArray()) {
+      builder.addBatch(RecordBatch.wrap(log.read(digit - '0', digit - '0' + 1, 1, true)));
+    }
+    cluster.getBroker(1).getReplica(0).deleteRecords(4);
+    cluster.runFor(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
+    second.shutDown();
+    second.disk.delete(log.getDirectory().resolve("towline-state"));
+    second.disk.delete(log.getDirectory().resolve("towline-start-state"));
+    ConvertedStartState.writeFile(
+        second.disk, log.getDirectory(), new StateSnapshot(4, builder.encodeState(4)));
+    cluster.restartSecondBroker(/* erasesDisk= */ false);
+    cluster.electLeaderOnceInSync(2);
+
+    assertThat(transactions.fetchCommitted(4).lastStableOffset()).isEqualTo(expectedOffset);
+    transactions.abortTransaction(1, 0);
+    assertThat(transactions.fetchCommitted(4).lastStableOffset()).isGreaterThan(4);
   }
 
   // Expected to fail: journal/bug-D-48-deleted-open-transaction.md

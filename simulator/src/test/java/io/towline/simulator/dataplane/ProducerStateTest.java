@@ -351,19 +351,7 @@ class ProducerStateTest {
     second.losePower();
     cluster.electLeader(1, 1, 3);
     deleteRecords(2);
-    cluster.applyRecord(
-        new RegisterBrokerRecordBuilder()
-            .setBrokerId(1)
-            .setBrokerEpoch(1)
-            .setFenced(false)
-            .build());
-    second.responseEditor =
-        response ->
-            response.errorCode() == ErrorCode.OFFSET_OUT_OF_RANGE.code()
-                ? new FetchResponseBuilder.Partition(response).setRecords(Records.EMPTY).build()
-                : response;
-    cluster.restartSecondBroker(/* erasesDisk= */ false);
-    cluster.electLeaderOnceInSync(2);
+    followStockWithoutADescriptionAndElectSecond();
     if (expires) {
       second.getReplica(0).expireProducers(Long.MAX_VALUE);
     }
@@ -371,6 +359,28 @@ class ProducerStateTest {
     assertThat(cluster.awaitError(second.produce(-1, createBatch(1, sequence, 0))))
         .isEqualTo(ErrorCode.UNKNOWN_SERVER_ERROR);
     assertThat(cluster.writeAndCommit(createBatch(1, sequence + 1, 0))).isEqualTo(2);
+  }
+
+  // Expected to fail: journal/bug-D-55-entry-hides-described-position.md
+  @Test
+  void acceptsTheSuccessorOfADeletedBatchThatReplacedItsUnreplicatedOne() throws IOException {
+    divergeSecondFromStock();
+    ErrorCode error = cluster.awaitError(cluster.getBroker(2).produce(-1, createBatch(1, 2, 0)));
+    assertThat(error).isIn(ErrorCode.NONE, ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
+
+    assertThatThrownBy(() -> assertThat(error).isEqualTo(ErrorCode.NONE))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  // Expected to fail: journal/bug-D-55-entry-hides-described-position.md
+  @Test
+  void storesTheRetryOfItsUnreplicatedBatchThatStockDidNotStore() throws IOException {
+    divergeSecondFromStock();
+    ErrorCode error = cluster.awaitError(cluster.getBroker(2).produce(-1, createBatch(2, 0, 0)));
+    assertThat(error).isIn(ErrorCode.NONE, ErrorCode.UNKNOWN_SERVER_ERROR);
+
+    assertThatThrownBy(() -> assertThat(error).isEqualTo(ErrorCode.NONE))
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test
@@ -417,6 +427,42 @@ class ProducerStateTest {
     cluster.writeAndCommit(batch.get());
     cluster.setTopicConfig("max.message.bytes", "1");
     assertThat(cluster.writeAndCommit(batch.get())).isZero();
+  }
+
+  /** Broker 2 crashes with producer 2's batch, and its successor stores and deletes another. */
+  private void divergeSecondFromStock() throws IOException {
+    cluster.writeAndCommit(createBatch(1, 0, 0));
+    cluster.electLeaderOnceInSync(2);
+    ScriptedBroker second = cluster.getBroker(2);
+    first.isIsolated = true;
+    cluster.getBroker(3).isIsolated = true;
+    var _ = second.produce(-1, createBatch(2, 0, 0));
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+    assertThat(second.getReplica(0).getLog().getEndOffset()).isEqualTo(2);
+    second.getReplica(0).getStore().checkpoint();
+    second.losePower();
+    cluster.electLeader(1, 1, 3);
+    first.isIsolated = false;
+    cluster.getBroker(3).isIsolated = false;
+    assertThat(cluster.writeAndCommit(createBatch(1, 1, 0))).isOne();
+    deleteRecords(2);
+    followStockWithoutADescriptionAndElectSecond();
+  }
+
+  private void followStockWithoutADescriptionAndElectSecond() throws IOException {
+    cluster.applyRecord(
+        new RegisterBrokerRecordBuilder()
+            .setBrokerId(1)
+            .setBrokerEpoch(1)
+            .setFenced(false)
+            .build());
+    cluster.getBroker(2).responseEditor =
+        response ->
+            response.errorCode() == ErrorCode.OFFSET_OUT_OF_RANGE.code()
+                ? new FetchResponseBuilder.Partition(response).setRecords(Records.EMPTY).build()
+                : response;
+    cluster.restartSecondBroker(/* erasesDisk= */ false);
+    cluster.electLeaderOnceInSync(2);
   }
 
   private void removeStateFilesOfSecond() throws IOException {

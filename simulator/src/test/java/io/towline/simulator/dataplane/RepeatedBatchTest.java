@@ -11,6 +11,8 @@ import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordBatchBuilder;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -61,6 +63,9 @@ class RepeatedBatchTest {
     int endOffset = BATCH_COUNT + repeatedSequences.length();
 
     assertRetriesConfirmed(endOffset);
+    if (!repeatedSequences.contains("7")) {
+      assertThat(cluster.writeAndCommit(createBatch(7))).isEqualTo(7);
+    }
     assertThat(produce(createBatch(BATCH_COUNT + 1)))
         .isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
     assertThat(cluster.writeAndCommit(createBatch(BATCH_COUNT))).isEqualTo(endOffset);
@@ -96,6 +101,32 @@ class RepeatedBatchTest {
     cluster.writeAndCommit(createBatch(4, timestampOffsetMs, "new"));
     cluster.writeAndCommit(createBatch(5, 5, "newer"));
     assertThat(second.readLog()).endsWith("other", "new", "newer");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"3", "345", "34567", "6", "343"})
+  void storesNoFurtherCopyAfterAReplayOfTheCompactedLog(String repeatedSequences)
+      throws IOException {
+    repeatedSequences.chars().forEach(digit -> copyFromStock(createBatch(digit - '0')));
+    cluster.electLeaderOnceInSync(2);
+    cluster.setTopicConfig("cleanup.policy", "compact");
+    cluster.writeAndCommit(
+        new RecordBatchBuilder()
+            .append(Batches.TIMESTAMP, UTF_8.encode("key"), UTF_8.encode("latest"))
+            .build(0, -1));
+    cluster.runFor(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
+    second.compactLog(Duration.ofDays(2));
+    assertThat(second.readLog()).hasSize(1);
+    Path directory = second.getReplica(0).getLog().getDirectory();
+    cluster.electLeader(1, 1, 2, 3);
+    second.shutDown();
+    second.disk.delete(directory.resolve("towline-state"));
+    cluster.restartSecondBroker(/* erasesDisk= */ false);
+    cluster.electLeaderOnceInSync(2);
+    int endOffset = BATCH_COUNT + repeatedSequences.length() + 1;
+
+    assertRetriesConfirmed(endOffset);
+    assertThat(cluster.writeAndCommit(createBatch(BATCH_COUNT))).isEqualTo(endOffset);
   }
 
   // Expected to fail: journal/bug-M-40-stock-stores-retry-again.md
@@ -147,7 +178,7 @@ class RepeatedBatchTest {
   private static ByteBuffer createBatch(int sequence, int timestampOffsetMs, String value) {
     return new RecordBatchBuilder()
         .setProducer(7, (short) 0, sequence)
-        .append(Batches.TIMESTAMP + timestampOffsetMs, null, UTF_8.encode(value))
+        .append(Batches.TIMESTAMP + timestampOffsetMs, UTF_8.encode("key"), UTF_8.encode(value))
         .build(0, -1);
   }
 }

@@ -20,8 +20,8 @@ public final class ConvertedStartState {
   public interface Builder {
     void addBatch(RecordBatch batch);
 
-    /** Returns no bytes if no batch had a producer. */
-    byte[] encodeState();
+    /** Returns the state at {@code startOffset}, or no bytes if no batch had a producer. */
+    byte[] encodeState(long startOffset);
   }
 
   private ConvertedStartState() {}

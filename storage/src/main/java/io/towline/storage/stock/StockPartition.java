@@ -152,7 +152,7 @@ record StockPartition(Disk disk, Path directory) {
             }
           });
     }
-    byte[] state = builder.encodeState();
+    byte[] state = builder.encodeState(startOffset);
     if (state.length > 0) {
       ConvertedStartState.writeFile(disk, directory, new StateSnapshot(startOffset, state));
     }
