@@ -179,6 +179,9 @@ public final class BrokerServer implements Closeable {
     var clusterAccess =
         new BrokerClusterAccess(
             plane, transactionThread, producerIds, forwarder::queryHighWatermark);
+    plane
+        .getProduceHandler()
+        .setDeletedTopicCheck(clusterAccess.createDeletedTopicCheck(transactionThread));
     var transactions =
         new TransactionApis(
             config,

@@ -3,6 +3,7 @@ package io.towline.node;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.cluster.BrokerHeartbeatResponse;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The time during which the controller does not replace a partition leader on suspicion.
@@ -27,6 +28,7 @@ public final class LeadershipLease {
 
   private static final long DEFAULT_SESSION_TIMEOUT_MS = 9_000;
 
+  private final AtomicLong gapCount = new AtomicLong();
   private volatile long exemptionEndMs = Long.MIN_VALUE;
   private volatile boolean isAnyBrokerExempt;
   private volatile long expiryMs = Long.MAX_VALUE;
@@ -61,6 +63,9 @@ public final class LeadershipLease {
    * @return the delay until the next heartbeat, which is {@code intervalMs} at most
    */
   public int applyResponse(BrokerHeartbeatResponse response, long sentMs, int intervalMs) {
+    if (!isValid(sentMs)) {
+      gapCount.incrementAndGet();
+    }
     int delayMs = response.throttleTimeMs();
     hasSuspectingController = delayMs > 0;
     isAnyBrokerExempt = delayMs % 2 == 1;
@@ -80,6 +85,11 @@ public final class LeadershipLease {
 
   public boolean isValid(long nowMs) {
     return nowMs < expiryMs;
+  }
+
+  /** Returns a count that grows before an expired lease becomes valid again. */
+  public long getGapCount() {
+    return gapCount.get();
   }
 
   public void setCondition(BrokerCondition next) {

@@ -19,6 +19,7 @@ import io.towline.broker.partition.TransactionWatch;
 import io.towline.broker.partition.VerificationGuard;
 import io.towline.metadata.Topic;
 import io.towline.metadata.TopicNames;
+import io.towline.network.Futures;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.MalformedInputException;
@@ -57,6 +58,7 @@ public final class ProduceHandler {
   private final AppendedChecksums appendedChecksums = new AppendedChecksums();
   private final SequenceGaps sequenceGaps = new SequenceGaps();
   private final TrafficCounters traffic;
+  private volatile @Nullable DeletedTopicCheck deletedTopicCheck;
 
   public ProduceHandler(Replicas replicas) {
     this.replicas = replicas;
@@ -67,6 +69,10 @@ public final class ProduceHandler {
 
   public void setTransactionVerifier(TransactionVerifier verifier) {
     transactionalAppends.setVerifier(verifier);
+  }
+
+  public void setDeletedTopicCheck(DeletedTopicCheck check) {
+    deletedTopicCheck = check;
   }
 
   /**
@@ -432,7 +438,7 @@ public final class ProduceHandler {
             // Without a response the client's timeout means nothing.
             request.acks() == 0 ? Integer.MAX_VALUE : request.timeoutMs(),
             executor,
-            error -> complete(error, batchRecordCount, batchBytes),
+            error -> completeOnceChecked(error, batchRecordCount, batchBytes),
             producer.isKafkajs(),
             producer.isSarama(),
             producer.isFranzGo(),
@@ -455,6 +461,30 @@ public final class ProduceHandler {
                 List.of(),
                 null,
                 NO_LEADER);
+      }
+
+      /** Delays the response and not the append, which keeps a connection's batches in order. */
+      private void completeOnceChecked(ErrorCode error, int batchRecordCount, int batchBytes) {
+        DeletedTopicCheck check = deletedTopicCheck;
+        if (check == null || error != ErrorCode.NONE || request.acks() == 0) {
+          complete(error, batchRecordCount, batchBytes);
+        } else if (check.isImageCurrent()) {
+          complete(checkExistence(check), batchRecordCount, batchBytes);
+        } else {
+          Futures.handleResult(
+              check.waitForImage(request.timeoutMs()),
+              (isCurrent, _) -> {
+                ErrorCode result =
+                    requireNonNull(isCurrent) ? checkExistence(check) : ErrorCode.REQUEST_TIMED_OUT;
+                executor.execute(() -> complete(result, batchRecordCount, batchBytes));
+              });
+        }
+      }
+
+      private ErrorCode checkExistence(DeletedTopicCheck check) {
+        return check.isDeleted(requireNonNull(topic).id())
+            ? ErrorCode.NOT_LEADER_OR_FOLLOWER
+            : ErrorCode.NONE;
       }
 
       private void complete(ErrorCode error, int batchRecordCount, int batchBytes) {

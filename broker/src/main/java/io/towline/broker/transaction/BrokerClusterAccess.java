@@ -6,7 +6,9 @@ import io.towline.broker.coordinator.CoordinatorThread;
 import io.towline.broker.coordinator.MetadataLag;
 import io.towline.broker.manager.DataPlane;
 import io.towline.broker.partition.Scheduler;
+import io.towline.broker.produce.DeletedTopicCheck;
 import io.towline.broker.produce.ProducerIdAllocator;
+import io.towline.coordinator.shard.MetadataCatchUp;
 import io.towline.coordinator.transaction.ClusterAccess;
 import io.towline.coordinator.transaction.NamedPartition;
 import io.towline.metadata.MetadataImage;
@@ -64,6 +66,28 @@ public final class BrokerClusterAccess implements ClusterAccess {
             WriteTxnMarkersRequest::new,
             VersionRange.ALL,
             MARKER_TIMEOUT_MS);
+  }
+
+  /**
+   * Creates the check for this broker's leaders. It uses no relay, whose answers would stop the
+   * writes of a broker that is cut off from the controllers alone.
+   */
+  public DeletedTopicCheck createDeletedTopicCheck(CoordinatorThread thread) {
+    var query =
+        new MetadataCatchUp.OffsetQuery() {
+          @Override
+          public void queryMetadataOffset(LongConsumer callback) {
+            Futures.handleResult(
+                offsetQuery.queryWithoutRelays(),
+                (offset, _) -> callback.accept(requireNonNull(offset)));
+          }
+
+          @Override
+          public long getReplacementOffset() {
+            return offsetQuery.getReplacementOffset();
+          }
+        };
+    return new DeletedTopicCheck(thread, query, plane.getReplicas().getBroker().getLease());
   }
 
   @Override

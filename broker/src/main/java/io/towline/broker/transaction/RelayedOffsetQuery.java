@@ -57,8 +57,7 @@ final class RelayedOffsetQuery {
 
   /** Returns -1 if {@code directQuery} fails before another broker has answered. */
   CompletableFuture<Long> queryHighWatermark() {
-    var result = new CompletableFuture<Long>();
-    Futures.handleResult(directQuery.get(), (offset, _) -> result.complete(requireNonNull(offset)));
+    CompletableFuture<Long> result = queryWithoutRelays();
     thread.schedule(
         DIRECT_TIMEOUT_MS,
         () -> {
@@ -66,6 +65,15 @@ final class RelayedOffsetQuery {
             selectRelays().forEach(relayId -> queryRelay(relayId, result));
           }
         });
+    return result;
+  }
+
+  /**
+   * Asks only the quorum for its offset, and compares topics with other brokers if it is silent.
+   */
+  CompletableFuture<Long> queryWithoutRelays() {
+    var result = new CompletableFuture<Long>();
+    Futures.handleResult(directQuery.get(), (offset, _) -> result.complete(requireNonNull(offset)));
     thread.schedule(
         COMPARISON_DELAY_MS,
         () -> {

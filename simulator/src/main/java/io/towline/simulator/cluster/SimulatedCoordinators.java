@@ -65,6 +65,9 @@ final class SimulatedCoordinators implements ApiRegistry {
     var producerIds = new ProducerIdAllocator(plane.getReplicas().getBroker(), controller);
     var clusterAccess =
         new BrokerClusterAccess(plane, environment, producerIds, forwarder::queryHighWatermark);
+    plane
+        .getProduceHandler()
+        .setDeletedTopicCheck(clusterAccess.createDeletedTopicCheck(environment));
     var transactions =
         new TransactionApis(
             config, environment, new MemoryPool(Long.MAX_VALUE), plane, clusterAccess);

@@ -1,0 +1,22 @@
+# R-61: a leader with outdated metadata acknowledges records into a deleted topic
+
+- **Found by:** an independent check of client histories.
+- **Symptom:** a topic was deleted and created again. A later `send` with `acks=all` succeeded at the former leader, and the new topic stayed empty.
+  That leader was paused for 2 s, or was split from the controller together with its followers.
+- **Cause:** without a lease, a leader needs only its ISR, which can be as outdated as the leader, or empty of followers.
+- **Fix:** from a lease's expiry until the quorum has answered under a new one, `DeletedTopicCheck` holds acknowledgements for `MetadataLag`. A batch whose topic id is then gone gets
+  NOT_LEADER_OR_FOLLOWER. If the quorum is silent, the comparison of [T-80](bug-T-80-lag-in-quorum-outage.md) asks other brokers. The response waits and not the append, so batches keep their order.
+- **Test:** `LeaseGapTest`. On real processes, the paused leader's record reaches the new topic, as does that of a leader which is cut off from the controller alone.
+- **Cost:** no round trip under a continuous lease. One after a start or a gap, and two a second without a lease. A quorum outage, or a controller failover that outlasts the lease,
+  delays acknowledgements once by up to 1 s. A leader that is known to lag acknowledges nothing for any topic, and answers REQUEST_TIMED_OUT after the request's timeout.
+- **Open:**
+  - The whole ISR reaches neither a controller nor a broker that has the re-creation. Its brokers get the same messages as in a quorum outage, in which writes must continue
+    ([R-32](bug-R-32-quorum-outage-refuses-produce.md)), so no rule on those brokers can separate the two. If only some peers have it, the leader finds them by asking three at random each second.
+  - The metadata lags while the lease holds: for the usual milliseconds, after a pause that is shorter than the lease (6 s under a stock controller), or while only the metadata Fetch is delayed.
+    A broker can exclude that only with a round trip to the quorum for each Produce.
+  - Such a leader also answers Fetch and ListOffsets from the deleted topic.
+- **Tried:** acknowledging only after an answer of the quorum. That closes the split in `KnownRecreationBugsTest`, but stops every write of an outage
+  (`LeaseGapTest.acknowledgesDuringAQuorumOutage` fails), so it was left out.
+- **Untried:** a Towline controller could refuse a deleted topic's name until the former leader of each partition has reported the deletion as applied. That would close all three cases, and no code was written for it.
+  It would block the re-creation of a topic whose broker is dead, which is the usual repair of such a topic. Snapshots have no deleted names, so surviving a failover needs a record that stock does not have.
+- **Expected to fail:** `KnownRecreationBugsTest.acknowledgesNothingInThePredecessorOfARecreatedTopic`.
