@@ -30,3 +30,9 @@
   In the first case, its restart has the same requests as the retries of those two tests, which need the opposite answer. In the second, recognition would also remove
   [the confirmation of renewed retries](bug-T-48-reused-cached-sequence.md) from other named clients; that was not built.
   Expected to fail: `KnownCompatibilityBugsTest.refusesOtherRecordsAfterAnEqualFirstBatchOfAnUnrecognizedClient` and `KnownConversionBugsTest.refusesAnotherFirstBatchOfAnUnrecognizedProducerThatStockHasServed`.
+
+## A request that starts with null records
+
+An independent check of producers read that only the first partition's batch header identified franz-go. Up to 1.21.7, that client sends null records for a batch that has just failed,
+so with a custom client id it passed for an unknown client in that request. The first partition that has a batch now decides.
+`ProducerRecognitionTest` shows it with such a request on real processes; the client's race itself was not reproduced.

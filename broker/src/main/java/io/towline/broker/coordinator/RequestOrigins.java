@@ -228,13 +228,16 @@ public final class RequestOrigins {
 
   /** Whether the first batch of {@code request}, before its append, has {@code leaderEpoch}. */
   private static boolean hasBatchLeaderEpoch(ProduceRequest request, int leaderEpoch) {
-    if (request.topicData().isEmpty() || request.topicData().getFirst().partitionData().isEmpty()) {
-      return false;
+    for (ProduceRequest.Topic topic : request.topicData()) {
+      for (ProduceRequest.Partition partition : topic.partitionData()) {
+        // franz-go sends null records for a batch that has just failed.
+        Records records = partition.records();
+        if (records != null && records.sizeBytes() >= RecordBatch.HEADER_BYTES) {
+          return records.toBuffer().getInt(RecordBatch.LEADER_EPOCH_INDEX) == leaderEpoch;
+        }
+      }
     }
-    Records records = request.topicData().getFirst().partitionData().getFirst().records();
-    return records != null
-        && records.sizeBytes() >= RecordBatch.HEADER_BYTES
-        && records.toBuffer().getInt(RecordBatch.LEADER_EPOCH_INDEX) == leaderEpoch;
+    return false;
   }
 
   private static void recordClient(Exchange<?, ?> exchange, Software software) {

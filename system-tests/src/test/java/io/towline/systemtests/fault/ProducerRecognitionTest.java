@@ -55,6 +55,9 @@ class ProducerRecognitionTest {
         assertThat(sendAsClient(broker, clientId, "", restart))
             .isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
       }
+      // franz-go sends null records for a batch that fails while the request is being written.
+      assertThat(sendAsClient(broker, "client-of-kgo", "kgo", prependNullRecords(restart)))
+          .isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
       assertThat(sendAsClient(broker, "client-of-kgo", "apache-kafka-java", restart))
           .isEqualTo(ErrorCode.DUPLICATE_SEQUENCE_NUMBER);
       assertThat(sendAsClient(broker, "other", "", restart))
@@ -80,9 +83,17 @@ class ProducerRecognitionTest {
       if (!softwareName.isEmpty()) {
         connection.send(new ApiVersionsRequest(softwareName, "1.0", null, -1), 3);
       }
-      ProduceResponse.Topic response = connection.send(request, 12).responses().getFirst();
+      ProduceResponse.Topic response = connection.send(request, 12).responses().getLast();
       return ErrorCode.forCode(response.partitionResponses().getFirst().errorCode());
     }
+  }
+
+  private static ProduceRequest prependNullRecords(ProduceRequest request) {
+    var topic =
+        new ProduceRequest.Topic(
+            "other", Uuid.ZERO, List.of(new ProduceRequest.Partition(0, null)));
+    return new ProduceRequest(
+        null, request.acks(), request.timeoutMs(), List.of(topic, request.topicData().getFirst()));
   }
 
   private ProduceRequest createRequest(int sequence, int leaderEpoch) {
