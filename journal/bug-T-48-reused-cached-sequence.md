@@ -24,7 +24,7 @@
     The cost is the refusal of a renewed retry in those versions. Expected to fail: `KnownCompatibilityBugsTest.confirmsTheRenewedRetryOfAnEarlierDeletedBatchFromProduceVersion10`.
   - Open, as on stock: that resend from unrecognized franz-go before 1.17 to a leader without a checksum, which sends the same requests as the case.
     Expected to fail: `.refusesResentRecordsWithTheSequenceOfAnEarlierDeletedBatch`.
-- **Cost:** one log read for each retry of a stored batch. A retry whose key or value an interceptor or an encoder has changed gets that error, although its first version is stored.
+- **Cost:** one log read for each retry of a stored batch. A retry whose key or value an interceptor or an encoder has changed gets that error, although its first version is stored. With the checksums below, so does such a retry of a deleted batch.
 - **Regression:** an independent check found that Sarama 1.46.3 with a header interceptor failed every retry. Its headers are now ignored (`.confirmsTheRetryOfSaramaWithOtherHeaders`).
 - **Checksums:** other records passed for the retry of a deleted or compacted batch if they were Sarama's or had no later timestamp. The leader now keeps a checksum of each batch that it appends for such a client,
   without timestamps, and refuses a batch with another one. The validation computes it, so nothing is decompressed twice. It costs one CRC32C of those records and up to 4 MiB, and changes no format.

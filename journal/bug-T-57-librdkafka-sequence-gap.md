@@ -23,6 +23,13 @@
 
 - **Cost:** two more backoffs before the new epoch after a send that used up its retries: the next send took 0.35 s instead of 0.12 s. A fatal error after a real loss comes as much later.
   Another client with an unknown software name and that header gets the deferrals too, and may count them as retries.
+- **Regression, open:** an independent check of producers found that the send after one that used up its retries times out if `message.timeout.ms` is at most about twice the backoff.
+  That happened in 6 of 6 runs with backoffs of 1, 2 and 3 s and timeouts of 2, 4 and 5 s, and in none before the fix. The record is not stored, and later sends succeed.
+  - A proxy that turned the second deferral into the sequence error still left the timeout in 2 of 6 runs. A single deferral would also cover fewer failovers, so it was not adopted.
+  - The request equals one that has overtaken its predecessor's retry, and carries neither setting. So every deferral exceeds some timeout.
+  - The fix stays: the old bug stored silent duplicates in an ordinary failover with default settings, and this is a visible error, after another, far from the defaults of 300 s and 100 ms.
+
+  Expected to fail: `KnownCompatibilityBugsTest.refusesABatchOfLibrdkafkaAtOnceAfterAPermanentGap`.
 - **Open:** a stock or 0.2.0 leader gives the error at once. So does Towline to a client without a software name, whose batches equal those of clients that count every retry, as in the first regression.
   Expected to fail: `KnownCompatibilityBugsTest.defersABatchOfAnUnrecognizedLibrdkafkaAfterAGap`.
   librdkafka also raises its epoch after a permanent failure. No answer prevents that, and the resent batches then equal new ones with the same records.

@@ -5,7 +5,7 @@ An independent test of the fix of [T-56](bug-T-56-first-batch-without-fingerprin
 | Trigger | Symptom | Cause | Expected to fail |
 |---|---|---|---|
 | Retention removes a batch's segment, and the broker is swapped after a crash, or after a restart of stock with an emptied log | Every client's retry is stored again | See below | `KnownConversionBugsTest.storesARetryOnceAfterASwapWithoutItsSegmentOrASnapshot` |
-| kafkajs, or Sarama that passes for it, retries a deleted or compacted batch after an election | UNKNOWN_SERVER_ERROR, and the application's resend is stored twice | See below | `KnownCompatibilityBugsTest.confirmsTheRetryOfADeletedBatchOfAClientThatMayBeKafkajs` |
+| kafkajs, or Sarama that passes for it, retries a deleted or compacted batch | UNKNOWN_SERVER_ERROR, and the application's resend is stored twice | See below | `KnownCompatibilityBugsTest.confirmsTheRetryOfADeletedBatchOfAClientThatMayBeKafkajs` |
 
 ## The swap of a log that DeleteRecords has emptied
 
@@ -23,7 +23,9 @@ An independent test of the fix of [T-56](bug-T-56-first-batch-without-fingerprin
 
 - **Symptom:** on real processes, kafkajs 2.2.4 and Sarama 1.46.3, with a custom client id and without ApiVersions, got UNKNOWN_SERVER_ERROR for the retry of a deleted batch. Sarama 1.22.1 did not.
 - **Cause:** from 1.45.1, Sarama's batch header equals that of kafkajs, so it gets [that client's rule](../docs/replication.md#kafkajs). kafkajs reuses sequences, and the leader had nothing to compare.
-- **Fix:** a batch with [the checksum of the deleted one](bug-T-48-reused-cached-sequence.md) counts as the same records. Both clients then got the stored offset.
-- **Test:** `RestartedSequenceTest.confirmsTheRetryOfADeletedBatchOfAClientThatMayBeKafkajs`.
-- **Cost:** a new `send` of kafkajs that repeats a failed one is confirmed at its offset, as it is before the deletion.
-- **Still open:** a leader without that checksum. A confirmation there would lose other records of kafkajs.
+- **Attempt (8a2f26af), undone:** a batch with [the checksum of the deleted one](bug-T-48-reused-cached-sequence.md) counted as the same records. Both clients then got the stored offset.
+  But an independent check of producers showed a wrong answer in 3 of 3 runs. A send of kafkajs was stored but failed, and DeleteRecords removed it.
+  A new send of an equal record was then confirmed at the deleted offset, and was never readable.
+- **Test of the undo:** `RestartedSequenceTest.refusesEqualRecordsOfKafkajsWithTheSequenceOfADeletedBatch`. On real processes, that send gets UNKNOWN_SERVER_ERROR again in 3 of 3 runs.
+- **Still open:** kafkajs renews the timestamps of a retry, so its request equals that new send, and no answer is right for both. The refusal is visible, and the loss was not.
+  Sarama keeps the timestamps, but so does a kafkajs application that sets them.

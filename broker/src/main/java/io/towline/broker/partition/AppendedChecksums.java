@@ -20,7 +20,7 @@ public final class AppendedChecksums {
   /** In another leader epoch, a truncation can have put other records at the same offset. */
   private record Key(PartitionId partitionId, int leaderEpoch, long producerId) {}
 
-  record Entry(long offset, long baseTimestamp, long checksum) {}
+  record Entry(long offset, long checksum) {}
 
   @GuardedBy("this")
   private final LinkedHashMap<Key, ArrayDeque<Entry>> entries =
@@ -36,7 +36,7 @@ public final class AppendedChecksums {
     if (batches.size() == MAX_BATCH_COUNT) {
       batches.removeFirst();
     }
-    batches.addLast(new Entry(offset, batch.baseTimestamp(), checksum));
+    batches.addLast(new Entry(offset, checksum));
     if (entries.size() > MAX_PRODUCER_COUNT) {
       entries.pollFirstEntry();
     }

@@ -70,19 +70,15 @@ public final class ReusedSequences {
       RefusedRetries refusals)
       throws IOException {
     RecordBatch stored = offset == UNKNOWN_OFFSET ? null : readCompleteBatch(replica, offset);
+    // For kafkajs a checksum decides nothing: a new send can equal the batch, or be its prefix.
     AppendedChecksums.Entry appended =
-        stored == null ? appendedChecksums.findEntry(replica, batch.producerId(), offset) : null;
-    if (appended != null) {
-      boolean isEqual =
-          RecordChecksum.areEqual(
-              appended.checksum(), checksum.getValue(), /* includesHeaders= */ !request.isSarama());
-      if (isEqual && request.isKafkajs()) {
-        return followsTransaction(replica, offset, appended.baseTimestamp(), batch);
-      }
-      // For kafkajs, one batch can be a prefix of the other.
-      if (!isEqual && !request.isKafkajs()) {
-        return true;
-      }
+        stored == null && !request.isKafkajs()
+            ? appendedChecksums.findEntry(replica, batch.producerId(), offset)
+            : null;
+    if (appended != null
+        && !RecordChecksum.areEqual(
+            appended.checksum(), checksum.getValue(), /* includesHeaders= */ !request.isSarama())) {
+      return true;
     }
     if (stored == null && offset != UNKNOWN_OFFSET && !request.isKafkajs()) {
       if (request.isSarama()) {

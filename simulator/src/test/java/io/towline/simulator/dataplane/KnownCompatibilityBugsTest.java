@@ -172,7 +172,6 @@ class KnownCompatibilityBugsTest {
     cluster.writeAndCommit(Batches.createIdempotentBatch(0, 0, "first"));
     cluster.writeAndCommit(Batches.createIdempotentBatch(0, 1, "unanswered"));
     first.getReplica(0).deleteRecords(2);
-    cluster.electLeader(1, 1, 2, 3);
     cluster.runFor(ScriptedCluster.EXCHANGE_MS);
     ErrorCode error =
         cluster.awaitError(first.produce(-1, Batches.createIdempotentBatch(0, 1, "unanswered")));
@@ -195,6 +194,21 @@ class KnownCompatibilityBugsTest {
         .isInstanceOf(AssertionError.class);
   }
 
+  // journal/bug-T-57-librdkafka-sequence-gap.md
+  @Test
+  void refusesABatchOfLibrdkafkaAtOnceAfterAPermanentGap() {
+    first.isClientLibrdkafka = true;
+    cluster.writeAndCommit(Batches.createIdempotentBatch(0, 0, "first"));
+    // Sequence 1 uses up its retries. A deferral of sequence 2 can exceed message.timeout.ms.
+    assertThat(cluster.awaitError(cluster.getBroker(2).produce(-1, createSecondBatch(0, "failed"))))
+        .isEqualTo(ErrorCode.NOT_LEADER_OR_FOLLOWER);
+    ErrorCode error =
+        cluster.awaitError(first.produce(-1, Batches.createIdempotentBatch(0, 2, "next")));
+
+    assertThatThrownBy(() -> assertThat(error).isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER))
+        .isInstanceOf(AssertionError.class);
+  }
+
   // journal/bug-T-39-sequence-of-aborted-batch.md
   @Test
   void acceptsTheTransactionAfterAnAbortWithAnUnansweredBatch() {
@@ -206,6 +220,31 @@ class KnownCompatibilityBugsTest {
     ErrorCode error =
         cluster.awaitError(
             first.produce(0, -1, ScriptedTransactions.createBatch(1, 0, 1, "next"), 7));
+
+    assertThatThrownBy(() -> assertThat(error).isNotEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  // journal/bug-T-73-franz-go-sequence-after-abort.md
+  @Test
+  void acceptsTheTransactionOfFranzGoAfterAnAbortWithARefusedStoredBatch() throws IOException {
+    ScriptedBroker second = cluster.getBroker(2);
+    first.isClientFranzGo = true;
+    second.isClientFranzGo = true;
+    var transactions = new ScriptedTransactions(cluster);
+    transactions.writeRecord(1, 0, 0, "answered");
+    cluster.getBroker(3).isIsolated = true;
+    var pending = first.produce(0, -1, ScriptedTransactions.createBatch(1, 0, 1, "refused"), 9);
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+    cluster.electLeader(2, 1, 2);
+    // After this error, franz-go drops the batch at an abort and reuses its sequence.
+    assertThat(cluster.awaitError(pending)).isEqualTo(ErrorCode.NOT_LEADER_OR_FOLLOWER);
+    assertThat(second.readLog()).contains("refused");
+    transactions.abortTransaction(1, 0);
+    transactions.setVerificationResult(ErrorCode.NONE);
+    ErrorCode error =
+        cluster.awaitError(
+            second.produce(0, -1, ScriptedTransactions.createBatch(1, 0, 1, "next"), 9));
 
     assertThatThrownBy(() -> assertThat(error).isNotEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER))
         .isInstanceOf(AssertionError.class);

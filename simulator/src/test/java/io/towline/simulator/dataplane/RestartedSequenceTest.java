@@ -316,9 +316,15 @@ class RestartedSequenceTest {
     assertThat(cluster.writeAndCommit(createBatch(1, 0, "failed"))).isOne();
   }
 
-  @Test
-  void confirmsTheRetryOfADeletedBatchOnceItsClientHasRenewedTheTimestamp() {
-    writeAndDeleteThreeBatches(/* produceVersion= */ 9);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void confirmsTheRetryOfADeletedBatchOnceItsClientHasRenewedTheTimestamp(boolean hasChecksums) {
+    writeThreeBatches(/* produceVersion= */ 9);
+    if (hasChecksums) {
+      deleteRecords(3);
+    } else {
+      deleteRecordsAndChecksums(3);
+    }
     assertThat(produce(createBatch(1, 1, "old"))).isEqualTo(ErrorCode.NOT_ENOUGH_REPLICAS);
     assertThat(cluster.writeAndCommit(createBatch(1, 2, "old"))).isOne();
     assertThat(cluster.writeAndCommit(createBatch(3, 3, "next"))).isEqualTo(3);
@@ -420,14 +426,15 @@ class RestartedSequenceTest {
     assertThat(cluster.writeAndCommit(addHeader(createBatch(1, 1, "old")))).isOne();
   }
 
+  /** A new send of the same record equals a retry, and would not be readable at that offset. */
   @Test
-  void confirmsTheRetryOfADeletedBatchOfAClientThatMayBeKafkajs() {
+  void refusesEqualRecordsOfKafkajsWithTheSequenceOfADeletedBatch() {
     cluster.getBroker(1).isClientKafkajs = true;
     cluster.writeAndCommit(createBatch(0, 0, "first"));
-    cluster.writeAndCommit(createBatch(1, 1, "unanswered"));
+    cluster.writeAndCommit(createBatch(1, 1, "same"));
     deleteRecords(2);
-    assertThat(cluster.writeAndCommit(createBatch(1, 2, "unanswered"))).isOne();
-    assertThat(cluster.writeAndCommit(createBatch(2, 3, "next"))).isEqualTo(2);
+    assertThat(produce(createBatch(1, 2, "same"))).isEqualTo(ErrorCode.UNKNOWN_SERVER_ERROR);
+    assertThat(cluster.writeAndCommit(createBatch(1, 3, "next"))).isEqualTo(2);
   }
 
   @Test
@@ -451,13 +458,13 @@ class RestartedSequenceTest {
   void storesOtherRecordsOfKafkajsAfterARefusalOfTheirSequence() {
     cluster.getBroker(1).isClientKafkajs = true;
     cluster.writeAndCommit(createBatch(0, 0, "unanswered"));
-    deleteRecordsAndChecksums(1);
+    deleteRecords(1);
     assertThat(produce(createBatch(0, 2, "unanswered"))).isEqualTo(ErrorCode.UNKNOWN_SERVER_ERROR);
     assertThat(produce(createBatch(0, 3, "unanswered"))).isEqualTo(ErrorCode.UNKNOWN_SERVER_ERROR);
     assertThat(produce(createBatch(0, 1, "delayed"))).isEqualTo(ErrorCode.UNKNOWN_SERVER_ERROR);
     assertThat(cluster.writeAndCommit(createBatch(0, 4, "other"))).isOne();
 
-    deleteRecordsAndChecksums(2);
+    deleteRecords(2);
     assertThat(produce(createBatch(0, 5, "other")))
         .as("its retry")
         .isEqualTo(ErrorCode.UNKNOWN_SERVER_ERROR);
@@ -549,12 +556,16 @@ class RestartedSequenceTest {
   }
 
   private void writeAndDeleteThreeBatches(int produceVersion) {
+    writeThreeBatches(produceVersion);
+    deleteRecordsAndChecksums(3);
+  }
+
+  private void writeThreeBatches(int produceVersion) {
     cluster.getBroker(1).produceVersion = produceVersion;
     cluster.getBroker(1).mayClientReuseSequences = true;
     for (int sequence = 0; sequence < 3; sequence++) {
       cluster.writeAndCommit(createBatch(sequence, 0, "old"));
     }
-    deleteRecordsAndChecksums(3);
   }
 
   /** Returns {@code batch}, which has one short record, with a header in that record. */
