@@ -430,6 +430,27 @@ class ProducerStateTest {
   }
 
   /** Broker 2 crashes with producer 2's batch, and its successor stores and deletes another. */
+  // Expected to fail: journal/bug-D-67-description-includes-uncommitted-batch.md
+  @Test
+  void storesTheRetryOfAnUncommittedBatchThatStockHasDescribed() throws IOException {
+    cluster.writeAndCommit(createBatch(1, 0, 0));
+    deleteRecords(1);
+    // The stock leader has appended sequence 1, which no follower copies before the election.
+    var producer = new DescribeProducersResponse.Producer(1, 0, 1, Batches.TIMESTAMP, -1, -1);
+    Records described = ReplicaLog.encodeDescribedProducers(List.of(producer));
+    cluster.getBroker(2).responseEditor =
+        response ->
+            response.errorCode() == ErrorCode.OFFSET_OUT_OF_RANGE.code()
+                ? new FetchResponseBuilder.Partition(response).setRecords(described).build()
+                : response;
+    ScriptedBroker leader = electFrom("new replica");
+    ErrorCode error = cluster.awaitError(leader.produce(-1, createBatch(1, 1, 0)));
+    assertThat(error).isIn(ErrorCode.NONE, ErrorCode.UNKNOWN_SERVER_ERROR);
+
+    assertThatThrownBy(() -> assertThat(error).isEqualTo(ErrorCode.NONE))
+        .isInstanceOf(AssertionError.class);
+  }
+
   private void divergeSecondFromStock() throws IOException {
     cluster.writeAndCommit(createBatch(1, 0, 0));
     cluster.electLeaderOnceInSync(2);
