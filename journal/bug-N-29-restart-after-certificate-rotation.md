@@ -9,6 +9,9 @@
   With a long reload interval, the node also exited before it tried the file's stores. It was undone.
 - **Fix:** `StartUpStores` chooses once, before any connection. It takes the stored stores only if the file's certificate has expired, the stored one has not, and the stored
   trust store rejects the file's: the JDK accepts an expired certificate that is itself a trust anchor. Commands that take the node's file choose alike.
+- **Regression:** In an independent test, an outdated stored trust store replaced the file's correct one, on a listener that requests no client certificate, and the broker exited.
+  The file now wins if it alone trusts an authority, other than an issuer of its expired certificate. If such a file's certificate is requested, the file must be corrected, as before the fix.
+  A file that trusts only that issuer still loses to the stored stores, also if the controllers have returned to that issuer.
 - **Test:** `ExpiredCertificateTest.everyNodeRestartsWithItsDynamicKeyStore`, `StartUpStoresTest`.
 - **Cost:** The controller listener's stores load twice at start-up. With an expired certificate, the metadata is replayed once more.
 - **Same kind:** [N-31](bug-N-31-conversion-with-expired-certificate.md).

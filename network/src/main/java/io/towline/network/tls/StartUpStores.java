@@ -3,8 +3,12 @@ package io.towline.network.tls;
 import io.towline.config.Config;
 import io.towline.config.ConfigException;
 import io.towline.network.Listeners;
+import java.security.GeneralSecurityException;
+import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.List;
 import java.util.function.Supplier;
+import javax.net.ssl.X509TrustManager;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,7 +43,8 @@ public final class StartUpStores {
       KeyMaterial stored = KeyMaterial.load(Listeners.getListenerConfig(candidate, listenerName));
       // The JDK accepts an expired certificate that is itself in the trust store.
       if (stored.findExpiry().filter(now::isBefore).isPresent()
-          && !StoreChange.isTrusted(file, stored, StoreChange.Usage.CLIENT)) {
+          && !StoreChange.isTrusted(file, stored, StoreChange.Usage.CLIENT)
+          && !hasNewAuthority(file, stored)) {
         LOG.warn(
             "The certificate of {} in {} has expired; using the stored dynamic TLS stores",
             listenerName,
@@ -50,5 +55,33 @@ public final class StartUpStores {
       LOG.warn("Cannot load the stored dynamic TLS stores of {}: {}", listenerName, e.getMessage());
     }
     return fileConfig;
+  }
+
+  /**
+   * Returns whether only {@code file} trusts an authority, other than an issuer of its own expired
+   * certificate. Its trust store may then be the later one, and peers may request no certificate.
+   */
+  private static boolean hasNewAuthority(KeyMaterial file, KeyMaterial stored) {
+    List<X509Certificate> storedAuthorities = listAuthorities(stored);
+    return listAuthorities(file).stream()
+        .filter(authority -> !storedAuthorities.contains(authority))
+        .anyMatch(authority ->
+            file.chains().stream()
+                .flatMap(List::stream)
+                .noneMatch(certificate -> isSignedBy(certificate, authority)));
+  }
+
+  private static List<X509Certificate> listAuthorities(KeyMaterial material) {
+    var trustManager = (X509TrustManager) material.trustManagers().getTrustManagers()[0];
+    return List.of(trustManager.getAcceptedIssuers());
+  }
+
+  private static boolean isSignedBy(X509Certificate certificate, X509Certificate authority) {
+    try {
+      certificate.verify(authority.getPublicKey());
+      return true;
+    } catch (GeneralSecurityException _) {
+      return false;
+    }
   }
 }

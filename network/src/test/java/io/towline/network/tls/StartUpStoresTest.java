@@ -35,6 +35,14 @@ class StartUpStoresTest {
   }
 
   @Test
+  void keepsAFileThatTrustsAnAuthorityUnknownToTheStoredTrustStore() throws Exception {
+    Config file = createConfig(issueCertificate(authority, -1), createAuthority());
+
+    assertThat(selectConfig(file, createConfig(issueCertificate(authority, 1), authority)))
+        .isSameAs(file);
+  }
+
+  @Test
   void keepsAnExpiredCertificateThatIsItselfInTheTrustStore() throws Exception {
     X509Bundle expired = beginCertificate(-1).setIsCertificateAuthority(true).buildSelfSigned();
     Config file = createConfig(expired, expired);
