@@ -7,4 +7,5 @@
 - **Fix:** It connects with the stores that the node starts with.
 - **Test:** `ExpiredCertificateTest.conversionComparesItsTopicConfigsWithTheQuorum`.
 - **Cost:** If the comparison discards the copy of the metadata, a crash within the next minute leaves no stored stores, and the file must be corrected.
-- **Same kind:** `towline preflight` and the other commands that take a node's file, which are fixed too.
+- **Same kind:** `towline preflight` and the other commands that take a node's file, which connect with the same stores. An independent test showed that `preflight` still exited with 1
+  for the file's certificate. It now warns if stored stores replace that certificate: `ExpiredCertificateTest.everyNodeRestartsWithItsDynamicKeyStore`.

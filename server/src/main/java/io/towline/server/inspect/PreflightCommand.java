@@ -185,7 +185,11 @@ public final class PreflightCommand implements Callable<Integer> {
           .forEach((listenerName, expiry) -> {
             String text =
                 "the certificate of listener %s is valid until %s".formatted(listenerName, expiry);
-            if (expiry.isBefore(Instant.now())) {
+            if (expiry.isBefore(Instant.now())
+                && StoredTlsSettings.hasReplacement(config, listenerName)) {
+              findings.reportWarning(
+                  text + "; a dynamic key store replaces it, so update the file");
+            } else if (expiry.isBefore(Instant.now())) {
               findings.reportFailure(text + "; replace it");
             } else if (expiry.isBefore(Instant.now().plus(CERTIFICATE_WARNING_PERIOD))) {
               findings.reportWarning(text + "; renew it soon");

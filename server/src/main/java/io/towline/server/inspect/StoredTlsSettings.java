@@ -12,7 +12,7 @@ import java.io.IOException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The controller listener's dynamic TLS stores in a node's own copy of the metadata. */
+/** A listener's dynamic TLS stores in a node's own copy of the metadata. */
 public final class StoredTlsSettings {
   private static final Logger LOG = LoggerFactory.getLogger(StoredTlsSettings.class);
 
@@ -24,7 +24,15 @@ public final class StoredTlsSettings {
     if (!listeners.getOutboundProtocol(Role.CONTROLLER).usesTls()) {
       return config;
     }
-    String listenerName = listeners.getOutboundName(Role.CONTROLLER);
+    return selectConfig(config, listeners.getOutboundName(Role.CONTROLLER));
+  }
+
+  /** Returns whether stored dynamic stores replace an expired certificate of {@code config}. */
+  static boolean hasReplacement(Config config, String listenerName) {
+    return !selectConfig(config, listenerName).values().equals(config.values());
+  }
+
+  private static Config selectConfig(Config config, String listenerName) {
     return StartUpStores.selectConfig(
         config, listenerName, () -> readStoredConfig(config, listenerName));
   }

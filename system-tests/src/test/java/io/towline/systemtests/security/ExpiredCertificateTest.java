@@ -50,6 +50,8 @@ class ExpiredCertificateTest {
       ChildProcess.run(
               Distribution.TOWLINE.createCommand("status", "--config", configFile), directory)
           .requireSuccess();
+      ChildProcess.run(Distribution.TOWLINE.createCommand("preflight", configFile), directory)
+          .requireSuccess();
     }
   }
 
