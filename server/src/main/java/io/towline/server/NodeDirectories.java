@@ -75,6 +75,15 @@ public final class NodeDirectories implements Closeable {
   private static void requireReadable(Path directory) throws IOException {
     if (LocalDisk.INSTANCE.exists(directory)) {
       var _ = LocalDisk.INSTANCE.list(directory);
+      try {
+        var _ = MetaProperties.read(LocalDisk.INSTANCE, directory);
+      } catch (FileSystemException e) {
+        throw e;
+      } catch (IOException e) {
+        // A failed read, unlike a failed open, is no FileSystemException and names no file.
+        throw new FileSystemException(
+            directory.resolve(MetaProperties.FILE_NAME).toString(), null, e.toString());
+      }
     }
   }
 

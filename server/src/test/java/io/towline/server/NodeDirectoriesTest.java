@@ -100,6 +100,30 @@ class NodeDirectoriesTest {
     }
   }
 
+  @Test
+  void startsWithoutALogDirectoryWhoseIdentityItCannotRead() throws IOException {
+    replaceIdentityWithDirectory("second");
+    try (var directories = new NodeDirectories(createConfig("broker,controller", "first,second"))) {
+      assertThat(directories.getLogIdentities().values())
+          .map(MetaProperties::directoryId)
+          .containsExactly(DIRECTORY_IDS.getFirst(), DirectoryIds.LOST);
+    }
+  }
+
+  @Test
+  void refusesAMetadataDirectoryWhoseIdentityItCannotRead() throws IOException {
+    replaceIdentityWithDirectory("first");
+    assertThatThrownBy(() -> new NodeDirectories(createConfig("broker", "first,second")).close())
+        .isInstanceOf(IOException.class);
+  }
+
+  private void replaceIdentityWithDirectory(String name) throws IOException {
+    Path path = root.resolve(name).resolve(MetaProperties.FILE_NAME);
+    Files.delete(path);
+    // The entry gives the directory a size on every file system, so that the read fails.
+    Files.createDirectories(path.resolve("entry"));
+  }
+
   private Config createConfig(String roles, String names) {
     String paths =
         Stream.of(names.split(",", -1))
