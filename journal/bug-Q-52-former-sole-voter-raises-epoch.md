@@ -10,4 +10,6 @@
 - **Same kind:** A majority of any larger set includes a peer that has reported that it has no leader.
 - **Second case:** A copy that a reboot makes look intact still raised its epoch by one at each start. In an independent test, three such starts while it was cut off kept it from rejoining
   a stock leader. It now raises its epoch only once a bootstrap server has answered without confirming the voter set and without naming another leader in a later epoch, or if it waits for no server.
-  `StockObserverRecoveryTest.restoredSoleVoterRejoinsAStockLeaderAfterRepeatedIsolatedStarts` shows it. Nothing is left to try.
+  `StockObserverRecoveryTest.restoredSoleVoterRejoinsAStockLeaderAfterRepeatedIsolatedStarts` shows it.
+- **Third case:** In an independent test, a lagging stock observer was cut off with the copy, and its answer alone raised the epoch at each start. Now every unconfirmed bootstrap server must have answered so.
+  That delays no election, which needs a confirmation from each of them. `StockObserverRecoveryTest.restoredSoleVoterRejoinsAfterRepeatedStartsBesideOnlyALaggingStockObserver` shows it.

@@ -7,7 +7,9 @@ import io.towline.raft.core.state.ReplicaContext;
 import io.towline.raft.core.wire.ProbeAnswer;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * Rules out that a dynamic quorum of one or two has grown. All its members can be a restored
@@ -25,8 +27,8 @@ final class SmallQuorumCheck {
   /** By request id, the bootstrap servers that have not confirmed the voter set. */
   private final Map<Integer, Endpoint> unconfirmedServers = new TreeMap<>();
 
-  /** Whether a server has answered without a confirmation, and without another, later leader. */
-  private boolean hasUndecidedServer;
+  /** The request ids of servers that answered with no confirmation and no other, later leader. */
+  private final Set<Integer> undecidedIds = new TreeSet<>();
 
   SmallQuorumCheck(ReplicaContext context, Replica replica, SurveyScope scope, Coverage coverage) {
     this.context = context;
@@ -62,11 +64,11 @@ final class SmallQuorumCheck {
 
   /**
    * Returns whether an intact sole voter has a reason to raise its epoch before {@link #hasPassed}.
-   * A stock server confirms the voter set only in a later epoch. Without any answer, repeated
-   * starts would raise the epoch above that of a leader that this node must follow.
+   * A stock server confirms the voter set only in a later epoch. While any server is silent,
+   * repeated starts could raise the epoch above that of a leader that this node must follow.
    */
   boolean needsLaterEpoch() {
-    return replica.isLogIntact() && (unconfirmedServers.isEmpty() || hasUndecidedServer);
+    return replica.isLogIntact() && undecidedIds.containsAll(unconfirmedServers.keySet());
   }
 
   /** Asks the bootstrap servers for their voter sets, and returns what the node waits for. */
@@ -103,7 +105,9 @@ final class SmallQuorumCheck {
     }
     int leaderId = answer.hint().leaderId();
     boolean isLaterEpoch = answer.hint().epoch() > context.log().getEnd().epoch();
-    hasUndecidedServer |= !isLaterEpoch || leaderId < 0 || leaderId == context.config().localId();
+    if (!isLaterEpoch || leaderId < 0 || leaderId == context.config().localId()) {
+      undecidedIds.add(requestId);
+    }
     if (logEnd == null && answer.senderId() < 0 && leaderId < 0 && isLaterEpoch) {
       prober.compareLogEnd(
           requestId, server, answer.hint().epoch(), () -> unconfirmedServers.remove(requestId));
