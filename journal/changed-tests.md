@@ -85,6 +85,9 @@ An independent review compared these tests and checkers with release 0.2.0, or w
 | `RestartedSequenceTest.confirmsTheRetryOfADeletedBatchOnceItsClientHasRenewedTheTimestamp` | An election removed the leader's checksums (T-48) | Was narrower. **Restored:** it runs with and without the election |
 | The other cases of `RestartedSequenceTest` and `KnownCompatibilityBugsTest` that 8a2f26af and fef1b4dd changed | The same election; the recognized librdkafka's case of T-57 moved to `SequenceGapTest` | As strict, by an independent check of producers. The two cases of kafkajs no longer have the election |
 | `RestartedSequenceTest.confirmsTheRetryOfADeletedBatchOfAClientThatMayBeKafkajs` | Replaced by a test that expects the refusal, when its fix was undone (T-72) | **Weaker** than with the fix, and as strict as before it: the confirmation is expected to fail |
+| `StockObserverRecoveryTest`, `SecuredClusterTest`, `StockLeader` | Changed with the later fixes of Q-52 and N-29 | Stricter, by an independent check |
+| `SelfSignedKeyStore` | Its certificate can issue others (N-29) | As strict, by the same check |
+| `ReplicaExpansionTest` | After the second fix of M-19, `storesNoKeyInAClusterOfStockBrokers` passed without the check for a Towline broker, and no test showed that the cluster default blocks an expansion | Was weaker, by the same check. **Restored:** the first requires that neither mark is stored, and `expandsNoTopicInTheClusterDefault` shows the second |
 
 ## Regression tests that were run without their fix
 

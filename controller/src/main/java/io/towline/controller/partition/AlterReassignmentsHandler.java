@@ -71,7 +71,7 @@ public final class AlterReassignmentsHandler
                 changes, entry, partition.replicas(), request.allowReplicationFactorChange());
             automaticMinIsr.handleReassignment(changes, topic.name(), partition.replicas());
             if (!isExpansion) {
-              ReplicaExpansions.recordReassignment(changes, topic.name(), partition.replicas());
+              ReplicaExpansions.recordReassignment(changes, entry.topic(), partition.replicas());
             }
           }
 

@@ -22,6 +22,7 @@ import io.towline.protocol.Uuid;
 import io.towline.protocol.metadata.ConfigRecord;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -41,9 +42,14 @@ public final class ReplicaExpansions {
     }
   }
 
-  public static void removeTopic(ChangeSet changes, Uuid topicId) {
-    if (ExpandableTopics.isListed(changes.getImage(), topicId)) {
-      changes.append(ExpandableTopics.createRecord(topicId, false));
+  /** Unlists the deleted {@code topic}, so that a later topic of that name is expanded. */
+  public static void removeTopic(ChangeSet changes, Topic topic) {
+    if (ExpandableTopics.isListed(changes.getImage(), topic.id())) {
+      changes.append(ExpandableTopics.createRecord(topic.id(), false));
+    }
+    var topicNames = new TreeSet<>(BrokerConfigs.listFixedReplicationTopics(changes.getImage()));
+    if (topicNames.remove(topic.name())) {
+      storeClusterDefault(changes, topicNames);
     }
   }
 
@@ -53,7 +59,7 @@ public final class ReplicaExpansions {
     if (topic != null
         && ExpandableTopics.isListed(changes.getImage(), topic.id())
         && (isFixed || !ExpandableTopics.lacksReplicas(topic))) {
-      removeTopic(changes, topic.id());
+      changes.append(ExpandableTopics.createRecord(topic.id(), false));
     }
   }
 
@@ -103,7 +109,8 @@ public final class ReplicaExpansions {
    * Ends the expansion of a coordinator's topic if an operator's {@code target} leaves a broker
    * unused.
    */
-  static void recordReassignment(ChangeSet changes, String topicName, int[] target) {
+  static void recordReassignment(ChangeSet changes, Topic topic, int[] target) {
+    String topicName = topic.name();
     MetadataView image = changes.getImage();
     if (!TopicNames.isInternal(topicName)
         || !endsExpansion(image, target)
@@ -113,17 +120,21 @@ public final class ReplicaExpansions {
     }
     // On a stock broker the cluster default breaks the kafka-configs of Kafka 3.9.
     if (!IncarnationIds.listStockBrokerIds(image).isEmpty() && !hasBrokerOfOtherBuild(image)) {
-      changes.append(ExpandableTopics.createFixedRecord(topicName));
+      changes.append(ExpandableTopics.createFixedRecord(topic));
       return;
     }
     var topicNames = new TreeSet<>(BrokerConfigs.listFixedReplicationTopics(image));
     topicNames.add(topicName);
+    storeClusterDefault(changes, topicNames);
+  }
+
+  private static void storeClusterDefault(ChangeSet changes, Set<String> topicNames) {
     changes.append(
         new ConfigRecord(
             ConfigResource.BROKER,
             "",
             BrokerConfigs.FIXED_REPLICATION_TOPICS,
-            String.join(",", topicNames)));
+            topicNames.isEmpty() ? null : String.join(",", topicNames)));
   }
 
   /** Returns whether a broker may run 0.2.0, which reads only the cluster default. */

@@ -106,7 +106,7 @@ public final class DeleteTopicsHandler
         }
         account.charge(topic.partitionCount());
         changes.append(new RemoveTopicRecord(topic.id()));
-        ReplicaExpansions.removeTopic(changes, topic.id());
+        ReplicaExpansions.removeTopic(changes, topic);
         results.add(
             new DeleteTopicsResponse.Topic(topic.name(), topic.id(), ErrorCode.NONE.code(), null));
       } catch (ApiException e) {

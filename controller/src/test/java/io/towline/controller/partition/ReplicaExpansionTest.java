@@ -17,6 +17,7 @@ import io.towline.protocol.message.topic.CreateTopicsRequest;
 import io.towline.protocol.message.topic.DeleteTopicsRequest;
 import io.towline.protocol.message.topic.DeleteTopicsRequestBuilder;
 import io.towline.protocol.metadata.ConfigRecord;
+import io.towline.protocol.metadata.RemoveTopicRecord;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -84,6 +85,7 @@ class ReplicaExpansionTest {
     stockCluster.createTopic(TOPIC, 1, 2);
     stockCluster.reassignPartition(TOPIC, 1, 3);
 
+    assertThat(ExpandableTopics.isFixed(stockCluster.getImage(), TOPIC)).isFalse();
     assertThat(BrokerConfigs.listFixedReplicationTopics(stockCluster.getImage())).isEmpty();
   }
 
@@ -92,6 +94,39 @@ class ReplicaExpansionTest {
     reassignPartition(TOPIC, 2);
 
     assertThat(BrokerConfigs.listFixedReplicationTopics(controller.getImage())).isEmpty();
+  }
+
+  @Test
+  void expandsNoTopicInTheClusterDefault() {
+    setClusterDefault(TOPIC);
+    assertThat(expandPartition(TOPIC, 1, 2)).isEqualTo(ErrorCode.REASSIGNMENT_IN_PROGRESS);
+    assertThat(controller.getPartition(TOPIC).replicas()).containsExactly(1);
+
+    setClusterDefault("__transaction_state");
+    assertThat(expandPartition(TOPIC, 1, 2)).isEqualTo(ErrorCode.NONE);
+  }
+
+  @Test
+  void expandsARecreatedTopicWhosePredecessorWasFixedBesideAStockBroker() {
+    reassignPartition(TOPIC, 2);
+    // A stock controller's deletion is only this record.
+    controller.startNewEpoch(new RemoveTopicRecord(controller.getTopic(TOPIC).id()));
+    controller.createTopic(TOPIC, 1);
+
+    assertThat(expandPartition(TOPIC, 1, 2)).isEqualTo(ErrorCode.NONE);
+  }
+
+  @Test
+  void removesADeletedTopicFromTheClusterDefault() {
+    controller.createTopic("__transaction_state", 1);
+    setClusterDefault(TOPIC + ",__transaction_state");
+
+    deleteTopic(controller.getTopic(TOPIC).id());
+    assertThat(BrokerConfigs.listFixedReplicationTopics(controller.getImage()))
+        .containsExactly("__transaction_state");
+
+    deleteTopic(controller.getTopic("__transaction_state").id());
+    assertThat(getClusterDefaults()).doesNotContainKey(BrokerConfigs.FIXED_REPLICATION_TOPICS);
   }
 
   @Test
@@ -161,10 +196,7 @@ class ReplicaExpansionTest {
     Uuid deletedId = controller.getTopic("deleted").id();
     assertThat(isListed("deleted") && isListed("expanded")).isTrue();
 
-    controller.call(
-        new DeleteTopicsRequestBuilder()
-            .setTopics(List.of(new DeleteTopicsRequest.Topic(null, deletedId)))
-            .build());
+    deleteTopic(deletedId);
     controller.startBrokers(3);
     expandPartition("expanded", 1, 2, 3);
 
@@ -194,6 +226,19 @@ class ReplicaExpansionTest {
 
     assertThat(isListed("events")).isTrue();
     assertThat(getClusterDefaults()).doesNotContainKey(key);
+  }
+
+  private void deleteTopic(Uuid topicId) {
+    controller.call(
+        new DeleteTopicsRequestBuilder()
+            .setTopics(List.of(new DeleteTopicsRequest.Topic(null, topicId)))
+            .build());
+  }
+
+  private void setClusterDefault(String topicNames) {
+    controller.startNewEpoch(
+        new ConfigRecord(
+            ConfigResource.BROKER, "", BrokerConfigs.FIXED_REPLICATION_TOPICS, topicNames));
   }
 
   private boolean isListed(String topicName) {

@@ -31,14 +31,22 @@ public final class ExpandableTopics {
 
   /** Returns whether the coordinator's topic {@code topicName} keeps its replica count. */
   public static boolean isFixed(MetadataView image, String topicName) {
+    Topic topic = image.getTopic(topicName);
+    String markedId = image.configs().get(FIXED_TOPICS).get(FIXED_KEY_PREFIX + topicName);
     return BrokerConfigs.listFixedReplicationTopics(image).contains(topicName)
-        || image.configs().get(FIXED_TOPICS).containsKey(FIXED_KEY_PREFIX + topicName);
+        || (topic != null && topic.id().toString().equals(markedId));
   }
 
-  /** Returns a record that makes {@link #isFixed} true, and that 0.2.0 and clients ignore. */
-  public static ConfigRecord createFixedRecord(String topicName) {
+  /**
+   * Returns a record that makes {@link #isFixed} true until {@code topic} is deleted, and that
+   * 0.2.0 and clients ignore.
+   */
+  public static ConfigRecord createFixedRecord(Topic topic) {
     return new ConfigRecord(
-        ConfigResource.BROKER, FIXED_TOPICS.name(), FIXED_KEY_PREFIX + topicName, "true");
+        ConfigResource.BROKER,
+        FIXED_TOPICS.name(),
+        FIXED_KEY_PREFIX + topic.name(),
+        topic.id().toString());
   }
 
   /** Returns the listed topics that exist and still lack replicas. */
