@@ -9,3 +9,4 @@
 - **Cost:** If the comparison discards the copy of the metadata, a crash within the next minute leaves no stored stores, and the file must be corrected.
 - **Same kind:** `towline preflight` and the other commands that take a node's file, which connect with the same stores. An independent test showed that `preflight` still exited with 1
   for the file's certificate. It now warns if stored stores replace that certificate: `ExpiredCertificateTest.everyNodeRestartsWithItsDynamicKeyStore`.
+- **Limit:** `preflight` still fails for an expired certificate without a stored replacement, such as that of the inter-broker listener in a controller's file, although the node starts.
