@@ -35,7 +35,8 @@ public record SegmentRewrite(PartitionLog log, List<Segment> run, long truncatio
     // Holding this lock keeps the directory from being renamed or reused.
     log.rewriteLock.lock();
     try {
-      if (log.isDetached()) {
+      // A log has no directory if all of its segments were deleted before their first write.
+      if (log.isDetached() || !isRunInLog()) {
         return false;
       }
       try {
@@ -58,6 +59,13 @@ public record SegmentRewrite(PartitionLog log, List<Segment> run, long truncatio
       }
     } finally {
       log.rewriteLock.unlock();
+    }
+  }
+
+  private boolean isRunInLog() {
+    synchronized (log) {
+      return truncationCount == log.segments.getTruncationCount()
+          && log.segments.containsSealed(run);
     }
   }
 
@@ -88,8 +96,7 @@ public record SegmentRewrite(PartitionLog log, List<Segment> run, long truncatio
       log.fileLock.writeLock().lock();
       try {
         synchronized (log) {
-          if (truncationCount != log.segments.getTruncationCount()
-              || !log.segments.containsSealed(run)) {
+          if (!isRunInLog()) {
             return false;
           }
           log.segments.replace(run, output);

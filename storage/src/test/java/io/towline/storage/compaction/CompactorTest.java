@@ -61,6 +61,21 @@ class CompactorTest {
   }
 
   @Test
+  void skipsSelectedSegmentsThatAreDeletedBeforeTheLogHasADirectory() throws IOException {
+    createLog(1 << 20, 0, Long.MAX_VALUE);
+    TestLogs.append(log, 0, "a=1", "a=2");
+    sealSegments();
+    // This check follows the selection, and can block.
+    log.setPolicyCheck(() -> {
+      log.deletePrefix(2);
+      return true;
+    });
+
+    assertThat(new Compactor(log, 0, 1 << 20, () -> false).compact()).isFalse();
+    assertThat(log.getStartOffset()).isEqualTo(2);
+  }
+
+  @Test
   void removesNothingWhileTheCleanerIsDisabled() throws IOException {
     createLog(1 << 20, 0, Long.MAX_VALUE);
     TestLogs.append(log, 0, "a=1", "a=2");
