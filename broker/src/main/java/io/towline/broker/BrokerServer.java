@@ -19,6 +19,7 @@ import io.towline.broker.produce.ProducerIdAllocator;
 import io.towline.broker.quota.ClientQuotas;
 import io.towline.broker.quota.QuotaStatus;
 import io.towline.broker.transaction.BrokerClusterAccess;
+import io.towline.broker.transaction.SuccessorLookup;
 import io.towline.broker.transaction.TransactionApis;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings.Role;
@@ -140,7 +141,8 @@ public final class BrokerServer implements Closeable {
     quotas = new ClientQuotas(config, server, publisher::getImage);
     var recorder = new ExemptionRecorder(quotas, replicas.getDataPlane().getReplicas().getBroker());
     replicas.registerApis(recorder);
-    admin.registerApis(quotas, server::getApiVersions);
+    admin.registerApis(
+        quotas, server::getApiVersions, new SuccessorLookup(replicas.getDataPlane()));
     groups = startCoordinators(config, network, recorder, publisher::getImage, forwarder);
     var controllerClock =
         new ControllerClock(

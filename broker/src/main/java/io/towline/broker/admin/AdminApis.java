@@ -2,6 +2,7 @@ package io.towline.broker.admin;
 
 import io.towline.broker.coordinator.RequestOrigins;
 import io.towline.broker.forward.Forwarder;
+import io.towline.broker.transaction.SuccessorLookup;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
 import io.towline.metadata.ConfigResource;
@@ -85,14 +86,16 @@ public final class AdminApis implements AutoCloseable {
    * @param localVersions the versions of every API that the broker's listeners serve
    */
   public void registerApis(
-      ApiRegistry registry, Supplier<Map<ApiKey, VersionRange>> localVersions) {
+      ApiRegistry registry,
+      Supplier<Map<ApiKey, VersionRange>> localVersions,
+      SuccessorLookup successors) {
     new ApiVersionsHandler(images, raft)
         .register(
             new DiskProbe(config, images).wrapRegistry(RequestOrigins.recordHandshakes(registry)),
             () -> getAdvertisedVersions(localVersions.get()),
             request -> clusterId.equals(request.clusterId()) && request.nodeId() == brokerId);
     var gate = new LiveBrokerGate(images);
-    var metadata = new MetadataHandler(config, clusterId, images, topicCreator);
+    var metadata = new MetadataHandler(config, clusterId, images, topicCreator, successors);
     registry.register(
         MetadataRequest.class,
         exchange -> gate.runWhenOpen(exchange, () -> metadata.handle(exchange)));

@@ -2,6 +2,7 @@ package io.towline.broker.admin;
 
 import static java.util.Objects.requireNonNull;
 
+import io.towline.broker.transaction.SuccessorLookup;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
 import io.towline.metadata.MetadataImage;
@@ -40,9 +41,15 @@ final class MetadataHandler {
   private final boolean createsTopics;
   private final Supplier<MetadataImage> images;
   private final TopicCreator topicCreator;
+  private final SuccessorLookup successors;
 
   MetadataHandler(
-      Config config, String clusterId, Supplier<MetadataImage> images, TopicCreator topicCreator) {
+      Config config,
+      String clusterId,
+      Supplier<MetadataImage> images,
+      TopicCreator topicCreator,
+      SuccessorLookup successors) {
+    this.successors = successors;
     this.clusterId = clusterId;
     this.images = images;
     this.topicCreator = topicCreator;
@@ -159,7 +166,7 @@ final class MetadataHandler {
     return topics;
   }
 
-  private static MetadataResponse.Topic describeById(
+  private MetadataResponse.Topic describeById(
       Exchange<MetadataRequest, MetadataResponse> exchange, ClusterView view, Uuid id) {
     Topic topic = view.getImage().getTopic(id);
     if (topic == null) {
@@ -203,12 +210,16 @@ final class MetadataHandler {
         getOperations(exchange, name));
   }
 
-  private static MetadataResponse.Topic describeTopic(
+  private MetadataResponse.Topic describeTopic(
       Exchange<MetadataRequest, MetadataResponse> exchange, ClusterView view, Topic topic) {
     var partitions = new ArrayList<MetadataResponse.Partition>(topic.partitionCount());
     for (int index = 0; index < topic.partitionCount(); index++) {
+      Partition partition = topic.requirePartition(index);
+      MetadataResponse.Partition successor = successors.findSuccessor(topic.id(), index, partition);
       partitions.add(
-          describePartition(view, index, topic.requirePartition(index), exchange.version()));
+          successor != null && canDescribe(view, successor, exchange.version())
+              ? successor
+              : describePartition(view, index, partition, exchange.version()));
     }
     return new MetadataResponse.Topic(
         ErrorCode.NONE.code(),
@@ -217,6 +228,13 @@ final class MetadataHandler {
         TopicNames.isInternal(topic.name()),
         partitions,
         getOperations(exchange, topic.name()));
+  }
+
+  /** Whether the response lists the leader of {@code partition}, and in version 0 all replicas. */
+  private static boolean canDescribe(
+      ClusterView view, MetadataResponse.Partition partition, short version) {
+    return view.isLive(partition.leaderId())
+        && (version > 0 || Arrays.stream(partition.replicaNodes()).allMatch(view::isLive));
   }
 
   private static MetadataResponse.Partition describePartition(

@@ -1,0 +1,73 @@
+package io.towline.systemtests.fault;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.protocol.Uuid;
+import io.towline.protocol.message.client.MetadataRequest;
+import io.towline.testkit.Cluster;
+import io.towline.testkit.ClusterBuilder;
+import io.towline.testkit.Distribution;
+import io.towline.testkit.Node;
+import io.towline.testkit.WireConnection;
+import io.towline.testkit.fault.ProxyNetwork;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A producer whose only connection is to a leader that reaches no controller. */
+@NeedsCompiler
+class SuccessorLookupTest {
+  private static final String TOPIC = "events";
+
+  @Test
+  void isolatedLeaderReportsItsSuccessor(@TempDir Path directory) throws Exception {
+    try (Cluster cluster =
+            new ClusterBuilder(directory)
+                .addControllers(1, Distribution.TOWLINE)
+                .addBrokers(3, Distribution.TOWLINE)
+                .format();
+        var network = new ProxyNetwork(cluster)) {
+      cluster.getNodes().forEach(Node::start);
+      cluster.waitUntilServing();
+      var topic = new NewTopic(TOPIC, Map.of(0, List.of(101, 102, 103)));
+      cluster.getAdmin().createTopics(List.of(topic)).all().get();
+      Node former = cluster.getNode(101);
+      try (var producer =
+          new KafkaProducer<>(
+              Map.<String, Object>of("bootstrap.servers", former.getAddress()),
+              new StringSerializer(),
+              new StringSerializer())) {
+        producer.send(new ProducerRecord<>(TOPIC, "first")).get();
+
+        Node controller = cluster.getControllers().getFirst();
+        network.addImpairment(
+            new ProxyNetwork.Impairment(
+                Set.of(
+                    new ProxyNetwork.Link(controller, former),
+                    new ProxyNetwork.Link(former, controller)),
+                Optional.empty()));
+        cluster.waitUntil("a successor in Metadata", () -> fetchLeaderId(former) > former.getId());
+
+        assertThat(producer.send(new ProducerRecord<>(TOPIC, "second")).get().offset()).isOne();
+      }
+    }
+  }
+
+  private static int fetchLeaderId(Node broker) throws IOException {
+    var request =
+        new MetadataRequest(
+            List.of(new MetadataRequest.Topic(Uuid.ZERO, TOPIC)), false, false, false);
+    try (var connection = new WireConnection(broker)) {
+      return connection.send(request, 12).topics().getFirst().partitions().getFirst().leaderId();
+    }
+  }
+}
