@@ -15,3 +15,5 @@
   Without a topic value, the policy also depends on the file that stock ran with, which can differ from Towline's. A wrong guess deletes committed records on all replicas,
   while the restoration only returns expired ones. A replay of the policy's history was therefore not built.
 - **Expected to fail:** `StockConversionTest.keepsTheStartOffsetOfARetentionPassDuringStocksShutdown`.
+- **Found by an independent test of that fix:** the check also examined the renamed segments of an earlier pass, and failed at the one at offset 0. It now ends at the start offset
+  (`StockConversionTest.recognizesARetentionPassBesideTheRenamedSegmentOfAnEarlierOne`).

@@ -30,3 +30,14 @@ last offset (`LastRecordCheck`, `StockLeaderEpochsTest.detectsADivergenceInsideA
 A leader or follower of an earlier release, and a stock follower of a stock leader, still have no check. No node of this release is the follower there, except under a leader of an earlier release,
 which only a rolling upgrade has. Extending the check to that leader was not built.
 That is open: `StockLeaderEpochsTest.detectsADivergenceInsideAGapWithoutTheCheckOfTheLastRecord` is expected to fail.
+
+**Found by an independent test of that check:** it needs record bytes, which a throttled stock leader withholds. An empty response counted as a failure, so the partition backed off and missed
+the periods below the rate. On real stock 4.4.0, 20 complete replicas took 32 to 56 s to rejoin the ISR, and 0.6 s before the check existed. The partition now stays in the fetch session
+(`StockLeaderEpochsTest.repeatsTheCheckWithoutABackoffWhileAStockLeaderIsThrottled`), and two runs took 20 and 22 s. The check is kept, since a diverged replica in the ISR is worse. Two cases are open:
+
+| Case | Expected to fail in `StockLeaderEpochsTest` |
+|---|---|
+| The remaining delay | `needsNoThrottledRecordsIfItHasTheWholeLogOfAStockLeader` |
+| A throttled response whose high watermark is at most the checked offset equals that of a log which ends there, so the check passes. Shown only in the simulator | `detectsADivergenceOfAThrottledStockLeaderWithAnOutdatedHighWatermark` |
+
+Left to try for both: a fetch with replica id -2, which stock does not throttle, but which needs `Read` on the topic.

@@ -29,3 +29,6 @@ An independent test of the fix of [T-56](bug-T-56-first-batch-without-fingerprin
 - **Test of the undo:** `RestartedSequenceTest.refusesEqualRecordsOfKafkajsWithTheSequenceOfADeletedBatch`. On real processes, that send gets UNKNOWN_SERVER_ERROR again in 3 of 3 runs.
 - **Still open:** kafkajs renews the timestamps of a retry, so its request equals that new send, and no answer is right for both. The refusal is visible, and the loss was not.
   Sarama keeps the timestamps, but so does a kafkajs application that sets them.
+- **Also open, found by an independent test of that fix:** the replay omits the segments before a gap, also before one that compaction left, so their retries are stored again after a crash and a swap.
+  No fix has been tried. Left to try: continue across the gaps that the conversion has filled as compacted.
+  `DeletedBatchConversionTest.confirmsTheRetryOfADeletedBatchBeforeACompactedGap` is expected to fail.

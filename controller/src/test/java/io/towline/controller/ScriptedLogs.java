@@ -27,6 +27,7 @@ public final class ScriptedLogs implements BrokerChannel {
   private final Map<Integer, ScriptedLog> logs = new HashMap<>();
   private final ArrayDeque<Runnable> pendingResponses = new ArrayDeque<>();
   private final Set<Integer> incompleteBrokerIds = new HashSet<>();
+  private final Map<Integer, FetchResponse.SnapshotId> endsAfterGap = new HashMap<>();
   private boolean isStock;
   private int requestCount;
 
@@ -47,6 +48,11 @@ public final class ScriptedLogs implements BrokerChannel {
 
   public void setLacksSegments(int brokerId) {
     incompleteBrokerIds.add(brokerId);
+  }
+
+  /** Makes a log continue after an unsynced gap, which starts at the end of its records. */
+  public void setEndAfterGap(int brokerId, long endOffset, int epoch) {
+    endsAfterGap.put(brokerId, new FetchResponse.SnapshotId(endOffset, epoch));
   }
 
   public int getRequestCount() {
@@ -74,14 +80,14 @@ public final class ScriptedLogs implements BrokerChannel {
       R response =
           (R)
               (request instanceof FetchRequest fetch
-                  ? answerFetch(log, fetch, incompleteBrokerIds.contains(broker.id()))
+                  ? answerFetch(log, fetch, broker.id())
                   : answerListOffsets(log, (ListOffsetsRequest) request));
       pendingResponses.add(() -> future.complete(response));
     }
     return future;
   }
 
-  private FetchResponse answerFetch(ScriptedLog log, FetchRequest request, boolean lacksSegments) {
+  private FetchResponse answerFetch(ScriptedLog log, FetchRequest request, int brokerId) {
     return new FetchResponse(
         0,
         ErrorCode.NONE.code(),
@@ -92,14 +98,15 @@ public final class ScriptedLogs implements BrokerChannel {
                     "",
                     topic.topicId(),
                     topic.partitions().stream()
-                        .map(position -> findEpochEnd(log, position, lacksSegments))
+                        .map(position -> findEpochEnd(log, position, brokerId))
                         .toList()))
             .toList(),
         List.of());
   }
 
   private FetchResponse.Partition findEpochEnd(
-      ScriptedLog log, FetchRequest.Partition position, boolean lacksSegments) {
+      ScriptedLog log, FetchRequest.Partition position, int brokerId) {
+    boolean lacksSegments = incompleteBrokerIds.contains(brokerId);
     var result = new FetchResponseBuilder.Partition().setPartitionIndex(position.partition());
     int queryEpoch = position.lastFetchedEpoch();
     if (isStock
@@ -115,6 +122,7 @@ public final class ScriptedLogs implements BrokerChannel {
     return result
         .setLogStartOffset(
             lacksSegments ? FetchResponse.MISSING_SEGMENTS_START_OFFSET : log.startOffset)
+        .setSnapshotId(endsAfterGap.getOrDefault(brokerId, FetchResponse.SnapshotId.NONE))
         .setHighWatermark(log.highWatermark)
         .setDivergingEpoch(
             new FetchResponse.DivergingEpoch(lastEpoch, log.startOffset + prefix.size()))

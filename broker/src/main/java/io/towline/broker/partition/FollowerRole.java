@@ -117,9 +117,10 @@ final class FollowerRole {
     if (lastRecordCheck == null || !lastRecordCheck.position().equals(position)) {
       return false;
     }
+    LastRecordCheck.Result result = lastRecordCheck.evaluateResponse(response, batches);
     boolean isComplete =
-        switch (lastRecordCheck.evaluateResponse(response, batches)) {
-          case UNKNOWN -> false;
+        switch (result) {
+          case UNKNOWN, PENDING -> false;
           case COMPARABLE -> true;
           case COMPACTED -> truncateLog(position.lastFetchedEpoch(), position.fetchOffset());
         };
@@ -127,7 +128,8 @@ final class FollowerRole {
       checkedEndOffset = replica.getLog().getEndOffset();
       lastRecordCheck = null;
     }
-    return isComplete;
+    // A backoff would miss the short periods in which the leader is below its throttled rate.
+    return isComplete || result == LastRecordCheck.Result.PENDING;
   }
 
   /** An electable replica has every record that compaction can remove, and must keep them. */

@@ -16,6 +16,8 @@ import java.util.List;
 record LastRecordCheck(FetchRequest.Partition position) {
   enum Result {
     UNKNOWN,
+    /** A full or throttled response has no records. The leader sends them in a later one. */
+    PENDING,
     /** The leader has that offset, or reports the difference to an ordinary fetch. */
     COMPARABLE,
     COMPACTED
@@ -36,10 +38,9 @@ record LastRecordCheck(FetchRequest.Partition position) {
           : Result.UNKNOWN;
     }
     if (batches.isEmpty()) {
-      // A full or throttled response has no records.
       return response.divergingEpoch().endOffset() < 0
               && response.highWatermark() > position.fetchOffset()
-          ? Result.UNKNOWN
+          ? Result.PENDING
           : Result.COMPARABLE;
     }
     RecordBatch next = batches.getFirst();

@@ -113,7 +113,11 @@ final class LogBounds {
                 Math.min(replicaLog.getLastStableOffset(), extent.endOffset()),
                 -1,
                 PartitionReplica.ANY_EPOCH,
-                new DivergingEpoch(end.epoch(), end.endOffset()));
+                new DivergingEpoch(end.epoch(), end.endOffset()),
+                extent.endOffset() < log.getEndOffset()
+                    ? new FetchResponse.SnapshotId(
+                        log.getEndOffset(), log.getEpochs().getLastEpoch())
+                    : FetchResponse.SnapshotId.NONE);
         return log.getOrigin() == LogOrigin.MISSING_SEGMENTS
             ? bounds.withStartOffset(FetchResponse.MISSING_SEGMENTS_START_OFFSET)
             : bounds;

@@ -43,6 +43,9 @@ final class LogProbe {
   /** Whether segments before the log's last one were deleted by hand. */
   boolean lacksSegments;
 
+  /** The log's real end if {@link #getEnd} is the start of an unsynced gap, or else null. */
+  @Nullable LogPosition endAfterGap;
+
   long startOffset;
 
   /** The epoch of the last record of an emptied log, if a Towline broker knows it. */
@@ -76,6 +79,19 @@ final class LogProbe {
 
   LogPosition getEnd() {
     return requireNonNull(answeredEnd);
+  }
+
+  /** Returns the log's end, including the records after an unsynced gap. */
+  LogPosition getWholeEnd() {
+    return endAfterGap == null ? getEnd() : endAfterGap;
+  }
+
+  /** Returns whether this log has, or supersedes, the records after a gap in {@code other}. */
+  boolean coversRecordsAfterGap(LogProbe other) {
+    LogPosition end = other.endAfterGap;
+    return end == null
+        || getHighWatermark() >= end.endOffset()
+        || (getWholeEnd().epoch() == end.epoch() && getWholeEnd().endOffset() >= end.endOffset());
   }
 
   /** Returns an offset below which the log's records are known to be committed. */

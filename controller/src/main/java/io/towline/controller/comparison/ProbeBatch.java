@@ -112,6 +112,9 @@ final class ProbeBatch {
     if (error == ErrorCode.NONE && end.endOffset() >= 0) {
       probe.startOffset = result.logStartOffset();
       probe.lacksSegments = result.logStartOffset() == FetchResponse.MISSING_SEGMENTS_START_OFFSET;
+      FetchResponse.SnapshotId wholeEnd = result.snapshotId();
+      probe.endAfterGap =
+          wholeEnd.endOffset() < 0 ? null : new LogPosition(wholeEnd.endOffset(), wholeEnd.epoch());
       // A stock broker can report an epoch in which it led without writing a record.
       boolean isEmptied =
           probe.isDurable && !probe.isEndKnown() && end.endOffset() == probe.startOffset;

@@ -1,6 +1,7 @@
 package io.towline.controller.comparison;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.controller.ControllerFixture;
 import io.towline.metadata.ConfigResource;
@@ -286,6 +287,43 @@ class LogComparisonTest {
     startBroker(1, 2, 7, 7, 7);
     startBroker(2, 0, Collections.nCopies(otherRecordCount, 7).toArray(Integer[]::new));
     assertThat(compareLogs()).isEqualTo(expectedLeaderId);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, -1", "5, 3"})
+  void waitsUnlessTheLatestLogReachesTheEndsAfterUnsyncedGaps(
+      int recordCount, int expectedLeaderId) {
+    controller.killBrokers(3, 2, 1);
+    controller.brokerLogs.setEndAfterGap(1, 5, 7);
+    controller.brokerLogs.setEndAfterGap(2, 5, 7);
+    startBroker(3, 1, Collections.nCopies(recordCount, 7).toArray(Integer[]::new));
+    startBroker(2, 1, 7);
+    startBroker(1, 1, 7);
+    assertThat(compareLogs()).isEqualTo(expectedLeaderId);
+  }
+
+  // Expected to fail: journal/bug-D-49-swap-cuts-copied-compacted-log.md
+  @Test
+  void keepsTheRecordsAfterAGapWhoseEndIsUnknown() {
+    controller.killBrokers(3, 2, 1);
+    // A controller of release 0.2.0 does not read that logs 1 and 2 continue after a gap.
+    startBroker(3, 1, 7, 7, 7);
+    startBroker(2, 1, 7);
+    startBroker(1, 1, 7);
+    int leaderId = compareLogs();
+
+    assertThatThrownBy(() -> assertThat(leaderId).isNotEqualTo(3))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  @Test
+  void electsTheLongerOfTwoLogsWithTheSameUnsyncedGap() {
+    controller.killBrokers(3, 2, 1);
+    controller.brokerLogs.setEndAfterGap(1, 4, 7);
+    controller.brokerLogs.setEndAfterGap(2, 5, 7);
+    startBroker(2, 1, 7);
+    startBroker(1, 1, 7);
+    assertThat(compareLogs()).isEqualTo(2);
   }
 
   @Test

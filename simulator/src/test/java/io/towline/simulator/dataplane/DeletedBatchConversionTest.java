@@ -3,11 +3,13 @@ package io.towline.simulator.dataplane;
 import static io.towline.simulator.dataplane.Batches.createIdempotentBatch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.protocol.ErrorCode;
 import io.towline.storage.log.PartitionLog;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -70,6 +72,29 @@ class DeletedBatchConversionTest {
     assertThat(cluster.awaitError(broker.produce(-1, createIdempotentBatch(0, 2, "next"))))
         .isEqualTo(ErrorCode.NOT_ENOUGH_REPLICAS);
     assertThat(cluster.writeAndCommit(createIdempotentBatch(0, 2, "next"))).isEqualTo(3);
+  }
+
+  // Expected to fail: journal/bug-T-72-retry-of-deleted-batch.md
+  @Test
+  void confirmsTheRetryOfADeletedBatchBeforeACompactedGap() throws IOException {
+    cluster.writeAndCommit(createIdempotentBatch(0, 0, "unanswered"));
+    getLog().roll();
+    cluster.writeAndCommit("compacted");
+    getLog().roll();
+    cluster.writeAndCommit("deleted");
+    stopWithStartOffset(3);
+    for (String suffix : List.of(".log", ".index", ".timeindex")) {
+      broker.disk.delete(StockFiles.getPath(directory, 1, suffix));
+    }
+    broker.disk.replace(
+        directory.resolveSibling("cleaner-offset-checkpoint"),
+        "0\n1\n%s 0 2\n".formatted(ScriptedCluster.TOPIC).getBytes(UTF_8));
+    convertAndElect();
+
+    long offset = cluster.writeAndCommit(createIdempotentBatch(0, 0, "unanswered"));
+
+    assertThat(offset).isIn(0L, 3L);
+    assertThatThrownBy(() -> assertThat(offset).isZero()).isInstanceOf(AssertionError.class);
   }
 
   @Test

@@ -13,6 +13,7 @@ import io.towline.storage.segment.DirectoryNames;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -66,6 +67,80 @@ class StockLeaderEpochsTest {
                     .build()
                 : response;
     assertFormerLeaderTruncates();
+  }
+
+  @Test
+  void repeatsTheCheckWithoutABackoffWhileAStockLeaderIsThrottled() throws IOException {
+    int responseCount = followThrottledLeader(/* highWatermark= */ 3, /* throttledCount= */ 100);
+
+    assertThat(responseCount).isGreaterThan(100);
+    assertThat(first.readLog()).containsExactly("common", "latest");
+  }
+
+  // Expected to fail: journal/bug-M-31-copy-lacks-epoch-start.md
+  @Test
+  void detectsADivergenceOfAThrottledStockLeaderWithAnOutdatedHighWatermark() throws IOException {
+    followThrottledLeader(/* highWatermark= */ 1, /* throttledCount= */ 1);
+    List<String> values = first.readLog();
+    assertThat(values).contains("common", "latest");
+
+    assertThatThrownBy(() -> assertThat(values).doesNotContain("uncommitted"))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  // Expected to fail: journal/bug-M-31-copy-lacks-epoch-start.md
+  @Test
+  void needsNoThrottledRecordsIfItHasTheWholeLogOfAStockLeader() throws IOException {
+    cluster.writeAndCommit("common");
+    cluster.writeAndCommit("latest");
+    cluster.setTopicConfig("cleanup.policy", "compact");
+    first.losePower();
+    cluster.electLeader(2, 2);
+    registerAsStock(2);
+    var recordBytes = new AtomicInteger();
+    first.responseEditor =
+        response -> {
+          recordBytes.addAndGet(response.records() == null ? 0 : response.records().sizeBytes());
+          return response;
+        };
+    cluster.start(1);
+    cluster.runFor(2 * ScriptedCluster.MAX_LAG_MS);
+    assertThat(first.readLog()).containsExactly("common", "latest");
+
+    assertThatThrownBy(() -> assertThat(recordBytes).hasValue(0))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  /** Returns the number of responses, of which the first ones have no records. */
+  private int followThrottledLeader(long highWatermark, int throttledCount) throws IOException {
+    writeDivergentLogs();
+    copyAcrossGap(1, 2);
+    cluster.setTopicConfig("cleanup.policy", "compact");
+    registerAsStock(3);
+    ByteBuffer nextBatch = third.getReplica(0).getLog().read(2, Long.MAX_VALUE, 1, true);
+    var responseCount = new AtomicInteger();
+    first.responseEditor =
+        response -> {
+          var edited = new FetchResponseBuilder.Partition(response);
+          if (response.errorCode() != 0) {
+            return response;
+          }
+          if (responseCount.incrementAndGet() <= throttledCount) {
+            return edited.setHighWatermark(highWatermark).setRecords(Records.EMPTY).build();
+          }
+          // Broker 3 makes the check itself, where stock sends the batch after the gap.
+          return response.divergingEpoch().endOffset() == 1
+              ? edited
+                  .setDivergingEpoch(FetchResponse.DivergingEpoch.NONE)
+                  .setRecords(new Records.Memory(nextBatch.duplicate()))
+                  .build()
+              : response;
+        };
+    cluster.electLeader(3, 2, 3);
+    first.isIsolated = false;
+    cluster.start(1);
+    cluster.runFor(2 * ScriptedCluster.MAX_LAG_MS);
+    return responseCount.get();
   }
 
   // Expected to fail: journal/bug-M-31-copy-lacks-epoch-start.md

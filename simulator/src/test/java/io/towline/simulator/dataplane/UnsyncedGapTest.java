@@ -40,10 +40,23 @@ class UnsyncedGapTest {
     assertThat(IntStream.range(0, 3).mapToObj(this::probeLog))
         .allSatisfy(answer -> {
           assertThat(answer.divergingEpoch()).isEqualTo(new FetchResponse.DivergingEpoch(0, 1));
+          assertThat(answer.snapshotId()).isEqualTo(new FetchResponse.SnapshotId(3, 1));
           assertThat(answer.highWatermark()).isOne();
           assertThat(answer.logStartOffset()).isZero();
         });
     assertThat(DirectoryHandover.listIncompleteLogs(List.of(getLog()))).containsExactly(directory);
+  }
+
+  /** Release 0.2.0 takes any file of that name for the marker of missing segments. */
+  @Test
+  void marksTheGapForAnEarlierReleaseUntilThePartitionHasALeader() throws IOException {
+    swapAfterLoss(() -> cluster.writeAndCommit("lost"));
+    broker.shutDown();
+    assertThat(broker.disk.exists(directory.resolve("towline-gap"))).isTrue();
+    cluster.start(1);
+    cluster.electLeader(1, 1);
+
+    assertThat(broker.disk.exists(directory.resolve("towline-gap"))).isFalse();
   }
 
   @Test

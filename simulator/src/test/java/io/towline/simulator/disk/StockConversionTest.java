@@ -321,6 +321,20 @@ class StockConversionTest {
     }
   }
 
+  @Test
+  void recognizesARetentionPassBesideTheRenamedSegmentOfAnEarlierOne() throws IOException {
+    createDirectory(5);
+    writeText(PARTITION.resolve("leader-epoch-checkpoint"), "0\n1\n3 2\n");
+    writeSegment(0, ".log.deleted", 0, 1);
+    writeSegment(2, ".log.deleted", 2, 3);
+    writeText(getPath(2, ".snapshot.deleted"), "");
+    writeSegment(4, ".log", 4);
+    writeText(CLEAN_SHUTDOWN, "{\"version\":0,\"brokerEpoch\":9}");
+    try (LogStore store = openStore()) {
+      assertThat(store.getLogs().getFirst().getStartOffset()).isEqualTo(4);
+    }
+  }
+
   // Expected to fail: journal/bug-D-45-stale-epochs-after-retention.md
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

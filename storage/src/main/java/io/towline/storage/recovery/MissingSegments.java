@@ -5,6 +5,7 @@ import io.towline.storage.EpochCache;
 import io.towline.storage.disk.Disk;
 import io.towline.storage.segment.FillerSegments;
 import io.towline.storage.segment.Segment;
+import io.towline.storage.segment.UnsyncedGap;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -19,7 +20,7 @@ import org.slf4j.LoggerFactory;
  */
 public record MissingSegments(Disk disk, Path directory) {
   private static final Logger LOG = LoggerFactory.getLogger(MissingSegments.class);
-  private static final String MARKER_NAME = "towline-gap";
+  private static final String MARKER_NAME = UnsyncedGap.FILE_NAME;
 
   /** See {@link FillerSegments#writeFiller}. */
   public Segment fillGap(
@@ -86,8 +87,8 @@ public record MissingSegments(Disk disk, Path directory) {
     disk.replace(directory.resolve(MARKER_NAME), new byte[0]);
   }
 
-  boolean hasMarker() throws IOException {
-    return disk.exists(directory.resolve(MARKER_NAME));
+  public boolean hasMarker() throws IOException {
+    return disk.exists(directory.resolve(MARKER_NAME)) && !UnsyncedGap.hasFile(disk, directory);
   }
 
   void deleteMarker() throws IOException {

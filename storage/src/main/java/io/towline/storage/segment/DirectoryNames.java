@@ -37,7 +37,6 @@ public final class DirectoryNames {
               "|",
               "\\d{20}\\.log(\\.cleaned|\\.deleted)?",
               "partition\\.metadata(\\.tmp)?",
-              "towline-gap",
               UnsyncedGap.FILE_NAME,
               StrayMarker.FILE_NAME,
               TOWLINE_FILE_NAME.pattern(),

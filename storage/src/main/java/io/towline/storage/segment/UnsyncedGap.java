@@ -11,21 +11,23 @@ import org.jspecify.annotations.Nullable;
  * a power loss. Until the partition has a leader, the log counts only up to {@code startOffset} in
  * a log comparison. A leader then keeps the later records, and a follower truncates them.
  *
- * @param logEndOffset the log's end at its conversion. A longer log has had a leader under a broker
- *     that ignores the file
+ * <p>Its file has the name of the empty marker of missing segments. Release 0.2.0 takes it for that
+ * marker and deletes it, so it neither follows with the gap nor leaves an outdated file.
+ *
+ * @param logEndOffset the log's end at its conversion. A longer log has had a leader under a stock
+ *     broker
  */
 public record UnsyncedGap(long startOffset, long logEndOffset) {
-  static final String FILE_NAME = "towline-unsynced-gap";
+  public static final String FILE_NAME = "towline-gap";
 
   /** Returns the gap of a log that ends at {@code endOffset}, and deletes an outdated file. */
   public static @Nullable UnsyncedGap loadFile(Disk disk, Path directory, long endOffset)
       throws IOException {
-    Path path = directory.resolve(FILE_NAME);
-    if (!disk.exists(path)) {
+    if (!hasFile(disk, directory)) {
       return null;
     }
     UnsyncedGap gap =
-        ChecksummedFile.read(disk, path)
+        ChecksummedFile.read(disk, directory.resolve(FILE_NAME))
             .map(reader -> new UnsyncedGap(reader.readLong(), reader.readLong()))
             .orElse(new UnsyncedGap(0, Long.MAX_VALUE));
     if (gap.startOffset < endOffset && endOffset <= gap.logEndOffset) {
@@ -35,8 +37,13 @@ public record UnsyncedGap(long startOffset, long logEndOffset) {
     return null;
   }
 
+  public static boolean hasFile(Disk disk, Path directory) throws IOException {
+    Path path = directory.resolve(FILE_NAME);
+    return disk.exists(path) && disk.readAll(path).length > 0;
+  }
+
   public static void deleteFile(Disk disk, Path directory) throws IOException {
-    if (disk.exists(directory.resolve(FILE_NAME))) {
+    if (hasFile(disk, directory)) {
       disk.delete(directory.resolve(FILE_NAME));
       disk.syncDirectory(directory);
     }

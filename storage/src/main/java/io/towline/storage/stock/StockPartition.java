@@ -260,6 +260,10 @@ record StockPartition(Disk disk, Path directory) {
     renamedSnapshots.removeAll(listFiles(".snapshot").keySet());
     long nextOffset = endOffset;
     for (var file : listFiles(".log.deleted").headMap(endOffset, false).reversed().entrySet()) {
+      if (nextOffset <= startOffset) {
+        // An earlier pass has renamed the remaining files.
+        break;
+      }
       if (!renamedSnapshots.contains(file.getKey())
           || readEndOffset(file.getKey(), file.getValue()) != nextOffset) {
         return false;

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toSet;
 
 import io.towline.storage.batch.OpenTransactions;
 import io.towline.storage.disk.Disk;
+import io.towline.storage.recovery.MissingSegments;
 import io.towline.storage.segment.FillerSegments;
 import io.towline.storage.segment.Segment;
 import io.towline.storage.segment.StockIndexes;
@@ -43,6 +44,7 @@ final class UnsyncedGapFiller {
       throws IOException {
     Segment previous = segments.getLast();
     if (previous.getSizeBytes() == 0
+        || new MissingSegments(partition.disk(), partition.directory()).hasMarker()
         || !StockIndexes.matchesTimeIndex(partition.disk(), previous)
         || !matchesSnapshot(segments, endOffset)) {
       return null;
