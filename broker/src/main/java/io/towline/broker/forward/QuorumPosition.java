@@ -16,10 +16,14 @@ public record QuorumPosition(int epoch, long highWatermark, long endOffset) {
   /** Asks the active controller. The future never fails, and is empty after an error. */
   static CompletableFuture<Optional<QuorumPosition>> queryLeader(
       ControllerChannel channel, int timeoutMs) {
-    return channel
-        .send(QuorumRequests.DESCRIBE_QUORUM, QuorumPosition::needsRetry, timeoutMs)
+    return sendQuery(channel, timeoutMs)
         .thenApply(QuorumPosition::readResponse)
         .exceptionally(_ -> Optional.empty());
+  }
+
+  static CompletableFuture<DescribeQuorumResponse> sendQuery(
+      ControllerChannel channel, int timeoutMs) {
+    return channel.send(QuorumRequests.DESCRIBE_QUORUM, QuorumPosition::needsRetry, timeoutMs);
   }
 
   public static Optional<QuorumPosition> readResponse(DescribeQuorumResponse response) {

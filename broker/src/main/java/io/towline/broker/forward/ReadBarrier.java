@@ -1,14 +1,14 @@
 package io.towline.broker.forward;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.broker.lifecycle.MetadataApplier;
 import io.towline.broker.lifecycle.WatchedImage;
 import io.towline.network.Futures;
 import io.towline.node.ControllerChannel;
 import io.towline.node.QuorumLink;
+import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Request;
+import io.towline.protocol.message.quorum.DescribeQuorumResponse;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 final class ReadBarrier {
   /** A broker that lags further answers anyway, since the change itself has succeeded. */
   static final int TIMEOUT_MS = 5000;
+
+  /** The result of a query by a principal that lacks Describe on the cluster. */
+  private static final long DENIED_OFFSET = -2;
 
   private final QuorumLink link;
   private final ControllerChannel channel;
@@ -48,15 +51,18 @@ final class ReadBarrier {
 
   /**
    * Waits until the replicas reflect everything that is committed now. The result is false after a
-   * timeout or a failed query. The future never fails.
+   * timeout or a failed query. It is true if ACLs deny the query, since that state is permanent and
+   * must not stop retention. The future never fails.
    */
   CompletableFuture<Boolean> confirmCommitted() {
     WatchedImage applied = applier.getAppliedImage();
-    return queryHighWatermark()
+    return joinNextRound()
         .thenCompose(highWatermark ->
             waitForImage(applied, highWatermark, link.getNowMs() + TIMEOUT_MS)
-                .thenApply(
-                    _ -> highWatermark >= 0 && applied.getImage().endOffset() >= highWatermark));
+                .thenApply(_ ->
+                    highWatermark == DENIED_OFFSET
+                        || (highWatermark >= 0
+                            && applied.getImage().endOffset() >= highWatermark)));
   }
 
   private CompletableFuture<Void> waitForOffset(Request<?> change, long endOffset) {
@@ -81,7 +87,11 @@ final class ReadBarrier {
   }
 
   /** Returns -1 if the query fails. */
-  synchronized CompletableFuture<Long> queryHighWatermark() {
+  CompletableFuture<Long> queryHighWatermark() {
+    return joinNextRound().thenApply(offset -> offset == DENIED_OFFSET ? -1 : offset);
+  }
+
+  private synchronized CompletableFuture<Long> joinNextRound() {
     CompletableFuture<Long> round = nextRound == null ? new CompletableFuture<>() : nextRound;
     nextRound = round;
     if (!isQueryInFlight) {
@@ -98,10 +108,16 @@ final class ReadBarrier {
       return;
     }
     Futures.handleResult(
-        QuorumPosition.queryLeader(channel, TIMEOUT_MS),
-        (position, _) -> {
+        QuorumPosition.sendQuery(channel, TIMEOUT_MS),
+        (response, _) -> {
           startNextRound();
-          round.complete(requireNonNull(position).map(QuorumPosition::highWatermark).orElse(-1L));
+          round.complete(response == null ? -1 : readHighWatermark(response));
         });
+  }
+
+  private static long readHighWatermark(DescribeQuorumResponse response) {
+    return response.errorCode() == ErrorCode.CLUSTER_AUTHORIZATION_FAILED.code()
+        ? DENIED_OFFSET
+        : QuorumPosition.readResponse(response).map(QuorumPosition::highWatermark).orElse(-1L);
   }
 }

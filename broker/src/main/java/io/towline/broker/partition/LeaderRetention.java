@@ -26,6 +26,7 @@ public final class LeaderRetention {
   /** Applies this rule to {@code log}, before it becomes a replica's log. */
   public static void attachLog(Replicas replicas, PartitionLog log) {
     LocalBroker broker = replicas.getBroker();
+    log.setLeaseCheck(() -> hasLease(broker));
     log.setPolicyCheck(() ->
         confirmPolicy(broker, log)
             .completeOnTimeout(false, COMPACTION_CHECK_TIMEOUT_MS, TimeUnit.MILLISECONDS)
@@ -50,9 +51,13 @@ public final class LeaderRetention {
     });
   }
 
+  private static boolean hasLease(LocalBroker broker) {
+    return broker.getLease().isValid(broker.getScheduler().getNowMs());
+  }
+
   /** Returns whether {@code log} has every change of its policy that was committed at this call. */
   private static CompletableFuture<Boolean> confirmPolicy(LocalBroker broker, PartitionLog log) {
-    if (!broker.getLease().isValid(broker.getScheduler().getNowMs())) {
+    if (!hasLease(broker)) {
       return CompletableFuture.completedFuture(false);
     }
     return broker
@@ -60,7 +65,7 @@ public final class LeaderRetention {
         .thenApply(isCurrent -> {
           if (!isCurrent) {
             LOG.warn(
-                "Postponing retention and compaction of {}: the broker's metadata lags, or its DescribeQuorum request failed, which needs Describe on the cluster",
+                "Postponing retention and compaction of {}: the broker's metadata lags, or its DescribeQuorum request failed",
                 log.getDirectory());
           }
           return isCurrent;

@@ -386,6 +386,38 @@ final class ForwarderTest {
     assertThat(response).isCompleted();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void confirmsMetadataAfterAFailedQueryOnlyIfAclsDenyIt(boolean isDenied) {
+    CompletableFuture<Boolean> confirmation = forwarder.confirmCommitted();
+
+    failQuorumQuery(
+        isDenied ? ErrorCode.CLUSTER_AUTHORIZATION_FAILED : ErrorCode.UNKNOWN_SERVER_ERROR);
+
+    assertThat(confirmation).isCompletedWithValue(isDenied);
+  }
+
+  // Expected to fail: journal/bug-R-60-lagging-retention.md
+  @Test
+  void confirmsNoLaggingMetadataWithoutDescribeOnTheCluster() {
+    // The applier has not run, so the replicas lack this record.
+    commitRecord(1, new ConfigRecord(ConfigResource.TOPIC, "a", "retention.ms", "-1"));
+    CompletableFuture<Boolean> confirmation = forwarder.confirmCommitted();
+
+    failQuorumQuery(ErrorCode.CLUSTER_AUTHORIZATION_FAILED);
+
+    assertThat(applier.getAppliedImage().getImage().endOffset()).isLessThan(image.endOffset());
+    assertThatThrownBy(() -> assertThat(confirmation.getNow(false)).isFalse())
+        .isInstanceOf(AssertionError.class);
+  }
+
+  private void failQuorumQuery(ErrorCode error) {
+    link.takeRequests(STEP_MS)
+        .getFirst()
+        .response()
+        .complete(new DescribeQuorumResponseBuilder().setErrorCode(error.code()).build());
+  }
+
   private static <R extends Response> ByteBuffer encodeFrame(Request<R> request) {
     var writer = new WireWriter();
     Api<Request<R>, R> api = Api.forRequest(request);

@@ -68,13 +68,13 @@ public final class Compactor {
    * Completes the log's gap checksums, runs the pass if one is due, and returns whether that
    * completed.
    */
-  public boolean compact() throws IOException {
+  public boolean compact(SharedPolicyCheck check) throws IOException {
     GapScan.completeChecksums(log, isCanceled);
-    if (!selectSegments() || isCanceled.getAsBoolean()) {
+    if (!selectSegments(check.getCoveredEndOffset(log, truncationCount))
+        || isCanceled.getAsBoolean()) {
       return false;
     }
-    // After the selection, so that the check covers every change that preceded a selected record.
-    if (!log.hasCurrentPolicy() || !log.getPolicy().equals(policy)) {
+    if (!check.confirmPolicy(log) || !log.getPolicy().equals(policy)) {
       return false;
     }
     // This moves the recovery point past the cleanable range, so no replay starts inside it.
@@ -125,7 +125,7 @@ public final class Compactor {
     return hasMalformedBatch;
   }
 
-  private boolean selectSegments() throws IOException {
+  private boolean selectSegments(long maxEndOffset) throws IOException {
     var ages = new SegmentAges(nowMs);
     if (policy.minCompactionLagMs() > 0) {
       ages.readFileTimes(log);
@@ -142,7 +142,7 @@ public final class Compactor {
       boolean isOverdue = false;
       for (Segment segment : log.getSegments().copySegments()) {
         if (segment == log.getSegments().getLast()
-            || segment.getEndOffset() > getVisibleEndOffset()
+            || segment.getEndOffset() > Math.min(maxEndOffset, getVisibleEndOffset())
             || waitsForFollower(segment)
             || isWithinMinLag(segment, ages)) {
           break;

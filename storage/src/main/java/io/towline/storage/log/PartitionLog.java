@@ -52,6 +52,7 @@ public final class PartitionLog extends Log {
   private volatile boolean isDeleted;
   private volatile boolean hasMissingRecords;
   private volatile boolean isCompactionPaused;
+  private volatile BooleanSupplier leaseCheck = () -> true;
   private volatile BooleanSupplier policyCheck = () -> true;
   private volatile Runnable durabilityListener = () -> {};
   private volatile ObjLongConsumer<LogPolicy> expiryHandler = (_, offset) -> deletePrefix(offset);
@@ -189,7 +190,19 @@ public final class PartitionLog extends Log {
     return isCompactionPaused;
   }
 
-  /** Sets the test of whether the policy is current, without which no pass starts. It may block. */
+  /** Sets the test of the broker's lease, without which no pass starts. It must not block. */
+  public void setLeaseCheck(BooleanSupplier check) {
+    leaseCheck = check;
+  }
+
+  public boolean hasLease() {
+    return leaseCheck.getAsBoolean();
+  }
+
+  /**
+   * Sets the test of whether the policies of all logs of the store are current, without which no
+   * pass starts. It may block.
+   */
   public void setPolicyCheck(BooleanSupplier check) {
     policyCheck = check;
   }

@@ -7,6 +7,7 @@ import io.towline.storage.cache.FileCache;
 import io.towline.storage.compaction.CompactionRound;
 import io.towline.storage.compaction.Compactor;
 import io.towline.storage.compaction.Retention;
+import io.towline.storage.compaction.SharedPolicyCheck;
 import io.towline.storage.disk.Disk;
 import io.towline.storage.disk.Volume;
 import io.towline.storage.log.LogOwner;
@@ -392,8 +393,11 @@ public final class LogStore implements Closeable {
     }
     double maxDirtyRatio = 0;
     int uncleanableCount = 0;
-    for (PartitionLog log : registry.getLogs()) {
-      if (!log.getPolicy().compacts() || log.isCompactionPaused()) {
+    List<PartitionLog> logs =
+        registry.getLogs().stream().filter(log -> log.getPolicy().compacts()).toList();
+    var policyCheck = new SharedPolicyCheck(logs);
+    for (PartitionLog log : logs) {
+      if (!log.getPolicy().compacts() || log.isCompactionPaused() || !log.hasLease()) {
         continue;
       }
       try {
@@ -403,7 +407,7 @@ public final class LogStore implements Closeable {
                 nowMs,
                 config.compactionBufferBytes(),
                 () -> workers.isStopping() || log.isCompactionPaused());
-        if (compactor.compact()) {
+        if (compactor.compact(policyCheck)) {
           checkpointer.markStale();
           compactionCount.incrementAndGet();
         }

@@ -22,6 +22,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -71,8 +72,34 @@ class CompactorTest {
       return true;
     });
 
-    assertThat(new Compactor(log, 0, 1 << 20, () -> false).compact()).isFalse();
+    assertThat(
+            new Compactor(log, 0, 1 << 20, () -> false)
+                .compact(new SharedPolicyCheck(List.of(log))))
+        .isFalse();
     assertThat(log.getStartOffset()).isEqualTo(2);
+  }
+
+  @Test
+  void checksThePolicyOncePerRoundAndCompactsNoLaterRecord() throws IOException {
+    createLog(1 << 20, 0, Long.MAX_VALUE);
+    PartitionLog other = store.create(TestLogs.TOPIC_ID, "table", 1);
+    other.setPolicy(log.getPolicy());
+    List<PartitionLog> logs = List.of(log, other);
+    var checkCount = new AtomicInteger();
+    for (PartitionLog compacted : logs) {
+      appendSealedSegment(compacted, "a=1", "a=2");
+      compacted.setPolicyCheck(() -> {
+        checkCount.incrementAndGet();
+        logs.forEach(written -> appendSealedSegment(written, "a=3"));
+        return true;
+      });
+    }
+
+    store.compact(0);
+
+    assertThat(checkCount).hasValue(1);
+    assertThat(TestLogs.readRecords(log)).containsExactly("1:a=2", "2:a=3");
+    assertThat(TestLogs.readRecords(other)).containsExactly("1:a=2", "2:a=3");
   }
 
   @Test
@@ -285,6 +312,12 @@ class CompactorTest {
     log.setPolicy(
         new LogPolicy(
             1 << 20, Long.MAX_VALUE, false, -1, -1, true, TOMBSTONE_MS, minLagMs, maxLagMs, 0.1));
+  }
+
+  private static void appendSealedSegment(PartitionLog target, String... records) {
+    TestLogs.append(target, 0, records);
+    target.roll();
+    target.setHighWatermark(target.getEndOffset());
   }
 
   private void sealSegments() {
