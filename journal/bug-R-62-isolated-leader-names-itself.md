@@ -14,3 +14,4 @@
   - A Produce request that was accepted before the confirmation failed still waits for its timeout, 30 s by default. Failing it earlier was not tried.
   - The leader still names itself if it reaches none of those brokers, if ACLs deny the brokers `Describe` on the topic, or if its image lacks the
     successor's registration. DescribeTopicPartitions is unchanged.
+- **Expected to fail:** `IsolatedBrokerTest.redirectsAProducerWhoseRequestPrecededTheIsolation` and `SuccessorLookupTest.leaderThatReachesNoNodeDoesNotNameItself`.

@@ -1,6 +1,7 @@
 package io.towline.simulator.dataplane;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.protocol.ErrorCode;
 import java.io.IOException;
@@ -27,6 +28,24 @@ class IsolatedBrokerTest {
     cluster.runFor(ScriptedCluster.PRODUCE_TIMEOUT_MS);
 
     assertThat(cluster.awaitError(write)).isEqualTo(ErrorCode.NONE);
+  }
+
+  // Expected to fail: journal/bug-R-62-isolated-leader-names-itself.md
+  @Test
+  void redirectsAProducerWhoseRequestPrecededTheIsolation() {
+    ScriptedBroker leader = cluster.getBroker(1);
+    leader.isIsolated = true;
+    cluster.controller.isUnreachable = true;
+    var waiting = leader.produce(-1, Batches.createBatch("b"));
+    leader.getPlane().getReplicas().getBroker().getLease().invalidate();
+    cluster.runFor(4_000);
+    assertThat(leader.getReplica(0).isIsolatedLeader()).isTrue();
+    cluster.runFor(ScriptedCluster.PRODUCE_TIMEOUT_MS);
+    ErrorCode error = cluster.awaitError(waiting);
+    assertThat(error).isIn(ErrorCode.NOT_LEADER_OR_FOLLOWER, ErrorCode.REQUEST_TIMED_OUT);
+
+    assertThatThrownBy(() -> assertThat(error).isEqualTo(ErrorCode.NOT_LEADER_OR_FOLLOWER))
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.towline.systemtests.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.client.MetadataRequest;
@@ -12,6 +13,7 @@ import io.towline.testkit.WireConnection;
 import io.towline.testkit.fault.ProxyNetwork;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -30,16 +32,9 @@ class SuccessorLookupTest {
 
   @Test
   void isolatedLeaderReportsItsSuccessor(@TempDir Path directory) throws Exception {
-    try (Cluster cluster =
-            new ClusterBuilder(directory)
-                .addControllers(1, Distribution.TOWLINE)
-                .addBrokers(3, Distribution.TOWLINE)
-                .format();
+    try (Cluster cluster = formatCluster(directory);
         var network = new ProxyNetwork(cluster)) {
-      cluster.getNodes().forEach(Node::start);
-      cluster.waitUntilServing();
-      var topic = new NewTopic(TOPIC, Map.of(0, List.of(101, 102, 103)));
-      cluster.getAdmin().createTopics(List.of(topic)).all().get();
+      startWithTopic(cluster);
       Node former = cluster.getNode(101);
       try (var producer =
           new KafkaProducer<>(
@@ -60,6 +55,42 @@ class SuccessorLookupTest {
         assertThat(producer.send(new ProducerRecord<>(TOPIC, "second")).get().offset()).isOne();
       }
     }
+  }
+
+  // Expected to fail: journal/bug-R-62-isolated-leader-names-itself.md
+  @Test
+  void leaderThatReachesNoNodeDoesNotNameItself(@TempDir Path directory) throws Exception {
+    try (Cluster cluster = formatCluster(directory);
+        var network = new ProxyNetwork(cluster)) {
+      startWithTopic(cluster);
+      Node former = cluster.getNode(101);
+      cluster.waitUntil("the first leader", () -> fetchLeaderId(former) == former.getId());
+      var links = new HashSet<ProxyNetwork.Link>();
+      for (Node node : cluster.getNodes()) {
+        links.add(new ProxyNetwork.Link(node, former));
+        links.add(new ProxyNetwork.Link(former, node));
+      }
+      network.addImpairment(new ProxyNetwork.Impairment(links, Optional.empty()));
+      cluster.waitUntil("a successor", () -> fetchLeaderId(cluster.getNode(102)) > former.getId());
+      int leaderId = fetchLeaderId(former);
+
+      assertThatThrownBy(() -> assertThat(leaderId).isNotEqualTo(former.getId()))
+          .isInstanceOf(AssertionError.class);
+    }
+  }
+
+  private static Cluster formatCluster(Path directory) throws IOException {
+    return new ClusterBuilder(directory)
+        .addControllers(1, Distribution.TOWLINE)
+        .addBrokers(3, Distribution.TOWLINE)
+        .format();
+  }
+
+  private static void startWithTopic(Cluster cluster) throws Exception {
+    cluster.getNodes().forEach(Node::start);
+    cluster.waitUntilServing();
+    var topic = new NewTopic(TOPIC, Map.of(0, List.of(101, 102, 103)));
+    cluster.getAdmin().createTopics(List.of(topic)).all().get();
   }
 
   private static int fetchLeaderId(Node broker) throws IOException {
