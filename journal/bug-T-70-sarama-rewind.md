@@ -18,22 +18,16 @@
   same bytes on an open connection. `DelayedRequestTest.refusesALoweringCommitOfAnUnknownClientOnAnOlderOpenConnection` shows both.
 - **Of the same kind:** [T-71](bug-T-71-sarama-init.md). A member that rewinds on an older connection of a pool is still refused.
 
-## Regression: the hold admitted a delayed commit
+## Open regression: the hold admits a delayed commit
 
 - **Found by:** an independent test of Sarama 1.22. It also shows with `Broker.CommitOffset` and the admin client of the source after 1.62.0.
 - **Symptom:** a commit timed out, a later one was confirmed by another coordinator, and the first coordinator returned. The delayed commit then lowered the offset from 2500 to 2000. 0.2.0 refuses it.
 - **Cause:** those calls keep their connection after a timeout, so the hold took it for a waiting client's.
 - **Why not refuse every such commit:** on 0.2.0, the admin client and an `OffsetManager` with auto-commit (the default) repeated the refused rewind, and one with `Consumer.Return.Errors` reported an EOF.
   With neither, a single `Commit()` lost it without a sign.
-- **Fix:** after a coordinator's move, Sarama's commit without a member id is refused if it lowers an offset that was stored after the latest response to an OffsetFetch or OffsetCommit
-  on its connection (`AbandonedCommits`). An `OffsetManager` has fetched or committed the offset that it rewinds, so it is still held and applied.
-  The comparison uses the offset's commit timestamp, with a tolerance of 250 ms.
-- **Test:** `DelayedRequestTest.refusesSaramasCommitThatLowersAnOffsetFromAfterItsLatestResponse` and `.saramaRewindsAnOffsetThatItHasFetchedOnAConnectionFromBeforeAMove`.
-  The Sarama clients of `clientsThatCommitOnceRewindAfterAMoveAndAfterAnotherClientsCommit` now fetch the offset first, as an `OffsetManager` does.
-  With both real versions behind a proxy, the delayed commits were refused, and the rewinds before and after a move were applied.
-- **Cost:** if the coordinator moves and an `OffsetManager`'s offset is committed on another connection, its next rewind is refused as on 0.2.0. No fix is possible: a delayed commit is the same
-  request on an equally idle connection. The first of the two tests shows both.
-- **Open:** the delayed commit still takes effect in four cases, in each of which a live rewind looks the same.
-  A fetch or commit was delayed ahead of it, and is answered before it arrives (seen with both versions; the second test shows it). It has a member id.
-  The coordinator has not moved, and the application commits through a second client without closing the first (`KnownCoordinatorBugsTest.discardsAHeldCommitWhoseFinIsLate`).
-  Or the other coordinator's timestamps are behind by more than the client's timeout. Refusing these too would drop that single `Commit()` without any network fault.
+- **Attempt (fa471106, undone):** after a coordinator's move, Sarama's commit without a member id was refused if it lowered an offset that was stored after the latest response
+  to an OffsetFetch or OffsetCommit on its connection. That refused the delayed commits of both real versions.
+- **Why it was undone:** in an independent test of groups, one ordinary restart of the coordinator made an `OffsetManager` lose its rewind silently (3 of 3). It had fetched and committed on the connection
+  to the former coordinator, and sent the rewind on the older connection of its consumer. That takes only plain use, whereas the delayed commit needs a network delay and two moves.
+- **Untried:** refusing only on a connection that was open during an earlier leadership of the same broker. A move there and back would still drop a rewind.
+- **Expected to fail:** `KnownCoordinatorBugsTest.discardsAHeldCommitWhoseFinIsLate`.

@@ -47,7 +47,7 @@ known producers, and hung kafka-python. So where the order is merely unknown, th
 |---|---|---|
 | kafkajs | Its request versions, and ApiVersions 2 with correlation id 0, or none | It keeps its connection after a timeout, so a hold proves nothing. A TxnOffsetCommit that lowers an offset therefore closes the connection; one that raises it is applied. It cannot continue after a failed EndTxn |
 | kafka-python's TxnOffsetCommit | Its version, and its software name or no ApiVersions | A request that is delayed across a move or with its connection's setup, and whose FIN is over 1 s later still |
-| OffsetCommit of Sarama | [Its software name, or no ApiVersions](bug-T-70-sarama-rewind.md) | A commit that is delayed across a move or has no member id, and whose FIN is over 1 s later still or never sent. After a move, one without a member id is refused if it lowers an offset that its connection has not seen |
+| OffsetCommit of Sarama | [Its software name, or no ApiVersions](bug-T-70-sarama-rewind.md) | A commit that is delayed across a move or has no member id, and whose FIN is over 1 s later still |
 | Sarama's InitProducerId | A version below 3, and no ApiVersions | As for kafka-python's TxnOffsetCommit |
 | librdkafka without a member id | Its software name. A newer connection is the same client's if its first correlation id is at most 16 higher. A full receive buffer hides a FIN, so the broker reads ahead, and refuses a lowering commit with 1,000 requests behind it | A commit that is delayed across a coordinator's move, and whose FIN is over 1 s later still |
 

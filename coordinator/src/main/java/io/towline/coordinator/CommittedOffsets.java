@@ -30,7 +30,6 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The offsets of the groups in one partition, including those of open transactions. Topics are
@@ -115,26 +114,18 @@ final class CommittedOffsets {
    * where there is one.
    */
   Map<OffsetKey, Integer> compareWithStored(OffsetCommitRequest request) {
+    Map<OffsetKey, OffsetValue> offsets = getOffsets(request.groupId());
     var comparisons = new HashMap<OffsetKey, Integer>();
     for (OffsetCommitRequest.Topic topic : request.topics()) {
       for (OffsetCommitRequest.Partition partition : topic.partitions()) {
         var key = new OffsetKey(request.groupId(), topic.name(), partition.partitionIndex());
-        OffsetValue stored = findLatest(key);
+        OffsetValue stored = pending.findLatest(key).orElse(offsets.get(key));
         if (stored != null) {
           comparisons.put(key, Long.compare(partition.committedOffset(), stored.offset()));
         }
       }
     }
     return comparisons;
-  }
-
-  boolean isCommittedAfter(OffsetKey key, long timestamp) {
-    OffsetValue stored = findLatest(key);
-    return stored != null && stored.commitTimestamp() > timestamp;
-  }
-
-  private @Nullable OffsetValue findLatest(OffsetKey key) {
-    return pending.findLatest(key).orElse(getOffsets(key.groupId()).get(key));
   }
 
   boolean hasOffset(OffsetKey key) {

@@ -57,9 +57,6 @@ import org.jspecify.annotations.Nullable;
 public final class GroupShard implements Shard {
   private static final int GROUP_NOT_FOUND_COMMIT_VERSION = 9;
 
-  /** Covers the jitter of commit timestamps, and is below a client's request timeout. */
-  private static final long CLOCK_TOLERANCE_MS = 250;
-
   private final ShardContext context;
   private final Map<String, Group> groups = new TreeMap<>();
   private final CommittedOffsets offsets;
@@ -248,17 +245,6 @@ public final class GroupShard implements Shard {
   public boolean lowersOffset(OffsetCommitRequest request) {
     return offsets.compareWithStored(request).values().stream()
         .anyMatch(comparison -> comparison < 0);
-  }
-
-  /**
-   * Returns whether {@code request} lowers an offset that any coordinator stored after {@code
-   * timeMs}, which is on the monotonic clock.
-   */
-  public boolean lowersOffsetCommittedAfter(OffsetCommitRequest request, long timeMs) {
-    long timestamp = context.getWallClockMs() - (context.getNowMs() - timeMs) + CLOCK_TOLERANCE_MS;
-    return offsets.compareWithStored(request).entrySet().stream()
-        .anyMatch(
-            entry -> entry.getValue() < 0 && offsets.isCommittedAfter(entry.getKey(), timestamp));
   }
 
   /** Commits offsets and returns the outcome for each, in order. Topics need name and id. */

@@ -3,7 +3,6 @@ package io.towline.network;
 import io.netty.channel.EventLoop;
 import io.netty.util.AttributeKey;
 import io.netty.util.AttributeMap;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /** An accepted connection. The same object is seen by all of its requests. */
@@ -15,11 +14,6 @@ public interface Connection {
 
   /** Returns when the connection was accepted, in milliseconds of {@link System#nanoTime}. */
   long getOpenTimeMs();
-
-  /** Returns the current time by the clock of {@link #getOpenTimeMs}. */
-  default long getNowMs() {
-    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
-  }
 
   /**
    * Returns the attribute {@code key}, which {@code factory} creates at the first call. Call it

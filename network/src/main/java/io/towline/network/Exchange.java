@@ -8,7 +8,6 @@ import io.towline.protocol.Request;
 import io.towline.protocol.Response;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
-import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,11 +76,6 @@ public interface Exchange<Q extends Request<R>, R extends Response> {
 
   /** The thread that owns the connection and calls its handlers. */
   EventLoop eventLoop();
-
-  /** Runs tasks on the thread of {@link #eventLoop}. The simulator has only this view of it. */
-  default Executor executor() {
-    return eventLoop();
-  }
 
   /**
    * Inside an Envelope, makes the response carry {@code endOffset}: see {@link

@@ -103,8 +103,6 @@ record CommitHandlers(
     }
     RequestOrder.Origin origin =
         RequestOrigins.createOrigin(exchange, filtered.memberId().hashCode());
-    boolean mayStayOpen = AbandonedCommits.mayStayOpen(exchange);
-    long minSendTimeMs = AbandonedCommits.getMinSendTimeMs(exchange.connection());
     short version = exchange.version();
     CompletableFuture<OffsetCommitResponse> response =
         requests.runWithCurrentTopics(
@@ -116,21 +114,13 @@ record CommitHandlers(
                     .runInOrder(
                         filtered.groupId(),
                         origin,
-                        (shard, order) ->
-                            mayStayOpen
-                                    && order.precedesElection(origin)
-                                    && shard.lowersOffsetCommittedAfter(filtered, minSendTimeMs)
-                                ? RequestOrder.Verdict.REFUSE
-                                : shard.checkCommitOrder(filtered, origin),
+                        (shard, _) -> shard.checkCommitOrder(filtered, origin),
                         shard ->
                             CompletableFuture.completedFuture(
                                 commit.reportOutcomes(
                                     shard.commitInOrder(filtered, version, origin)))));
     Responses.respond(
-        exchange,
-        AbandonedCommits.recordResponse(
-            exchange,
-            Responses.recover(response, refused -> commit.reportRefusal(refused.error()))));
+        exchange, Responses.recover(response, refused -> commit.reportRefusal(refused.error())));
   }
 
   private void handleTransactionalCommit(

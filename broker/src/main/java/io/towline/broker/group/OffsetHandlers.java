@@ -40,11 +40,11 @@ record OffsetHandlers(GroupRequests requests, Supplier<MetadataImage> images) {
 
   private void handleFetch(Exchange<OffsetFetchRequest, OffsetFetchResponse> exchange) {
     OffsetFetchRequest request = exchange.request();
-    CompletableFuture<OffsetFetchResponse> response;
     if (exchange.version() >= BATCHED_FETCH_VERSION) {
-      response =
+      respond(
+          exchange,
           Responses.mapAll(unifyFullFetches(request.groups()), group -> fetchGroup(exchange, group))
-              .thenApply(groups -> new OffsetFetchResponseBuilder().setGroups(groups).build());
+              .thenApply(groups -> new OffsetFetchResponseBuilder().setGroups(groups).build()));
     } else {
       List<OffsetFetchRequest.Topic> topics =
           request.topics() == null
@@ -54,7 +54,8 @@ record OffsetHandlers(GroupRequests requests, Supplier<MetadataImage> images) {
                       new OffsetFetchRequest.Topic(
                           topic.name(), Uuid.ZERO, topic.partitionIndexes()))
                   .toList();
-      response =
+      respond(
+          exchange,
           fetchGroup(exchange, new OffsetFetchRequest.Group(request.groupId(), null, -1, topics))
               .thenApply(group ->
                   new OffsetFetchResponse(
@@ -64,9 +65,8 @@ record OffsetHandlers(GroupRequests requests, Supplier<MetadataImage> images) {
                               new OffsetFetchResponse.NamedTopic(topic.name(), topic.partitions()))
                           .toList(),
                       group.errorCode(),
-                      List.of()));
+                      List.of())));
     }
-    respond(exchange, AbandonedCommits.recordResponse(exchange, response));
   }
 
   /**

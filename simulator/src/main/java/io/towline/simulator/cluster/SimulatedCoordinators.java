@@ -102,8 +102,6 @@ final class SimulatedCoordinators implements ApiRegistry {
                         call.getSocket(),
                         _ ->
                             new SocketConnection(
-                                call.getOpenTimeMs(),
-                                thread::getNowMs,
-                                new DefaultAttributeMap())))));
+                                call.getOpenTimeMs(), new DefaultAttributeMap())))));
   }
 }

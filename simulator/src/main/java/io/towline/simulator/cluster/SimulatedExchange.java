@@ -13,7 +13,6 @@ import io.towline.protocol.Request;
 import io.towline.protocol.Response;
 import io.towline.simulator.engine.Call;
 import java.nio.ByteBuffer;
-import java.util.concurrent.Executor;
 
 /** A request to a production handler that needs no socket. */
 record SimulatedExchange<Q extends Request<R>, R extends Response>(
@@ -71,11 +70,6 @@ record SimulatedExchange<Q extends Request<R>, R extends Response>(
   @Override
   public void sendNotController(R response) {
     sendResponse(response);
-  }
-
-  @Override
-  public Executor executor() {
-    return Runnable::run;
   }
 
   @Override

@@ -3,19 +3,12 @@ package io.towline.simulator.cluster;
 import io.netty.channel.EventLoop;
 import io.netty.util.AttributeMap;
 import io.towline.network.Connection;
-import java.util.function.LongSupplier;
 
 /**
  * The server's view of a simulated socket. It always appears open, as if the FIN of a client that
  * has timed out were delayed too.
  */
-record SocketConnection(long openTimeMs, LongSupplier clockMs, AttributeMap attributes)
-    implements Connection {
-  @Override
-  public long getNowMs() {
-    return clockMs.getAsLong();
-  }
-
+record SocketConnection(long openTimeMs, AttributeMap attributes) implements Connection {
   @Override
   public long getOpenTimeMs() {
     return openTimeMs;

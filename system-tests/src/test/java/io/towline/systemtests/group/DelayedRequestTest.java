@@ -20,7 +20,6 @@ import io.towline.protocol.message.data.ProduceRequest;
 import io.towline.protocol.message.group.ConsumerGroupHeartbeatRequest;
 import io.towline.protocol.message.group.ConsumerGroupHeartbeatResponse;
 import io.towline.protocol.message.group.OffsetCommitRequest;
-import io.towline.protocol.message.group.OffsetFetchRequestBuilder;
 import io.towline.protocol.message.group.TopicPartitions;
 import io.towline.protocol.message.transaction.AddOffsetsToTxnRequest;
 import io.towline.protocol.message.transaction.AddOffsetsToTxnResponse;
@@ -77,7 +76,6 @@ class DelayedRequestTest {
   private static final int UNUSED_BROKER_ID = 103;
   private static final int VERSION = 3;
   private static final int KAFKA_PYTHON_VERSION = 2;
-  private static final int KAFKAJS_COMMIT_VERSION = 5;
   private static final int EPOCH_BUMP_VERSION = 5;
   private static final int MARKER_VERSION = 1;
   private static final int HEARTBEAT_VERSION = 1;
@@ -430,10 +428,6 @@ class DelayedRequestTest {
     WireConnection connection = connectClient(client);
     openConnection();
     commitOffset(10);
-    if (client.commitVersion != KAFKAJS_COMMIT_VERSION) {
-      // As Sarama's OffsetManager does before it can commit.
-      fetchOffset(connection);
-    }
     movePartition(GroupCoordinator.TOPIC, OTHER_BROKER_ID);
     movePartition(GroupCoordinator.TOPIC, BROKER_ID);
     assertThat(group.readCommittedOffsets()).isEqualTo(Map.of(0, 10L));
@@ -460,66 +454,6 @@ class DelayedRequestTest {
         assertThat(group.readCommittedOffsets()).as("%s", client).isEqualTo(Map.of(0, 10L));
       }
     }
-  }
-
-  /**
-   * Sarama's Broker.CommitOffset and admin client keep their connection after a timeout. The rewind
-   * of an OffsetManager that has missed that offset is the same request, and so is expected to
-   * fail: journal/bug-T-70-sarama-rewind.md.
-   */
-  @Test
-  void refusesSaramasCommitThatLowersAnOffsetFromAfterItsLatestResponse() throws Exception {
-    for (Client client : List.of(new Client("sarama", 3, 7), new Client("", -1, 2))) {
-      try (var unused = connectClient(client);
-          var used = connectClient(client)) {
-        fetchOffset(used);
-        commitAtAnotherCoordinator(10);
-
-        for (WireConnection connection : List.of(unused, used)) {
-          assertThatThrownBy(
-                  () -> {
-                    // The refusal can precede the close.
-                    for (int count = 0; count < 3; count++) {
-                      connection.send(createPlainCommit(3), client.commitVersion);
-                    }
-                  })
-              .isInstanceOf(IOException.class);
-        }
-        assertThat(group.readCommittedOffsets()).as("%s", client).isEqualTo(Map.of(0, 10L));
-      }
-    }
-  }
-
-  /**
-   * Sarama's OffsetManager fetches the offset first, and may not repeat a refused rewind. A delayed
-   * commit behind a delayed fetch is the same sequence, so its refusal is expected to fail:
-   * journal/bug-T-70-sarama-rewind.md.
-   */
-  @Test
-  void saramaRewindsAnOffsetThatItHasFetchedOnAConnectionFromBeforeAMove() throws Exception {
-    try (var connection = connectClient(new Client("sarama", 3, 7))) {
-      commitAtAnotherCoordinator(10);
-      fetchOffset(connection);
-
-      connection.send(createPlainCommit(3), 7);
-    }
-
-    assertThat(group.readCommittedOffsets()).isEqualTo(Map.of(0, 3L));
-  }
-
-  private void commitAtAnotherCoordinator(long offset) throws Exception {
-    // A client's request timeout.
-    Thread.sleep(1_000);
-    movePartition(GroupCoordinator.TOPIC, OTHER_BROKER_ID);
-    openConnection(OTHER_BROKER_ID);
-    commitOffset(offset);
-    movePartition(GroupCoordinator.TOPIC, BROKER_ID);
-    assertThat(group.readCommittedOffsets()).isEqualTo(Map.of(0, offset));
-  }
-
-  private void fetchOffset(WireConnection connection) throws IOException {
-    connection.send(
-        new OffsetFetchRequestBuilder().setGroupId(name).setTopics(null).build(), VERSION);
   }
 
   @Test
