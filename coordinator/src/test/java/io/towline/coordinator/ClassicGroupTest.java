@@ -3,6 +3,7 @@ package io.towline.coordinator;
 import static io.towline.coordinator.CoordinatorHarness.GROUP;
 import static io.towline.coordinator.CoordinatorHarness.getError;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.coordinator.shard.Coordinator;
 import io.towline.protocol.ErrorCode;
@@ -162,6 +163,28 @@ class ClassicGroupTest {
     assertThat(join(first, null, "range", "sticky")).isCompleted();
 
     assertThat(getError(join("", null, protocol))).isEqualTo(expectedError);
+  }
+
+  @Test
+  void startsNoRebalanceForAnIncompatibleJoinIfAMemberIsStatic() {
+    String memberId = stabilizeFirstMember("instance");
+    harness.failOver();
+
+    assertThat(getError(join("", null, "other"))).isEqualTo(ErrorCode.INCONSISTENT_GROUP_PROTOCOL);
+    assertThat(sendHeartbeat(memberId, 1)).isEqualTo(ErrorCode.NONE);
+  }
+
+  // Expected to fail: journal/bug-T-81-assignor-after-coordinator-move.md
+  @Test
+  void refusesNoProtocolThatARestoredStaticMemberSupports() {
+    String memberId = join("", "instance", "range", "sticky").resultNow().memberId();
+    assertThat(sync(memberId, 1)).isCompleted();
+    harness.failOver();
+
+    ErrorCode error = getError(join("", null, "sticky"));
+
+    assertThatThrownBy(() -> assertThat(error).isEqualTo(ErrorCode.COORDINATOR_LOAD_IN_PROGRESS))
+        .hasMessageContaining("but was: INCONSISTENT_GROUP_PROTOCOL");
   }
 
   @Test

@@ -83,8 +83,14 @@ final class ClassicMembers extends MemberIndex<ClassicMember> {
         .allMatch(member -> member == joining || member.getProtocolNames().contains(protocolName));
   }
 
-  /** Like {@link #isSupported}, but ignores the members whose protocols are partly unknown. */
+  /**
+   * Like {@link #isSupported}, but ignores the members whose protocols a rebalance would reveal. It
+   * ignores none if a member is static, because that rebalance would wait for an absent one.
+   */
   boolean mayBeSupported(String protocolName, @Nullable ClassicMember joining) {
+    if (getAll().stream().anyMatch(member -> member.instanceId != null)) {
+      return isSupported(protocolName, joining);
+    }
     return getAll().stream()
         .filter(member -> member != joining && member.hasAllProtocols)
         .allMatch(member -> member.getProtocolNames().contains(protocolName));
