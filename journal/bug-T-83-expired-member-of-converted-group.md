@@ -6,4 +6,5 @@
 - **Fix:** it gets UNKNOWN_MEMBER_ID, so the member rejoins and the group is converted again.
 - **Test:** `GroupConversionTest.makesAFormerMemberRejoinIfItsGroupHasBecomeClassic`, and the original case on real processes.
 - **Cost:** none.
-- **Of the same kind:** a member of a deleted or expired group still gets GROUP_ID_NOT_FOUND, which is then accurate and is stock's answer.
+- **Open, of the same kind:** a member of a deleted or expired group still gets the fatal GROUP_ID_NOT_FOUND, which is accurate and is stock's answer.
+  Expected to fail: `ConsumerGroupTest.makesAnExpiredMemberRejoinIfItsGroupWasDeleted`. UNKNOWN_MEMBER_ID there was not tried with clients, and `GroupDifferentialTest` compares that response with stock's.

@@ -258,6 +258,8 @@ public final class GroupShard implements Shard {
    */
   public List<ErrorCode> commitInTransaction(
       OffsetCommitRequest request, TransactionalWriter writer) {
+    expiredMembers.validateTransaction(
+        groups.get(request.groupId()), request.memberId(), writer.producerId());
     admitCommit(request, (short) GROUP_NOT_FOUND_COMMIT_VERSION, true);
     return offsets.commitInTransaction(request, writer);
   }
@@ -269,6 +271,7 @@ public final class GroupShard implements Shard {
   public void endTransaction(long producerId, boolean isCommit, ShardHost.ProducerAppend append) {
     context.getHost().appendForProducer(RecordBatch.HEADER_BYTES, append);
     offsets.endTransaction(producerId, isCommit);
+    expiredMembers.endTransaction(producerId);
   }
 
   /** Checks the sender of {@code request}, reserves its memory, and creates a missing group. */

@@ -171,7 +171,7 @@ class ConsumerGroupTest {
 
   @ParameterizedTest
   @CsvSource({"false, false, STALE_MEMBER_EPOCH", "true, false, NONE", "false, true, NONE"})
-  void refusesOneTransactionalCommitOfAnExpiredMemberUnlessItHasFetchedOffsets(
+  void refusesOneTransactionOfAnExpiredMemberUnlessItHasFetchedOffsets(
       boolean hasMemberId, boolean requiresStable, ErrorCode expectedError) {
     Member member = rejoinAfterExpiry();
     var request =
@@ -181,7 +181,23 @@ class ConsumerGroupTest {
     assertThat(harness.run(shard -> shard.fetchOffsets(request, requiresStable))).isCompleted();
 
     assertThat(member.commitInTransaction(TOPIC, 0)).isEqualTo(expectedError);
+    // The producer's retry after a lost response.
+    assertThat(member.commitInTransaction(TOPIC, 0)).isEqualTo(expectedError);
+    harness.writeMarker(1, false);
     assertThat(member.commitInTransaction(TOPIC, 0)).isEqualTo(ErrorCode.NONE);
+  }
+
+  // Expected to fail: journal/bug-T-83-expired-member-of-converted-group.md
+  @Test
+  void makesAnExpiredMemberRejoinIfItsGroupWasDeleted() {
+    Member member = new Member("member").sendHeartbeat();
+    harness.advance(45_000);
+    assertThat(harness.run(shard -> shard.deleteGroup(GROUP))).isCompletedWithValue(ErrorCode.NONE);
+
+    ErrorCode error = getError(member.send());
+
+    assertThatThrownBy(() -> assertThat(error).isEqualTo(ErrorCode.UNKNOWN_MEMBER_ID))
+        .hasMessageContaining("but was: GROUP_ID_NOT_FOUND");
   }
 
   // Expected to fail: journal/bug-T-84-commit-of-regained-partition.md

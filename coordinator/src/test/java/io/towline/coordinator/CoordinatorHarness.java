@@ -1,5 +1,7 @@
 package io.towline.coordinator;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.towline.config.Config;
 import io.towline.config.resource.MemoryPool;
 import io.towline.coordinator.record.LatestRecords;
@@ -21,6 +23,7 @@ import io.towline.protocol.metadata.PartitionRecordBuilder;
 import io.towline.protocol.metadata.TopicRecord;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordBatchBuilder;
+import io.towline.protocol.record.TransactionMarker;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -173,6 +176,16 @@ final class CoordinatorHarness implements CoordinatorEnvironment, CoordinatorLog
     return run(shard ->
         shard.commitInTransaction(
             request, new HarnessWriter(producerId, (short) producerEpoch, this)));
+  }
+
+  void writeMarker(int producerId, boolean isCommit) {
+    RecordBatch marker = new TransactionMarker(isCommit, 0).buildBatch(producerId, (short) 1, 0);
+    assertThat(
+            run(shard -> {
+              shard.endTransaction(producerId, isCommit, (_, callback) -> append(marker, callback));
+              return true;
+            }))
+        .isCompleted();
   }
 
   CompletableFuture<Long> fetchOffset() {

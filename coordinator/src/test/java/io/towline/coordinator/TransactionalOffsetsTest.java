@@ -11,8 +11,6 @@ import io.towline.protocol.message.group.OffsetCommitRequest;
 import io.towline.protocol.message.group.OffsetFetchRequest;
 import io.towline.protocol.message.group.OffsetFetchResponse;
 import io.towline.protocol.metadata.RemoveTopicRecord;
-import io.towline.protocol.record.RecordBatch;
-import io.towline.protocol.record.TransactionMarker;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -52,7 +50,7 @@ class TransactionalOffsetsTest {
             assertThat(harness.run(shard -> shard.deleteGroup(GROUP)))
                 .isCompletedWithValue(ErrorCode.NONE);
         case "expire" -> harness.advance(1_000_000);
-        default -> writeMarker(number, parts[0].equals("commit"));
+        default -> harness.writeMarker(number, parts[0].equals("commit"));
       }
     }
     for (int loadCount = 0; loadCount < 2; loadCount++) {
@@ -66,7 +64,7 @@ class TransactionalOffsetsTest {
   void commitsAnOffsetThatThePreviousCoordinatorWrote() {
     assertThat(writeOffset(7, 1)).isCompleted();
     harness.failOver();
-    writeMarker(7, true);
+    harness.writeMarker(7, true);
     assertThat(fetchOffset(true).committedOffset()).isEqualTo(7);
   }
 
@@ -96,17 +94,6 @@ class TransactionalOffsetsTest {
             List.of(new OffsetCommitRequest.Partition(0, producerId, -1, null)));
     return harness.commitInTransaction(
         new OffsetCommitRequest(GROUP, -1, "", null, -1, List.of(topic)), producerId, epoch);
-  }
-
-  private void writeMarker(int producerId, boolean isCommit) {
-    RecordBatch marker = new TransactionMarker(isCommit, 0).buildBatch(producerId, (short) 1, 0);
-    assertThat(
-            harness.run(shard -> {
-              shard.endTransaction(
-                  producerId, isCommit, (_, callback) -> harness.append(marker, callback));
-              return true;
-            }))
-        .isCompleted();
   }
 
   private OffsetFetchResponse.Partition fetchOffset(boolean requiresStable) {

@@ -139,11 +139,6 @@ public final class ConsumerGroup implements Group {
     if (!isTransactional && !member.isClassic() && version < MEMBER_EPOCH_COMMIT_VERSION) {
       throw new ApiException(ErrorCode.UNSUPPORTED_VERSION);
     }
-    if (isTransactional && member.mayHaveStaleRecords) {
-      // Only once, because an application need not fetch offsets under its member id.
-      member.mayHaveStaleRecords = false;
-      throw createStaleEpochError(member);
-    }
     if (claimedEpoch == member.assignment.getEpoch()) {
       // A client's background thread takes a new epoch while the application still has records of
       // a released partition.
@@ -437,7 +432,7 @@ public final class ConsumerGroup implements Group {
         : "Reconciling";
   }
 
-  private static ApiException createStaleEpochError(ConsumerMember member) {
+  static ApiException createStaleEpochError(ConsumerMember member) {
     return new ApiException(
         member.isClassic() ? ErrorCode.ILLEGAL_GENERATION : ErrorCode.STALE_MEMBER_EPOCH);
   }

@@ -3,6 +3,7 @@ package io.towline.coordinator.consumer;
 import io.towline.coordinator.shard.Group;
 import io.towline.protocol.message.group.ConsumerGroupHeartbeatRequest;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -17,10 +18,13 @@ public final class ExpiredMembers {
   /** Of group id and member id. A collision costs one aborted transaction. */
   private final IntLinkedOpenHashSet hashes = new IntLinkedOpenHashSet();
 
+  /** The producers whose open transaction was refused. One repeats its request after a timeout. */
+  private final LongOpenHashSet refusedProducerIds = new LongOpenHashSet();
+
   /** Remembers the sender of {@code request} if it has an epoch but is not in {@code group}. */
   public void recordIfExpired(@Nullable Group group, ConsumerGroupHeartbeatRequest request) {
     if (request.memberEpoch() > ConsumerGroupHeartbeatRequest.JOIN_EPOCH
-        && findMember(group, request) == null) {
+        && findMember(group, request.memberId()) == null) {
       hashes.addAndMoveToLast(computeHash(request));
       if (hashes.size() > MAX_COUNT) {
         hashes.removeFirstInt();
@@ -30,10 +34,26 @@ public final class ExpiredMembers {
 
   /** Marks the sender of {@code request} if it was remembered and is now in {@code group}. */
   public void markIfRejoined(Group group, ConsumerGroupHeartbeatRequest request) {
-    ConsumerMember member = findMember(group, request);
+    ConsumerMember member = findMember(group, request.memberId());
     if (member != null && hashes.remove(computeHash(request))) {
       member.mayHaveStaleRecords = true;
     }
+  }
+
+  /** Refuses every offset commit in the first transaction of a marked member. */
+  public void validateTransaction(@Nullable Group group, String memberId, long producerId) {
+    ConsumerMember member = findMember(group, memberId);
+    if (member != null && (member.mayHaveStaleRecords || refusedProducerIds.contains(producerId))) {
+      // Only one transaction, because an application need not fetch offsets under its member id.
+      member.mayHaveStaleRecords = false;
+      refusedProducerIds.add(producerId);
+      throw ConsumerGroup.createStaleEpochError(member);
+    }
+  }
+
+  /** Admits the next transaction of {@code producerId}. */
+  public void endTransaction(long producerId) {
+    refusedProducerIds.remove(producerId);
   }
 
   /** Clears all marks of {@code group}, because librdkafka fetches offsets without a member id. */
@@ -41,11 +61,8 @@ public final class ExpiredMembers {
     group.members.getAll().forEach(member -> member.mayHaveStaleRecords = false);
   }
 
-  private static @Nullable ConsumerMember findMember(
-      @Nullable Group group, ConsumerGroupHeartbeatRequest request) {
-    return group instanceof ConsumerGroup consumer
-        ? consumer.members.find(request.memberId(), null)
-        : null;
+  private static @Nullable ConsumerMember findMember(@Nullable Group group, String memberId) {
+    return group instanceof ConsumerGroup consumer ? consumer.members.find(memberId, null) : null;
   }
 
   private static int computeHash(ConsumerGroupHeartbeatRequest request) {
