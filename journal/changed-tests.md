@@ -81,7 +81,10 @@ An independent review compared these tests and checkers with release 0.2.0, or w
 | `RecordCheck` | Counts a reordering that stock caused (C-12) | As strict for Towline, after two reviews each found an order that passed |
 | `StockConversionTest` and `SecuredClusterTest`, the cases of D-49 and N-29 | Expected to fail since their fixes were undone | **Weaker** than with those fixes |
 | `StockLeader`, the simulator's model | Ignores a BeginQuorumEpoch response with the top-level error BROKER_NOT_AVAILABLE, as stock does (Q-52) | Was weaker. **Narrowed** to that error, which `ForkCheck` sends on purpose. Any other response without a partition ends the simulation, although stock halts only at CLUSTER_AUTHORIZATION_FAILED |
-| `DelayedRequestTest.clientsThatCommitOnceRewindAfterAMoveAndAfterAnotherClientsCommit` | Its Sarama clients fetch the offset before the move, as an `OffsetManager` does (T-70) | **Weaker** for a rewind without that fetch, which another test now expects to be refused |
+| `DelayedRequestTest.clientsThatCommitOnceRewindAfterAMoveAndAfterAnotherClientsCommit` | Its Sarama clients fetched the offset before the move (T-70) | Was weaker. **Restored** when that fix was undone; the fix's two own tests were removed with it |
+| `CoordinatorProbeTest`, `SuspicionExemptionTest` and `OutdatedLookupTest` | Added cases (T-7, T-77) | Stricter, by an independent check of groups. `OutdatedLookupTest` had lost its run without an authorizer, which is **restored** |
+| `TransactionalOffsetsTest` and `CoordinatorHarness` | Helpers moved into the harness | As strict, by the same check. `writeMarker` followed later, unchanged |
+| `ConsumerGroupTest.refusesOneTransactionOfAnExpiredMemberUnlessItHasFetchedOffsets` | The retry must be refused too, and the next commit follows a marker (T-84) | Stricter, by its author's reading |
 | `RestartedSequenceTest.confirmsTheRetryOfADeletedBatchOnceItsClientHasRenewedTheTimestamp` | An election removed the leader's checksums (T-48) | Was narrower. **Restored:** it runs with and without the election |
 | The other cases of `RestartedSequenceTest` and `KnownCompatibilityBugsTest` that 8a2f26af and fef1b4dd changed | The same election; the recognized librdkafka's case of T-57 moved to `SequenceGapTest` | As strict, by an independent check of producers. The two cases of kafkajs no longer have the election |
 | `RestartedSequenceTest.confirmsTheRetryOfADeletedBatchOfAClientThatMayBeKafkajs` | Replaced by a test that expects the refusal, when its fix was undone (T-72) | **Weaker** than with the fix, and as strict as before it: the confirmation is expected to fail |

@@ -29,7 +29,7 @@ import org.apache.kafka.common.resource.ResourcePattern;
 import org.apache.kafka.common.resource.ResourceType;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** FindCoordinator on a broker that coordinates nothing and reaches no controller. */
 @NeedsCompiler
@@ -45,9 +45,9 @@ class OutdatedLookupTest {
   private static final String PROBE_KEY = Character.toString(1);
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void namesOnlyACoordinatorThatConfirmsItsRole(boolean isProbeDenied, @TempDir Path directory)
-      throws Exception {
+  @CsvSource({"false, false", "true, false", "true, true"})
+  void namesOnlyACoordinatorThatConfirmsItsRole(
+      boolean hasAuthorizer, boolean isProbeDenied, @TempDir Path directory) throws Exception {
     try (Cluster cluster =
             new ClusterBuilder(directory)
                 .addControllers(1, Distribution.TOWLINE)
@@ -63,7 +63,7 @@ class OutdatedLookupTest {
                 .setProperty("auto.leader.rebalance.enable", "false")
                 .setProperty(
                     "authorizer.class.name",
-                    "org.apache.kafka.metadata.authorizer.StandardAuthorizer")
+                    hasAuthorizer ? "org.apache.kafka.metadata.authorizer.StandardAuthorizer" : "")
                 .setProperty("allow.everyone.if.no.acl.found", "true")
                 .format();
         var network = new ProxyNetwork(cluster)) {
