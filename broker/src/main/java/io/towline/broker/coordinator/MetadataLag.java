@@ -19,9 +19,12 @@ import java.util.concurrent.CompletableFuture;
  * to a deleted topic. Any thread may call it; all state is confined to the environment's thread.
  */
 public final class MetadataLag {
-  private static final long TIMEOUT_MS = 1_000;
+  public static final long TIMEOUT_MS = 1_000;
   private static final long RETRY_DELAY_MS = 100;
   private static final long POLL_INTERVAL_MS = 5;
+
+  /** Exceeds the duration of an unanswered round, unless this process was paused. */
+  private static final long SILENCE_VALIDITY_MS = 1_500;
 
   /**
    * Re-creating a topic takes three records: RemoveTopic, Topic and Partition. Under a stock leader
@@ -58,6 +61,7 @@ public final class MetadataLag {
    */
   private long unansweredOffset = -1;
 
+  private long silenceExpiryMs;
   private boolean isRoundActive;
   private boolean isPollScheduled;
 
@@ -114,7 +118,8 @@ public final class MetadataLag {
   }
 
   private boolean isQuorumSilent() {
-    return environment.getMetadata().endOffset() == unansweredOffset;
+    return environment.getMetadata().endOffset() == unansweredOffset
+        && environment.getNowMs() < silenceExpiryMs;
   }
 
   private List<Caller> takeNextRound() {
@@ -126,12 +131,13 @@ public final class MetadataLag {
   private void startRound() {
     List<Caller> round = takeNextRound();
     isRoundActive = true;
-    long nextQueryMs = environment.getNowMs() + getQueryIntervalMs();
+    long startMs = environment.getNowMs();
+    long nextQueryMs = startMs + getQueryIntervalMs();
     var answer = new CompletableFuture<Long>();
     environment.schedule(TIMEOUT_MS, () -> answer.complete(-1L));
     query.queryMetadataOffset(offset -> environment.execute(() -> answer.complete(offset)));
     Futures.handleResult(
-        answer, (offset, _) -> handleAnswer(round, requireNonNull(offset), nextQueryMs));
+        answer, (offset, _) -> handleAnswer(round, requireNonNull(offset), startMs, nextQueryMs));
   }
 
   /** 1 ms for each group coordinator, so that together they send at most 1,000 queries a second. */
@@ -141,11 +147,13 @@ public final class MetadataLag {
     return topic == null ? 0 : Math.min(topic.partitionCount(), metadata.getBrokers().size());
   }
 
-  private void handleAnswer(List<Caller> round, long offset, long nextQueryMs) {
+  private void handleAnswer(List<Caller> round, long offset, long startMs, long nextQueryMs) {
     long nowMs = environment.getNowMs();
     unansweredOffset = offset < 0 ? environment.getMetadata().endOffset() : -1;
     committedOffset = Math.max(committedOffset, offset);
-    if (offset < 0) {
+    // A query that timed out during a pause proves nothing for the callers that came after it.
+    silenceExpiryMs = nowMs - startMs < SILENCE_VALIDITY_MS ? nowMs + SILENCE_VALIDITY_MS : nowMs;
+    if (isQuorumSilent()) {
       round.addAll(takeNextRound());
     }
     waitForImage(round, nowMs + TIMEOUT_MS);

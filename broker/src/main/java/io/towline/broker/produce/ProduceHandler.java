@@ -468,16 +468,14 @@ public final class ProduceHandler {
         DeletedTopicCheck check = deletedTopicCheck;
         if (check == null || error != ErrorCode.NONE || request.acks() == 0) {
           complete(error, batchRecordCount, batchBytes);
-        } else if (check.isImageCurrent()) {
+        } else if (check.canSkipWait()) {
           complete(checkExistence(check), batchRecordCount, batchBytes);
         } else {
           Futures.handleResult(
-              check.waitForImage(request.timeoutMs()),
-              (isCurrent, _) -> {
-                ErrorCode result =
-                    requireNonNull(isCurrent) ? checkExistence(check) : ErrorCode.REQUEST_TIMED_OUT;
-                executor.execute(() -> complete(result, batchRecordCount, batchBytes));
-              });
+              check.waitForImage(),
+              (_, _) ->
+                  executor.execute(
+                      () -> complete(checkExistence(check), batchRecordCount, batchBytes)));
         }
       }
 

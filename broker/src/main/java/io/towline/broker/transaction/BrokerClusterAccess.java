@@ -87,7 +87,8 @@ public final class BrokerClusterAccess implements ClusterAccess {
             return offsetQuery.getReplacementOffset();
           }
         };
-    return new DeletedTopicCheck(thread, query, plane.getReplicas().getBroker().getLease());
+    return new DeletedTopicCheck(
+        thread, query, offsetQuery::isReplaced, plane.getReplicas().getBroker().getLease());
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.towline.broker.transaction;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.broker.coordinator.CoordinatorThread;
+import io.towline.broker.coordinator.MetadataLag;
 import io.towline.broker.forward.QuorumPosition;
 import io.towline.broker.replication.Peers;
 import io.towline.coordinator.GroupCoordinator;
@@ -12,6 +13,7 @@ import io.towline.metadata.Partition;
 import io.towline.metadata.Topic;
 import io.towline.network.Futures;
 import io.towline.network.VersionRange;
+import io.towline.protocol.Uuid;
 import io.towline.protocol.message.quorum.DescribeQuorumRequest;
 import io.towline.protocol.message.quorum.DescribeQuorumResponse;
 import io.towline.raft.core.wire.QuorumRequests;
@@ -22,6 +24,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 
 /**
@@ -57,7 +60,7 @@ final class RelayedOffsetQuery {
 
   /** Returns -1 if {@code directQuery} fails before another broker has answered. */
   CompletableFuture<Long> queryHighWatermark() {
-    CompletableFuture<Long> result = queryWithoutRelays();
+    CompletableFuture<Long> result = queryAndCompare(_ -> false);
     thread.schedule(
         DIRECT_TIMEOUT_MS,
         () -> {
@@ -69,15 +72,22 @@ final class RelayedOffsetQuery {
   }
 
   /**
-   * Asks only the quorum for its offset, and compares topics with other brokers if it is silent.
+   * Asks only the quorum for its offset, and compares topics with other brokers if it is silent or
+   * refuses, or if the image keeps lagging.
    */
   CompletableFuture<Long> queryWithoutRelays() {
+    return queryAndCompare(offset ->
+        offset < 0
+            || offset - thread.getMetadata().endOffset() > MetadataLag.SAFE_LAG_RECORD_COUNT);
+  }
+
+  private CompletableFuture<Long> queryAndCompare(LongPredicate needsComparison) {
     var result = new CompletableFuture<Long>();
     Futures.handleResult(directQuery.get(), (offset, _) -> result.complete(requireNonNull(offset)));
     thread.schedule(
         COMPARISON_DELAY_MS,
         () -> {
-          if (!result.isDone()) {
+          if (!result.isDone() || needsComparison.test(result.resultNow())) {
             selectRelaysAndFollowers().forEach(comparison::compareWithBroker);
           }
         });
@@ -86,6 +96,10 @@ final class RelayedOffsetQuery {
 
   long getReplacementOffset() {
     return comparison.getReplacementOffset();
+  }
+
+  boolean isReplaced(Uuid topicId) {
+    return comparison.isReplaced(topicId);
   }
 
   /** A coordinator that can still write reaches its followers, but perhaps no other broker. */

@@ -1,5 +1,7 @@
 package io.towline.broker.transaction;
 
+import static java.util.Objects.requireNonNull;
+
 import io.towline.broker.coordinator.MetadataLag;
 import io.towline.broker.replication.Peers;
 import io.towline.metadata.MetadataImage;
@@ -13,8 +15,10 @@ import io.towline.protocol.message.common.ApiVersionsResponse;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +32,9 @@ final class TopicComparison {
   private static final int TOPIC_ID_VERSION = 10;
   private static final MetadataRequest ALL_TOPICS = new MetadataRequest(null, false, false, false);
 
+  /** The local ids of the topics that a peer at {@code peerOffset} has under other ids. */
+  private record ReplacedTopics(long peerOffset, Set<Uuid> topicIds) {}
+
   private final Supplier<MetadataImage> images;
   private final Executor executor;
   private final BatchingChannel<ApiVersionsRequest, ApiVersionsResponse> offsetChannel;
@@ -39,8 +46,8 @@ final class TopicComparison {
   /** The end offset of the peer whose topics are being read, or -1. */
   private volatile long pendingOffset = -1;
 
-  /** The highest end offset of a peer that had a re-created topic. */
-  private volatile long replacementOffset = -1;
+  /** From the peer with the highest end offset among those that had a re-created topic. */
+  private volatile ReplacedTopics replacedTopics = new ReplacedTopics(-1, Set.of());
 
   // The end offsets of the two images that were last compared.
   private long comparedLocalOffset = -1;
@@ -62,7 +69,14 @@ final class TopicComparison {
 
   /** Returns the end offset of a peer that has, or may have, a re-created topic; otherwise -1. */
   long getReplacementOffset() {
-    return Math.max(pendingOffset, replacementOffset);
+    return Math.max(pendingOffset, replacedTopics.peerOffset());
+  }
+
+  /** Whether a peer whose image is ahead has another topic under the name of {@code topicId}. */
+  boolean isReplaced(Uuid topicId) {
+    ReplacedTopics replaced = replacedTopics;
+    return replaced.topicIds().contains(topicId)
+        && images.get().endOffset() < replaced.peerOffset();
   }
 
   /** {@code finalizedFeaturesEpoch} is the last offset of a broker's image, also on stock. */
@@ -106,8 +120,13 @@ final class TopicComparison {
       MetadataImage image = images.get();
       comparedLocalOffset = image.endOffset();
       comparedPeerOffset = pendingOffset;
-      if (response.topics().stream().anyMatch(topic -> isReplacement(topic, image))) {
-        replacementOffset = Math.max(replacementOffset, pendingOffset);
+      Set<Uuid> topicIds =
+          response.topics().stream()
+              .filter(topic -> isReplacement(topic, image))
+              .map(topic -> requireNonNull(image.getTopic(requireNonNull(topic.name()))).id())
+              .collect(Collectors.toUnmodifiableSet());
+      if (!topicIds.isEmpty() && pendingOffset >= replacedTopics.peerOffset()) {
+        replacedTopics = new ReplacedTopics(pendingOffset, topicIds);
       }
     }
     pendingOffset = -1;

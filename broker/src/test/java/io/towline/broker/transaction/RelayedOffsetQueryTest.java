@@ -28,20 +28,24 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A quorum outage, in which a coordinator reaches only its follower. */
 class RelayedOffsetQueryTest implements Peers, Scheduler, MetadataCatchUp.OffsetQuery {
   private static final String TOPIC = "events";
   private static final Uuid TOPIC_ID = new Uuid(1, 1);
   private static final Uuid OTHER_TOPIC_ID = new Uuid(2, 2);
+  private static final Uuid OFFSETS_TOPIC_ID = new Uuid(3, 3);
   private static final long END_OFFSET = 10;
 
   private final ScriptedLink link = new ScriptedLink();
   private MetadataImage image = createImage(TOPIC_ID, END_OFFSET);
   private final CoordinatorThread thread =
       new CoordinatorThread(this, this, new SplittableRandom(1), () -> image, link::getNowMs);
+  private final CompletableFuture<Long> directResult = new CompletableFuture<>();
   private final RelayedOffsetQuery query =
-      new RelayedOffsetQuery(1, this, thread, CompletableFuture::new);
+      new RelayedOffsetQuery(1, this, thread, () -> directResult);
   private final MetadataLag lag = new MetadataLag(thread, this);
   private boolean answersMetadata = true;
   private int metadataRequestCount;
@@ -75,8 +79,25 @@ class RelayedOffsetQueryTest implements Peers, Scheduler, MetadataCatchUp.Offset
     assertThat(checkImage(OTHER_TOPIC_ID, END_OFFSET - 3)).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {-1, END_OFFSET + 3})
+  void findsTheReplacedTopicAfterARefusalOrWhileTheImageLags(long quorumOffset) {
+    directResult.complete(quorumOffset);
+    assertThat(query.queryWithoutRelays()).isCompletedWithValue(quorumOffset);
+
+    answerRequests(OTHER_TOPIC_ID, END_OFFSET + 3);
+
+    assertThat(query.isReplaced(TOPIC_ID)).isTrue();
+    assertThat(query.isReplaced(OFFSETS_TOPIC_ID)).isFalse();
+  }
+
   private boolean checkImage(Uuid followerTopicId, long followerEndOffset) {
     CompletableFuture<Boolean> admission = lag.waitUntilNoTopicIsReplaced();
+    answerRequests(followerTopicId, followerEndOffset);
+    return admission.resultNow();
+  }
+
+  private void answerRequests(Uuid followerTopicId, long followerEndOffset) {
     for (int step = 0; step < 500; step++) {
       for (ScriptedLink.Sent sent : link.takeRequests(10)) {
         if (sent.request() instanceof ApiVersionsRequest) {
@@ -96,7 +117,6 @@ class RelayedOffsetQueryTest implements Peers, Scheduler, MetadataCatchUp.Offset
         }
       }
     }
-    return admission.resultNow();
   }
 
   /** The brokers are fenced, so that none is selected as a relay. */
@@ -107,12 +127,11 @@ class RelayedOffsetQueryTest implements Peers, Scheduler, MetadataCatchUp.Offset
       builder.replay(
           new RegisterBrokerRecordBuilder().setBrokerId(brokerId).setFenced(true).build());
     }
-    var offsetsTopicId = new Uuid(3, 3);
     builder.replay(new TopicRecord(TOPIC, topicId));
-    builder.replay(new TopicRecord(GroupCoordinator.TOPIC, offsetsTopicId));
+    builder.replay(new TopicRecord(GroupCoordinator.TOPIC, OFFSETS_TOPIC_ID));
     builder.replay(
         new PartitionRecordBuilder()
-            .setTopicId(offsetsTopicId)
+            .setTopicId(OFFSETS_TOPIC_ID)
             .setPartitionId(0)
             .setReplicas(replicas)
             .setIsr(replicas)

@@ -5,6 +5,7 @@ import io.towline.broker.partition.LocalBroker;
 import io.towline.broker.produce.DeletedTopicCheck;
 import io.towline.coordinator.shard.MetadataCatchUp;
 import io.towline.node.LeadershipLease;
+import io.towline.protocol.Uuid;
 import io.towline.protocol.message.cluster.BrokerHeartbeatResponse;
 import io.towline.protocol.message.data.ProduceResponse;
 import io.towline.protocol.metadata.RemoveTopicRecord;
@@ -20,6 +21,7 @@ final class LeaseGapFixture implements MetadataCatchUp.OffsetQuery {
   final ScriptedCluster cluster = new ScriptedCluster(1);
   final ScriptedBroker leader = cluster.getBroker(1);
   boolean isQuorumReachable = true;
+  boolean isQueryRefused;
   boolean isPeerReachable;
   int queryCount;
 
@@ -34,7 +36,8 @@ final class LeaseGapFixture implements MetadataCatchUp.OffsetQuery {
     leader
         .getPlane()
         .getProduceHandler()
-        .setDeletedTopicCheck(new DeletedTopicCheck(thread, this, broker.getLease()));
+        .setDeletedTopicCheck(
+            new DeletedTopicCheck(thread, this, this::isReplaced, broker.getLease()));
     renewLease();
     cluster.writeAndCommit("a");
   }
@@ -72,7 +75,9 @@ final class LeaseGapFixture implements MetadataCatchUp.OffsetQuery {
   @Override
   public void queryMetadataOffset(LongConsumer callback) {
     queryCount++;
-    if (isQuorumReachable) {
+    if (isQueryRefused) {
+      callback.accept(-1);
+    } else if (isQuorumReachable) {
       callback.accept(getCommittedOffset());
     }
   }
@@ -80,6 +85,10 @@ final class LeaseGapFixture implements MetadataCatchUp.OffsetQuery {
   @Override
   public long getReplacementOffset() {
     return isPeerReachable ? getCommittedOffset() : -1;
+  }
+
+  private boolean isReplaced(Uuid topicId) {
+    return isPeerReachable && !topicId.equals(cluster.getTopicId());
   }
 
   private long getCommittedOffset() {

@@ -25,23 +25,74 @@ class LeaseGapTest {
     }
 
     var write = fixture.produce();
+    cluster.runFor(900);
+    fixture.deliverMetadata();
+
+    assertThat(cluster.awaitError(write)).isEqualTo(ErrorCode.NOT_LEADER_OR_FOLLOWER);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void acknowledgesNothingIfAPeerReportsARecreation(boolean isQuorumReachable) {
+    fixture.expireLease();
+    fixture.recreateTopic();
+    fixture.isQuorumReachable = isQuorumReachable;
+    fixture.isPeerReachable = true;
+
+    var write = fixture.produce();
     cluster.runFor(3_000);
+
+    assertThat(cluster.awaitError(write)).isEqualTo(ErrorCode.NOT_LEADER_OR_FOLLOWER);
+  }
+
+  @Test
+  void waitsForPeersIfTheQuorumRefusesTheQuery() {
+    fixture.expireLease();
+    fixture.recreateTopic();
+    fixture.isQueryRefused = true;
+
+    var write = fixture.produce();
+    cluster.runFor(600);
+    fixture.isPeerReachable = true;
+    cluster.runFor(3_000);
+
+    assertThat(cluster.awaitError(write)).isEqualTo(ErrorCode.NOT_LEADER_OR_FOLLOWER);
+  }
+
+  @Test
+  void queriesTheQuorumAgainAfterAPauseThatBeganInAnOutage() {
+    fixture.expireLease();
+    fixture.isQuorumReachable = false;
+    var outageWrite = fixture.produce();
+    cluster.runFor(1_500);
+    assertThat(cluster.awaitError(outageWrite)).isEqualTo(ErrorCode.NONE);
+    fixture.leader.getScheduler().skipTime(2_000);
+    fixture.isQuorumReachable = true;
+    fixture.recreateTopic();
+
+    var write = fixture.produce();
+    cluster.runFor(900);
     fixture.deliverMetadata();
 
     assertThat(cluster.awaitError(write)).isEqualTo(ErrorCode.NOT_LEADER_OR_FOLLOWER);
   }
 
   @Test
-  void acknowledgesNothingWithoutAQuorumIfAPeerReportsARecreation() {
+  void waitsOnlyOnceWhileTheImageLagsWithoutARecreation() {
     fixture.expireLease();
-    fixture.recreateTopic();
-    fixture.isQuorumReachable = false;
-    fixture.isPeerReachable = true;
+    fixture.renewLease();
+    fixture.leader.isMetadataDelayed = true;
+    for (int count = 1; count <= 3; count++) {
+      cluster.setTopicConfig("retention.ms", count + "000000000");
+    }
 
     var write = fixture.produce();
-    cluster.runFor(ScriptedCluster.PRODUCE_TIMEOUT_MS + 1_000);
+    cluster.runFor(1_500);
+    assertThat(cluster.awaitError(write)).isEqualTo(ErrorCode.NONE);
+    fixture.queryCount = 0;
+    cluster.writeAndCommit("c");
 
-    assertThat(cluster.awaitError(write)).isEqualTo(ErrorCode.REQUEST_TIMED_OUT);
+    assertThat(fixture.queryCount).isZero();
   }
 
   @ParameterizedTest
