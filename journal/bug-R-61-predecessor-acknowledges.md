@@ -12,7 +12,7 @@
 - **Repaired after an independent check of the first fix:**
   - A leader whose metadata Fetch lagged kept its leaderships and acknowledged nothing after a controller pause of 1 s. The wait is now bounded, and the refusal applies to single topics.
   - `MetadataLag`'s result "the quorum is silent" had no age, so a leader that was paused during an outage skipped the check. It now expires after 1.5 s, also for coordinators.
-  - A refused DescribeQuorum released the acknowledgement at once, without the comparison. A leader now treats it as a timeout. Coordinators still make no comparison after a refusal.
+  - A refused DescribeQuorum released the acknowledgement at once, without the comparison. A leader now treats it as a timeout. Coordinators still make none: the same rule would delay most commits by 1 s under a stock controller, and was not built.
 - **Open:**
   - The whole ISR reaches neither a controller nor a broker that has the re-creation. Its brokers get the same messages as in a quorum outage, in which writes must continue
     ([R-32](bug-R-32-quorum-outage-refuses-produce.md)), so no rule on those brokers can separate the two. If only some peers have it, the leader finds them by asking three at random each second.
@@ -25,4 +25,4 @@
   (`LeaseGapTest.acknowledgesDuringAQuorumOutage` fails), so it was left out.
 - **Untried:** a Towline controller could refuse a deleted topic's name until the former leader of each partition has reported the deletion as applied. That would close all these cases, and no code was written for it.
   It would block the re-creation of a topic whose broker is dead, which is the usual repair of such a topic. Snapshots have no deleted names, so surviving a failover needs a record that stock does not have.
-- **Expected to fail:** `KnownRecreationBugsTest`.
+- **Expected to fail:** `KnownRecreationBugsTest` and `KnownMetadataLagBugsTest.waitsForPeersBeforeACommitIfTheQuorumRefusesTheQuery`.

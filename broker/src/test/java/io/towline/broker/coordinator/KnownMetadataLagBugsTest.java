@@ -12,6 +12,19 @@ import org.junit.jupiter.api.Test;
 
 /** Open bugs. The final assertion of each test is the correct behavior, and is expected to fail. */
 class KnownMetadataLagBugsTest {
+  // journal/bug-R-61-predecessor-acknowledges.md
+  @Test
+  void waitsForPeersBeforeACommitIfTheQuorumRefusesTheQuery() {
+    var link = new ScriptedLink();
+    var environment = new ScriptedEnvironment(link, MetadataImage.EMPTY.withEndOffset(5));
+    var lag = new MetadataLag(environment, callback -> callback.accept(-1));
+
+    var admission = lag.waitUntilNoTopicIsReplaced();
+    link.advanceTime(0);
+
+    assertThatThrownBy(() -> assertThat(admission).isNotDone()).isInstanceOf(AssertionError.class);
+  }
+
   // journal/bug-T-16-lagging-coordinator.md
   @Test
   void refusesACommitWhileALiveQuorumIsUnreachableThroughEveryBroker() {
