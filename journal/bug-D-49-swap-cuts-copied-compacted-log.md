@@ -27,3 +27,11 @@
 
 **Still open, by reading:** a stock controller compares no logs, and one of 0.2.0 ignores the real end. A 0.2.0 broker reports the whole log as one that lacks segments, which can outrank
 a shorter, intact one. Those programs cannot be changed. `LogComparisonTest.keepsTheRecordsAfterAGapWhoseEndIsUnknown` is expected to fail.
+
+## Found by an independent test of those repairs
+
+- A log with a lost tail outranked two copies whose compaction gap was earlier, although they had the lost record. The controller now also waits if the latest log's own gap lies among
+  another's later records (`LogComparisonTest.waitsIfTheLatestLogHasAGapWhereOthersMayHaveRecords`). Copies whose first gaps differ then wait too.
+- **Open, and a regression:** two replicas wait for an operator if one has an unacknowledged record after a gap. The answers are the same if that record was committed and the other replica lost it,
+  so the wait stays. Expected to fail: `LogComparisonTest.electsAnIntactLogBesideAnUncommittedRecordAfterAGap`.
+- **Open:** an unclean election still ranks a log only up to its gap, so it can choose the stale replica, like the controller in `.keepsTheRecordsAfterAGapWhoseEndIsUnknown`. Ranking by the real end was not built.

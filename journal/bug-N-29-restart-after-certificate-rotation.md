@@ -19,3 +19,5 @@
 - **Open:** The file's certificate has not expired, but the quorum no longer trusts its issuer. Locally that equals a corrected file beside outdated stored settings, which must start.
   Left to try: a handshake with both stores before the choice, which helps only while a controller runs.
   Expected to fail: the first case of `SecuredClusterTest.reachesTheQuorumWithEitherItsStaticOrItsDynamicKeyStore`. It requires the TLS alert, and a start once only the file's key store is replaced.
+- **Also open,** from an independent test of the rule for authorities: a retired authority that only the file trusts passes for a new one, so the expired certificate stays.
+  Left to try: take the stored key store, and choose only the trust store by that rule. Expected to fail: `StartUpStoresTest.replacesAnExpiredCertificateBesideARetiredAuthority`.

@@ -89,9 +89,17 @@ final class LogProbe {
   /** Returns whether this log has, or supersedes, the records after a gap in {@code other}. */
   boolean coversRecordsAfterGap(LogProbe other) {
     LogPosition end = other.endAfterGap;
-    return end == null
-        || getHighWatermark() >= end.endOffset()
-        || (getWholeEnd().epoch() == end.epoch() && getWholeEnd().endOffset() >= end.endOffset());
+    if (end == null || getHighWatermark() >= end.endOffset()) {
+      return true;
+    }
+    // A power loss may have caused this log's own gap, at offsets for which the other has records.
+    long gapOffset = getEnd().endOffset();
+    if (endAfterGap != null
+        && gapOffset > other.getEnd().endOffset()
+        && gapOffset < end.endOffset()) {
+      return false;
+    }
+    return getWholeEnd().epoch() == end.epoch() && getWholeEnd().endOffset() >= end.endOffset();
   }
 
   /** Returns an offset below which the log's records are known to be committed. */

@@ -317,6 +317,31 @@ class LogComparisonTest {
   }
 
   @Test
+  void waitsIfTheLatestLogHasAGapWhereOthersMayHaveRecords() {
+    controller.killBrokers(3, 2, 1);
+    for (int brokerId = 1; brokerId <= 3; brokerId++) {
+      controller.brokerLogs.setEndAfterGap(brokerId, 5, 7);
+    }
+    startBroker(3, 1, 7, 7, 7);
+    startBroker(2, 1, 7);
+    startBroker(1, 1, 7);
+    assertThat(compareLogs()).isEqualTo(-1);
+  }
+
+  // Expected to fail: journal/bug-D-49-swap-cuts-copied-compacted-log.md
+  @Test
+  void electsAnIntactLogBesideAnUncommittedRecordAfterAGap() {
+    controller.killBrokers(3, 2, 1);
+    controller.brokerLogs.setEndAfterGap(1, 4, 7);
+    startBroker(2, 1, 7, 7, 7);
+    startBroker(1, 1, 7);
+    int leaderId = compareLogs();
+    assertThat(leaderId).isIn(-1, 2);
+
+    assertThatThrownBy(() -> assertThat(leaderId).isEqualTo(2)).isInstanceOf(AssertionError.class);
+  }
+
+  @Test
   void electsTheLongerOfTwoLogsWithTheSameUnsyncedGap() {
     controller.killBrokers(3, 2, 1);
     controller.brokerLogs.setEndAfterGap(1, 4, 7);

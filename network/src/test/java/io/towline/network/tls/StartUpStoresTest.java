@@ -2,6 +2,7 @@ package io.towline.network.tls;
 
 import static java.time.temporal.ChronoUnit.DAYS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
@@ -40,6 +41,21 @@ class StartUpStoresTest {
 
     assertThat(selectConfig(file, createConfig(issueCertificate(authority, 1), authority)))
         .isSameAs(file);
+  }
+
+  // Expected to fail: journal/bug-N-29-restart-after-certificate-rotation.md
+  @Test
+  void replacesAnExpiredCertificateBesideARetiredAuthority() throws Exception {
+    String trustedCertificates =
+        authority.getCertificatePEM() + createAuthority().getCertificatePEM();
+    Config file =
+        createConfig(issueCertificate(authority, -1), authority)
+            .withOverrides(Map.of("ssl.truststore.certificates", trustedCertificates));
+    Config stored = createConfig(issueCertificate(authority, 1), authority);
+    String key = selectConfig(file, stored).values().get("ssl.keystore.key");
+
+    assertThatThrownBy(() -> assertThat(key).isEqualTo(stored.values().get("ssl.keystore.key")))
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test
