@@ -84,13 +84,16 @@ An independent review compared these tests and checkers with release 0.2.0, or w
 | `DelayedRequestTest.clientsThatCommitOnceRewindAfterAMoveAndAfterAnotherClientsCommit` | Its Sarama clients fetched the offset before the move (T-70) | Was weaker. **Restored** when that fix was undone; the fix's two own tests were removed with it |
 | `CoordinatorProbeTest`, `SuspicionExemptionTest` and `OutdatedLookupTest` | Added cases (T-7, T-77) | Stricter, by an independent check of groups. `OutdatedLookupTest` had lost its run without an authorizer, which is **restored** |
 | `TransactionalOffsetsTest` and `CoordinatorHarness` | Helpers moved into the harness | As strict, by the same check. `writeMarker` followed later, unchanged |
-| `ConsumerGroupTest.refusesOneTransactionOfAnExpiredMemberUnlessItHasFetchedOffsets` | The retry must be refused too, and the next commit follows a marker (T-84) | Stricter, by its author's reading |
+| `ConsumerGroupTest.refusesOneTransactionOfAnExpiredMemberUnlessItHasFetchedOffsets` | The retry must be refused too, and the next commit follows a marker (T-84) | Stricter, by an independent check |
 | `RestartedSequenceTest.confirmsTheRetryOfADeletedBatchOnceItsClientHasRenewedTheTimestamp` | An election removed the leader's checksums (T-48) | Was narrower. **Restored:** it runs with and without the election |
 | The other cases of `RestartedSequenceTest` and `KnownCompatibilityBugsTest` that 8a2f26af and fef1b4dd changed | The same election; the recognized librdkafka's case of T-57 moved to `SequenceGapTest` | As strict, by an independent check of producers. The two cases of kafkajs no longer have the election |
 | `RestartedSequenceTest.confirmsTheRetryOfADeletedBatchOfAClientThatMayBeKafkajs` | Replaced by a test that expects the refusal, when its fix was undone (T-72) | **Weaker** than with the fix, and as strict as before it: the confirmation is expected to fail |
 | `StockObserverRecoveryTest`, `SecuredClusterTest`, `StockLeader` | Changed with the later fixes of Q-52 and N-29 | Stricter, by an independent check |
 | `SelfSignedKeyStore` | Its certificate can issue others (N-29) | As strict, by the same check |
 | `ReplicaExpansionTest` | After the second fix of M-19, `storesNoKeyInAClusterOfStockBrokers` passed without the check for a Towline broker, and no test showed that the cluster default blocks an expansion | Was weaker, by the same check. **Restored:** the first requires that neither mark is stored, and `expandsNoTopicInTheClusterDefault` shows the second |
+| `LeaseGapTest` | The first test's lag fell from 3 s to 0.9 s when the unbounded wait was removed (R-61) | **Weaker** than with the first fix, by an independent check: the former history is expected to fail |
+| `PlantedTransactionBugTest` | The patch of a truncated marker follows the code (D-48) | As strict, by an independent check |
+| `StockConversionTest`, `KnownConversionBugsTest` | The cases of D-49, D-45 and T-72 became regression tests or narrower expected failures | As strict, by an independent check |
 
 ## Regression tests that were run without their fix
 
