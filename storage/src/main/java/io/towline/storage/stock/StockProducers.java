@@ -116,8 +116,7 @@ public final class StockProducers {
       if (range.version != 0
           || range.firstOffset < 0
           || range.firstOffset > range.markerOffset
-          || range.markerOffset <= previousMarkerOffset
-          || range.lastStableOffset > range.markerOffset + 1) {
+          || range.markerOffset <= previousMarkerOffset) {
         return false;
       }
       previousMarkerOffset = range.markerOffset;
@@ -125,11 +124,13 @@ public final class StockProducers {
     return !bytes.hasRemaining();
   }
 
-  private record AbortedRange(
-      short version, long producerId, long firstOffset, long markerOffset, long lastStableOffset) {
+  private record AbortedRange(short version, long producerId, long firstOffset, long markerOffset) {
     static AbortedRange read(ByteBuffer bytes) {
-      return new AbortedRange(
-          bytes.getShort(), bytes.getLong(), bytes.getLong(), bytes.getLong(), bytes.getLong());
+      var range =
+          new AbortedRange(bytes.getShort(), bytes.getLong(), bytes.getLong(), bytes.getLong());
+      // The last stable offset has no bound: on a follower it can follow any batch of the Fetch.
+      bytes.position(bytes.position() + Long.BYTES);
+      return range;
     }
   }
 }
