@@ -1,4 +1,4 @@
-# D-49: a swap after a crash cut a compacted log that stock had just copied (partly open)
+# D-49: a swap after a crash cut a compacted log that stock had just copied (partly open) (partly open)
 
 - **Found by:** an independent test of operations.
 - **Symptom:** a stock broker copied a compacted partition, was killed before its next checkpoint, and started as Towline. 10 of 11 records became a stray, and their offsets were reused.
@@ -35,3 +35,12 @@ a shorter, intact one. Those programs cannot be changed. `LogComparisonTest.keep
 - **Open, and a regression:** two replicas wait for an operator if one has an unacknowledged record after a gap. The answers are the same if that record was committed and the other replica lost it,
   so the wait stays. Expected to fail: `LogComparisonTest.electsAnIntactLogBesideAnUncommittedRecordAfterAGap`.
 - **Open:** an unclean election still ranks a log only up to its gap, so it can choose the stale replica, like the controller in `.keepsTheRecordsAfterAGapWhoseEndIsUnknown`. Ranking by the real end was not built.
+
+## Open, from an independent test of that wait
+
+No fix was built for either.
+
+| Loss | Cause | Left to try | Expected to fail |
+|---|---|---|---|
+| Two copies truncated at their gap, and their leader failed before they had fetched again. One was elected with an empty log | They still counted as complete | Keep reporting the former end until the log has reached it | `UnsyncedGapTest.reportsItsFormerEndUntilItHasFetchedTheTruncatedRecords` |
+| A log with a lost tail after a gap that all replicas share was elected | A log reports only its first gap | Report a digest of all gaps, and wait if the digests differ | `LogComparisonTest.electsNoLogWithALostTailAfterASharedGap` |

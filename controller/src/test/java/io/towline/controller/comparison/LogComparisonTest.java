@@ -341,6 +341,21 @@ class LogComparisonTest {
     assertThatThrownBy(() -> assertThat(leaderId).isEqualTo(2)).isInstanceOf(AssertionError.class);
   }
 
+  // Expected to fail: journal/bug-D-49-swap-cuts-copied-compacted-log.md
+  @Test
+  void electsNoLogWithALostTailAfterASharedGap() {
+    controller.killBrokers(3, 2, 1);
+    // Log 1 has also lost offset 3, but reports only its first gap.
+    for (int brokerId = 3; brokerId >= 1; brokerId--) {
+      controller.brokerLogs.setEndAfterGap(brokerId, brokerId == 1 ? 6 : 5, 7);
+      startBroker(brokerId, 1, 7);
+    }
+    int leaderId = compareLogs();
+
+    assertThatThrownBy(() -> assertThat(leaderId).isNotEqualTo(1))
+        .isInstanceOf(AssertionError.class);
+  }
+
   @Test
   void electsTheLongerOfTwoLogsWithTheSameUnsyncedGap() {
     controller.killBrokers(3, 2, 1);

@@ -1,6 +1,7 @@
 package io.towline.simulator.dataplane;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchRequestBuilder;
@@ -89,6 +90,21 @@ class UnsyncedGapTest {
 
     assertThat(probeLog(2).divergingEpoch()).isEqualTo(new FetchResponse.DivergingEpoch(0, 1));
     assertThat(broker.readLog()).startsWith("kept");
+  }
+
+  // Expected to fail: journal/bug-D-49-swap-cuts-copied-compacted-log.md
+  @Test
+  void reportsItsFormerEndUntilItHasFetchedTheTruncatedRecords() throws IOException {
+    swapAfterLoss(() -> cluster.writeAndCommit("lost"));
+    assertThat(probeLog(1).snapshotId().endOffset()).isEqualTo(3);
+    cluster.getBroker(2).isIsolated = true;
+    cluster.electLeader(2, 2);
+    cluster.runFor(ScriptedCluster.MAX_LAG_MS);
+    cluster.electLeader(NO_LEADER, 2);
+    long reportedEndOffset = probeLog(2).snapshotId().endOffset();
+
+    assertThatThrownBy(() -> assertThat(reportedEndOffset).isEqualTo(3))
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test
