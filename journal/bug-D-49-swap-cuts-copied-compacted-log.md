@@ -1,4 +1,4 @@
-# D-49: a swap after a crash cut a compacted log that stock had just copied (partly open) (partly open)
+# D-49: a swap after a crash cut a compacted log that stock had just copied (partly open)
 
 - **Found by:** an independent test of operations.
 - **Symptom:** a stock broker copied a compacted partition, was killed before its next checkpoint, and started as Towline. 10 of 11 records became a stray, and their offsets were reused.
@@ -38,7 +38,7 @@ a shorter, intact one. Those programs cannot be changed. `LogComparisonTest.keep
 
 ## Open, from an independent test of that wait
 
-No fix was built for either.
+No fix was built for either. Release 0.2.0 shares the first.
 
 | Loss | Cause | Left to try | Expected to fail |
 |---|---|---|---|
