@@ -81,7 +81,7 @@ def back_up_controller(cluster):
 
 
 def restore_controller(cluster):
-    """Follows "Backup and restore" and steps 1 to 4 of "Lost majority" in docs/recovery.md, for a quorum of one."""
+    """Follows "Backup and restore" and steps 1 to 4 of "Lost majority" in docs/operations/recovery.md, for a quorum of one."""
     cluster.kill_nodes(101)
     directory = cluster.nodes[101].log_directories[0]
     shutil.rmtree(directory)

@@ -18,7 +18,7 @@ class KnownMixedClusterBugsTest {
   /** Its brokers register as stock's do: without leases and without the handover feature. */
   private final ControllerFixture controller = new ControllerFixture().startBrokers(1, 2, 3);
 
-  // journal/bug-R-9-acks-one-backlog.md
+  // journal/bugs/replication/R-009-acks-one-backlog.md
   @Test
   void removalOfALeaderWithoutTheHandoverFeatureKeepsItsBacklog() {
     controller.createTopic("a", 1, 2, 3);
@@ -30,7 +30,7 @@ class KnownMixedClusterBugsTest {
     assertThatThrownBy(() -> assertThat(leaderId).isNotIn(2, 3)).isInstanceOf(AssertionError.class);
   }
 
-  // journal/bug-R-31-shutdown-elects-eligible-replica.md
+  // journal/bugs/replication/R-031-shutdown-elects-eligible-replica.md
   @Test
   void shutdownOfALeaderThatReportsNoBacklogKeepsItsBacklog() {
     controller.createTopic("a", 1, 2, 3);
@@ -46,7 +46,7 @@ class KnownMixedClusterBugsTest {
     assertThatThrownBy(() -> assertThat(leaderId).isNotIn(2, 3)).isInstanceOf(AssertionError.class);
   }
 
-  // journal/bug-R-7-automatic-minimum-isr.md
+  // journal/bugs/replication/R-007-automatic-minimum-isr.md
   @Test
   void thirdReplicaDeletesTheMinimumIsrOfARuleThatWasDisabledBeforeTheUpgrade() {
     controller.createTopic("a", 1, 2);
@@ -65,7 +65,7 @@ class KnownMixedClusterBugsTest {
     assertThatThrownBy(() -> assertThat(minIsr).isNull()).isInstanceOf(AssertionError.class);
   }
 
-  // journal/leads-elections.md, U-11
+  // journal/checks/leads-elections.md, U-11
   @Test
   void delayedRegistrationOfAStockBrokerDoesNotReplaceALaterOne() {
     controller.killBrokers(1);
@@ -80,7 +80,7 @@ class KnownMixedClusterBugsTest {
         .isInstanceOf(AssertionError.class);
   }
 
-  // journal/bug-R-43-orphaned-topic-configs.md
+  // journal/bugs/replication/R-043-orphaned-topic-configs.md
   @Test
   void topicThatAStockControllerCreatesInheritsNoConfig() {
     var builder = controller.getImage().toBuilder();
@@ -92,7 +92,7 @@ class KnownMixedClusterBugsTest {
     assertThatThrownBy(() -> assertThat(configs).isEmpty()).isInstanceOf(AssertionError.class);
   }
 
-  // journal/bug-R-44-deferred-election-at-handover.md
+  // journal/bugs/replication/R-044-deferred-election-at-handover.md
   @Test
   void stockSuccessorOfACrashedControllerInheritsALeader() {
     DeferredElectionTest.deferElectionOfBrokerOne(controller);

@@ -174,7 +174,7 @@ class ClassicGroupTest {
     assertThat(sendHeartbeat(memberId, 1)).isEqualTo(ErrorCode.NONE);
   }
 
-  // Expected to fail: journal/bug-T-81-assignor-after-coordinator-move.md
+  // Expected to fail: journal/bugs/transactions/T-081-assignor-after-coordinator-move.md
   @Test
   void refusesNoProtocolThatARestoredStaticMemberSupports() {
     String memberId = join("", "instance", "range", "sticky").resultNow().memberId();

@@ -187,7 +187,7 @@ class ConsumerGroupTest {
     assertThat(member.commitInTransaction(TOPIC, 0)).isEqualTo(ErrorCode.NONE);
   }
 
-  // Expected to fail: journal/bug-T-83-expired-member-of-converted-group.md
+  // Expected to fail: journal/bugs/transactions/T-083-expired-member-of-converted-group.md
   @Test
   void makesAnExpiredMemberRejoinIfItsGroupWasDeleted() {
     Member member = new Member("member").sendHeartbeat();
@@ -200,7 +200,7 @@ class ConsumerGroupTest {
         .hasMessageContaining("but was: GROUP_ID_NOT_FOUND");
   }
 
-  // Expected to fail: journal/bug-T-84-commit-of-regained-partition.md
+  // Expected to fail: journal/bugs/transactions/T-084-commit-of-regained-partition.md
   @Test
   void refusesATransactionalCommitOfAnExpiredMemberAfterAFailover() {
     Member member = rejoinAfterExpiry();
@@ -209,7 +209,7 @@ class ConsumerGroupTest {
     assertThatCommitIsWronglyAccepted(member.commitInTransaction(TOPIC, 0));
   }
 
-  // Expected to fail: journal/bug-T-84-commit-of-regained-partition.md
+  // Expected to fail: journal/bugs/transactions/T-084-commit-of-regained-partition.md
   @Test
   void refusesATransactionalCommitOfAPartitionThatWasReleasedAndRegained() {
     Member first = new Member("first").sendHeartbeat();

@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 
 /** Open bugs. The final assertion of each test is the correct behavior, and is expected to fail. */
 class KnownClockBugsTest {
-  // journal/bug-T-43-wrong-clock-expires-state.md
+  // journal/bugs/transactions/T-043-wrong-clock-expires-state.md
   @Test
   void expiresNoOffsetByTheFastClockOfANodeThatIsAlsoTheActiveController() {
     var harness = new CoordinatorHarness();

@@ -25,7 +25,7 @@ import org.junit.jupiter.api.Test;
 class KnownCoordinatorBugsTest {
   private final CoordinatorHarness harness = new CoordinatorHarness();
 
-  // journal/delayed-requests.md
+  // journal/decisions/coordinators/delayed-requests.md
   @Test
   void discardsAHeldCommitWhoseFinIsLate() {
     assertThat(commitOffset(openConnection(() -> true), 9))
@@ -45,7 +45,7 @@ class KnownCoordinatorBugsTest {
         .hasMessageContaining("but was: 3L");
   }
 
-  // journal/delayed-requests.md
+  // journal/decisions/coordinators/delayed-requests.md
   @Test
   void answersAHeldCommitWithinARequestTimeoutOfOneSecond() {
     assertThat(commitOffset(openConnection(() -> true), 9)).isCompleted();
@@ -58,7 +58,7 @@ class KnownCoordinatorBugsTest {
     assertThatThrownBy(() -> assertThat(isAnswered).isTrue()).isInstanceOf(AssertionError.class);
   }
 
-  // journal/bug-T-6-inherited-offsets.md
+  // journal/bugs/transactions/T-006-inherited-offsets.md
   @Test
   void dropsAnOffsetWithoutATopicIdWhoseTopicWasRecreatedBeforeTheLoad() {
     harness.coordinator.handleResignation(0);
@@ -77,7 +77,7 @@ class KnownCoordinatorBugsTest {
         .hasMessageContaining("but was: 7L");
   }
 
-  // journal/bug-T-30-load-below-minimum.md
+  // journal/bugs/transactions/T-030-load-below-minimum.md
   @Test
   void servesAGroupWithACommitInFlightBelowTheMinimumIsr() {
     assertThat(harness.commit("", -1, 0, 7)).isCompleted();
@@ -96,7 +96,7 @@ class KnownCoordinatorBugsTest {
         .hasMessageContaining("COORDINATOR_NOT_AVAILABLE");
   }
 
-  // "Stalls under repeated restarts" in journal/leads-coordinators.md
+  // "Stalls under repeated restarts" in journal/checks/leads-coordinators.md
   @Test
   void reassignsThePartitionsOfAMemberWhoseLeaveMetAMove() {
     assertThat(sendHeartbeat("closed", ConsumerGroupHeartbeatRequest.JOIN_EPOCH)).isCompleted();

@@ -163,8 +163,8 @@ class TransactionCoordinatorTest implements ClusterAccess {
   }
 
   /**
-   * Expected to fail: journal/bug-T-55-deleted-marker-loses-epochs.md. A failed confirmation is all
-   * that an outage shows.
+   * Expected to fail: journal/bugs/transactions/T-055-deleted-marker-loses-epochs.md. A failed
+   * confirmation is all that an outage shows.
    */
   @Test
   void retriesAMarkerInAQuorumOutageWithAnAbsentFollower() {

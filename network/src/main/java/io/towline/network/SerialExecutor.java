@@ -7,7 +7,7 @@ import java.util.List;
 /**
  * Passes tasks to one handler on one thread, in the order of their submission. Tasks that arrive
  * while the handler runs form its next batch. No task runs on the submitting thread, so state that
- * only the handler uses needs no lock. See journal/serial-executor.md.
+ * only the handler uses needs no lock. See journal/decisions/platform/serial-executor.md.
  *
  * <p>An exception from the handler reaches the uncaught-exception handler, which halts a server,
  * and no later task runs. The queue has no bound of its own; each user states what bounds it.

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Limits a broker's request to one leader epoch, through the client id of its connection. A copy
  * that the network delays can then not execute after the broker has resent it in a later epoch.
- * Stock controllers only log the id. See journal/forwarding-at-most-once.md.
+ * Stock controllers only log the id. See journal/decisions/controller/forwarding-at-most-once.md.
  */
 public final class EpochFence {
   /** The epoch of a request that may execute in any. */

@@ -12,7 +12,7 @@ import java.util.Arrays;
 public final class WireReader {
   /**
    * The heap for one list element of a request: its own object, its handler's state, and the
-   * element of the response. See journal/memory-accounting.md.
+   * element of the response. See journal/decisions/platform/memory-accounting.md.
    */
   private static final int ELEMENT_BYTES = 512;
 

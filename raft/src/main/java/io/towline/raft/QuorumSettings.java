@@ -99,7 +99,7 @@ public final class QuorumSettings {
    * <p>Gain: byte-for-byte comparison with captured traffic. Off by default because observers then
    * receive uncommitted records, need a second round trip for the high watermark, and replay any
    * log that still exists. Enable it to rule out a compatibility problem. See
-   * journal/observer-fan-out.md.
+   * journal/decisions/delivery/observer-fan-out.md.
    */
   public static final Setting<Boolean> STRICT_STOCK_REPLIES =
       Setting.defineBoolean(
@@ -158,7 +158,7 @@ public final class QuorumSettings {
 
   /**
    * Turning it off takes 0.5 ms off a commit if {@code towline.witness.dir} is on another device,
-   * but a reboot then needs a larger quorum. See journal/witness-location.md.
+   * but a reboot then needs a larger quorum. See journal/decisions/quorum/witness-location.md.
    */
   public static final Setting<Boolean> WITNESS_SYNC_ALWAYS =
       Setting.defineBoolean(

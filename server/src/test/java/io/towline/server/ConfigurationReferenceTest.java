@@ -9,8 +9,8 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 
 /**
- * Keeps docs/configuration.md equal to the setting definitions. With -DupdateDocs it rewrites the
- * tables.
+ * Keeps docs/reference/configuration.md equal to the setting definitions. With -DupdateDocs it
+ * rewrites the tables.
  */
 class ConfigurationReferenceTest {
   private static final String MARKER =
@@ -18,7 +18,8 @@ class ConfigurationReferenceTest {
 
   @Test
   void listsEverySetting() throws IOException {
-    Path page = Path.of(System.getProperty("towline.root"), "docs", "configuration.md");
+    Path page =
+        Path.of(System.getProperty("towline.root"), "docs", "reference", "configuration.md");
     String text = Files.readString(page);
     String expected = text.substring(0, text.indexOf(MARKER)) + MARKER + formatTables();
     if (System.getProperty("updateDocs") != null) {

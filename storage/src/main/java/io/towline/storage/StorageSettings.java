@@ -15,7 +15,8 @@ public final class StorageSettings {
   /**
    * 0 selects direct segment writes for every append, which writes each byte once instead of twice.
    * That is not the default because it costs one sync per partition instead of one for all. Use it
-   * on a disk with little write endurance and few partitions. See journal/write-ahead-log.md.
+   * on a disk with little write endurance and few partitions. See
+   * journal/decisions/storage/write-ahead-log.md.
    */
   public static final Setting<Integer> WAL_BYPASS_BYTES =
       Setting.defineInt(

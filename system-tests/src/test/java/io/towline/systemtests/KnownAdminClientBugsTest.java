@@ -20,7 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 class KnownAdminClientBugsTest {
   @TempDir Path directory;
 
-  // journal/bug-N-28-admin-client-without-leader.md
+  // journal/bugs/network/N-028-admin-client-without-leader.md
   @Test
   void describesFeaturesWithAClientThatConnectedWithoutALeader() throws Exception {
     try (Cluster cluster =

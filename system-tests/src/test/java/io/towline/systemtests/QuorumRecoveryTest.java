@@ -30,7 +30,10 @@ import org.apache.kafka.clients.admin.QuorumInfo;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The runbooks of docs/recovery.md that use {@code towline quorum recover}, on real processes. */
+/**
+ * The runbooks of docs/operations/recovery.md that use {@code towline quorum recover}, on real
+ * processes.
+ */
 class QuorumRecoveryTest {
   private static final byte MATCH_ANY = 1;
 

@@ -23,7 +23,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Follows the procedures of docs/swap.md that {@link ControllerSwapTest} does not. */
+/** Follows the procedures of docs/operations/swap.md that {@link ControllerSwapTest} does not. */
 class SwapRunbookTest {
   private static final Distribution STOCK = Distribution.STOCK_4_4;
 

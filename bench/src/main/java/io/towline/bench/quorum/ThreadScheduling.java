@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
 /**
  * A Linux scheduling policy for one thread of the generator. From Linux 6.12, a thread that wakes
  * may preempt one with a longer time slice; their shares of the processors stay equal. Earlier
- * kernels ignore the slice. See journal/commit-latency.md.
+ * kernels ignore the slice. See journal/decisions/quorum/commit-latency.md.
  */
 final class ThreadScheduling {
   private static final Logger LOG = LoggerFactory.getLogger(ThreadScheduling.class);

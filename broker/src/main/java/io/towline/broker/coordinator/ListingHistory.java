@@ -8,7 +8,7 @@ import java.util.LinkedHashMap;
 
 /**
  * Which partitions this broker has omitted from each client's recent listings, because it did not
- * lead them. See journal/group-coordinator.md. Not thread-safe.
+ * lead them. See journal/decisions/coordinators/group-coordinator.md. Not thread-safe.
  */
 final class ListingHistory {
   /** The longest default timeout of a client's listing or request. */

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Describes a request's connection and client to a coordinator's {@link RequestOrder}.
- * journal/delayed-requests.md lists what each client does.
+ * journal/decisions/coordinators/delayed-requests.md lists what each client does.
  */
 public final class RequestOrigins {
   private static final AttributeKey<SenderConnection> CONNECTION =

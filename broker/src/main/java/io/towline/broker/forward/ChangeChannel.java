@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends changes to the active controller, and resends one only after its last {@link Attempt}
- * provably had no effect. Thread-safe. See journal/forwarding-at-most-once.md.
+ * provably had no effect. Thread-safe. See journal/decisions/controller/forwarding-at-most-once.md.
  */
 final class ChangeChannel {
   static final int TIMEOUT_MS = 60_000;

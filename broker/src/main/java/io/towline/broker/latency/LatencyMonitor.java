@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Finds the followers, and the local disk, that are much slower than the typical follower. Every
  * threshold is relative, so a cluster that is slow everywhere has no outlier. Thread-safe. See
- * journal/silent-and-slow-brokers.md.
+ * journal/decisions/controller/silent-and-slow-brokers.md.
  */
 public final class LatencyMonitor {
   /** The period of {@link #checkLatencies}. */

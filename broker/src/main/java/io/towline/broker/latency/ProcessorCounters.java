@@ -17,7 +17,10 @@ public final class ProcessorCounters {
 
   private static final double MIN_IDLE_FRACTION = 0.05;
 
-  /** Healthy virtual machines reached 20%. See journal/overload-and-suspicion.md. */
+  /**
+   * Healthy virtual machines reached 20%. See
+   * journal/decisions/controller/overload-and-suspicion.md.
+   */
   private static final double MAX_STEAL_FRACTION = 0.22;
 
   private final Path statFile;

@@ -71,7 +71,7 @@ public final class StockFeatureCheck {
     if (!uses.isEmpty()) {
       throw new BrokerStartException(
           ("Broker %d cannot run Towline, because the cluster uses features that Towline brokers lack: %s%s."
-                  + " Delete those, or keep stock Kafka on all brokers. See docs/swap.md.")
+                  + " Delete those, or keep stock Kafka on all brokers. See docs/operations/swap.md.")
               .formatted(
                   brokerId,
                   String.join(", ", uses.subList(0, Math.min(uses.size(), MAX_NAMED_COUNT))),

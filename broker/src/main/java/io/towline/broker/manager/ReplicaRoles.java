@@ -286,7 +286,7 @@ final class ReplicaRoles {
     if (state.leader() == broker.getId() && state.leaderEpoch() < lastEpoch) {
       // As the leader it could append nothing, and would delete records by outdated configs.
       LOG.error(
-          "Not leading {}: leaderEpoch={} is below lastEpoch={} of its log, so the quorum has lost metadata. See Lost majority in docs/recovery.md",
+          "Not leading {}: leaderEpoch={} is below lastEpoch={} of its log, so the quorum has lost metadata. See Lost majority in docs/operations/recovery.md",
           replica,
           state.leaderEpoch(),
           lastEpoch);

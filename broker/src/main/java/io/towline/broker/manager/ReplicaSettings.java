@@ -84,7 +84,7 @@ public final class ReplicaSettings {
    *
    * <p>Gain: their records cross no rack boundary. Off by default, as on stock, because each commit
    * then costs another response to every follower. Enable it where traffic between racks is billed.
-   * See journal/follower-reads.md.
+   * See journal/decisions/replication/follower-reads.md.
    */
   public static final Setting<String> REPLICA_SELECTOR_CLASS =
       Setting.defineString(

@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Finds the sequences that a converted log holds below {@code endOffset}, of which stock's snapshot
  * has only each producer's last batch. The log is read once, when a retry needs that. See
- * journal/broker-swap.md.
+ * journal/decisions/storage/broker-swap.md.
  */
 final class SequenceScan {
   private static final Logger LOG = LoggerFactory.getLogger(SequenceScan.class);

@@ -7,8 +7,8 @@ import java.util.LinkedHashMap;
 
 /**
  * Detects a marker that may have been overtaken by its own retry. Below {@code transaction.version}
- * 2, it would end the producer's next transaction. See journal/delayed-requests.md. Not
- * thread-safe.
+ * 2, it would end the producer's next transaction. See
+ * journal/decisions/coordinators/delayed-requests.md. Not thread-safe.
  */
 final class MarkerOrder {
   private static final int MAX_PRODUCER_COUNT = 10_000;

@@ -12,7 +12,7 @@ class KnownListingBugsTest {
 
   private final ListingHistory history = new ListingHistory();
 
-  // journal/bug-T-22-inexact-listings.md
+  // journal/bugs/transactions/T-022-inexact-listings.md
   @Test
   void suppliesAnOmittedPartitionIfAnotherClientWithTheSameIdHasAskedOnlyTheSuccessor() {
     history.recordServingStart(0);
@@ -27,7 +27,7 @@ class KnownListingBugsTest {
     assertThatThrownBy(() -> assertThat(isSupplied).isTrue()).isInstanceOf(AssertionError.class);
   }
 
-  // journal/bug-T-22-inexact-listings.md
+  // journal/bugs/transactions/T-022-inexact-listings.md
   @Test
   void suppliesNoDuplicateToAClientThatAsksTheReturnedBrokerItself() {
     history.recordServingStart(0);

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 
 /** Open bugs. The final assertion of each test is the correct behavior, and is expected to fail. */
 class KnownMetadataLagBugsTest {
-  // journal/bug-R-61-predecessor-acknowledges.md
+  // journal/bugs/replication/R-061-predecessor-acknowledges.md
   @Test
   void waitsForPeersBeforeACommitIfTheQuorumRefusesTheQuery() {
     var link = new ScriptedLink();
@@ -25,7 +25,7 @@ class KnownMetadataLagBugsTest {
     assertThatThrownBy(() -> assertThat(admission).isNotDone()).isInstanceOf(AssertionError.class);
   }
 
-  // journal/bug-T-16-lagging-coordinator.md
+  // journal/bugs/transactions/T-016-lagging-coordinator.md
   @Test
   void refusesACommitWhileALiveQuorumIsUnreachableThroughEveryBroker() {
     var link = new ScriptedLink();
@@ -41,7 +41,7 @@ class KnownMetadataLagBugsTest {
     assertThatThrownBy(() -> assertThat(isAdmitted).isFalse()).isInstanceOf(AssertionError.class);
   }
 
-  // journal/bug-T-16-lagging-coordinator.md
+  // journal/bugs/transactions/T-016-lagging-coordinator.md
   @Test
   void servesDuringAnOutageThatBeganWithALagOfThreeRecords() {
     var link = new ScriptedLink();

@@ -292,7 +292,8 @@ final class ForwarderTest {
     assertTimedOut(response);
   }
 
-  // Open bug, journal/bug-U-7-resend-after-rollback.md. The final assertion is expected to fail.
+  // Open bug, journal/bugs/other/U-007-resend-after-rollback.md. The final assertion is expected to
+  // fail.
   @Test
   void doesNotResendWhatASilentUnregisteredStockControllerMayStillReceive() {
     // Stock has replaced node 2, whose registration is still that of its Towline process.
@@ -397,7 +398,7 @@ final class ForwarderTest {
     assertThat(confirmation).isCompletedWithValue(isDenied);
   }
 
-  // Expected to fail: journal/bug-R-60-lagging-retention.md
+  // Expected to fail: journal/bugs/replication/R-060-lagging-retention.md
   @Test
   void confirmsNoLaggingMetadataWithoutDescribeOnTheCluster() {
     // The applier has not run, so the replicas lack this record.

@@ -18,7 +18,7 @@ class KnownQuotaBugsTest {
   private static final String PRODUCE_FRAME_HEX =
       "00000016" + "0000000300000007ffff" + "ffff0001000003e800000000";
 
-  // journal/bug-N-26-shared-quota-starvation.md
+  // journal/bugs/network/N-026-shared-quota-starvation.md
   @Test
   void servesEachOfFortyConsumersOfOneQuota() {
     assertThat(simulateFetchedBytes(10)).doesNotContain(0);
@@ -28,7 +28,7 @@ class KnownQuotaBugsTest {
         .isInstanceOf(AssertionError.class);
   }
 
-  // journal/bug-N-20-fetch-quota.md
+  // journal/bugs/network/N-020-fetch-quota.md
   @Test
   @Timeout(60)
   void throttlesAProducerThatReconnects() throws IOException {

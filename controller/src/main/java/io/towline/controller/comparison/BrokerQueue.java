@@ -113,7 +113,7 @@ final class BrokerQueue {
     nextRequestMs = sendMs + (MIN_BACKOFF_MS << Math.min(failureCount, MAX_BACKOFF_EXPONENT));
     if (++failureCount % FAILURES_PER_WARNING == 0) {
       LOG.warn(
-          "Cannot compare the logs of broker {}, so its leaderless partitions stay offline: {}. See docs/controller.md#log-comparison",
+          "Cannot compare the logs of broker {}, so its leaderless partitions stay offline: {}. See docs/design/controller.md#log-comparison",
           broker.id(),
           failure == null ? batch.getLastError() : Futures.unwrapFailure(failure).getMessage());
     }

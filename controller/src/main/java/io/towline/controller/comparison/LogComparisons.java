@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Asks the live replicas of each leaderless partition where their logs end, and elects the latest
  * log once the answers must include one with every committed record. It is deterministic and
- * belongs to the controller thread. See journal/log-comparison.md.
+ * belongs to the controller thread. See journal/decisions/controller/log-comparison.md.
  */
 public final class LogComparisons {
   /** The period of {@link #checkPartitions}. */
@@ -182,7 +182,7 @@ public final class LogComparisons {
     } else if (probes.stream().noneMatch(LogProbe::needsAnswer)) {
       nextWarningMs = changes.getMonotonicMs() + WARNING_INTERVAL_MS;
       LOG.warn(
-          "{}-{} has no leader: the logs of brokers {} start at {} and end at {}. Each choice may lose acknowledged records or restore deleted ones. See docs/controller.md#log-comparison",
+          "{}-{} has no leader: the logs of brokers {} start at {} and end at {}. Each choice may lose acknowledged records or restore deleted ones. See docs/design/controller.md#log-comparison",
           probes.getFirst().topicName,
           key.index(),
           Arrays.toString(partition.replicas()),

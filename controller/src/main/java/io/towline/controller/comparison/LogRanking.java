@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Chooses the latest of several logs: the longest of the highest epoch, unless it lacks records of
  * an earlier log that may be committed. That exception exists because a partition leader can commit
- * its predecessors' records without writing one in its own epoch. See journal/log-comparison.md.
+ * its predecessors' records without writing one in its own epoch. See
+ * journal/decisions/controller/log-comparison.md.
  */
 final class LogRanking {
   private enum Verdict {

@@ -9,7 +9,7 @@ import java.util.function.LongUnaryOperator;
  * <p>The log is one queue, so a change waits for every record ahead of it. Writes are admitted
  * while the bytes of their class that the brokers lack fit a window, which is what the brokers have
  * recently taken in two round trips plus {@code maxDelayMs}. Bytes are counted before compression.
- * See journal/controller-admission.md.
+ * See journal/decisions/controller/controller-admission.md.
  */
 final class AdmissionWindow {
 

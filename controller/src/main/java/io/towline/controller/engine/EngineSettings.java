@@ -27,7 +27,7 @@ public final class EngineSettings {
   /**
    * Change records shrink 3.6 times and creations 10 times. Stock reads such batches but never
    * writes them, so by default a cluster with a stock node gets none. See
-   * journal/metadata-compression.md.
+   * journal/decisions/delivery/metadata-compression.md.
    */
   public static final Setting<Boolean> COMPRESSION =
       Setting.defineBoolean(

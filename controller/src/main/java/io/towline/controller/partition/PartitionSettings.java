@@ -31,7 +31,7 @@ public final class PartitionSettings {
    * <p>Gain: the partition returns as soon as that broker does, without a log comparison and the
    * second replica that it needs. Off by default because that replica may have lost acknowledged
    * records. Enable it if the controllers cannot connect to the brokers and availability matters
-   * more. See journal/log-comparison.md.
+   * more. See journal/decisions/controller/log-comparison.md.
    */
   public static final Setting<Boolean> ELECT_LAST_KNOWN_LEADER =
       Setting.defineBoolean(

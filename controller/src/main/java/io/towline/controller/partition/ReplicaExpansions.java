@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Records which topics brokers expand, and keeps a broker's automatic request for more replicas
  * from replacing an operator's reassignment, which the broker's image may lack. See
- * journal/replica-expansion.md.
+ * journal/decisions/controller/replica-expansion.md.
  */
 public final class ReplicaExpansions {
   private ReplicaExpansions() {}

@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
  * Suspects a broker that is silent, because its heartbeats have stopped, or slow, because it
  * reports a slow disk or several leaders keep it out of their ISRs. It covers only brokers that
  * honor a {@link LeadershipLease}. The state is deterministic and lasts for one term. See
- * journal/silent-and-slow-brokers.md.
+ * journal/decisions/controller/silent-and-slow-brokers.md.
  */
 public final class FailureDetector implements Suspects {
   private static final Logger LOG = LoggerFactory.getLogger(FailureDetector.class);

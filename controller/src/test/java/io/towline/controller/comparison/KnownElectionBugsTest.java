@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 
 /** Open bugs. The final assertion of each test is the correct behavior, and is expected to fail. */
 class KnownElectionBugsTest {
-  // journal/bug-R-8-diverged-tail-wins.md
+  // journal/bugs/replication/R-008-diverged-tail-wins.md
   @Test
   void comparisonOfDivergedLogsOnIntactDisksNeedsNoOperator() {
     ControllerFixture controller = createController(MetadataVersion.LATEST);
@@ -39,7 +39,7 @@ class KnownElectionBugsTest {
         .isInstanceOf(AssertionError.class);
   }
 
-  // journal/bug-R-21-offline-after-power-loss.md
+  // journal/bugs/replication/R-021-offline-after-power-loss.md
   @Test
   void twoCompleteReplicasSufficeAfterAFailoverWithoutTheElrFeature() {
     assertThat(compareTwoCompleteReplicas(/* hasFailover= */ false)).isEqualTo(2);
@@ -49,7 +49,7 @@ class KnownElectionBugsTest {
     assertThatThrownBy(() -> assertThat(leaderId).isEqualTo(2)).isInstanceOf(AssertionError.class);
   }
 
-  // journal/bug-R-46-emptied-log-waits.md
+  // journal/bugs/replication/R-046-emptied-log-waits.md
   @Test
   void comparisonWithAnEmptiedLogOfUnknownEpochNeedsNoOperator() {
     ControllerFixture controller = createController(MetadataVersion.LATEST);
@@ -67,7 +67,7 @@ class KnownElectionBugsTest {
         .isInstanceOf(AssertionError.class);
   }
 
-  // journal/bug-R-47-comparison-undoes-deletion.md
+  // journal/bugs/replication/R-047-comparison-undoes-deletion.md
   @Test
   void comparisonKeepsADeletionOfStockReplicas() {
     ControllerFixture controller = createController(MetadataVersion.LATEST);
@@ -83,7 +83,7 @@ class KnownElectionBugsTest {
         .isInstanceOf(AssertionError.class);
   }
 
-  // journal/bug-R-47-comparison-undoes-deletion.md
+  // journal/bugs/replication/R-047-comparison-undoes-deletion.md
   @Test
   void comparisonAfterAMissedDeletionNeedsNoOperator() {
     ControllerFixture controller = createController(MetadataVersion.V4_0_IV3);
@@ -148,7 +148,7 @@ class KnownElectionBugsTest {
     return controller.getPartition("a").leaderEpoch();
   }
 
-  // journal/bug-R-42-shutdown-below-minimum.md
+  // journal/bugs/replication/R-042-shutdown-below-minimum.md
   @Test
   void shutdownElectsNoIsrMemberThatLacksABacklog() {
     ControllerFixture fixture = new ControllerFixture().startBrokers(1, 2, 3);
@@ -164,7 +164,7 @@ class KnownElectionBugsTest {
     assertThatThrownBy(() -> assertThat(leaderId).isNotIn(2, 3)).isInstanceOf(AssertionError.class);
   }
 
-  // journal/bug-R-31-shutdown-elects-eligible-replica.md
+  // journal/bugs/replication/R-031-shutdown-elects-eligible-replica.md
   @Test
   void stockSuccessorKeepsABacklog() {
     ControllerFixture fixture = new ControllerFixture().startBrokers(1, 2);

@@ -302,7 +302,7 @@ class LogComparisonTest {
     assertThat(compareLogs()).isEqualTo(expectedLeaderId);
   }
 
-  // Expected to fail: journal/bug-D-49-swap-cuts-copied-compacted-log.md
+  // Expected to fail: journal/bugs/storage/D-049-swap-cuts-copied-compacted-log.md
   @Test
   void keepsTheRecordsAfterAGapWhoseEndIsUnknown() {
     controller.killBrokers(3, 2, 1);
@@ -328,7 +328,7 @@ class LogComparisonTest {
     assertThat(compareLogs()).isEqualTo(-1);
   }
 
-  // Expected to fail: journal/bug-D-49-swap-cuts-copied-compacted-log.md
+  // Expected to fail: journal/bugs/storage/D-049-swap-cuts-copied-compacted-log.md
   @Test
   void electsAnIntactLogBesideAnUncommittedRecordAfterAGap() {
     controller.killBrokers(3, 2, 1);
@@ -341,7 +341,7 @@ class LogComparisonTest {
     assertThatThrownBy(() -> assertThat(leaderId).isEqualTo(2)).isInstanceOf(AssertionError.class);
   }
 
-  // Expected to fail: journal/bug-D-49-swap-cuts-copied-compacted-log.md
+  // Expected to fail: journal/bugs/storage/D-049-swap-cuts-copied-compacted-log.md
   @Test
   void electsNoLogWithALostTailAfterASharedGap() {
     controller.killBrokers(3, 2, 1);

@@ -264,7 +264,7 @@ class ReassignmentTest {
     assertThat(describePartition()).isEqualTo("replicas=[3, 1, 2] adding=[] removing=[] leader=3");
   }
 
-  // Expected to fail: journal/bug-R-9-acks-one-backlog.md
+  // Expected to fail: journal/bugs/replication/R-009-acks-one-backlog.md
   @Test
   void repeatedCancellationAfterAnOriginalReplicaHasFailedKeepsTheFirst() {
     registerHandover(4);

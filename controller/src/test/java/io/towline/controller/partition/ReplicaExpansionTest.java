@@ -143,7 +143,7 @@ class ReplicaExpansionTest {
         .containsExactly(TOPIC);
   }
 
-  // Expected to fail: journal/bug-M-19-towline-key-breaks-tool.md
+  // Expected to fail: journal/bugs/migration/M-019-towline-key-breaks-tool.md
   @Test
   void removesTheClusterDefaultWhenAStockBrokerJoins() {
     var cluster = new ControllerFixture();

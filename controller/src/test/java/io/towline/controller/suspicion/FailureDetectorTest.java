@@ -115,7 +115,7 @@ class FailureDetectorTest {
     assertPartition("led", 2, 2, 3);
   }
 
-  // Expected to fail: journal/bug-R-49-exempt-broker-stalls-producers.md
+  // Expected to fail: journal/bugs/replication/R-049-exempt-broker-stalls-producers.md
   @Test
   void movesTheLeadershipsOfASilentBrokerThatIsExempt() {
     controller.exemptions.put(1, SuspicionExemption.SENDER);

@@ -28,7 +28,7 @@ class LeaseDurationTest {
     assertThat(hasLeaseWhenReplaced(previousTimeoutMs, features, timeoutMs)).isFalse();
   }
 
-  // Expected to fail: journal/bug-U-1-lease-of-predecessor.md
+  // Expected to fail: journal/bugs/other/U-001-lease-of-predecessor.md
   @Test
   void successorOutwaitsTheLongLeaseOfAControllerThatDoesNotAnnounceIt() {
     boolean hasLease = hasLeaseWhenReplaced(0, Feature.getSupportedRanges(), 600);

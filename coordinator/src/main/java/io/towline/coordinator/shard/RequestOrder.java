@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * Detects a request that may have been overtaken by its own retry, during one uninterrupted
  * leadership of a partition. A client closes its connection when a request times out, so such a
  * request arrives on an older connection than its sender's latest, or than this leadership. See
- * journal/delayed-requests.md.
+ * journal/decisions/coordinators/delayed-requests.md.
  */
 public final class RequestOrder {
   private static final int MAX_SENDER_COUNT = 1_000;

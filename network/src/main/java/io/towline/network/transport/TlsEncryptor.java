@@ -17,7 +17,8 @@ import javax.net.ssl.SSLException;
 /**
  * Encrypts all bytes of a flush into one buffer. The {@link SslHandler} would allocate two or three
  * buffers and queue one write for each 16 KiB record, which costs as much as the cipher. It still
- * decrypts, and encrypts whatever is flushed during a handshake. See journal/burst-fan-out-cost.md.
+ * decrypts, and encrypts whatever is flushed during a handshake. See
+ * journal/decisions/delivery/burst-fan-out-cost.md.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Each write reports through its promise.
 final class TlsEncryptor extends ChannelOutboundHandlerAdapter {

@@ -17,7 +17,7 @@ import java.util.function.LongSupplier;
 /**
  * The memory that the connections of one traffic class share. When it is full, it closes the
  * connections with the greatest product of held bytes and time without progress. Thread-safe. See
- * journal/memory-accounting.md.
+ * journal/decisions/platform/memory-accounting.md.
  */
 final class TrafficMemory {
   /** A connection that holds at most this much may use the last sixteenth of the pool. */

@@ -43,7 +43,7 @@ class StartUpStoresTest {
         .isSameAs(file);
   }
 
-  // Expected to fail: journal/bug-N-29-restart-after-certificate-rotation.md
+  // Expected to fail: journal/bugs/network/N-029-restart-after-certificate-rotation.md
   @Test
   void replacesAnExpiredCertificateBesideARetiredAuthority() throws Exception {
     String trustedCertificates =

@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
 /**
  * The file of the log's last segment, from which a leader sends recent batches without copying
  * them. Positions are computed from the in-memory tail, so {@link #findRegion} performs no I/O and
- * any thread may call it. See journal/observer-fan-out.md.
+ * any thread may call it. See journal/decisions/delivery/observer-fan-out.md.
  */
 public final class ActiveSegment {
   private static final Logger LOG = LoggerFactory.getLogger(ActiveSegment.class);

@@ -153,7 +153,7 @@ final class DirectoryLoader {
     Path path = LogMarkFiles.getPath(partitionDirectory, LogMark.FORK);
     if (disk.exists(path)) {
       throw new ConfigException(
-          "The log is a second history: %s records that this node led as the only voter while the cluster had another leader. Treat its disk as replaced. See docs/recovery.md."
+          "The log is a second history: %s records that this node led as the only voter while the cluster had another leader. Treat its disk as replaced. See docs/operations/recovery.md."
               .formatted(path));
     }
   }

@@ -26,7 +26,9 @@ final class DamageResponse {
 
   /** Asks for a new snapshot, and hands the leadership over if there is another voter. */
   void handleDamage(CorruptLogException damage) {
-    LOG.error("The metadata directory is damaged: {}. See docs/recovery.md.", damage.getMessage());
+    LOG.error(
+        "The metadata directory is damaged: {}. See docs/operations/recovery.md.",
+        damage.getMessage());
     snapshotRequester.run();
     QuorumView view = views.get();
     if (view.voterSet().size() > 1) {

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Bytes in flight beyond bandwidth times round trip only queue. So nearby observers get a part
  * of the configured limit, or what the thread sends in {@value #QUEUE_DELAY_MS} ms for each receive
  * window of a reply, if the link is fast enough for that to be more. See
- * journal/observer-fan-out.md.
+ * journal/decisions/delivery/observer-fan-out.md.
  */
 final class SendBudget {
   /** How soon a thread that found the budget exhausted should look again. */

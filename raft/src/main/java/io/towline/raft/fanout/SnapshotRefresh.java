@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Requests a new snapshot when many observers need one and much log follows the latest. One write
- * then saves sending that log to each of them. See journal/snapshot-serving.md. Thread-safe.
+ * then saves sending that log to each of them. See journal/decisions/delivery/snapshot-serving.md.
+ * Thread-safe.
  */
 final class SnapshotRefresh {
   /** This many observers get the latest snapshot at once, so a single restart never waits. */

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 
 /** Open bugs. The final assertion of each test is the correct behavior, and is expected to fail. */
 class KnownForkBugsTest {
-  // journal/bug-Q-40-fork-with-snapshot.md
+  // journal/bugs/quorum/Q-040-fork-with-snapshot.md
   @Test
   void soleVoterRefusesTheFetchOfAStockNodeOfTheGrownQuorum() {
     FetchRequest stockFetch =
@@ -28,7 +28,7 @@ class KnownForkBugsTest {
         .isInstanceOf(AssertionError.class);
   }
 
-  // journal/bug-Q-40-fork-with-snapshot.md
+  // journal/bugs/quorum/Q-040-fork-with-snapshot.md
   @Test
   void soleVoterWithASnapshotOfAnotherReleaseRefusesTheFetchOfTheGrownQuorum() {
     FetchRequest fetch = ForkTest.buildFetchAfterCommit(2, 1, 2, 3);
@@ -39,7 +39,7 @@ class KnownForkBugsTest {
         .isInstanceOf(AssertionError.class);
   }
 
-  // journal/bug-Q-40-fork-with-snapshot.md
+  // journal/bugs/quorum/Q-040-fork-with-snapshot.md
   @Test
   void copyThatHasAddedAVoterContradictsTheGrownQuorum() {
     var copy = new CommittedVoters(1, new LogPosition(200, 5), new LogPosition(300, 5));
@@ -49,7 +49,7 @@ class KnownForkBugsTest {
         .isInstanceOf(AssertionError.class);
   }
 
-  // journal/bug-Q-40-fork-with-snapshot.md
+  // journal/bugs/quorum/Q-040-fork-with-snapshot.md
   @Test
   void soleVoterRefusesTheFirstFetchOfAnUpgradedNodeWithoutASnapshot() {
     ScriptedReplica upgraded = ForkTest.startFollower(2, 1, 2, 3);

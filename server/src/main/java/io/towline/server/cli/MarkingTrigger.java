@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>G1 alone starts marking when the heap is nearly full, and then sizes the heap for an occupancy
  * that still includes the garbage. Under steady load every cycle therefore enlarges the heap, up to
- * its limit. See journal/jvm-options.md.
+ * its limit. See journal/decisions/platform/jvm-options.md.
  */
 final class MarkingTrigger {
   private static final long MIN_GROWTH_BYTES = 32 << 20;

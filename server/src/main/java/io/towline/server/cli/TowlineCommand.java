@@ -43,7 +43,7 @@ final class TowlineCommand implements CommandLine.IVersionProvider {
 
   /**
    * Returns a parser with only the subcommand that {@code arguments} start with, or else with all.
-   * Each subcommand costs start-up time; see journal/command-start-up.md.
+   * Each subcommand costs start-up time; see journal/decisions/platform/command-start-up.md.
    */
   static CommandLine createParser(String... arguments) {
     var parser = new CommandLine(new TowlineCommand());

@@ -21,7 +21,7 @@ public final class HttpSettings {
 
   /**
    * Off by default with ACLs, which hide topic names. Turn it on if only operators reach the
-   * listener. See journal/broker-metrics.md.
+   * listener. See journal/decisions/platform/broker-metrics.md.
    */
   public static final Setting<Boolean> TOPIC_METRICS =
       Setting.defineBoolean(

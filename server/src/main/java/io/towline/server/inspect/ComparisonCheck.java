@@ -53,7 +53,7 @@ final class ComparisonCheck {
       return;
     }
     String text =
-        "this controller cannot query %,d brokers, such as %d: %s. Their partitions can stay offline after a crash; see docs/controller.md#log-comparison"
+        "this controller cannot query %,d brokers, such as %d: %s. Their partitions can stay offline after a crash; see docs/design/controller.md#log-comparison"
             .formatted(problems.size(), problems.firstKey(), problems.get(problems.firstKey()));
     if (config.get(PartitionSettings.ELECT_LAST_KNOWN_LEADER)) {
       findings.reportWarning(text);

@@ -170,7 +170,8 @@ public final class PreflightCommand implements Callable<Integer> {
           "%s have the same %,d records".formatted(subject, comparison.recordCount()));
     } else {
       findings.reportWarning(
-          "%s differ in %s; see docs/swap.md".formatted(subject, comparison.differingTypes()));
+          "%s differ in %s; see docs/operations/swap.md"
+              .formatted(subject, comparison.differingTypes()));
     }
   }
 

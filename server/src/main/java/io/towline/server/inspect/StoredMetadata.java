@@ -138,7 +138,8 @@ public final class StoredMetadata {
     log.getDamage()
         .ifPresent(damage -> {
           throw new CommandException(
-              damage + ". A voter repairs this from its peers at start-up; see docs/recovery.md.");
+              damage
+                  + ". A voter repairs this from its peers at start-up; see docs/operations/recovery.md.");
         });
   }
 

@@ -40,7 +40,7 @@ import picocli.CommandLine.Option;
     name = "recover",
     description = {
       "Makes one stopped controller's log the history of the quorum, after the loss of a majority or a change of every host name.",
-      "Without --execute it only shows what each choice would lose. Stop every controller first, and execute it on one of them only. See docs/recovery.md."
+      "Without --execute it only shows what each choice would lose. Stop every controller first, and execute it on one of them only. See docs/operations/recovery.md."
     },
     footer = {
       "",

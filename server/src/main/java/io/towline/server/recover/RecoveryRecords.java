@@ -20,7 +20,7 @@ import java.util.stream.Gatherers;
  * The records that make outdated metadata safe beside the brokers' newer logs. They raise the
  * counters that those logs contain, and withdraw the leaders and ISRs, which the controller then
  * restores by comparing logs. They also pause retention, whose settings can be outdated. See
- * journal/restored-metadata.md.
+ * journal/decisions/quorum/restored-metadata.md.
  */
 final class RecoveryRecords {
 

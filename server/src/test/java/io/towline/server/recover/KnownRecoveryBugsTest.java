@@ -29,7 +29,7 @@ class KnownRecoveryBugsTest {
   /** The clock at a second restore of the same backup, which is a day behind the first. */
   private static final Instant WRONG_TIME = FIRST_TIME.minus(Duration.ofDays(1));
 
-  // journal/bug-U-3-recovery-reuses-counters.md
+  // journal/bugs/other/U-003-recovery-reuses-counters.md
   @Test
   void secondRestoreWithAWrongClockGetsALaterQuorumEpoch() {
     var log = new LogView(0, new LogPosition(9, 3), EpochCache.EMPTY, List.of(), LogTail.EMPTY);
@@ -44,7 +44,7 @@ class KnownRecoveryBugsTest {
         .isInstanceOf(AssertionError.class);
   }
 
-  // journal/bug-U-3-recovery-reuses-counters.md
+  // journal/bugs/other/U-003-recovery-reuses-counters.md
   @Test
   void secondRestoreWithAWrongClockGetsLaterProducerIds() {
     long firstId = recoverNextProducerId(FIRST_TIME);

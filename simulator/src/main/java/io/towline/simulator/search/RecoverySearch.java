@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Tries every sequence of events up to a bound, at every point of a deterministic schedule, from
  * each {@link InitialState}. It checks {@link Promises} after every step. The search is
- * breadth-first, so it reports a shortest sequence. See docs/simulator.md.
+ * breadth-first, so it reports a shortest sequence. See docs/design/simulator.md.
  */
 public final class RecoverySearch {
   private static final int MAX_STEP_COUNT = 2000;

@@ -74,7 +74,7 @@ class DeletedBatchConversionTest {
     assertThat(cluster.writeAndCommit(createIdempotentBatch(0, 2, "next"))).isEqualTo(3);
   }
 
-  // Expected to fail: journal/bug-T-72-retry-of-deleted-batch.md
+  // Expected to fail: journal/bugs/transactions/T-072-retry-of-deleted-batch.md
   @Test
   void confirmsTheRetryOfADeletedBatchBeforeACompactedGap() throws IOException {
     cluster.writeAndCommit(createIdempotentBatch(0, 0, "unanswered"));

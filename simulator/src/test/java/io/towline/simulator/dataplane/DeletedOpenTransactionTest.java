@@ -131,7 +131,7 @@ class DeletedOpenTransactionTest {
     assertThat(transactions.fetchCommitted(4).lastStableOffset()).isGreaterThan(4);
   }
 
-  // Expected to fail: journal/bug-D-48-deleted-open-transaction.md
+  // Expected to fail: journal/bugs/storage/D-048-deleted-open-transaction.md
   @Test
   void keepsTheTransactionAfterACopyWithoutProducerState() throws IOException {
     copyAndElectSecond(Records.EMPTY);

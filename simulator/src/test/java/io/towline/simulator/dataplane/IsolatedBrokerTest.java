@@ -30,7 +30,7 @@ class IsolatedBrokerTest {
     assertThat(cluster.awaitError(write)).isEqualTo(ErrorCode.NONE);
   }
 
-  // Expected to fail: journal/bug-R-62-isolated-leader-names-itself.md
+  // Expected to fail: journal/bugs/replication/R-062-isolated-leader-names-itself.md
   @Test
   void redirectsAProducerWhoseRequestPrecededTheIsolation() {
     ScriptedBroker leader = cluster.getBroker(1);

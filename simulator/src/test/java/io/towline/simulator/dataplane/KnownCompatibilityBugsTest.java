@@ -21,7 +21,7 @@ class KnownCompatibilityBugsTest {
 
   KnownCompatibilityBugsTest() throws IOException {}
 
-  // journal/bug-T-53-duplicate-in-committed-transaction.md
+  // journal/bugs/transactions/T-053-duplicate-in-committed-transaction.md
   @Test
   void storesARetryOfKafkajsOnceAfterAConcurrentSendHasTakenItsSequence() throws IOException {
     first.isClientKafkajs = true;
@@ -34,7 +34,7 @@ class KnownCompatibilityBugsTest {
         .isInstanceOf(AssertionError.class);
   }
 
-  // journal/bug-T-48-reused-cached-sequence.md
+  // journal/bugs/transactions/T-048-reused-cached-sequence.md
   @Test
   void refusesOtherRecordsWithTheSequenceAndTimestampOfADeletedBatch() {
     first.mayClientReuseSequences = true;
@@ -51,7 +51,7 @@ class KnownCompatibilityBugsTest {
         .isInstanceOf(AssertionError.class);
   }
 
-  // journal/bug-T-51-aborted-write-joins-next-transaction.md
+  // journal/bugs/transactions/T-051-aborted-write-joins-next-transaction.md
   @Test
   void refusesABatchThatKafkajsSendsAfterItsAbort() {
     first.isClientKafkajs = true;
@@ -67,7 +67,7 @@ class KnownCompatibilityBugsTest {
     assertThatThrownBy(() -> assertThat(values).isEmpty()).isInstanceOf(AssertionError.class);
   }
 
-  // journal/bug-T-55-deleted-marker-loses-epochs.md
+  // journal/bugs/transactions/T-055-deleted-marker-loses-epochs.md
   @Test
   void fencesADeposedCoordinatorAfterACopyWithoutProducerState() {
     var transactions = new ScriptedTransactions(cluster);
@@ -93,7 +93,7 @@ class KnownCompatibilityBugsTest {
         .isInstanceOf(AssertionError.class);
   }
 
-  // journal/bug-T-48-reused-cached-sequence.md
+  // journal/bugs/transactions/T-048-reused-cached-sequence.md
   @Test
   void confirmsTheRenewedRetryOfADeletedBatchOfAnUnrecognizedClient() {
     first.mayClientReuseSequences = true;
@@ -109,7 +109,7 @@ class KnownCompatibilityBugsTest {
         .isInstanceOf(AssertionError.class);
   }
 
-  // journal/bug-T-48-reused-cached-sequence.md
+  // journal/bugs/transactions/T-048-reused-cached-sequence.md
   @Test
   void refusesResentRecordsWithTheSequenceOfAnEarlierDeletedBatch() {
     first.produceVersion = 9;
@@ -129,7 +129,7 @@ class KnownCompatibilityBugsTest {
         .isInstanceOf(AssertionError.class);
   }
 
-  // journal/bug-T-48-reused-cached-sequence.md
+  // journal/bugs/transactions/T-048-reused-cached-sequence.md
   @ParameterizedTest
   @ValueSource(ints = {10, 12})
   void confirmsTheRenewedRetryOfAnEarlierDeletedBatchFromProduceVersion10(int version) {
@@ -148,7 +148,7 @@ class KnownCompatibilityBugsTest {
         .isInstanceOf(AssertionError.class);
   }
 
-  // journal/bug-T-56-first-batch-without-fingerprint.md
+  // journal/bugs/transactions/T-056-first-batch-without-fingerprint.md
   @Test
   void refusesOtherRecordsAfterAnEqualFirstBatchOfAnUnrecognizedClient() {
     first.mayClientReuseSequences = true;
@@ -165,7 +165,7 @@ class KnownCompatibilityBugsTest {
         .isInstanceOf(AssertionError.class);
   }
 
-  // journal/bug-T-72-retry-of-deleted-batch.md
+  // journal/bugs/transactions/T-072-retry-of-deleted-batch.md
   @Test
   void confirmsTheRetryOfADeletedBatchOfAClientThatMayBeKafkajs() {
     first.isClientKafkajs = true;
@@ -180,7 +180,7 @@ class KnownCompatibilityBugsTest {
         .isInstanceOf(AssertionError.class);
   }
 
-  // journal/bug-T-57-librdkafka-sequence-gap.md
+  // journal/bugs/transactions/T-057-librdkafka-sequence-gap.md
   @Test
   void defersABatchOfAnUnrecognizedLibrdkafkaAfterAGap() {
     first.mayClientReuseSequences = true;
@@ -194,7 +194,7 @@ class KnownCompatibilityBugsTest {
         .isInstanceOf(AssertionError.class);
   }
 
-  // journal/bug-T-57-librdkafka-sequence-gap.md
+  // journal/bugs/transactions/T-057-librdkafka-sequence-gap.md
   @Test
   void refusesABatchOfLibrdkafkaAtOnceAfterAPermanentGap() {
     first.isClientLibrdkafka = true;
@@ -209,7 +209,7 @@ class KnownCompatibilityBugsTest {
         .isInstanceOf(AssertionError.class);
   }
 
-  // journal/bug-T-39-sequence-of-aborted-batch.md
+  // journal/bugs/transactions/T-039-sequence-of-aborted-batch.md
   @Test
   void acceptsTheTransactionAfterAnAbortWithAnUnansweredBatch() {
     var transactions = new ScriptedTransactions(cluster);
@@ -225,7 +225,7 @@ class KnownCompatibilityBugsTest {
         .isInstanceOf(AssertionError.class);
   }
 
-  // journal/bug-T-73-franz-go-sequence-after-abort.md
+  // journal/bugs/transactions/T-073-franz-go-sequence-after-abort.md
   @Test
   void acceptsTheTransactionOfFranzGoAfterAnAbortWithARefusedStoredBatch() throws IOException {
     ScriptedBroker second = cluster.getBroker(2);

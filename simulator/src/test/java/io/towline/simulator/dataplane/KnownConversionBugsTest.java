@@ -17,7 +17,7 @@ class KnownConversionBugsTest {
 
   KnownConversionBugsTest() throws IOException {}
 
-  // journal/bug-D-29-gap-aborts-committed-transaction.md
+  // journal/bugs/storage/D-029-gap-aborts-committed-transaction.md
   @Test
   void keepsAnAbortWhoseSegmentAndTransactionIndexAreMissing() throws IOException {
     var transactions = new ScriptedTransactions(cluster);
@@ -36,7 +36,7 @@ class KnownConversionBugsTest {
         .isInstanceOf(AssertionError.class);
   }
 
-  // journal/bug-D-33-missing-first-segment-spreads.md
+  // journal/bugs/storage/D-033-missing-first-segment-spreads.md
   @Test
   void detectsAMissingFirstSegmentWithoutTheEpochCheckpoint() throws IOException {
     cluster.writeAndCommit("lost");
@@ -51,7 +51,7 @@ class KnownConversionBugsTest {
     assertThatThrownBy(() -> assertThat(startOffset).isZero()).isInstanceOf(AssertionError.class);
   }
 
-  // journal/bug-T-56-first-batch-without-fingerprint.md
+  // journal/bugs/transactions/T-056-first-batch-without-fingerprint.md
   @Test
   void refusesAnotherFirstBatchOfAnUnrecognizedProducerThatStockHasServed() throws IOException {
     first.mayClientReuseSequences = true;
@@ -68,7 +68,7 @@ class KnownConversionBugsTest {
         .isInstanceOf(AssertionError.class);
   }
 
-  // journal/bug-T-56-first-batch-without-fingerprint.md
+  // journal/bugs/transactions/T-056-first-batch-without-fingerprint.md
   @Test
   void confirmsTheRetryOfADeletedFirstBatchThatStockHasStored() throws IOException {
     first.isClientFranzGo = true;
@@ -85,7 +85,7 @@ class KnownConversionBugsTest {
         .isInstanceOf(AssertionError.class);
   }
 
-  // journal/bug-T-72-retry-of-deleted-batch.md
+  // journal/bugs/transactions/T-072-retry-of-deleted-batch.md
   @Test
   void storesARetryOnceAfterASwapWithoutItsSegmentOrASnapshot() throws IOException {
     cluster.writeAndCommit(Batches.createIdempotentBatch(0, 0, "unanswered"));

@@ -11,7 +11,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Open bugs. The final assertion of each test is the correct behavior, and is expected to fail. */
 class KnownRecreationBugsTest {
-  // journal/bug-R-61-predecessor-acknowledges.md
+  // journal/bugs/replication/R-061-predecessor-acknowledges.md
   @ParameterizedTest
   @CsvSource({"true, true", "false, false", "false, true"})
   void acknowledgesNothingInThePredecessorOfARecreatedTopic(
@@ -32,7 +32,7 @@ class KnownRecreationBugsTest {
         .isInstanceOf(AssertionError.class);
   }
 
-  // journal/bug-R-61-predecessor-acknowledges.md
+  // journal/bugs/replication/R-061-predecessor-acknowledges.md
   @Test
   void acknowledgesNothingJustAfterAnOutageIfTheTopicIsRecreated() throws IOException {
     var fixture = new LeaseGapFixture();

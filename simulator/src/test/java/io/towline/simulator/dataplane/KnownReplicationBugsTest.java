@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 
 /** Open bugs. The final assertion of each test is the correct behavior, and is expected to fail. */
 class KnownReplicationBugsTest {
-  // journal/bug-R-30-unanswered-expansion.md
+  // journal/bugs/replication/R-030-unanswered-expansion.md
   @Test
   void unansweredExpansionEndsUnderAStockControllerWithoutDirectories() throws IOException {
     ScriptedCluster cluster = ScriptedCluster.createWithTopic(1);

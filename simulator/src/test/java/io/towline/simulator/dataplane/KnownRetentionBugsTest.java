@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 
 /** Open bugs. The final assertion of each test is the correct behavior, and is expected to fail. */
 class KnownRetentionBugsTest {
-  // journal/bug-R-15-follower-clock.md
+  // journal/bugs/replication/R-015-follower-clock.md
   @Test
   void deletesNothingByTheFastClockOfALeaderThatHasFollowedNoOtherController() throws IOException {
     ScriptedCluster cluster = ScriptedCluster.createWithTopic(1);

@@ -31,7 +31,7 @@ class KnownStorageBugsTest {
 
   KnownStorageBugsTest() throws IOException {}
 
-  // journal/bug-D-29-gap-aborts-committed-transaction.md
+  // journal/bugs/storage/D-029-gap-aborts-committed-transaction.md
   @Test
   void conversionKeepsACommitWhoseSegmentAndIndexesAreMissing() throws IOException {
     var transactions = new ScriptedTransactions(cluster);
@@ -55,7 +55,7 @@ class KnownStorageBugsTest {
         .isInstanceOf(AssertionError.class);
   }
 
-  // journal/bug-M-8-slow-copy-from-stock.md
+  // journal/bugs/migration/M-008-slow-copy-from-stock.md
   @Test
   void copyFromAStockLeaderEndsAlthoughItOutlastsTheTombstones() throws IOException {
     ScriptedBroker third = cluster.getBroker(3);
@@ -78,7 +78,7 @@ class KnownStorageBugsTest {
         .isInstanceOf(AssertionError.class);
   }
 
-  // journal/bug-M-8-slow-copy-from-stock.md
+  // journal/bugs/migration/M-008-slow-copy-from-stock.md
   @Test
   void copyThatStartsDuringAPassOfStocksCleanerKeepsAKeyDeleted() throws IOException {
     ScriptedBroker third = cluster.getBroker(3);
@@ -109,7 +109,7 @@ class KnownStorageBugsTest {
         .isInstanceOf(AssertionError.class);
   }
 
-  // journal/bug-D-31-false-stray-at-a-filler.md
+  // journal/bugs/storage/D-031-false-stray-at-a-filler.md
   @Test
   void followerThatHasADeletedKeyInAGapThatStockHasCompactedKeepsNoStray() throws IOException {
     ScriptedBroker third = cluster.getBroker(3);
@@ -143,7 +143,7 @@ class KnownStorageBugsTest {
         .isInstanceOf(AssertionError.class);
   }
 
-  // journal/bug-M-30-new-copy-refuses-retry.md
+  // journal/bugs/migration/M-030-new-copy-refuses-retry.md
   @Test
   void newCopyOfALogThatStockHasCompactedConfirmsARetry() throws IOException {
     cluster.setTopicConfig("cleanup.policy", "compact");
@@ -165,7 +165,7 @@ class KnownStorageBugsTest {
         .isInstanceOf(AssertionError.class);
   }
 
-  // journal/bug-M-33-retry-after-copy-from-stock.md
+  // journal/bugs/migration/M-033-retry-after-copy-from-stock.md
   @Test
   void newCopyOfALogThatStockHasTrimmedConfirmsARetry() {
     ScriptedBroker third = cluster.getBroker(3);
@@ -183,7 +183,7 @@ class KnownStorageBugsTest {
     assertThatThrownBy(() -> assertThat(offset).isZero()).isInstanceOf(AssertionError.class);
   }
 
-  // journal/bug-D-43-stock-leader-lacks-first-segment.md
+  // journal/bugs/storage/D-043-stock-leader-lacks-first-segment.md
   @Test
   void followerKeepsAFirstSegmentThatItsStockLeaderHasLost() throws IOException {
     ScriptedBroker third = cluster.getBroker(3);
@@ -202,7 +202,7 @@ class KnownStorageBugsTest {
     assertThatThrownBy(() -> assertThat(hasCopy).isTrue()).isInstanceOf(AssertionError.class);
   }
 
-  // journal/bug-D-43-stock-leader-lacks-first-segment.md
+  // journal/bugs/storage/D-043-stock-leader-lacks-first-segment.md
   @Test
   void followerKeepsNoStrayOfRecordsThatWereDeletedUnderAnEarlierPolicy() throws IOException {
     ScriptedBroker third = cluster.getBroker(3);
@@ -223,7 +223,7 @@ class KnownStorageBugsTest {
         .isInstanceOf(AssertionError.class);
   }
 
-  // journal/bug-D-44-marker-in-first-filler.md
+  // journal/bugs/storage/D-044-marker-in-first-filler.md
   @Test
   void servesTheLaterOfTwoLostMarkersToAFollowerThatEndsBetweenThem() throws IOException {
     var transactions = new ScriptedTransactions(cluster);
@@ -241,7 +241,7 @@ class KnownStorageBugsTest {
         .isInstanceOf(AssertionError.class);
   }
 
-  // journal/bug-D-44-marker-in-first-filler.md
+  // journal/bugs/storage/D-044-marker-in-first-filler.md
   @Test
   void servesTheMarkerOfATransactionThatStartedInALostSegment() throws IOException {
     var transactions = new ScriptedTransactions(cluster);
@@ -255,7 +255,7 @@ class KnownStorageBugsTest {
         .isInstanceOf(AssertionError.class);
   }
 
-  // journal/bug-U-2-damaged-offset-in-gap.md
+  // journal/bugs/other/U-002-damaged-offset-in-gap.md
   @Test
   void conversionDetectsABaseOffsetThatMovedWithinAGap() throws IOException {
     cluster.setTopicConfig("cleanup.policy", "compact");

@@ -67,7 +67,7 @@ class LostSegmentEpochsTest {
     assertThat(first.readLog()).endsWith("later").doesNotContain("uncommitted");
   }
 
-  // Expected to fail: journal/bug-D-39-divergence-in-lost-segment.md
+  // Expected to fail: journal/bugs/storage/D-039-divergence-in-lost-segment.md
   @Test
   void removesTheUncommittedRecordsIfAnEarlierReleaseWroteTheCheckpoint() throws IOException {
     loseSegmentOfDivergedOffset(0);
@@ -165,7 +165,7 @@ class LostSegmentEpochsTest {
   }
 
   // A stock or 0.2.0 leader sends this read as it is.
-  // Expected to fail: journal/bug-D-42-follower-ends-inside-batch.md
+  // Expected to fail: journal/bugs/storage/D-042-follower-ends-inside-batch.md
   @Test
   void endsTheSmallestReadOfAFillerAtTheEndOfAnOriginalBatch() throws IOException {
     cluster.writeAndCommit(Batches.createBatch("a", "b"));

@@ -8,7 +8,7 @@ import java.io.IOException;
 import java.util.Collections;
 import org.junit.jupiter.api.Test;
 
-/** journal/bug-Q-61-sole-voter-restored-without-recovery.md */
+/** journal/bugs/quorum/Q-061-sole-voter-restored-without-recovery.md */
 class OutdatedLeaderEpochTest {
   private final ScriptedCluster cluster = ScriptedCluster.createWithTopic(1);
   private final ScriptedBroker broker = cluster.getBroker(1);

@@ -318,7 +318,7 @@ class ProducerStateTest {
     assertThat(cluster.writeAndCommit(createBatch(1, 2, 0))).isEqualTo(3);
   }
 
-  // Expected to fail: journal/bug-D-56-start-state-of-a-removed-directory.md
+  // Expected to fail: journal/bugs/storage/D-056-start-state-of-a-removed-directory.md
   @Test
   void confirmsARetryIfItLeadsDirectlyAfterTheLossOfItsStateFiles() throws IOException {
     removeStateFilesOfSecond();
@@ -361,7 +361,7 @@ class ProducerStateTest {
     assertThat(cluster.writeAndCommit(createBatch(1, sequence + 1, 0))).isEqualTo(2);
   }
 
-  // Expected to fail: journal/bug-D-55-entry-hides-described-position.md
+  // Expected to fail: journal/bugs/storage/D-055-entry-hides-described-position.md
   @Test
   void acceptsTheSuccessorOfADeletedBatchThatReplacedItsUnreplicatedOne() throws IOException {
     divergeSecondFromStock();
@@ -372,7 +372,7 @@ class ProducerStateTest {
         .isInstanceOf(AssertionError.class);
   }
 
-  // Expected to fail: journal/bug-D-55-entry-hides-described-position.md
+  // Expected to fail: journal/bugs/storage/D-055-entry-hides-described-position.md
   @Test
   void storesTheRetryOfItsUnreplicatedBatchThatStockDidNotStore() throws IOException {
     divergeSecondFromStock();
@@ -430,7 +430,7 @@ class ProducerStateTest {
   }
 
   /** Broker 2 crashes with producer 2's batch, and its successor stores and deletes another. */
-  // Expected to fail: journal/bug-D-67-description-includes-uncommitted-batch.md
+  // Expected to fail: journal/bugs/storage/D-067-description-includes-uncommitted-batch.md
   @Test
   void storesTheRetryOfAnUncommittedBatchThatStockHasDescribed() throws IOException {
     cluster.writeAndCommit(createBatch(1, 0, 0));

@@ -129,7 +129,7 @@ class RepeatedBatchTest {
     assertThat(cluster.writeAndCommit(createBatch(BATCH_COUNT))).isEqualTo(endOffset);
   }
 
-  // Expected to fail: journal/bug-M-40-stock-stores-retry-again.md
+  // Expected to fail: journal/bugs/migration/M-040-stock-stores-retry-again.md
   @Test
   void confirmsTheLaterRetriesAfterARepeatWithAnotherTimestamp() {
     copyFromStock(createBatch(3, 20, "value3"));

@@ -77,7 +77,7 @@ class StockLeaderEpochsTest {
     assertThat(first.readLog()).containsExactly("common", "latest");
   }
 
-  // Expected to fail: journal/bug-M-31-copy-lacks-epoch-start.md
+  // Expected to fail: journal/bugs/migration/M-031-copy-lacks-epoch-start.md
   @Test
   void detectsADivergenceOfAThrottledStockLeaderWithAnOutdatedHighWatermark() throws IOException {
     followThrottledLeader(/* highWatermark= */ 1, /* throttledCount= */ 1);
@@ -88,7 +88,7 @@ class StockLeaderEpochsTest {
         .isInstanceOf(AssertionError.class);
   }
 
-  // Expected to fail: journal/bug-M-31-copy-lacks-epoch-start.md
+  // Expected to fail: journal/bugs/migration/M-031-copy-lacks-epoch-start.md
   @Test
   void needsNoThrottledRecordsIfItHasTheWholeLogOfAStockLeader() throws IOException {
     cluster.writeAndCommit("common");
@@ -143,7 +143,7 @@ class StockLeaderEpochsTest {
     return responseCount.get();
   }
 
-  // Expected to fail: journal/bug-M-31-copy-lacks-epoch-start.md
+  // Expected to fail: journal/bugs/migration/M-031-copy-lacks-epoch-start.md
   @Test
   void detectsADivergenceInsideAGapWithoutTheCheckOfTheLastRecord() throws IOException {
     writeDivergentLogs();

@@ -236,7 +236,7 @@ class TombstoneReplicationTest {
         .noneMatch(path -> path.toString().contains(ScriptedCluster.TOPIC + "-0."));
   }
 
-  // Expected to fail: journal/bug-D-31-false-stray-at-a-filler.md
+  // Expected to fail: journal/bugs/storage/D-031-false-stray-at-a-filler.md
   @Test
   void keepsNoStrayForAValueWhoseTombstoneATowlineLeaderHasExpired() throws IOException {
     writeBatch("kept=1");

@@ -92,7 +92,7 @@ class UnsyncedGapTest {
     assertThat(broker.readLog()).startsWith("kept");
   }
 
-  // Expected to fail: journal/bug-D-49-swap-cuts-copied-compacted-log.md
+  // Expected to fail: journal/bugs/storage/D-049-swap-cuts-copied-compacted-log.md
   @Test
   void reportsItsFormerEndUntilItHasFetchedTheTruncatedRecords() throws IOException {
     swapAfterLoss(() -> cluster.writeAndCommit("lost"));

@@ -21,7 +21,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** journal/bug-Q-60-unsynced-restored-directory.md */
+/** journal/bugs/quorum/Q-060-unsynced-restored-directory.md */
 class CopiedMetadataDirectoryTest {
   private static final Path DIRECTORY = Path.of("/data");
   private static final String CONTENT = "node.id=1\n";

@@ -335,7 +335,7 @@ class StockConversionTest {
     }
   }
 
-  // Expected to fail: journal/bug-D-45-stale-epochs-after-retention.md
+  // Expected to fail: journal/bugs/storage/D-045-stale-epochs-after-retention.md
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void keepsTheStartOffsetOfARetentionPassDuringStocksShutdown(boolean hasStockRestarted)

@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 class KnownQuorumBugsTest {
   private static final int ABSTENTION_MS = 20_000;
 
-  // journal/bug-Q-6-restored-before-voter-change.md
+  // journal/bugs/quorum/Q-006-restored-before-voter-change.md
   @Test
   void additionByAStockLeaderDoesNotCommitWhileHalfOfThePreviousVotersAreDown() {
     var voters = new ArrayList<>(Collections.nCopies(3, Implementation.TOWLINE));
@@ -58,7 +58,7 @@ class KnownQuorumBugsTest {
         .isInstanceOf(AssertionError.class);
   }
 
-  // journal/bug-Q-33-flipped-bit-as-torn-tail.md
+  // journal/bugs/quorum/Q-033-flipped-bit-as-torn-tail.md
   @Test
   void soleVoterDetectsAZeroedSectorOfItsLastMinuteAfterAReboot() {
     QuorumNode voter = DamagedDiskTest.zeroSectorOfSoleVoter(1_000);
@@ -66,7 +66,7 @@ class KnownQuorumBugsTest {
     assertThatThrownBy(() -> assertThatThrownBy(voter::start)).isInstanceOf(AssertionError.class);
   }
 
-  // journal/bug-Q-38-four-voters-beside-rebooted-one.md
+  // journal/bugs/quorum/Q-038-four-voters-beside-rebooted-one.md
   @Test
   void twoRestartedVotersOfFourElectBesideARebootedOne() {
     var quorum = new ScriptedQuorum(ClusterSpec.create(4), 0, true);
@@ -82,7 +82,7 @@ class KnownQuorumBugsTest {
     assertThatThrownBy(() -> assertThat(leader).isNotNull()).isInstanceOf(AssertionError.class);
   }
 
-  // journal/bug-Q-3-broker-counts-as-voter.md
+  // journal/bugs/quorum/Q-003-broker-counts-as-voter.md
   @Test
   void secondControllerWithIdOfUnreachableStaticVoterCompletesNoMajority() {
     var quorum = new ScriptedQuorum(ClusterSpec.create(3));
@@ -105,7 +105,7 @@ class KnownQuorumBugsTest {
         .isInstanceOfAny(AssertionError.class, SafetyViolation.class);
   }
 
-  // journal/bug-Q-4-restored-standalone-voter.md
+  // journal/bugs/quorum/Q-004-restored-standalone-voter.md
   @Test
   void isolatedCopyOfASoleVoterWithoutOtherBootstrapServersDoesNotLead() {
     var quorum = new ScriptedQuorum(ClusterSpec.create(1).withDynamicVoters(2, false), 0, true);
@@ -130,7 +130,7 @@ class KnownQuorumBugsTest {
         .hasMessageContainingAll("leader 1 of epoch", "lacks the committed");
   }
 
-  // journal/bug-Q-6-restored-before-voter-change.md
+  // journal/bugs/quorum/Q-006-restored-before-voter-change.md
   @Test
   void copiesOfEveryEarlierVoterDoNotElectWhileTheLaterVotersAreAbsent() {
     var quorum = new ScriptedQuorum(ClusterSpec.create(3).withDynamicVoters(2, false), 0, true);
@@ -156,7 +156,7 @@ class KnownQuorumBugsTest {
         .hasMessageContaining("lacks the committed");
   }
 
-  // journal/bug-Q-12-original-volume-restarts.md
+  // journal/bugs/quorum/Q-012-original-volume-restarts.md
   @Test
   void supersededDirectoryElectsNoLaggingStockVoter() {
     var quorum =
@@ -185,7 +185,7 @@ class KnownQuorumBugsTest {
         .hasMessageContaining("lacks the committed");
   }
 
-  // journal/bug-Q-12-original-volume-restarts.md
+  // journal/bugs/quorum/Q-012-original-volume-restarts.md
   @Test
   void supersededDynamicDirectoryElectsNoCandidateThatItCannotReach() {
     var quorum = new ScriptedQuorum(ClusterSpec.create(3).withDynamicVoters(0, false));

@@ -13,7 +13,7 @@ class KnownSlowDiskBugsTest {
   private static final int SEED_COUNT = 10;
   private static final int TIMEOUT_MS = 30_000;
 
-  // journal/bug-Q-42-slow-disks-after-handover.md
+  // journal/bugs/quorum/Q-042-slow-disks-after-handover.md
   @Test
   void commitsAfterAHandoverWithSyncsOf2Seconds() {
     List<Integer> stalledSeeds = listStalledSeeds(2000);

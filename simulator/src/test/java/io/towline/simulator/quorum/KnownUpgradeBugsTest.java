@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 class KnownUpgradeBugsTest {
   private static final int LEADER_TIMEOUT_MS = 20_000;
 
-  // journal/bug-Q-28-sole-voter-after-upgrade.md
+  // journal/bugs/quorum/Q-028-sole-voter-after-upgrade.md
   @Test
   void soleVoterWithUnverifiedWitnessLeadsWhileABootstrapServerIsAbsent() {
     var quorum = new ScriptedQuorum(ClusterSpec.create(1).withDynamicVoters(1, false));

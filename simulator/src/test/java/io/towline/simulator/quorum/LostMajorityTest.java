@@ -128,7 +128,7 @@ class LostMajorityTest {
 
     assertWaitsForOperator(quorum, quorum.cluster.getNode(1));
 
-    // docs/recovery.md repeats the command in this state.
+    // docs/operations/recovery.md repeats the command in this state.
     int epoch = quorum.getEpoch();
     survivor.kill();
     survivor.forceRecovery(epoch, false);

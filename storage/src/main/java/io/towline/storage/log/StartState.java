@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The state that follows from the records below a log's start offset. No replay can restore it, so
  * it precedes their removal in the write-ahead log, and the next checkpoint moves it to a file. Its
- * content is the int64 start offset, then the state. See journal/producer-state.md.
+ * content is the int64 start offset, then the state. See
+ * journal/decisions/replication/producer-state.md.
  */
 public final class StartState {
   private static final String FILE_NAME = "towline-start-state";

@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Checksums of the base offsets that follow gaps in one segment, which no batch's CRC covers. Every
- * batch outside its ranges starts where the previous one ends. See journal/gap-checksums.md. The
- * owning log's monitor guards it.
+ * batch outside its ranges starts where the previous one ends. See
+ * journal/decisions/storage/gap-checksums.md. The owning log's monitor guards it.
  */
 public final class GapIndex {
   /** A read checks all headers of a range, and each range takes 44 bytes of heap. */

@@ -1,4 +1,7 @@
-/** Passes a data directory between a stock broker and Towline. See journal/broker-swap.md. */
+/**
+ * Passes a data directory between a stock broker and Towline. See
+ * journal/decisions/storage/broker-swap.md.
+ */
 @NullMarked
 package io.towline.storage.stock;
 

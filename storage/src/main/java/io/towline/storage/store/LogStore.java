@@ -114,7 +114,7 @@ public final class LogStore implements Closeable {
     strays.forEach(stray -> new StrayMarker(files.getDisk(), stray).addIfAbsent());
     if (!strays.isEmpty()) {
       LOG.warn(
-          "{} has {} directories named *-stray, whose data is not served. Restore or remove them; see docs/storage.md",
+          "{} has {} directories named *-stray, whose data is not served. Restore or remove them; see docs/design/storage.md",
           directory,
           strays.size());
     }

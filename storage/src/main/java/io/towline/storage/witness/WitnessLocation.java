@@ -9,7 +9,7 @@ import java.util.Optional;
 
 /**
  * The directory of the witnesses of one data directory. It is never on the data's device, where a
- * restored snapshot would roll both back. See journal/witness-location.md.
+ * restored snapshot would roll both back. See journal/decisions/quorum/witness-location.md.
  */
 public sealed interface WitnessLocation {
   Path dataDirectory();

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Open bugs. The final assertion of each test is the correct behavior, and is expected to fail. */
 class KnownLogBugsTest {
-  // journal/bug-Q-33-flipped-bit-as-torn-tail.md
+  // journal/bugs/quorum/Q-033-flipped-bit-as-torn-tail.md
   @Test
   void reportsAZeroedSectorWithoutAWitness(@TempDir Path directory) throws IOException {
     try (Log log = TestLogs.openLog(directory)) {

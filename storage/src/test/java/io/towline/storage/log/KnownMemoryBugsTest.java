@@ -15,7 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 class KnownMemoryBugsTest {
   private static final int BATCHES_PER_SEGMENT = 16;
 
-  // journal/bug-U-10-uncounted-memory.md
+  // journal/bugs/other/U-010-uncounted-memory.md
   @Test
   void openingALogLoadsNoIndexEntriesOfUnreadSegments(@TempDir Path directory) throws IOException {
     int smallLogEntryCount = countLoadedEntries(directory.resolve("small"), 2);

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 class KnownMarkerBugsTest {
   @TempDir Path directory;
 
-  // journal/bug-T-15-marker-to-deleted-topic.md
+  // journal/bugs/transactions/T-015-marker-to-deleted-topic.md
   @Test
   void commitsInTheRecreatedTopicUnderALaggingStockCoordinator() throws Exception {
     try (var topic =
@@ -30,7 +30,7 @@ class KnownMarkerBugsTest {
     }
   }
 
-  // journal/bug-T-15-marker-to-deleted-topic.md
+  // journal/bugs/transactions/T-015-marker-to-deleted-topic.md
   @Test
   void commitsInTheRecreatedTopicUnderACoordinatorThatReachesNoOtherNode() throws Exception {
     try (var topic =

@@ -97,7 +97,7 @@ class LateRetryTest {
       broker.swap(Distribution.STOCK_4_4);
       ErrorCode stockError = produce(broker, 1);
       assertThat(stockError).isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
-      // Expected to fail: journal/bug-M-40-stock-stores-retry-again.md
+      // Expected to fail: journal/bugs/migration/M-040-stock-stores-retry-again.md
       assertThatThrownBy(() ->
               assertThat(stockError).isIn(ErrorCode.NONE, ErrorCode.DUPLICATE_SEQUENCE_NUMBER))
           .isInstanceOf(AssertionError.class);

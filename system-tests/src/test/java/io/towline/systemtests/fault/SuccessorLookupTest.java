@@ -57,7 +57,7 @@ class SuccessorLookupTest {
     }
   }
 
-  // Expected to fail: journal/bug-R-62-isolated-leader-names-itself.md
+  // Expected to fail: journal/bugs/replication/R-062-isolated-leader-names-itself.md
   @Test
   void leaderThatReachesNoNodeDoesNotNameItself(@TempDir Path directory) throws Exception {
     try (Cluster cluster = formatCluster(directory);

@@ -436,7 +436,8 @@ class DelayedRequestTest {
 
   /**
    * kafka-go, which sends ApiVersions 0, keeps the connection of a cancelled commit open. Its
-   * rewind is the same request, and so is expected to fail: journal/bug-T-70-sarama-rewind.md.
+   * rewind is the same request, and so is expected to fail:
+   * journal/bugs/transactions/T-070-sarama-rewind.md.
    */
   @Test
   void refusesALoweringCommitOfAnUnknownClientOnAnOlderOpenConnection() throws Exception {
@@ -507,7 +508,7 @@ class DelayedRequestTest {
     });
   }
 
-  /** Expected to fail: journal/bug-T-58-kafkajs-repeated-handshake.md. */
+  /** Expected to fail: journal/bugs/transactions/T-058-kafkajs-repeated-handshake.md. */
   @Test
   void admitsATransactionRequestOfKafkajsAfterARepeatedHandshake() throws Exception {
     writeRecord("first");

@@ -34,7 +34,8 @@ class KnownKafkaPythonBugsTest {
 
   @TempDir Path directory;
 
-  // journal/bug-T-35-kafka-python-after-pause.md. A pause no longer moves the coordinator of such
+  // journal/bugs/transactions/T-035-kafka-python-after-pause.md. A pause no longer moves the
+  // coordinator of such
   // a client, so a reassignment does.
   @Test
   @SuppressWarnings("removal") // The group has no consumer that could supply its metadata.
@@ -60,7 +61,8 @@ class KnownKafkaPythonBugsTest {
     }
   }
 
-  // journal/bug-T-35-kafka-python-after-pause.md. Such a client is taken for kafka-python.
+  // journal/bugs/transactions/T-035-kafka-python-after-pause.md. Such a client is taken for
+  // kafka-python.
   @Test
   void redirectsSaramaWithACustomClientId() throws Exception {
     try (Cluster cluster = describeCluster().start()) {

@@ -32,7 +32,7 @@ class KnownStockCoordinatorBugsTest {
 
   @TempDir Path directory;
 
-  // journal/bug-T-36-stock-skips-marker.md
+  // journal/bugs/transactions/T-036-stock-skips-marker.md
   @Test
   void keepsARecordThatCommittedWhileItsPartitionHadNoLeader() throws Exception {
     try (Cluster cluster =
@@ -87,7 +87,7 @@ class KnownStockCoordinatorBugsTest {
     }
   }
 
-  // journal/bug-T-6-inherited-offsets.md
+  // journal/bugs/transactions/T-006-inherited-offsets.md
   @Test
   void dropsAnOffsetWhoseTopicWasRecreatedBeforeTheStockCoordinatorLoadedIt() throws Exception {
     try (Cluster cluster =

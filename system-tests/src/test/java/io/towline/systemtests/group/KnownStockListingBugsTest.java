@@ -31,7 +31,7 @@ class KnownStockListingBugsTest {
   private static final int FORMER_ID = 101;
   private static final int SUCCESSOR_ID = 102;
 
-  // journal/bug-T-78-stock-hides-transactions.md
+  // journal/bugs/transactions/T-078-stock-hides-transactions.md
   @Test
   void formerCoordinatorListsATransactionThatBrokersMayNotDescribe(@TempDir Path directory)
       throws Exception {

@@ -24,7 +24,7 @@ class KnownUncleanElectionBugsTest {
   private static final int FOLLOWER_ID = 103;
   private static final TopicPartition PARTITION = new TopicPartition("events", 0);
 
-  // W12 in journal/leads-coordinators.md
+  // W12 in journal/checks/leads-coordinators.md
   @Test
   void endsATransactionWhoseMarkerAnUncleanElectionHasLost(@TempDir Path directory)
       throws Exception {

@@ -71,8 +71,8 @@ class ReleasedDataTest {
   }
 
   /**
-   * Expected to fail: journal/bug-M-16-stock-cleaner-fails.md. Stock's cleaner cannot rebuild a
-   * producer's batch without a sequence.
+   * Expected to fail: journal/bugs/migration/M-016-stock-cleaner-fails.md. Stock's cleaner cannot
+   * rebuild a producer's batch without a sequence.
    */
   @Test
   void leavesNoTransactionalOffsetWithoutASequence() throws Exception {

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 class KnownRestoreBugsTest {
   @TempDir Path directory;
 
-  // journal/bug-Q-50-open-transaction-after-restore.md
+  // journal/bugs/quorum/Q-050-open-transaction-after-restore.md
   @Test
   void endsATransactionWhoseCoordinatorStateIsLost() throws Exception {
     try (Cluster cluster = RestoredMetadataTest.startTransactionCluster(directory)) {
@@ -29,7 +29,7 @@ class KnownRestoreBugsTest {
     }
   }
 
-  // journal/bug-Q-27-stock-broker-after-restore.md
+  // journal/bugs/quorum/Q-027-stock-broker-after-restore.md
   @Test
   void stockBrokerDropsLostMetadataAfterTheRestoredControllerIsRolledBack() throws Exception {
     Set<String> topics =

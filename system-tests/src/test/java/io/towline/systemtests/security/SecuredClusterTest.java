@@ -146,7 +146,7 @@ final class SecuredClusterTest {
       broker.start();
 
       if (isDynamicStoreTrusted) {
-        // Expected to fail: journal/bug-N-29-restart-after-certificate-rotation.md
+        // Expected to fail: journal/bugs/network/N-029-restart-after-certificate-rotation.md
         assertThat(broker.waitForExit())
             .contains("Cannot register broker", "Received fatal alert: certificate_unknown");
         // Nothing but the file's key store has kept the broker out.

@@ -30,7 +30,7 @@ class KnownSwapBugsTest {
 
   @TempDir Path directory;
 
-  // journal/bug-D-24-stock-exits-after-checkpoint.md
+  // journal/bugs/storage/D-024-stock-exits-after-checkpoint.md
   @Test
   void stockLoadsASegmentFromBeforeItsIndexSizeWasLowered() throws Exception {
     try (Cluster cluster = CombinedNode.formatCluster(directory, Distribution.STOCK_4_4)) {
@@ -63,7 +63,7 @@ class KnownSwapBugsTest {
     }
   }
 
-  // journal/bug-M-34-timestamp-search-after-rollback.md
+  // journal/bugs/migration/M-034-timestamp-search-after-rollback.md
   @Test
   void stockFindsARecordAfterASegmentWithoutRecords() throws Exception {
     long offset = RollbackTimestampTest.findOffset(directory, 1_000, "a", "b", "a", "b", "c");
@@ -71,7 +71,7 @@ class KnownSwapBugsTest {
     assertThatThrownBy(() -> assertThat(offset).isEqualTo(2)).isInstanceOf(AssertionError.class);
   }
 
-  // journal/bug-M-23-timestamp-limits.md
+  // journal/bugs/migration/M-023-timestamp-limits.md
   @Test
   void newBrokerOfA39ClusterAcceptsATimestampTwoHoursAhead() throws Exception {
     try (Cluster cluster = CombinedNode.formatCluster(directory, Distribution.STOCK_3_9)) {
@@ -91,7 +91,7 @@ class KnownSwapBugsTest {
     }
   }
 
-  // journal/bug-M-32-offset-commit-version-1.md
+  // journal/bugs/migration/M-032-offset-commit-version-1.md
   @Test
   void successorOfA39BrokerServesVersion0OfListOffsets() throws Exception {
     try (Cluster cluster = CombinedNode.formatCluster(directory, Distribution.STOCK_3_9)) {

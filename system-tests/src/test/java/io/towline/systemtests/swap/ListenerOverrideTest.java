@@ -13,7 +13,7 @@ import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** journal/bug-N-40-swap-drops-dynamic-authentication.md */
+/** journal/bugs/network/N-040-swap-drops-dynamic-authentication.md */
 class ListenerOverrideTest {
   private static final String KEY = "ssl.client.auth";
 

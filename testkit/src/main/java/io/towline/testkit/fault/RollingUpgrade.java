@@ -12,7 +12,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 
-/** Restarts each Towline node in turn on this checkout's build, as docs/deployment.md describes. */
+/**
+ * Restarts each Towline node in turn on this checkout's build, as docs/operations/deployment.md
+ * describes.
+ */
 record RollingUpgrade(boolean startsWithBrokers) implements Schedule {
   /** How long each mix of versions serves the load. */
   private static final Duration STEP_INTERVAL = Duration.ofSeconds(5);

@@ -100,7 +100,8 @@ public final class Campaign {
     if (replica.isLeaderAvailable() || nowMs >= nextWarningMs) {
       if (!replica.isLeaderAvailable() && !failures.isEmpty()) {
         LOG.warn(
-            "No leader can be elected; unreachable voters: {}. See docs/recovery.md.", failures);
+            "No leader can be elected; unreachable voters: {}. See docs/operations/recovery.md.",
+            failures);
       }
       failures.clear();
       nextWarningMs = nowMs + WARNING_INTERVAL_MS;

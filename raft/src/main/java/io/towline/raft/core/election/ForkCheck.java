@@ -47,7 +47,7 @@ public final class ForkCheck {
               new DiskTask.WriteMark(LogMark.FORK, logEnd),
               () -> {
                 throw new IllegalStateException(
-                    "The log is a second history: this node has led as the only voter up to %s, but node %d leads this cluster in epoch %d. The log is unchanged. See docs/recovery.md."
+                    "The log is a second history: this node has led as the only voter up to %s, but node %d leads this cluster in epoch %d. The log is unchanged. See docs/operations/recovery.md."
                         .formatted(logEnd, leaderId, epoch));
               });
     }

@@ -276,7 +276,7 @@ public final class FetchPolicy {
    *
    * <p>A running stock broker that loads a snapshot keeps serving the replicas that it has lost
    * meanwhile. It has applied no metadata as long as it knows no high watermark, so only such a
-   * sender qualifies. See journal/stock-broker-safety.md.
+   * sender qualifies. See journal/decisions/replication/stock-broker-safety.md.
    */
   private boolean prefersSnapshot(QuorumView view, FetchCall call) {
     if (config.isStrict() || !call.reportsNoHighWatermark() || isVoter(view, call.replicaKey())) {

@@ -14,7 +14,7 @@ import java.util.function.Consumer;
 /**
  * Holds a client's request that a leader would answer from its own state, until a majority has
  * followed that leader after the request arrived. A deposed leader therefore only answers that it
- * does not lead. See journal/quorum-leader-confirmation.md.
+ * does not lead. See journal/decisions/quorum/quorum-leader-confirmation.md.
  */
 public final class LeaderConfirmation {
   private record HeldRequest(InboundRequest inbound, Leader leader, long round) {}

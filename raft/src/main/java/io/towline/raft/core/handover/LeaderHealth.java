@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A leader cannot tell its own slow link from a slow network. While it sees delays it probes the
  * voters, which then probe each other and report the result. A healthy quorum sends no probes. See
- * journal/slow-quorum-leader.md.
+ * journal/decisions/quorum/slow-quorum-leader.md.
  */
 public final class LeaderHealth {
   private static final int CHECK_INTERVAL_MS = 100;

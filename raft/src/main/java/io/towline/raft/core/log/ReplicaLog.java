@@ -175,7 +175,7 @@ public final class ReplicaLog {
         new DiskTask.WriteMark(LogMark.COMMIT_POINT, view.getPositionAt(committedOffset)),
         () -> {
           throw new IllegalStateException(
-              "Cannot truncate committed records: truncationOffset=%d < committedOffset=%d (leader's %s). The log is unchanged. See docs/recovery.md."
+              "Cannot truncate committed records: truncationOffset=%d < committedOffset=%d (leader's %s). The log is unchanged. See docs/operations/recovery.md."
                   .formatted(endOffset, committedOffset, leaderPosition));
         });
     return false;

@@ -16,7 +16,7 @@ package io.towline.raft.core.recovery;
  * any         -> Surveying     evidence of a loss, or another voter set during a recovery
  * </pre>
  *
- * See journal/voter-recovery-states.md.
+ * See journal/decisions/quorum/voter-recovery-states.md.
  */
 sealed interface RecoveryState {
   /** The disk matches its witness. The voter makes no promise. */

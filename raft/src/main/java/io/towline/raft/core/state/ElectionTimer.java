@@ -7,7 +7,7 @@ import java.util.random.RandomGenerator;
 
 /**
  * Decides when a voter without a leader starts its next round of pre-votes, and when a round ends.
- * See journal/fast-failover.md.
+ * See journal/decisions/quorum/fast-failover.md.
  */
 public final class ElectionTimer {
   /** The delay between voters of adjacent rank that notice a failure at the same time. */

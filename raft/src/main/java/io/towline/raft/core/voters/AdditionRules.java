@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The conditions under which a voter that is restored to before an addition still learns of it. See
- * journal/voter-recovery-states.md.
+ * journal/decisions/quorum/voter-recovery-states.md.
  */
 final class AdditionRules {
   private AdditionRules() {}

@@ -1,23 +1,0 @@
-# N-29: no restart after a dynamic certificate rotation (partly open)
-
-- **Found by:** an independent test of operations.
-- **Symptom:** `listener.name.controller.ssl.keystore.location` was set dynamically, and the certificate in the properties file later expired.
-  The restarted broker presented that one to the quorum, and exited. Stock 4.4.0 does too.
-- **Cause:** Dynamic stores took effect once the node had caught up, which needs that connection.
-- **What failed:** In dc18fc2b, start-up read the dynamic stores from the node's own metadata log, and alternated between them and the file's until it had caught up.
-  In an independent test, a stored key with a trusted but unauthorized principal then locked the node out, even after that setting was deleted: its open connections kept that principal.
-  With a long reload interval, the node also exited before it tried the file's stores. It was undone.
-- **Fix:** `StartUpStores` chooses once, before any connection. It takes the stored stores only if the file's certificate has expired, the stored one has not, and the stored
-  trust store rejects the file's: the JDK accepts an expired certificate that is itself a trust anchor. Commands that take the node's file choose alike.
-- **Regression:** In an independent test, an outdated stored trust store replaced the file's correct one, on a listener that requests no client certificate, and the broker exited.
-  The file now wins if it alone trusts an authority, other than an issuer of its expired certificate. If such a file's certificate is requested, the file must be corrected, as before the fix.
-  A file that trusts only that issuer still loses to the stored stores, also if the controllers have returned to that issuer.
-- **Test:** `ExpiredCertificateTest.everyNodeRestartsWithItsDynamicKeyStore`, `StartUpStoresTest`.
-- **Cost:** The controller listener's stores load twice at start-up. With an expired certificate, the metadata is replayed once more.
-- **Same kind:** [N-31](bug-N-31-conversion-with-expired-certificate.md).
-- **Limit:** A node cannot use a setting that its disk lacks. A broker writes its copy of the metadata once a minute and at a clean stop.
-- **Open:** The file's certificate has not expired, but the quorum no longer trusts its issuer. Locally that equals a corrected file beside outdated stored settings, which must start.
-  Left to try: a handshake with both stores before the choice, which helps only while a controller runs.
-  Expected to fail: the first case of `SecuredClusterTest.reachesTheQuorumWithEitherItsStaticOrItsDynamicKeyStore`. It requires the TLS alert, and a start once only the file's key store is replaced.
-- **Also open,** from an independent test of the rule for authorities: a retired authority that only the file trusts passes for a new one, so the expired certificate stays.
-  Left to try: take the stored key store, and choose only the trust store by that rule. Expected to fail: `StartUpStoresTest.replacesAnExpiredCertificateBesideARetiredAuthority`.

@@ -1,33 +1,0 @@
-# Q-12: a voter runs on a copy of its directory, and then on the original
-
-- **Found by:** an independent test of suspected limits.
-- **Symptom:** The original voted at once, and elected a lagging voter while the holder of a commit was absent.
-- **Cause:** The original and its witness still match, because the copy had a witness of its own.
-- **Fix:** The copy must recover first, and its survey reaches a voter of every majority. Each recovery now has a *generation*, the time in
-  milliseconds or one more than any known value, and an answer counts only once its sender has stored that in `towline-generations`.
-  A voter that matches its witness neither votes nor leads until a majority, itself included, knows no later generation of it. If one
-  does, it recovers (`GenerationCheck`). A recovering voter learns the others' generations again from their answers.
-- **Test:** `OutdatedWitnessTest.supersededDirectoryDoesNotVoteWithItsWitness`.
-- **Cost:** One new file, which every voter writes at each recovery of any of them. One probe to each voter at a start. A restarted static
-  voter that can reach no majority does not vote. A voter with a stalled disk does not answer a recovery.
-- **Same kind:** The former disk of a static voter that was replaced on another host; the same test covers it.
-- **Not covered:** Stock and 0.2.0 voters store no generation, and `quorum trust` on the copy skips the survey. An old dynamic log may have
-  no running voter's address, and only a leader can replace it, so its check ends 4 s after a request for a vote, unless that candidate
-  answers a probe with the same voter ids. Without that timeout, a voter that was down during a change of voters or addresses would never vote. A virtual machine
-  that is restored with its memory does not start again, and has the same generation.
-  Beside a stock voter no fix is possible: it and the original have the disks and messages of a plain restart of both, after which they must elect.
-  The same holds in a dynamic quorum if no probe reaches the candidate, or it has other voters: the original then equals a voter that was merely down
-  during a change of addresses or voters, whose vote the candidate needs. Only the absent voters know the later generation.
-- **Expected to fail:** `KnownQuorumBugsTest.supersededDirectoryElectsNoLaggingStockVoter` and
-  `.supersededDynamicDirectoryElectsNoCandidateThatItCannotReach`.
-
-Checks of the fix found six gaps. `OutdatedWitnessTest` has a test for each.
-
-| Gap | Fix |
-|---|---|
-| A reformatted voter confirmed the superseded directory | A recovering voter's answer counts only once every voter has answered |
-| `quorum trust` accepted that directory | It is marked as incomplete |
-| A removed directory with a dynamic voter's id superseded that voter | Only a directory in the voter set has a generation |
-| A voter that was upgraded from 0.2.0 knew no generation | It stores those in the answers to its own check |
-| A voter of five that recovered from a lost disk while the copy was down did not learn the copy's generation | An answer to a probe has every generation that its sender knows |
-| The 4 s timeout of a dynamic quorum also ran while the candidate was reachable and had the same voters | Its answer cancels the timeout. [Q-38](bug-Q-38-four-voters-beside-rebooted-one.md) therefore applies to dynamic quorums too |

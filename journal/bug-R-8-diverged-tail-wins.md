@@ -1,18 +1,0 @@
-# R-8: A log comparison elects a diverged tail
-
-- **Found by:** an independent test of suspected defects, and an independent test of replication
-- **Symptom:** After a power loss and one restored or emptied disk, an uncommitted record of a later epoch replaced an acknowledged one.
-- **Cause:** Where no high watermark decided between diverged logs, `LogRanking` chose the only complete one, or else the later epoch.
-  Neither is a proof if one disk may be old.
-- **Fix:** A tail is discarded only with a proof that it is uncommitted; see [log-comparison.md](log-comparison.md#which-log-is-the-latest).
-  Otherwise the partition waits for an unclean election.
-- **Test:** `LogComparisonTest.restoredDivergedTailLosesToTwoCompleteReplicas`, `.waitsIfEitherOfTwoDivergedTailsMayBeCommitted`
-- **Cost:** An operator must choose if the logs diverge above every saved high watermark and neither tail is ruled out.
-  That happens in a few of 4,000 simulated runs, also without a lost disk. The simulation's `DivergenceOperator` then sends the unclean election.
-- **Why intact disks wait too:** After a power loss, no disk is verified. Let broker 1 end with r of epoch 0, broker 2 with s of epoch 1 at the
-  same offset, and 1 be the last leader. Either r was committed in epoch 2 and broker 2 is a restored copy, or s was committed in epoch 1 and
-  broker 1 is one, or neither. All three give the same answers and metadata, and the first two need opposite elections. Only more durable
-  state would tell them apart: a leader epoch that each replica syncs before it counts toward a commit, or a high watermark that a new leader syncs
-  before it commits its predecessors' records. Either adds a sync to each election, and proves nothing if a stock or 0.2.0 broker led. Neither is built.
-- **Same kind:** One replica could count twice: [R-28](bug-R-28-comparison-asks-other-broker.md).
-- **Expected to fail:** `KnownElectionBugsTest.comparisonOfDivergedLogsOnIntactDisksNeedsNoOperator`.

@@ -1,10 +1,0 @@
-# T-40: a leave behind a waiting join is dropped
-
-- **Found by:** a comparison with stock of the group stalls that two independent tests of clients had seen.
-- **Symptom:** a Java consumer was closed during a long rebalance. Its group then made it the leader, and waited another 45 s for it.
-- **Cause:** its LeaveGroup waited behind its JoinGroup on one connection. The client closed that after 30 s, which drops every waiting request.
-  Stock handles the leave once the join is answered.
-- **Fix:** a LeaveGroup is handled while a JoinGroup or SyncGroup of its connection waits. That request gets UNKNOWN_MEMBER_ID, and `close()` returns at once.
-- **Test:** `ServerTest.handlesALeaveWhileItsJoinWaits`.
-- **Cost:** none.
-- **Of the same kind:** a leave still waits behind heartbeats that follow a SyncGroup. The [other stalls](leads-coordinators.md#stalls-under-repeated-restarts) are the protocol's.

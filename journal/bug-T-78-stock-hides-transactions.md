@@ -1,8 +1,0 @@
-# T-78: a former coordinator omits transactions that brokers may not describe (open)
-
-- **Found by:** a review of the fix of [T-7](bug-T-7-deposed-coordinator-heartbeat.md), and a test on real processes.
-- **Symptom:** after a move to a stock broker, the former coordinator's share of a listing lacks those transactional ids. A client that asked the successor before its election misses them, without an error.
-- **Cause:** stock filters the former coordinator's query by the brokers' principal, and does not say that it did. Groups need only Describe on the cluster, which brokers must have anyway.
-- **Why it is open:** a filtered answer equals a complete one. No fix was built. The former coordinator could fail every listing for 60 s after each move to a stock broker, which is a client's whole timeout.
-  Doing so only if the probe's key is denied would miss ACLs on other ids.
-- **Expected to fail:** `KnownStockListingBugsTest`.

@@ -1,0 +1,17 @@
+# R-62: A cut-off leader's Metadata keeps its producers
+
+- **Found by:** an independent test of leadership changes
+- **Symptom:** With a leader cut off from the controllers only, 1 of 12 default Java producers had written after 45 s.
+- **Cause:** The remainder of [R-19](R-019-producers-stay-on-deposed-leader.md). The leader refused Produce, but its Metadata still named
+  itself, and a Java client refreshes its metadata on the connection that it already has.
+- **Fix:** When a client asks for a partition whose leader is isolated (no lease, and a failed confirmation), `SuccessorLookup` asks the brokers
+  of the other replicas. Later responses carry their state if it has the same topic id and a higher leader epoch. No request waits for that
+  query. In a quorum outage no election happens, so the responses are unchanged.
+- **Test:** `SuccessorLookupTest`. On real processes all 12 producers, librdkafka, kafka-python and kafkajs resume, and a quorum outage with a paused
+  follower is unchanged for all four.
+- **Cost:** While a leader is isolated and clients ask for it, up to two Metadata requests a second to each of those brokers.
+- **Same kind, open:**
+  - A Produce request that was accepted before the confirmation failed still waits for its timeout, 30 s by default. Failing it earlier was not tried.
+  - The leader still names itself if it reaches none of those brokers, if ACLs deny the brokers `Describe` on the topic, or if its image lacks the
+    successor's registration. DescribeTopicPartitions is unchanged.
+- **Expected to fail:** `IsolatedBrokerTest.redirectsAProducerWhoseRequestPrecededTheIsolation` and `SuccessorLookupTest.leaderThatReachesNoNodeDoesNotNameItself`.

@@ -1,0 +1,34 @@
+# T-72: two retries of a deleted batch that are not confirmed (partly open)
+
+An independent test of the fix of [T-56](T-056-first-batch-without-fingerprint.md) found both. That fix caused neither.
+
+| Trigger | Symptom | Cause | Expected to fail |
+|---|---|---|---|
+| Retention removes a batch's segment, and the broker is swapped after a crash, or after a restart of stock with an emptied log | Every client's retry is stored again | See below | `KnownConversionBugsTest.storesARetryOnceAfterASwapWithoutItsSegmentOrASnapshot` |
+| kafkajs, or Sarama that passes for it, retries a deleted or compacted batch | UNKNOWN_SERVER_ERROR, and the application's resend is stored twice | See below | `KnownCompatibilityBugsTest.confirmsTheRetryOfADeletedBatchOfAClientThatMayBeKafkajs` |
+
+## The swap of a log that DeleteRecords has emptied
+
+- **Symptom:** the retry of a deleted batch was stored again, as after a restart of stock.
+- **Cause:** stock counts a new start offset as its latest snapshot if it has none, so its shutdown writes none for an emptied log. On real stock 4.4.0 the directory had
+  no `.snapshot`, but the segment still had the batch. The conversion replayed only the batches from the start offset on.
+- **Fix:** without stock's snapshot, which includes every crash, the conversion replays the deleted batches of the consecutive segments before the start offset,
+  and saves their producers in `towline-converted-start-state`.
+- **Test:** `DeletedBatchConversionTest`. The case was rebuilt on real processes, and passes.
+- **Cost:** a new file, and a read of those segments. An emptied follower still replaces that state with its leader's, which can have earlier producers.
+- **Still open:** a restart of stock deletes the snapshots up to the start offset, so no file has a producer whose segments are gone. After a crash a snapshot can remain. It has no fingerprint,
+  so using it would acknowledge other records as a retry in the cases of [T-56](T-056-first-batch-without-fingerprint.md), which is worse than a duplicate. That was not built.
+
+## The retry of a client that may be kafkajs
+
+- **Symptom:** on real processes, kafkajs 2.2.4 and Sarama 1.46.3, with a custom client id and without ApiVersions, got UNKNOWN_SERVER_ERROR for the retry of a deleted batch. Sarama 1.22.1 did not.
+- **Cause:** from 1.45.1, Sarama's batch header equals that of kafkajs, so it gets [that client's rule](../../../docs/design/replication.md#kafkajs). kafkajs reuses sequences, and the leader had nothing to compare.
+- **Attempt (8a2f26af), undone:** a batch with [the checksum of the deleted one](T-048-reused-cached-sequence.md) counted as the same records. Both clients then got the stored offset.
+  But an independent check of producers showed a wrong answer in 3 of 3 runs. A send of kafkajs was stored but failed, and DeleteRecords removed it.
+  A new send of an equal record was then confirmed at the deleted offset, and was never readable.
+- **Test of the undo:** `RestartedSequenceTest.refusesEqualRecordsOfKafkajsWithTheSequenceOfADeletedBatch`. On real processes, that send gets UNKNOWN_SERVER_ERROR again in 3 of 3 runs.
+- **Still open:** kafkajs renews the timestamps of a retry, so its request equals that new send, and no answer is right for both. The refusal is visible, and the loss was not.
+  Sarama keeps the timestamps, but so does a kafkajs application that sets them.
+- **Also open, found by an independent test of that fix:** the replay omits the segments before a gap, also before one that compaction left, so their retries are stored again after a crash and a swap.
+  No fix has been tried. Left to try: continue across the gaps that the conversion has filled as compacted.
+  `DeletedBatchConversionTest.confirmsTheRetryOfADeletedBatchBeforeACompactedGap` is expected to fail.
