@@ -2,6 +2,7 @@ package io.towline.network;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
+import io.towline.config.concurrent.Scheduler;
 import io.towline.protocol.ApiKey;
 import io.towline.protocol.Principal;
 import io.towline.protocol.Request;
@@ -76,6 +77,13 @@ public interface Exchange<Q extends Request<R>, R extends Response> {
 
   /** The thread that owns the connection and calls its handlers. */
   EventLoop eventLoop();
+
+  /**
+   * That thread and its clocks. A handler that needs no more than this also runs in the simulator.
+   */
+  default Scheduler scheduler() {
+    return new EventLoopScheduler(eventLoop());
+  }
 
   /**
    * Inside an Envelope, makes the response carry {@code endOffset}: see {@link

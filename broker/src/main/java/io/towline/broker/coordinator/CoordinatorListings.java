@@ -8,7 +8,7 @@ import io.towline.broker.partition.LeadershipConfirmer;
 import io.towline.broker.partition.LeadershipListener;
 import io.towline.broker.partition.LocalBroker;
 import io.towline.broker.partition.PartitionReplica;
-import io.towline.broker.partition.Scheduler;
+import io.towline.config.concurrent.Scheduler;
 import io.towline.coordinator.shard.Coordinator;
 import io.towline.coordinator.shard.Shard;
 import io.towline.metadata.Broker;

@@ -3,14 +3,13 @@ package io.towline.broker.coordinator;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.broker.manager.DataPlane;
-import io.towline.broker.manager.EventLoopScheduler;
 import io.towline.broker.partition.LeadershipConfirmer;
 import io.towline.broker.partition.LocalBroker;
 import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.Replicas;
-import io.towline.broker.partition.Scheduler;
 import io.towline.config.Config;
+import io.towline.config.concurrent.Scheduler;
 import io.towline.coordinator.GroupCoordinator;
 import io.towline.coordinator.GroupSettings;
 import io.towline.coordinator.transaction.TransactionCoordinator;
@@ -137,7 +136,7 @@ public final class CoordinatorLookup {
         && found.stream()
             .anyMatch(entry -> entry.errorCode() == ErrorCode.COORDINATOR_NOT_AVAILABLE.code())) {
       waitForTopic(
-          new EventLoopScheduler(exchange.eventLoop()),
+          exchange.scheduler(),
           topic,
           MAX_CREATION_POLL_COUNT,
           () -> sendCoordinators(exchange, findCoordinators(exchange)));

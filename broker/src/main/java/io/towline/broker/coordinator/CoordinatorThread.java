@@ -3,7 +3,7 @@ package io.towline.broker.coordinator;
 import io.towline.broker.manager.DataPlane;
 import io.towline.broker.partition.LeadershipListener;
 import io.towline.broker.partition.PartitionReplica;
-import io.towline.broker.partition.Scheduler;
+import io.towline.config.concurrent.Scheduler;
 import io.towline.coordinator.shard.Coordinator;
 import io.towline.coordinator.shard.CoordinatorEnvironment;
 import io.towline.metadata.MetadataImage;

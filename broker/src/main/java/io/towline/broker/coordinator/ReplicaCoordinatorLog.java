@@ -4,7 +4,7 @@ import io.towline.broker.partition.AppendRequest;
 import io.towline.broker.partition.LeaderView;
 import io.towline.broker.partition.LeadershipConfirmer;
 import io.towline.broker.partition.PartitionReplica;
-import io.towline.broker.partition.Scheduler;
+import io.towline.config.concurrent.Scheduler;
 import io.towline.coordinator.record.LatestRecords;
 import io.towline.coordinator.shard.CoordinatorLog;
 import io.towline.protocol.ApiException;

@@ -9,7 +9,7 @@ import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.ReadBounds;
 import io.towline.broker.partition.Replicas;
-import io.towline.broker.partition.Scheduler;
+import io.towline.config.concurrent.Scheduler;
 import io.towline.network.MemoryLimitException;
 import io.towline.network.RequestMemory;
 import io.towline.protocol.ErrorCode;

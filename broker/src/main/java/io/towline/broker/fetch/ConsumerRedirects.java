@@ -2,7 +2,7 @@ package io.towline.broker.fetch;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.broker.partition.PartitionId;
-import io.towline.broker.partition.Scheduler;
+import io.towline.config.concurrent.Scheduler;
 import java.util.HashMap;
 import java.util.Map;
 

@@ -1,6 +1,6 @@
 package io.towline.broker.fetch;
 
-import io.towline.broker.partition.Scheduler;
+import io.towline.config.concurrent.Scheduler;
 import io.towline.network.Caller;
 import io.towline.network.RequestMemory;
 import io.towline.protocol.message.fetch.FetchResponse;

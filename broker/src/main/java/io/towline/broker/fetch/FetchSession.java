@@ -5,7 +5,7 @@ import io.towline.broker.partition.DeadlineTimer;
 import io.towline.broker.partition.FollowerSession;
 import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.Replicas;
-import io.towline.broker.partition.Scheduler;
+import io.towline.config.concurrent.Scheduler;
 import io.towline.config.resource.MemoryPool;
 import io.towline.network.Caller;
 import io.towline.protocol.ErrorCode;

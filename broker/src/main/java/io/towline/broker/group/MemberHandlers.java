@@ -6,7 +6,6 @@ import static io.towline.protocol.acl.AclOperation.READ;
 
 import io.towline.broker.coordinator.RequestOrigins;
 import io.towline.broker.coordinator.Responses;
-import io.towline.broker.manager.EventLoopScheduler;
 import io.towline.coordinator.GroupShard;
 import io.towline.coordinator.shard.Client;
 import io.towline.coordinator.shard.RequestOrder;
@@ -156,8 +155,7 @@ record MemberHandlers(GroupRequests requests, Supplier<MetadataImage> images) {
 
   private static <R> CompletableFuture<R> delayRefusal(Exchange<?, ?> exchange, R refusal) {
     var delayed = new CompletableFuture<R>();
-    new EventLoopScheduler(exchange.eventLoop())
-        .schedule(() -> delayed.complete(refusal), JOIN_REFUSAL_DELAY_MS);
+    exchange.scheduler().schedule(() -> delayed.complete(refusal), JOIN_REFUSAL_DELAY_MS);
     return delayed;
   }
 

@@ -1,7 +1,7 @@
 package io.towline.broker.manager;
 
-import io.towline.broker.partition.Scheduler;
 import io.towline.broker.replication.Peers;
+import io.towline.config.concurrent.Scheduler;
 import io.towline.config.resource.ResourceBudget;
 import io.towline.node.ControllerChannel;
 import java.util.concurrent.Executor;

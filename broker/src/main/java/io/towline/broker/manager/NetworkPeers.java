@@ -4,6 +4,7 @@ import io.towline.broker.replication.Peers;
 import io.towline.config.NodeSettings;
 import io.towline.metadata.Broker;
 import io.towline.network.Client;
+import io.towline.network.EventLoopScheduler;
 import io.towline.network.Network;
 import io.towline.network.RequestSender;
 import io.towline.protocol.metadata.RegisteredEndpoint;

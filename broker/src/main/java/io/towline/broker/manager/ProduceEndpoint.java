@@ -32,7 +32,8 @@ final class ProduceEndpoint {
   /** A former leader can redirect a client before its successor has applied the same election. */
   private void handleOnceElected(Exchange<ProduceRequest, ProduceResponse> exchange, int waitedMs) {
     if (waitedMs < MAX_ELECTION_WAIT_MS && handler.mayPrecedeElection(exchange.request())) {
-      new EventLoopScheduler(exchange.eventLoop())
+      exchange
+          .scheduler()
           .schedule(
               () -> handleOnceElected(exchange, waitedMs + ELECTION_POLL_MS), ELECTION_POLL_MS);
       exchange.connection().throttle(PAUSE_MS);
@@ -46,12 +47,10 @@ final class ProduceEndpoint {
         exchange.caller(),
         exchange.version(),
         exchange.listenerName(),
-        new EventLoopScheduler(exchange.eventLoop()),
+        exchange.scheduler(),
         () -> exchange.connection().throttle(PAUSE_MS),
         exchange.memory(),
-        task ->
-            exchange.continueOnBulkLoop(
-                () -> task.accept(new EventLoopScheduler(exchange.eventLoop()))),
+        task -> exchange.continueOnBulkLoop(() -> task.accept(exchange.scheduler())),
         response -> respond(exchange, response),
         RequestOrigins.mayBeKafkajsProducer(exchange)
             && KafkajsRequest.tryCreate(exchange.request(), exchange.version()) != null,

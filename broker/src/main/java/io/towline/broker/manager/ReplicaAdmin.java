@@ -3,7 +3,7 @@ package io.towline.broker.manager;
 import io.towline.broker.partition.ConfirmedLeaders;
 import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.Replicas;
-import io.towline.broker.partition.Scheduler;
+import io.towline.config.concurrent.Scheduler;
 import io.towline.metadata.TopicNames;
 import io.towline.network.Caller;
 import io.towline.protocol.ApiException;

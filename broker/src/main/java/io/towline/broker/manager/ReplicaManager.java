@@ -18,6 +18,7 @@ import io.towline.config.resource.MemoryOwner;
 import io.towline.config.resource.ResourceBudget;
 import io.towline.metadata.MetadataImage;
 import io.towline.network.ApiRegistry;
+import io.towline.network.EventLoopScheduler;
 import io.towline.network.Exchange;
 import io.towline.network.Network;
 import io.towline.node.ControllerChannel;
@@ -142,10 +143,7 @@ public final class ReplicaManager implements Closeable {
     registry.register(FetchRequest.class, this::handleFetch);
     registry.register(
         WriteTxnMarkersRequest.class,
-        exchange ->
-            plane
-                .getMarkerHandler()
-                .handle(exchange, new EventLoopScheduler(exchange.eventLoop())));
+        exchange -> plane.getMarkerHandler().handle(exchange, exchange.scheduler()));
 
     registry.register(
         ListOffsetsRequest.class,
@@ -176,7 +174,7 @@ public final class ReplicaManager implements Closeable {
             admin.deleteRecords(
                 exchange.request(),
                 exchange.caller(),
-                new EventLoopScheduler(exchange.eventLoop()),
+                exchange.scheduler(),
                 response ->
                     clientDiskExecutor.execute(() -> respondOnceDurable(exchange, response))));
     registry.register(
@@ -250,7 +248,7 @@ public final class ReplicaManager implements Closeable {
             exchange.caller(),
             exchange.version(),
             exchange.listenerName(),
-            new EventLoopScheduler(exchange.eventLoop()),
+            exchange.scheduler(),
             exchange.connection().getOrCreateAttribute(CONFIRMATIONS, ConsumerConfirmations::new),
             exchange.memory(),
             exchange::sendResponse);

@@ -1,6 +1,7 @@
 package io.towline.broker.partition;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.towline.config.concurrent.Scheduler;
 
 /**
  * A timer for a deadline that usually moves later before it is reached. It is never cancelled: the

@@ -1,6 +1,7 @@
 package io.towline.broker.partition;
 
 import io.towline.broker.partition.LeadershipClaim.Verdict;
+import io.towline.config.concurrent.Scheduler;
 import io.towline.node.ControllerChannel;
 import java.util.ArrayList;
 import java.util.HashMap;

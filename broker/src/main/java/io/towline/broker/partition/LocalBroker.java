@@ -1,6 +1,7 @@
 package io.towline.broker.partition;
 
 import io.towline.broker.latency.LatencyMonitor;
+import io.towline.config.concurrent.Scheduler;
 import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Partition;

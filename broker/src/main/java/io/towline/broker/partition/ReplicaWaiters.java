@@ -1,5 +1,6 @@
 package io.towline.broker.partition;
 
+import io.towline.config.concurrent.Scheduler;
 import io.towline.protocol.ErrorCode;
 import java.util.concurrent.Executor;
 

@@ -3,6 +3,7 @@ package io.towline.broker.partition;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.towline.config.concurrent.Scheduler;
 import io.towline.node.TokenBucket;
 
 /** Limits the rate of replication bytes. Thread-safe. */

@@ -5,7 +5,7 @@ import io.netty.util.AttributeKey;
 import io.towline.broker.partition.AppendRequest;
 import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.Replicas;
-import io.towline.broker.partition.Scheduler;
+import io.towline.config.concurrent.Scheduler;
 import io.towline.metadata.TopicNames;
 import io.towline.network.Caller;
 import io.towline.network.Connection;

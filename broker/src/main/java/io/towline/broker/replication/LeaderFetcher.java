@@ -5,7 +5,7 @@ import io.towline.broker.partition.LocalBroker;
 import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.ReplicaLog;
-import io.towline.broker.partition.Scheduler;
+import io.towline.config.concurrent.Scheduler;
 import io.towline.metadata.Broker;
 import io.towline.network.Futures;
 import io.towline.network.RequestSender;

@@ -1,6 +1,6 @@
 package io.towline.broker.replication;
 
-import io.towline.broker.partition.Scheduler;
+import io.towline.config.concurrent.Scheduler;
 import io.towline.metadata.Broker;
 import io.towline.network.RequestSender;
 import org.jspecify.annotations.Nullable;

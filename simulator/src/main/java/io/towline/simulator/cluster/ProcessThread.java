@@ -2,7 +2,7 @@ package io.towline.simulator.cluster;
 
 import static java.util.Objects.requireNonNull;
 
-import io.towline.broker.partition.Scheduler;
+import io.towline.config.concurrent.Scheduler;
 import io.towline.simulator.engine.SimulatedProcess;
 import io.towline.simulator.quorum.ReplicaHost;
 import java.io.UncheckedIOException;

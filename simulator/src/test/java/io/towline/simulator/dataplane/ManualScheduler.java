@@ -1,6 +1,6 @@
 package io.towline.simulator.dataplane;
 
-import io.towline.broker.partition.Scheduler;
+import io.towline.config.concurrent.Scheduler;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 

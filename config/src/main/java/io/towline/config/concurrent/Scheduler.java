@@ -1,4 +1,4 @@
-package io.towline.broker.partition;
+package io.towline.config.concurrent;
 
 import java.util.concurrent.Executor;
 

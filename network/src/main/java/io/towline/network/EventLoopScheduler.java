@@ -1,8 +1,7 @@
-package io.towline.broker.manager;
+package io.towline.network;
 
 import io.netty.channel.EventLoop;
-import io.towline.broker.partition.Scheduler;
-import io.towline.network.Futures;
+import io.towline.config.concurrent.Scheduler;
 import java.util.concurrent.TimeUnit;
 
 /** Runs tasks on an event loop, where an exception halts the process instead of being logged. */
