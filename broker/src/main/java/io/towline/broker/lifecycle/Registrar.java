@@ -6,11 +6,10 @@ import io.towline.config.Config;
 import io.towline.config.NodeSettings;
 import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataView;
-import io.towline.metadata.feature.Feature;
 import io.towline.network.Endpoint;
 import io.towline.network.Futures;
 import io.towline.node.ControllerChannel;
-import io.towline.node.LeaderHandover;
+import io.towline.node.PeerCapabilities;
 import io.towline.node.QuorumLink;
 import io.towline.node.RegistrationOrder;
 import io.towline.protocol.ControllerResponse;
@@ -152,7 +151,7 @@ public final class Registrar {
         clusterId,
         incarnationId,
         endpoints.stream().map(Endpoint::toRegistered).toList(),
-        LeaderHandover.appendFeature(Feature.getSupportedRanges()),
+        PeerCapabilities.listBrokerFeatures(),
         config.find(LifecycleSettings.RACK).orElse(null),
         false,
         directoryIds.stream().sorted().toList(),

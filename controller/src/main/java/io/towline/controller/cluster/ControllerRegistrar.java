@@ -3,7 +3,7 @@ package io.towline.controller.cluster;
 import io.towline.config.Config;
 import io.towline.network.Endpoint;
 import io.towline.node.ControllerChannel;
-import io.towline.node.LongLeases;
+import io.towline.node.PeerCapabilities;
 import io.towline.node.QuorumLink;
 import io.towline.node.follower.MetadataListener;
 import io.towline.node.follower.MetadataUpdate;
@@ -45,7 +45,8 @@ public final class ControllerRegistrar implements MetadataListener {
             incarnationId,
             false,
             endpoints.stream().map(Endpoint::toRegistered).toList(),
-            LongLeases.listControllerFeatures(config.get(ClusterSettings.SUSPICION_TIMEOUT_MS)));
+            PeerCapabilities.listControllerFeatures(
+                config.get(ClusterSettings.SUSPICION_TIMEOUT_MS)));
   }
 
   /** Registers whenever the log shows no incarnation, or another. The next update is the retry. */
