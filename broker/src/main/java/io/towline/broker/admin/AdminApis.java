@@ -61,6 +61,7 @@ public final class AdminApis implements AutoCloseable {
       RaftNode raft,
       Supplier<MetadataImage> images,
       Forwarder forwarder,
+      TopicCreator topicCreator,
       LocalAdminApis localAdmin) {
     this.network = network;
     this.localAdmin = localAdmin;
@@ -71,13 +72,9 @@ public final class AdminApis implements AutoCloseable {
     brokerId = config.get(NodeSettings.NODE_ID);
     this.forwarder = forwarder;
     expander = new ReplicaExpander(config, images, forwarder);
-    topicCreator = new TopicCreator(config, forwarder);
+    this.topicCreator = topicCreator;
     raft.addLeaderListener(forwarder::refreshControllerVersions);
     forwarder.refreshControllerVersions();
-  }
-
-  public TopicCreator getTopicCreator() {
-    return topicCreator;
   }
 
   /**

@@ -36,7 +36,7 @@ public final class TopicCreator {
   private final short replicationFactor;
   private final Set<String> pendingNames = ConcurrentHashMap.newKeySet();
 
-  TopicCreator(Config config, Forwarder forwarder) {
+  public TopicCreator(Config config, Forwarder forwarder) {
     this.forwarder = forwarder;
     partitionCount = config.get(PARTITION_COUNT);
     replicationFactor = (short) Math.min(Short.MAX_VALUE, config.get(REPLICATION_FACTOR));

@@ -1,6 +1,5 @@
 package io.towline.broker.directory;
 
-import io.towline.broker.partition.LeaderRetention;
 import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.ReplicaLog;
@@ -97,7 +96,6 @@ public final class ReplicaMoves {
     }
     var move =
         new Move(replica, replica.getReplicaLog(), replica.getReplicaLog().createMoveTarget(store));
-    LeaderRetention.attachLog(replicas, move.target.get());
     moves.put(replica.getId(), move);
     move.source.get().setCompactionPaused(true);
     startCopy(move);

@@ -71,16 +71,13 @@ public final class BrokerLifecycle {
 
     LeadershipLease getLease();
 
-    default WitnessLocation getWitnessLocation(Config config, Path logDirectory)
-        throws IOException {
-      return WitnessLocation.choose(config, logDirectory);
-    }
+    WitnessLocation getWitnessLocation(Path logDirectory) throws IOException;
 
     /**
      * Throws if the cluster that {@code image} describes needs what this broker lacks. It may
      * block.
      */
-    default void requireAdmission(MetadataImage image) throws BrokerStartException {}
+    void requireAdmission(MetadataImage image) throws BrokerStartException;
 
     /** Called once, after registration and before any metadata. */
     void start(long brokerEpoch) throws IOException;
@@ -190,7 +187,7 @@ public final class BrokerLifecycle {
     var pending =
         new PendingRegistration(
             environment.disk(),
-            member.getWitnessLocation(config, first.getKey()).directory(),
+            member.getWitnessLocation(first.getKey()).directory(),
             first.getValue());
     CompletableFuture<Long> epoch =
         registrar.register(

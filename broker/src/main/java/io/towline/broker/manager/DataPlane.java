@@ -13,7 +13,9 @@ import io.towline.broker.partition.LeadershipListener;
 import io.towline.broker.partition.LocalBroker;
 import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.ProducerMemory;
+import io.towline.broker.partition.ReplicaCleanupGuard;
 import io.towline.broker.partition.Replicas;
+import io.towline.broker.partition.SafetyChecks;
 import io.towline.broker.produce.MarkerHandler;
 import io.towline.broker.produce.ProduceHandler;
 import io.towline.broker.produce.TransactionVerifier;
@@ -55,12 +57,19 @@ public final class DataPlane {
   private final FetchHandler fetchHandler;
   private final ReplicaRoles roles;
   private final Peers peers;
-  private volatile Runnable directoryFailureListener = () -> {};
+  private final Runnable directoryFailureListener;
 
   /** The wall clock minus the monotonic one, at its lowest, so that a step expires no producer. */
   private long minClockOffsetMs;
 
-  public DataPlane(Config config, LogDirectories directories, Environment environment) {
+  /** {@code directoryFailureListener} runs when a directory has gone offline. */
+  public DataPlane(
+      Config config,
+      LogDirectories directories,
+      Environment environment,
+      SafetyChecks checks,
+      Runnable directoryFailureListener) {
+    this.directoryFailureListener = directoryFailureListener;
     this.config = config;
     this.directories = directories;
     peers = environment.peers();
@@ -73,7 +82,8 @@ public final class DataPlane {
             config.get(ReplicaSettings.REPLICA_LAG_TIME_MAX_MS),
             config.get(ReplicaSettings.STALL_TIMEOUT_MS),
             environment.contentionCheck(),
-            createFollowerReads(config));
+            createFollowerReads(config),
+            checks);
     replicas = new Replicas(broker, environment.controller());
     produceHandler = new ProduceHandler(replicas);
     markerHandler = new MarkerHandler(replicas);
@@ -113,6 +123,7 @@ public final class DataPlane {
       LogStore store = requireNonNull(directory.store());
       store.saveBrokerEpoch(brokerEpoch);
       store.setCopyFinder(log -> PeerCopy.findCopies(broker, peers, log));
+      store.setCleanupGuard(new ReplicaCleanupGuard(replicas));
       store.setFailureHandler(
           cause -> broker.getScheduler().execute(() -> failDirectory(directory, cause)));
     }
@@ -148,11 +159,6 @@ public final class DataPlane {
   /** Registers {@code listener}, before the first metadata is applied. */
   public void addLeadershipListener(LeadershipListener listener) {
     roles.addListener(listener);
-  }
-
-  /** Sets what runs when a directory has gone offline, such as an immediate heartbeat. */
-  public void setDirectoryFailureListener(Runnable listener) {
-    directoryFailureListener = listener;
   }
 
   public Replicas getReplicas() {

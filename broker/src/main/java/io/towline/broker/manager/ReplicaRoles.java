@@ -6,7 +6,6 @@ import io.towline.broker.directory.DataDirectory;
 import io.towline.broker.directory.DirectoryReports;
 import io.towline.broker.directory.LogDirectories;
 import io.towline.broker.directory.ReplicaMoves;
-import io.towline.broker.partition.LeaderRetention;
 import io.towline.broker.partition.LeadershipListener;
 import io.towline.broker.partition.LocalBroker;
 import io.towline.broker.partition.PartitionId;
@@ -275,7 +274,6 @@ final class ReplicaRoles {
     if (log == null) {
       return null;
     }
-    LeaderRetention.attachLog(replicas, log.get());
     var replica = new PartitionReplica(broker, log, getPolicy(topic), proposals::submit);
     replicas.add(replica);
     return replica;

@@ -13,8 +13,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 
 /** What all replicas of a broker share: its identity, its clock and the latest metadata. */
 public final class LocalBroker {
@@ -23,6 +21,7 @@ public final class LocalBroker {
   private final Executor diskExecutor;
   private final long maxLagMs;
   private final FollowerReads followerReads;
+  private final SafetyChecks checks;
   private final LeadershipLease lease = new LeadershipLease();
   private final LatencyMonitor latencies;
   private final Throttle leaderThrottle;
@@ -35,9 +34,6 @@ public final class LocalBroker {
   private volatile boolean isStopping;
   private volatile long maxTransactionBytes = Long.MAX_VALUE;
   private volatile MetadataImage image = MetadataImage.EMPTY;
-  private volatile LongSupplier controllerClockMs;
-  private volatile Supplier<CompletableFuture<Boolean>> metadataCheck =
-      () -> CompletableFuture.completedFuture(true);
 
   /** Creates a broker whose leaders remove a follower that lags by more than {@code maxLagMs}. */
   public LocalBroker(
@@ -47,13 +43,14 @@ public final class LocalBroker {
       long maxLagMs,
       long minStallMs,
       BooleanSupplier contentionCheck,
-      FollowerReads followerReads) {
+      FollowerReads followerReads,
+      SafetyChecks checks) {
     this.followerReads = followerReads;
     this.diskExecutor = diskExecutor;
     this.id = id;
     this.scheduler = scheduler;
     this.maxLagMs = maxLagMs;
-    controllerClockMs = scheduler::getWallClockMs;
+    this.checks = checks;
     latencies = new LatencyMonitor(id, minStallMs, lease, contentionCheck, scheduler.getNowMs());
     leaderThrottle = new Throttle(scheduler);
     followerThrottle = new Throttle(scheduler);
@@ -68,22 +65,14 @@ public final class LocalBroker {
     return scheduler;
   }
 
-  public void setControllerClock(LongSupplier controllerClockMs) {
-    this.controllerClockMs = controllerClockMs;
-  }
-
   /** Returns a lower bound of the active controller's wall clock. */
   public long getControllerClockMs() {
-    return controllerClockMs.getAsLong();
-  }
-
-  public void setMetadataCheck(Supplier<CompletableFuture<Boolean>> check) {
-    metadataCheck = check;
+    return checks.controllerClockMs().getAsLong();
   }
 
   /** Returns whether the replicas have applied all metadata that was committed at this call. */
   CompletableFuture<Boolean> confirmMetadata() {
-    return metadataCheck.get();
+    return checks.metadataCheck().get();
   }
 
   public long getMaxLagMs() {

@@ -24,17 +24,16 @@ public final class TransactionApis {
 
   private final PartitionAdditions additions;
   private final TransactionVerifier verifier;
-  private final CoordinatorThread thread;
-  private final DataPlane plane;
+  private final CoordinatorListings<TransactionShard> listings;
 
+  /** {@code metadataBarrier} waits until {@code plane} has applied all that is committed. */
   public TransactionApis(
       Config config,
       CoordinatorThread thread,
       MemoryPool pool,
       DataPlane plane,
-      ClusterAccess cluster) {
-    this.thread = thread;
-    this.plane = plane;
+      ClusterAccess cluster,
+      Supplier<CompletableFuture<Void>> metadataBarrier) {
     LocalBroker broker = plane.getReplicas().getBroker();
     var coordinator = new TransactionCoordinator(config, thread, cluster, pool);
     thread.attachCoordinator(coordinator, plane, APPEND_TIMEOUT_MS);
@@ -42,6 +41,7 @@ public final class TransactionApis {
         new PartitionAdditions(coordinator, thread.images(), new MetadataLag(thread, cluster));
     verifier = new CoordinatorVerifier(broker.getId(), plane.getPeers(), additions);
     plane.setTransactionVerifier(verifier);
+    listings = new CoordinatorListings<>(coordinator, plane, thread.scheduler(), metadataBarrier);
   }
 
   public TransactionVerifier getVerifier() {
@@ -54,19 +54,12 @@ public final class TransactionApis {
     new ProducerHandlers(additions.coordinator(), additions, producerIds, lookup)
         .registerApis(registry);
     new DescribeTransactionsHandler(additions.coordinator()).registerApis(registry);
-  }
-
-  /**
-   * Serves ListTransactions. {@code metadataBarrier} waits until all committed metadata is applied.
-   */
-  public CoordinatorListings<TransactionShard> registerListing(
-      ApiRegistry registry, Supplier<CompletableFuture<Void>> metadataBarrier) {
-    var listings =
-        new CoordinatorListings<>(
-            additions.coordinator(), plane, thread.scheduler(), metadataBarrier);
     registry.register(
         ListTransactionsRequest.class,
         new ListTransactionsHandler(additions.coordinator(), listings)::handle);
+  }
+
+  public CoordinatorListings<TransactionShard> getListings() {
     return listings;
   }
 }

@@ -29,7 +29,7 @@ record BrokerMetrics(Samples samples, RecentActivity recent, boolean showsTopics
             "Stock's code of the broker's state; 3 is running.",
             broker.getState().code())
         .exportAs("kafka.server:type=KafkaServer,name=BrokerState");
-    ReplicaStatus status = broker.getReplicaManager().getDataPlane().getStatus();
+    ReplicaStatus status = broker.getReplicaStatus();
     addReplicas(status);
     addTraffic(status.traffic());
     addSyncs(status.stores());

@@ -2,15 +2,12 @@ package io.towline.simulator.cluster;
 
 import static java.util.Objects.requireNonNull;
 
-import io.towline.broker.coordinator.CoordinatorThread;
+import io.towline.broker.BrokerCore;
+import io.towline.broker.BrokerEnvironment;
 import io.towline.broker.directory.DataDirectory;
 import io.towline.broker.directory.LogDirectories;
-import io.towline.broker.forward.Forwarder;
-import io.towline.broker.lifecycle.BrokerLifecycle;
 import io.towline.broker.lifecycle.BrokerStartException;
 import io.towline.broker.lifecycle.LifecycleEnvironment;
-import io.towline.broker.lifecycle.MetadataApplier;
-import io.towline.broker.manager.DataPlane;
 import io.towline.broker.manager.Environment;
 import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.PartitionReplica;
@@ -26,7 +23,6 @@ import io.towline.network.Futures;
 import io.towline.network.RequestSender;
 import io.towline.network.SecurityProtocol;
 import io.towline.node.ActiveControllerChannel;
-import io.towline.node.LeadershipLease;
 import io.towline.node.follower.MetadataListener;
 import io.towline.node.follower.MetadataUpdate;
 import io.towline.protocol.Api;
@@ -59,9 +55,11 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** The production lifecycle, forwarder, data plane and log store in one simulated process. */
+/** Production's {@link BrokerCore} and log stores in one simulated process. */
 final class SimulatedBroker implements MetadataListener, Peers {
   static final Path DATA_DIRECTORY = Path.of("/data");
   static final String LISTENER_NAME = "PLAINTEXT";
@@ -80,15 +78,16 @@ final class SimulatedBroker implements MetadataListener, Peers {
   private final int brokerId;
   private final MetadataReplay replay;
   private final ProcessThread thread;
-  private final MetadataApplier applier;
-  private final Forwarder forwarder;
-  private final SimulatedCoordinators coordinators;
+  private final SimulatedRegistry registry;
   private final List<LogStore> stores = new ArrayList<>();
-  private @Nullable DataPlane plane;
-  private @Nullable BrokerLifecycle lifecycle;
+
+  /** The metadata that arrives during recovery. A server starts its Raft node only afterwards. */
+  private final List<Consumer<MetadataListener>> earlyEvents = new ArrayList<>();
+
+  private @Nullable BrokerCore core;
+  private MetadataImage receivedImage = MetadataImage.EMPTY;
   private boolean isServing;
   private boolean isStopping;
-  private long brokerEpoch = -1;
   private boolean isCommitScheduled;
 
   SimulatedBroker(ReplicaHost host, SimulatedCluster cluster) {
@@ -97,10 +96,7 @@ final class SimulatedBroker implements MetadataListener, Peers {
     brokerId = host.getNode().getId();
     replay = new MetadataReplay(host, cluster, this);
     thread = new ProcessThread(host, cluster.getFailures(), this::scheduleCommit);
-    applier = new MetadataApplier(thread);
-    forwarder = new Forwarder(createLink(), brokerId, applier);
-    coordinators = new SimulatedCoordinators(host, thread);
-    new DataPlaneHandlers(thread, () -> requireNonNull(plane)).registerHandlers(host);
+    registry = new SimulatedRegistry(host, thread);
     host.getServer()
         .addHandler(CreateTopicsRequest.class, call -> forwardRequest(call.getRequest(), call));
     host.getServer()
@@ -114,19 +110,19 @@ final class SimulatedBroker implements MetadataListener, Peers {
   }
 
   MetadataImage getAppliedImage() {
-    return applier.getAppliedImage().getImage();
+    return core == null ? MetadataImage.EMPTY : core.getBroker().getImage();
   }
 
   MetadataImage getReceivedImage() {
-    return applier.getReceivedImage().getImage();
+    return receivedImage;
   }
 
   long getBrokerEpoch() {
-    return brokerEpoch;
+    return core == null ? -1 : core.getBroker().getEpoch();
   }
 
   @Nullable PartitionReplica findReplica(PartitionId id) {
-    return plane == null ? null : plane.getReplicas().find(id);
+    return core == null ? null : core.getDataPlane().getReplicas().find(id);
   }
 
   /**
@@ -139,10 +135,10 @@ final class SimulatedBroker implements MetadataListener, Peers {
     isStopping = true;
     thread.execute(() ->
         Futures.handleResult(
-            requireNonNull(lifecycle).stop(),
+            requireNonNull(core).getLifecycle().stop(),
             (_, _) -> {
-              requireNonNull(plane).close();
-              runOnStore(closing -> closing.close(brokerEpoch));
+              requireNonNull(core).getDataPlane().close();
+              runOnStore(closing -> closing.close(getBrokerEpoch()));
               host.getNode().kill();
               cluster.getScheduler().countEvent("controlled shutdown completed");
               onExit.run();
@@ -153,7 +149,11 @@ final class SimulatedBroker implements MetadataListener, Peers {
     thread.execute(() ->
         runOnStore(store -> {
           store.getLogs().stream().filter(log -> log.getPolicy().compacts()).forEach(Log::roll);
+          long passCount = store.getStatus().compactionCount();
           store.compact(thread.getWallClockMs());
+          if (store.getStatus().compactionCount() > passCount) {
+            cluster.getScheduler().countEvent("log compacted");
+          }
           store.removeDeletedFiles();
         }));
   }
@@ -162,7 +162,7 @@ final class SimulatedBroker implements MetadataListener, Peers {
   void moveReplica() {
     thread.execute(() -> {
       List<PartitionReplica> replicas =
-          requireNonNull(plane).getReplicas().getAll().stream()
+          requireNonNull(core).getDataPlane().getReplicas().getAll().stream()
               .sorted(Comparator.comparing(PartitionReplica::toString))
               .toList();
       if (replicas.isEmpty()) {
@@ -179,7 +179,8 @@ final class SimulatedBroker implements MetadataListener, Peers {
           .getScheduler()
           .trace(() -> "move %s on %d to %s".formatted(replica, brokerId, target));
       var _ =
-          requireNonNull(plane)
+          requireNonNull(core)
+              .getDataPlane()
               .createLogDirsHandler()
               .alterReplicaLogDirs(
                   new AlterReplicaLogDirsRequest(List.of(directory)), Messages.CALLER);
@@ -189,7 +190,9 @@ final class SimulatedBroker implements MetadataListener, Peers {
   @Override
   public void handleUpdate(MetadataUpdate update) {
     cluster.getHistory().checkImage(brokerId, update.image());
-    applier.handleUpdate(update);
+    receivedImage = update.image();
+    publishEvent(listener -> listener.handleUpdate(update));
+    long brokerEpoch = getBrokerEpoch();
     Broker registration = update.image().getBroker(brokerId);
     if (brokerEpoch >= 0 && registration != null && registration.epoch() > brokerEpoch) {
       throw new AssertionError(
@@ -200,7 +203,12 @@ final class SimulatedBroker implements MetadataListener, Peers {
 
   @Override
   public void handleReplay(List<RecordBatch> batches, MetadataImage latestImage) {
-    forwarder.getLogListener().handleReplay(batches, latestImage);
+    publishEvent(listener -> listener.handleReplay(batches, latestImage));
+  }
+
+  @Override
+  public void handleLeaderChange(int leaderId, int epoch, MetadataImage latestImage) {
+    publishEvent(listener -> listener.handleLeaderChange(leaderId, epoch, latestImage));
   }
 
   @Override
@@ -217,6 +225,14 @@ final class SimulatedBroker implements MetadataListener, Peers {
         thread);
   }
 
+  private void publishEvent(Consumer<MetadataListener> event) {
+    if (core == null) {
+      earlyEvents.add(event);
+    } else {
+      core.getMetadataListeners().forEach(event);
+    }
+  }
+
   private void recoverAndRegister() {
     Config config = cluster.createConfig(host.getNode());
     MemoryDisk disk = host.getNode().getMachine().getDisk();
@@ -226,45 +242,40 @@ final class SimulatedBroker implements MetadataListener, Peers {
     var controller =
         new ActiveControllerChannel(
             new SimulatedLink(host, thread), "data-plane", SimulatedCluster.ATTEMPT_TIMEOUT_MS);
-    plane =
-        new DataPlane(
-            config,
-            directories,
-            new Environment(
-                thread,
-                thread,
-                thread,
-                this,
-                controller,
-                cluster.getScheduler().getRandom(),
-                new ResourceBudget(1 << 30, 1 << 30, 65_536),
-                () -> false));
-    coordinators.startCoordinators(
-        config,
-        plane,
-        new CoordinatorThread(
-            thread,
-            thread,
-            cluster.getScheduler().getRandom(),
-            this::getReceivedImage,
-            plane.getReplicas().getBroker()::getControllerClockMs),
-        controller,
-        forwarder);
     var endpoint =
         new Endpoint(
             LISTENER_NAME,
             host.getNode().getMachine().getHostName(),
             9092,
             SecurityProtocol.PLAINTEXT);
-    lifecycle =
-        new BrokerLifecycle(
-            config,
-            QuorumCluster.CLUSTER_ID,
-            new LifecycleEnvironment(
-                createLink(), disk, cluster.getScheduler().getRandom(), List.of(endpoint)),
-            applier,
-            new Member(directories));
-    Futures.handleResult(lifecycle.start(), (_, failure) -> handleStartup(failure));
+    RandomGenerator random = cluster.getScheduler().getRandom();
+    core =
+        new BrokerCore(
+            new BrokerEnvironment(
+                config,
+                QuorumCluster.CLUSTER_ID,
+                directories,
+                new Environment(
+                    thread,
+                    thread,
+                    thread,
+                    this,
+                    controller,
+                    random,
+                    new ResourceBudget(1 << 30, 1 << 30, 65_536),
+                    () -> false),
+                new LifecycleEnvironment(createLink(), disk, random, List.of(endpoint)),
+                createLink(),
+                thread,
+                _ -> thread,
+                thread,
+                this::getReceivedImage,
+                this::getConfirmedLeaderId,
+                new Host()));
+    core.registerApis(registry);
+    earlyEvents.forEach(this::publishEvent);
+    earlyEvents.clear();
+    Futures.handleResult(core.getLifecycle().start(), (_, failure) -> handleStartup(failure));
     thread.repeat(
         () ->
             runOnStore(
@@ -321,6 +332,10 @@ final class SimulatedBroker implements MetadataListener, Peers {
         : new WitnessLocation.Memory(directory, Machine.MEMORY_DIRECTORY, directory);
   }
 
+  private int getConfirmedLeaderId() {
+    return host.getNode().hasView(_ -> true) ? host.getView().confirmedLeaderId() : -1;
+  }
+
   private SimulatedLink createLink() {
     return new SimulatedLink(host, new ProcessThread(host, cluster.getFailures(), () -> {}));
   }
@@ -344,7 +359,7 @@ final class SimulatedBroker implements MetadataListener, Peers {
   /** The simulated controller takes no DescribeQuorum in an envelope. */
   private void relayHighWatermark(Call call) {
     Futures.handleResult(
-        forwarder.queryHighWatermark(),
+        requireNonNull(core).getForwarder().queryHighWatermark(),
         (offset, _) -> {
           var partition =
               new DescribeQuorumResponse.Partition(
@@ -360,8 +375,10 @@ final class SimulatedBroker implements MetadataListener, Peers {
       return;
     }
     Futures.handleResult(
-        forwarder.relayRequest(
-            request, call.getVersion(), Messages.encodeRequestFrame(request), Messages.CALLER),
+        requireNonNull(core)
+            .getForwarder()
+            .relayRequest(
+                request, call.getVersion(), Messages.encodeRequestFrame(request), Messages.CALLER),
         (body, _) -> {
           if (body != null) {
             call.sendResponse(
@@ -370,61 +387,24 @@ final class SimulatedBroker implements MetadataListener, Peers {
         });
   }
 
-  private final class Member implements BrokerLifecycle.Member {
-    private final LogDirectories directories;
-
-    Member(LogDirectories directories) {
-      this.directories = directories;
+  private final class Host implements BrokerEnvironment.Host {
+    @Override
+    public void requireAdmission(MetadataImage image) {
+      // The check concerns stock brokers, and a simulated cluster has none.
     }
 
     @Override
-    public Map<Path, Uuid> getDirectoryIds() {
-      return SimulatedBroker.this.getDirectoryIds();
-    }
-
-    @Override
-    public List<Uuid> getOfflineDirectoryIds() {
-      return List.of();
-    }
-
-    @Override
-    public LeadershipLease getLease() {
-      return requireNonNull(plane).getReplicas().getBroker().getLease();
-    }
-
-    @Override
-    public WitnessLocation getWitnessLocation(Config config, Path logDirectory) {
+    public WitnessLocation getWitnessLocation(Path logDirectory) {
       return SimulatedBroker.this.getWitnessLocation(logDirectory);
     }
 
     @Override
-    public List<Uuid> beginShutdown() {
-      return requireNonNull(plane).getReplicas().beginShutdown();
+    public void startStore(LogStore store) {
+      // The process's thread has done the stores' work since their recovery.
     }
 
     @Override
-    public boolean isReplicatingBacklog() {
-      return requireNonNull(plane).getReplicas().isReplicatingBacklog();
-    }
-
-    @Override
-    public long getPreviousEpoch() {
-      return directories.getPreviousBrokerEpoch();
-    }
-
-    @Override
-    public void start(long epoch) throws IOException {
-      requireNonNull(plane).start(epoch);
-      brokerEpoch = epoch;
-    }
-
-    @Override
-    public void applyMetadata(MetadataImage image) {
-      requireNonNull(plane).applyMetadata(image);
-    }
-
-    @Override
-    public void startServing() {
+    public void openListeners() {
       isServing = true;
     }
   }

@@ -2,6 +2,7 @@ package io.towline.simulator.cluster;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
+import io.towline.config.concurrent.Scheduler;
 import io.towline.network.Caller;
 import io.towline.network.Connection;
 import io.towline.network.Endpoint;
@@ -16,7 +17,7 @@ import java.nio.ByteBuffer;
 
 /** A request to a production handler that needs no socket. */
 record SimulatedExchange<Q extends Request<R>, R extends Response>(
-    Q request, Call call, Connection connection) implements Exchange<Q, R> {
+    Q request, Call call, Connection connection, Scheduler scheduler) implements Exchange<Q, R> {
   @Override
   public ApiKey api() {
     return Api.forRequest(request).key();
@@ -64,12 +65,18 @@ record SimulatedExchange<Q extends Request<R>, R extends Response>(
 
   @Override
   public void sendResponse(R response) {
-    call.sendResponse(response);
+    // The records of a Fetch response refer to buffers and files that the broker reuses.
+    call.sendResponse(api() == ApiKey.FETCH ? Messages.copyResponse(request, response) : response);
   }
 
   @Override
   public void sendNotController(R response) {
     sendResponse(response);
+  }
+
+  @Override
+  public String listenerName() {
+    return SimulatedBroker.LISTENER_NAME;
   }
 
   @Override

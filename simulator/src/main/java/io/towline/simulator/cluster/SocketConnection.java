@@ -2,13 +2,36 @@ package io.towline.simulator.cluster;
 
 import io.netty.channel.EventLoop;
 import io.netty.util.AttributeMap;
+import io.netty.util.DefaultAttributeMap;
 import io.towline.network.Connection;
+import io.towline.simulator.engine.Call;
+import java.util.concurrent.Executor;
 
 /**
  * The server's view of a simulated socket. It always appears open, as if the FIN of a client that
  * has timed out were delayed too.
  */
-record SocketConnection(long openTimeMs, AttributeMap attributes) implements Connection {
+final class SocketConnection implements Connection {
+  private final AttributeMap attributes = new DefaultAttributeMap();
+  private final long openTimeMs;
+  private final Executor thread;
+  private Call currentCall;
+
+  SocketConnection(Call firstCall, Executor thread) {
+    this.thread = thread;
+    openTimeMs = firstCall.getOpenTimeMs();
+    currentCall = firstCall;
+  }
+
+  void setCurrentCall(Call call) {
+    currentCall = call;
+  }
+
+  @Override
+  public AttributeMap attributes() {
+    return attributes;
+  }
+
   @Override
   public long getOpenTimeMs() {
     return openTimeMs;
@@ -31,12 +54,12 @@ record SocketConnection(long openTimeMs, AttributeMap attributes) implements Con
 
   @Override
   public void setNextRequestListener(Runnable listener) {
-    throw createSocketError();
+    currentCall.setNextRequestListener(() -> thread.execute(listener));
   }
 
   @Override
   public void throttle(int durationMs) {
-    throw createSocketError();
+    // A simulated socket carries one request at a time, so none can overtake the current one.
   }
 
   @Override

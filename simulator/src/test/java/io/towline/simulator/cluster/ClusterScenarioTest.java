@@ -80,7 +80,7 @@ class ClusterScenarioTest {
         .map(failure -> SimulatorCommand.describeFailure("compaction", failure))
         .isEmpty();
     assertThat(report.counters())
-        .containsKeys("compacted replica checked", "move between directories");
+        .containsKeys("log compacted", "compacted replica checked", "move between directories");
   }
 
   @Test

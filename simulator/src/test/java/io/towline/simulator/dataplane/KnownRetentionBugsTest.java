@@ -25,7 +25,7 @@ class KnownRetentionBugsTest {
     var controllerClock = new ControllerClock(leader.getScheduler()::getNowMs, () -> false);
     controllerClock.handleUpdate(new MetadataUpdate(MetadataImage.EMPTY, wrongTimeMs, true));
     LogStore store = leader.getReplica(0).getStore();
-    store.setRetentionLimit(controllerClock::getTimeMs);
+    leader.controllerClockMs = controllerClock::getTimeMs;
     store.applyRetention(wrongTimeMs);
     cluster.runFor(5 * ScriptedCluster.FETCH_TIMEOUT_MS);
     List<String> values = cluster.getBroker(2).readLog();

@@ -219,12 +219,8 @@ class ProduceTest {
       int stepHours, int controllerErrorHours, int idleHours, int expectedProducerCount) {
     ScriptedBroker leader = cluster.getBroker(1);
     ManualScheduler scheduler = leader.getScheduler();
-    leader
-        .getPlane()
-        .getReplicas()
-        .getBroker()
-        .setControllerClock(
-            () -> scheduler.getWallClockMs() + TimeUnit.HOURS.toMillis(controllerErrorHours));
+    leader.controllerClockMs =
+        () -> scheduler.getWallClockMs() + TimeUnit.HOURS.toMillis(controllerErrorHours);
     cluster.writeAndCommit(createIdempotentBatch(0, 0, "a"));
     scheduler.clockStepMs = TimeUnit.HOURS.toMillis(stepHours);
     scheduler.skipTime(TimeUnit.HOURS.toMillis(idleHours));

@@ -105,7 +105,7 @@ class RetentionTest {
   void deletesNothingOnALeaderWhoseClockIsAheadOfTheController() throws IOException {
     ScriptedBroker leader = cluster.getBroker(1);
     var clock = new ControllerClock(leader.getScheduler()::getNowMs, () -> true);
-    leader.getReplica(0).getStore().setRetentionLimit(clock::getTimeMs);
+    leader.controllerClockMs = clock::getTimeMs;
     cluster.setTopicConfig("retention.ms", "1000");
     clock.handleUpdate(new MetadataUpdate(MetadataImage.EMPTY, Batches.TIMESTAMP, true));
     applyRetention(1);
@@ -154,7 +154,7 @@ class RetentionTest {
   void deletesNothingByTheFormerRetentionOfLaggingMetadata(boolean catchesUp) throws IOException {
     ScriptedBroker leader = cluster.getBroker(1);
     var check = new CompletableFuture<Boolean>();
-    leader.getPlane().getReplicas().getBroker().setMetadataCheck(() -> check);
+    leader.metadataCheck = () -> check;
     leader.isMetadataDelayed = true;
     cluster.setTopicConfig("retention.ms", "-1");
     applyRetention(1);
@@ -178,15 +178,12 @@ class RetentionTest {
       cluster.writeAndCommit(Batches.createKeyedBatch("key", sequence, "v"));
     }
     cluster.runFor(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
-    follower
-        .getPlane()
-        .getReplicas()
-        .getBroker()
-        .setMetadataCheck(() -> {
+    follower.metadataCheck =
+        () -> {
           follower.isMetadataDelayed = !catchesUp;
           cluster.publishImage();
           return CompletableFuture.completedFuture(catchesUp);
-        });
+        };
 
     follower.compactLog(Duration.ofDays(2));
 
@@ -241,7 +238,7 @@ class RetentionTest {
     ScriptedBroker leader = cluster.getBroker(1);
     var followsOtherNode = new AtomicBoolean(true);
     var clock = new ControllerClock(leader.getScheduler()::getNowMs, followsOtherNode::get);
-    leader.getReplica(0).getStore().setRetentionLimit(clock::getTimeMs);
+    leader.controllerClockMs = clock::getTimeMs;
     clock.handleUpdate(new MetadataUpdate(MetadataImage.EMPTY, Batches.TIMESTAMP, true));
     long laterTimeMs = Batches.TIMESTAMP + Duration.ofDays(8).toMillis();
     followsOtherNode.set(false);

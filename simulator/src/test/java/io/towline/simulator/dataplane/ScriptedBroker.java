@@ -11,6 +11,7 @@ import io.towline.broker.fetch.OffsetLookups;
 import io.towline.broker.manager.DataPlane;
 import io.towline.broker.manager.Environment;
 import io.towline.broker.partition.PartitionReplica;
+import io.towline.broker.partition.SafetyChecks;
 import io.towline.broker.produce.ProduceOrigin;
 import io.towline.broker.replication.Peers;
 import io.towline.config.Config;
@@ -59,6 +60,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -83,6 +86,9 @@ final class ScriptedBroker {
   boolean mayClientReuseSequences;
   int produceVersion = 12;
   int followerFetchCount;
+  LongSupplier controllerClockMs = () -> Long.MAX_VALUE;
+  Supplier<CompletableFuture<Boolean>> metadataCheck =
+      () -> CompletableFuture.completedFuture(true);
 
   /** Changes each partition of the fetch responses that this broker receives. */
   UnaryOperator<FetchResponse.Partition> responseEditor = UnaryOperator.identity();
@@ -174,7 +180,9 @@ final class ScriptedBroker {
                 cluster.controller,
                 new Random(brokerEpoch),
                 new ResourceBudget(1 << 30, 1 << 30, 65_536),
-                () -> false));
+                () -> false),
+            new SafetyChecks(() -> controllerClockMs.getAsLong(), () -> metadataCheck.get()),
+            () -> {});
     plane.start(brokerEpoch);
   }
 

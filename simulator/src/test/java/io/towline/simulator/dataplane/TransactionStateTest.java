@@ -10,7 +10,6 @@ import io.towline.protocol.message.data.AlterReplicaLogDirsRequest;
 import io.towline.protocol.message.data.DescribeProducersResponse;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordBatchBuilder;
-import io.towline.storage.compaction.Retention;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.log.StateSnapshot;
 import java.io.IOException;
@@ -150,7 +149,7 @@ class TransactionStateTest {
     long openOffset = transactions.writeRecord(2, 0, 0, "a2");
     first.compactLog(Duration.ofDays(2));
     assertThat(transactions.readCommitted(0)).containsExactly("a1");
-    Retention.apply(first.getReplica(0).getLog(), Long.MAX_VALUE);
+    first.getReplica(0).getStore().applyRetention(Long.MAX_VALUE);
     cluster.runFor(ScriptedCluster.FETCH_TIMEOUT_MS);
     assertThat(first.getReplica(0).getLog().getStartOffset()).isEqualTo(openOffset);
   }

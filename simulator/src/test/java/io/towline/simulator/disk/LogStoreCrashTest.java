@@ -8,6 +8,7 @@ import io.towline.protocol.Uuid;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordBatchBuilder;
 import io.towline.protocol.record.RecordCursor;
+import io.towline.storage.compaction.CleanupGuard;
 import io.towline.storage.disk.Disk;
 import io.towline.storage.log.LogPolicy;
 import io.towline.storage.log.PartitionLog;
@@ -258,22 +259,25 @@ class LogStoreCrashTest {
   private static LogStore open(Disk disk, WitnessLocation location, int bypassBytes)
       throws IOException {
     disk.createDirectories(DIRECTORY);
-    return LogStore.open(
-        disk,
-        location,
-        Uuid.ZERO,
-        new StoreConfig(
-            1 << 20,
-            bypassBytes,
-            8192,
-            MAX_OPEN_FILE_COUNT,
-            1,
-            1,
-            true,
-            1,
-            1 << 20,
-            0,
-            new MemoryPool(8192)));
+    LogStore store =
+        LogStore.open(
+            disk,
+            location,
+            Uuid.ZERO,
+            new StoreConfig(
+                1 << 20,
+                bypassBytes,
+                8192,
+                MAX_OPEN_FILE_COUNT,
+                1,
+                1,
+                true,
+                1,
+                1 << 20,
+                0,
+                new MemoryPool(8192)));
+    store.setCleanupGuard(CleanupGuard.ALLOW_ALL);
+    return store;
   }
 
   /** Random changes to three partitions, with crashes at random operations, also in recovery. */

@@ -68,13 +68,13 @@ public final class Compactor {
    * Completes the log's gap checksums, runs the pass if one is due, and returns whether that
    * completed.
    */
-  public boolean compact(SharedPolicyCheck check) throws IOException {
+  public boolean compact(PolicyConfirmation confirmation) throws IOException {
     GapScan.completeChecksums(log, isCanceled);
-    if (!selectSegments(check.getCoveredEndOffset(log, truncationCount))
+    if (!selectSegments(confirmation.getCoveredEndOffset(log, truncationCount))
         || isCanceled.getAsBoolean()) {
       return false;
     }
-    if (!check.confirmPolicy(log) || !log.getPolicy().equals(policy)) {
+    if (!confirmation.allowsPass(log, policy)) {
       return false;
     }
     // This moves the recovery point past the cleanable range, so no replay starts inside it.

@@ -12,12 +12,12 @@ public final class Retention {
   private Retention() {}
 
   /**
-   * Reports the expired records to the log, and returns whether any segment's file can now be
+   * Reports the expired records to {@code guard}, and returns whether any segment's file can now be
    * deleted.
    */
-  public static boolean apply(PartitionLog log, long nowMs) throws IOException {
+  public static boolean apply(PartitionLog log, long nowMs, CleanupGuard guard) throws IOException {
     LogPolicy policy = log.getPolicy();
-    if (!policy.deletes()) {
+    if (!policy.deletes() || !guard.allowsCleanup(log)) {
       return false;
     }
     var ages = new SegmentAges(nowMs);
@@ -47,7 +47,7 @@ public final class Retention {
         return false;
       }
     }
-    log.expireRecords(policy, startOffset);
+    guard.expireRecords(log, policy, startOffset);
     return log.getStartOffset() >= startOffset;
   }
 

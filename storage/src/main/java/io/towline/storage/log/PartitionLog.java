@@ -24,8 +24,6 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.BooleanSupplier;
-import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -52,10 +50,7 @@ public final class PartitionLog extends Log {
   private volatile boolean isDeleted;
   private volatile boolean hasMissingRecords;
   private volatile boolean isCompactionPaused;
-  private volatile BooleanSupplier leaseCheck = () -> true;
-  private volatile BooleanSupplier policyCheck = () -> true;
   private volatile Runnable durabilityListener = () -> {};
-  private volatile ObjLongConsumer<LogPolicy> expiryHandler = (_, offset) -> deletePrefix(offset);
   private volatile Supplier<Map<Long, SequenceRun>> sequenceRunSupplier = Map::of;
   private volatile Supplier<FollowerOffsets> followerOffsetsSupplier = () -> FollowerOffsets.NONE;
   private volatile Supplier<TransactionOutcomes> transactionOutcomesSupplier =
@@ -190,27 +185,6 @@ public final class PartitionLog extends Log {
     return isCompactionPaused;
   }
 
-  /** Sets the test of the broker's lease, without which no pass starts. It must not block. */
-  public void setLeaseCheck(BooleanSupplier check) {
-    leaseCheck = check;
-  }
-
-  public boolean hasLease() {
-    return leaseCheck.getAsBoolean();
-  }
-
-  /**
-   * Sets the test of whether the policies of all logs of the store are current, without which no
-   * pass starts. It may block.
-   */
-  public void setPolicyCheck(BooleanSupplier check) {
-    policyCheck = check;
-  }
-
-  public boolean hasCurrentPolicy() {
-    return policyCheck.getAsBoolean();
-  }
-
   /** A pass that is running may still replace one run of segments. */
   public void setCompactionPaused(boolean isPaused) {
     isCompactionPaused = isPaused;
@@ -243,18 +217,6 @@ public final class PartitionLog extends Log {
   /** Sets what runs, on a thread of the store, when {@link #getDurableEndOffset} has advanced. */
   public void setDurabilityListener(Runnable listener) {
     durabilityListener = listener;
-  }
-
-  /**
-   * Sets what deletes the records that a policy has expired, below an offset. Retention calls it
-   * without the store's locks.
-   */
-  public void setExpiryHandler(ObjLongConsumer<LogPolicy> handler) {
-    expiryHandler = handler;
-  }
-
-  public void expireRecords(LogPolicy appliedPolicy, long startOffset) {
-    expiryHandler.accept(appliedPolicy, startOffset);
   }
 
   /** Sets the source of state snapshots, which a thread of the store calls without its locks. */

@@ -4,10 +4,11 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.config.metrics.DurationRecorder;
 import io.towline.protocol.Uuid;
 import io.towline.storage.cache.FileCache;
+import io.towline.storage.compaction.CleanupGuard;
 import io.towline.storage.compaction.CompactionRound;
 import io.towline.storage.compaction.Compactor;
+import io.towline.storage.compaction.PolicyConfirmation;
 import io.towline.storage.compaction.Retention;
-import io.towline.storage.compaction.SharedPolicyCheck;
 import io.towline.storage.disk.Disk;
 import io.towline.storage.disk.Volume;
 import io.towline.storage.log.LogOwner;
@@ -41,7 +42,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -97,7 +98,14 @@ public final class LogStore implements Closeable {
   private final CompletableFuture<IOException> failure = new CompletableFuture<>();
   private final DurationRecorder bypassSyncDurations = new DurationRecorder();
   private final AtomicLong compactionCount = new AtomicLong();
-  private volatile LongSupplier retentionLimitMs = () -> Long.MAX_VALUE;
+  private volatile CleanupGuard cleanupGuard = CleanupGuard.DENY_ALL;
+
+  /**
+   * The confirmation for which the last round deferred a pass. It belongs to the caller of {@link
+   * #compact}.
+   */
+  private @Nullable PolicyConfirmation pendingConfirmation;
+
   private volatile CompactionRound lastCompaction =
       new CompactionRound(System.currentTimeMillis(), 0, 0);
 
@@ -180,9 +188,9 @@ public final class LogStore implements Closeable {
     repairs.setCopyFinder(finder);
   }
 
-  /** Sets a second clock, by which records must also have expired before retention deletes them. */
-  public void setRetentionLimit(LongSupplier maxTimeMs) {
-    retentionLimitMs = maxTimeMs;
+  /** Retention and compaction remove nothing before this call. */
+  public void setCleanupGuard(CleanupGuard guard) {
+    cleanupGuard = guard;
   }
 
   /** Returns how many threads may use the disk at once. */
@@ -380,13 +388,16 @@ public final class LogStore implements Closeable {
   /** Deletes the segments that each log's time and size limits no longer cover. */
   public void applyRetention(long nowMs) throws IOException {
     for (PartitionLog log : registry.getLogs()) {
-      if (Retention.apply(log, Math.min(nowMs, retentionLimitMs.getAsLong()))) {
+      if (Retention.apply(log, cleanupGuard.getExpiryTimeMs(nowMs), cleanupGuard)) {
         log.flushSegments();
       }
     }
   }
 
-  /** Runs one compaction pass on each log that is due for one. */
+  /**
+   * Runs one compaction pass on each log that is due for one. A pass that has to wait for {@link
+   * CleanupGuard#confirmPolicies} is left to the next call.
+   */
   public void compact(long nowMs) throws IOException {
     if (!config.isCompactionEnabled()) {
       return;
@@ -395,9 +406,14 @@ public final class LogStore implements Closeable {
     int uncleanableCount = 0;
     List<PartitionLog> logs =
         registry.getLogs().stream().filter(log -> log.getPolicy().compacts()).toList();
-    var policyCheck = new SharedPolicyCheck(logs);
+    PolicyConfirmation confirmation =
+        pendingConfirmation != null
+            ? pendingConfirmation
+            : new PolicyConfirmation(logs, cleanupGuard, workers::signalCompactor);
     for (PartitionLog log : logs) {
-      if (!log.getPolicy().compacts() || log.isCompactionPaused() || !log.hasLease()) {
+      if (!log.getPolicy().compacts()
+          || log.isCompactionPaused()
+          || !cleanupGuard.allowsCleanup(log)) {
         continue;
       }
       try {
@@ -407,7 +423,7 @@ public final class LogStore implements Closeable {
                 nowMs,
                 config.compactionBufferBytes(),
                 () -> workers.isStopping() || log.isCompactionPaused());
-        if (compactor.compact(policyCheck)) {
+        if (compactor.compact(confirmation)) {
           checkpointer.markStale();
           compactionCount.incrementAndGet();
         }
@@ -419,6 +435,7 @@ public final class LogStore implements Closeable {
         uncleanableCount++;
       }
     }
+    pendingConfirmation = confirmation.endRound() ? confirmation : null;
     lastCompaction = new CompactionRound(nowMs, maxDirtyRatio, uncleanableCount);
   }
 

@@ -17,6 +17,7 @@ final class StoreWorkers {
   private final Worker checkpointer;
   private final Worker repairer;
   private final Worker remover;
+  private final Worker compactor;
   private final Worker strayWriter;
   private final Worker truncationReader;
   private volatile boolean isStopping;
@@ -43,10 +44,11 @@ final class StoreWorkers {
         "retention",
         config.retentionIntervalMs(),
         () -> store.applyRetention(System.currentTimeMillis()));
-    addWorker(
-        "compaction",
-        config.compactionIntervalMs(),
-        () -> store.compact(System.currentTimeMillis()));
+    compactor =
+        addWorker(
+            "compaction",
+            config.compactionIntervalMs(),
+            () -> store.compact(System.currentTimeMillis()));
   }
 
   void start() {
@@ -73,6 +75,10 @@ final class StoreWorkers {
 
   void signalCheckpointer() {
     checkpointer.signal();
+  }
+
+  void signalCompactor() {
+    compactor.signal();
   }
 
   void signalRemover() {

@@ -20,9 +20,12 @@ import io.towline.storage.store.LogStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -66,15 +69,16 @@ class CompactorTest {
     createLog(1 << 20, 0, Long.MAX_VALUE);
     TestLogs.append(log, 0, "a=1", "a=2");
     sealSegments();
-    // This check follows the selection, and can block.
-    log.setPolicyCheck(() -> {
-      log.deletePrefix(2);
-      return true;
-    });
+    // The confirmation follows the selection.
+    var guard =
+        new ScriptedGuard(() -> {
+          log.deletePrefix(2);
+          return CompletableFuture.completedFuture(true);
+        });
 
     assertThat(
             new Compactor(log, 0, 1 << 20, () -> false)
-                .compact(new SharedPolicyCheck(List.of(log))))
+                .compact(new PolicyConfirmation(List.of(log), guard, () -> {})))
         .isFalse();
     assertThat(log.getStartOffset()).isEqualTo(2);
   }
@@ -88,18 +92,44 @@ class CompactorTest {
     var checkCount = new AtomicInteger();
     for (PartitionLog compacted : logs) {
       appendSealedSegment(compacted, "a=1", "a=2");
-      compacted.setPolicyCheck(() -> {
-        checkCount.incrementAndGet();
-        logs.forEach(written -> appendSealedSegment(written, "a=3"));
-        return true;
-      });
     }
+    store.setCleanupGuard(
+        new ScriptedGuard(() -> {
+          checkCount.incrementAndGet();
+          logs.forEach(written -> appendSealedSegment(written, "a=3"));
+          return CompletableFuture.completedFuture(true);
+        }));
 
     store.compact(0);
 
     assertThat(checkCount).hasValue(1);
     assertThat(TestLogs.readRecords(log)).containsExactly("1:a=2", "2:a=3");
     assertThat(TestLogs.readRecords(other)).containsExactly("1:a=2", "2:a=3");
+  }
+
+  @Test
+  void defersAPassUntilItsPolicyIsConfirmedAndRetriesAFailedConfirmation() throws IOException {
+    createLog(1 << 20, 0, Long.MAX_VALUE);
+    appendSealedSegment(log, "a=1", "a=2");
+    var results = new ArrayList<CompletableFuture<Boolean>>();
+    store.setCleanupGuard(
+        new ScriptedGuard(() -> {
+          results.add(new CompletableFuture<>());
+          return results.getLast();
+        }));
+
+    store.compact(0);
+    results.getLast().completeExceptionally(new IOException("Timed out"));
+    store.compact(0);
+    store.compact(0);
+    assertThat(TestLogs.readRecords(log)).containsExactly("0:a=1", "1:a=2");
+
+    appendSealedSegment(log, "a=3");
+    results.getLast().complete(true);
+    store.compact(0);
+
+    assertThat(results).hasSize(2);
+    assertThat(TestLogs.readRecords(log)).containsExactly("1:a=2", "2:a=3");
   }
 
   @Test
@@ -323,5 +353,28 @@ class CompactorTest {
   private void sealSegments() {
     log.roll();
     log.setHighWatermark(log.getEndOffset());
+  }
+
+  private record ScriptedGuard(Supplier<CompletableFuture<Boolean>> confirmation)
+      implements CleanupGuard {
+    @Override
+    public boolean allowsCleanup(PartitionLog log) {
+      return true;
+    }
+
+    @Override
+    public CompletableFuture<Boolean> confirmPolicies() {
+      return confirmation.get();
+    }
+
+    @Override
+    public long getExpiryTimeMs(long wallClockMs) {
+      return wallClockMs;
+    }
+
+    @Override
+    public void expireRecords(PartitionLog log, LogPolicy policy, long startOffset) {
+      log.deletePrefix(startOffset);
+    }
   }
 }

@@ -7,6 +7,7 @@ import io.towline.protocol.Uuid;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordBatchBuilder;
 import io.towline.protocol.record.RecordCursor;
+import io.towline.storage.compaction.CleanupGuard;
 import io.towline.storage.disk.Disk;
 import io.towline.storage.disk.LocalDisk;
 import io.towline.storage.store.LogStore;
@@ -43,23 +44,26 @@ public final class TestLogs {
   public static LogStore openStore(
       Disk disk, Path root, long compactionBufferBytes, boolean isCompactionEnabled)
       throws IOException {
-    return LogStore.open(
-        disk,
-        new WitnessLocation.Memory(
-            Files.createDirectories(root.resolve("data")), root.resolve("witness"), root),
-        Uuid.ZERO,
-        new StoreConfig(
-            256 << 10,
-            8 << 10,
-            128 << 10,
-            6,
-            3,
-            20,
-            isCompactionEnabled,
-            20,
-            compactionBufferBytes,
-            0,
-            new MemoryPool(128 << 10)));
+    LogStore store =
+        LogStore.open(
+            disk,
+            new WitnessLocation.Memory(
+                Files.createDirectories(root.resolve("data")), root.resolve("witness"), root),
+            Uuid.ZERO,
+            new StoreConfig(
+                256 << 10,
+                8 << 10,
+                128 << 10,
+                6,
+                3,
+                20,
+                isCompactionEnabled,
+                20,
+                compactionBufferBytes,
+                0,
+                new MemoryPool(128 << 10)));
+    store.setCleanupGuard(CleanupGuard.ALLOW_ALL);
+    return store;
   }
 
   /** Appends one batch. A record without {@code =} is a tombstone. */

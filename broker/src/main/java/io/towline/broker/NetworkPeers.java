@@ -1,4 +1,4 @@
-package io.towline.broker.manager;
+package io.towline.broker;
 
 import io.towline.broker.replication.Peers;
 import io.towline.config.NodeSettings;

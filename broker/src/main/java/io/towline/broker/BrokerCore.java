@@ -1,0 +1,243 @@
+package io.towline.broker;
+
+import static java.util.Objects.requireNonNull;
+
+import io.towline.broker.admin.TopicCreator;
+import io.towline.broker.coordinator.CoordinatorListings;
+import io.towline.broker.coordinator.CoordinatorLookup;
+import io.towline.broker.coordinator.CoordinatorThread;
+import io.towline.broker.directory.DataDirectory;
+import io.towline.broker.directory.LogDirectories;
+import io.towline.broker.forward.Forwarder;
+import io.towline.broker.group.GroupApis;
+import io.towline.broker.lifecycle.BrokerLifecycle;
+import io.towline.broker.lifecycle.BrokerStartException;
+import io.towline.broker.lifecycle.ControllerClock;
+import io.towline.broker.lifecycle.MetadataApplier;
+import io.towline.broker.manager.DataPlane;
+import io.towline.broker.manager.DataPlaneApis;
+import io.towline.broker.partition.LocalBroker;
+import io.towline.broker.partition.SafetyChecks;
+import io.towline.broker.produce.ProducerIdAllocator;
+import io.towline.broker.transaction.BrokerClusterAccess;
+import io.towline.broker.transaction.TransactionApis;
+import io.towline.config.Config;
+import io.towline.config.NodeSettings;
+import io.towline.config.resource.MemoryOwner;
+import io.towline.config.resource.ResourceBudget;
+import io.towline.coordinator.GroupCounts;
+import io.towline.metadata.MetadataImage;
+import io.towline.network.ApiRegistry;
+import io.towline.node.LeadershipLease;
+import io.towline.node.follower.MetadataListener;
+import io.towline.protocol.Uuid;
+import io.towline.protocol.message.group.FindCoordinatorRequest;
+import io.towline.storage.witness.WitnessLocation;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Assembles a broker's replicas, coordinators, forwarder and lifecycle, with their safety checks.
+ * It owns no thread, socket or clock, so a server and the simulator run the same assembly.
+ */
+public final class BrokerCore {
+  private final BrokerEnvironment environment;
+  private final Forwarder forwarder;
+  private final BrokerLifecycle lifecycle;
+  private final DataPlane plane;
+  private final TopicCreator topicCreator;
+  private final ProducerIdAllocator producerIds;
+  private final TransactionApis transactions;
+  private final GroupApis groups;
+  private final List<CoordinatorListings<?>> listings;
+  private final List<MetadataListener> metadataListeners;
+
+  public BrokerCore(BrokerEnvironment environment) {
+    this.environment = environment;
+    Config config = environment.config();
+    int brokerId = config.get(NodeSettings.NODE_ID);
+    var applier = new MetadataApplier(environment.metadataWorker());
+    forwarder = new Forwarder(environment.forwarderLink(), brokerId, applier);
+    topicCreator = new TopicCreator(config, forwarder);
+    lifecycle =
+        new BrokerLifecycle(
+            config, environment.clusterId(), environment.lifecycle(), applier, new Member());
+    var controllerClock =
+        new ControllerClock(
+            environment.dataPlane().scheduler()::getNowMs,
+            () -> {
+              int leaderId = environment.confirmedLeaderId().getAsInt();
+              return leaderId >= 0 && leaderId != brokerId;
+            });
+    plane =
+        new DataPlane(
+            config,
+            environment.directories(),
+            environment.dataPlane(),
+            new SafetyChecks(controllerClock::getTimeMs, forwarder::confirmCommitted),
+            lifecycle::triggerHeartbeat);
+
+    ResourceBudget resources = environment.dataPlane().resources();
+    CoordinatorThread transactionThread = createCoordinatorThread("transaction-coordinator");
+    producerIds = new ProducerIdAllocator(getBroker(), environment.dataPlane().controller());
+    var clusterAccess =
+        new BrokerClusterAccess(
+            plane, transactionThread, producerIds, forwarder::queryHighWatermark);
+    plane
+        .getProduceHandler()
+        .setDeletedTopicCheck(clusterAccess.createDeletedTopicCheck(transactionThread));
+    transactions =
+        new TransactionApis(
+            config,
+            transactionThread,
+            resources.getPool(MemoryOwner.TRANSACTION_STATE),
+            plane,
+            clusterAccess,
+            forwarder::waitForCommitted);
+    groups =
+        new GroupApis(
+            config,
+            createCoordinatorThread("group-coordinator"),
+            resources.getPool(MemoryOwner.GROUP_STATE),
+            plane,
+            transactions.getVerifier(),
+            clusterAccess,
+            forwarder::waitForCommitted);
+    listings = List.of(groups.getListings(), transactions.getListings());
+    listings.forEach(plane::addLeadershipListener);
+
+    metadataListeners =
+        List.of(
+            forwarder.getLogListener(),
+            controllerClock,
+            applier,
+            update -> groups.handleMetadata(update.image()),
+            update -> listings.forEach(listing -> listing.handleMetadata(update.image())));
+  }
+
+  /** Returns the listeners that must receive the committed log from its start, in this order. */
+  public List<MetadataListener> getMetadataListeners() {
+    return metadataListeners;
+  }
+
+  /** Registers the APIs of the partitions and the coordinators. */
+  public void registerApis(ApiRegistry registry) {
+    var recorder = new ExemptionRecorder(registry, getBroker());
+    new DataPlaneApis(
+            plane, environment.directories(), environment.dataPlane().clientDiskExecutor())
+        .registerApis(recorder);
+    var lookup =
+        new CoordinatorLookup(
+            environment.config(), environment.images(), plane, topicCreator::createInternal);
+    recorder.register(FindCoordinatorRequest.class, lookup::handle);
+    transactions.registerApis(recorder, producerIds, lookup);
+    groups.registerApis(recorder);
+  }
+
+  public BrokerLifecycle getLifecycle() {
+    return lifecycle;
+  }
+
+  public DataPlane getDataPlane() {
+    return plane;
+  }
+
+  public Forwarder getForwarder() {
+    return forwarder;
+  }
+
+  TopicCreator getTopicCreator() {
+    return topicCreator;
+  }
+
+  CompletableFuture<GroupCounts> countGroups() {
+    return groups.countGroups();
+  }
+
+  public LocalBroker getBroker() {
+    return plane.getReplicas().getBroker();
+  }
+
+  private CoordinatorThread createCoordinatorThread(String name) {
+    return new CoordinatorThread(
+        environment.coordinatorThreads().apply(name),
+        environment.coordinatorLoader(),
+        environment.dataPlane().random(),
+        environment.images(),
+        getBroker()::getControllerClockMs);
+  }
+
+  private final class Member implements BrokerLifecycle.Member {
+    @Override
+    public void requireAdmission(MetadataImage image) throws BrokerStartException {
+      environment.host().requireAdmission(image);
+    }
+
+    @Override
+    public WitnessLocation getWitnessLocation(Path logDirectory) throws IOException {
+      return environment.host().getWitnessLocation(logDirectory);
+    }
+
+    @Override
+    public Map<Path, Uuid> getDirectoryIds() {
+      var ids = new LinkedHashMap<Path, Uuid>();
+      environment
+          .directories()
+          .getOnline()
+          .forEach(directory -> ids.put(directory.path(), directory.id()));
+      return ids;
+    }
+
+    @Override
+    public List<Uuid> getOfflineDirectoryIds() {
+      LogDirectories directories = environment.directories();
+      return directories.getAll().stream()
+          .filter(directory -> !directories.isOnline(directory))
+          .map(DataDirectory::id)
+          .toList();
+    }
+
+    @Override
+    public LeadershipLease getLease() {
+      return getBroker().getLease();
+    }
+
+    @Override
+    public List<Uuid> beginShutdown() {
+      return plane.getReplicas().beginShutdown();
+    }
+
+    @Override
+    public boolean isReplicatingBacklog() {
+      return plane.getReplicas().isReplicatingBacklog();
+    }
+
+    @Override
+    public long getPreviousEpoch() {
+      return environment.directories().getPreviousBrokerEpoch();
+    }
+
+    @Override
+    public void start(long brokerEpoch) throws IOException {
+      plane.start(brokerEpoch);
+      for (DataDirectory directory : environment.directories().getOnline()) {
+        environment.host().startStore(requireNonNull(directory.store()));
+      }
+    }
+
+    @Override
+    public void applyMetadata(MetadataImage image) {
+      plane.applyMetadata(image);
+    }
+
+    @Override
+    public void startServing() {
+      listings.forEach(CoordinatorListings::recordServingStart);
+      environment.host().openListeners();
+    }
+  }
+}
