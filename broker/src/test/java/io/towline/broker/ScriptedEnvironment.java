@@ -1,12 +1,14 @@
 package io.towline.broker;
 
+import io.towline.config.concurrent.ForwardingScheduler;
+import io.towline.config.concurrent.Scheduler;
 import io.towline.coordinator.shard.CoordinatorEnvironment;
 import io.towline.metadata.MetadataImage;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 
 /** A coordinator's environment on the clock of {@code link}. */
-public final class ScriptedEnvironment implements CoordinatorEnvironment {
+public final class ScriptedEnvironment implements CoordinatorEnvironment, ForwardingScheduler {
   private final ScriptedLink link;
   private MetadataImage image;
 
@@ -20,28 +22,13 @@ public final class ScriptedEnvironment implements CoordinatorEnvironment {
   }
 
   @Override
-  public void execute(Runnable task) {
-    schedule(0, task);
-  }
-
-  @Override
-  public void schedule(long delayMs, Runnable task) {
-    link.schedule(task, delayMs);
-  }
-
-  @Override
-  public long getNowMs() {
-    return link.getNowMs();
-  }
-
-  @Override
   public long getControllerClockMs() {
     return getWallClockMs();
   }
 
   @Override
-  public long getWallClockMs() {
-    return link.getNowMs();
+  public Scheduler scheduler() {
+    return link;
   }
 
   @Override

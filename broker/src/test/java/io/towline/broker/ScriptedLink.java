@@ -74,6 +74,11 @@ public final class ScriptedLink implements QuorumLink {
   }
 
   @Override
+  public long getWallClockMs() {
+    return nowMs;
+  }
+
+  @Override
   public void addLeaderListener(Runnable listener) {
     leaderListeners.add(listener);
   }

@@ -304,13 +304,16 @@ final class CoordinatorHarness implements CoordinatorEnvironment, CoordinatorLog
   }
 
   @Override
-  public void execute(Runnable task) {
-    schedule(0, task);
+  public boolean tryExecute(Runnable task) {
+    schedule(task, 0);
+    return true;
   }
 
   @Override
-  public void schedule(long delayMs, Runnable task) {
-    tasks.add(new Task(nowMs + delayMs, taskCount++, task));
+  public Runnable schedule(Runnable task, long delayMs) {
+    var entry = new Task(nowMs + delayMs, taskCount++, task);
+    tasks.add(entry);
+    return () -> tasks.remove(entry);
   }
 
   @Override

@@ -17,16 +17,16 @@ public record EventLoopScheduler(EventLoop eventLoop) implements Scheduler {
   }
 
   @Override
-  public void execute(Runnable task) {
-    if (!eventLoop.isShuttingDown()) {
-      eventLoop.execute(() -> Futures.runOrHalt(task));
-    }
+  public boolean tryExecute(Runnable task) {
+    return Futures.tryExecute(eventLoop, () -> Futures.runOrHalt(task));
   }
 
   @Override
-  public void schedule(Runnable task, long delayMs) {
-    if (!eventLoop.isShuttingDown()) {
-      var _ = eventLoop.schedule(() -> Futures.runOrHalt(task), delayMs, TimeUnit.MILLISECONDS);
+  public Runnable schedule(Runnable task, long delayMs) {
+    if (eventLoop.isShuttingDown()) {
+      return () -> {};
     }
+    var timer = eventLoop.schedule(() -> Futures.runOrHalt(task), delayMs, TimeUnit.MILLISECONDS);
+    return () -> timer.cancel(false);
   }
 }

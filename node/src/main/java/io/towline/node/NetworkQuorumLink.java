@@ -1,23 +1,21 @@
 package io.towline.node;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.netty.channel.EventLoop;
 import io.towline.config.NodeSettings;
-import io.towline.network.Futures;
+import io.towline.config.concurrent.ForwardingScheduler;
+import io.towline.config.concurrent.Scheduler;
+import io.towline.network.EventLoopScheduler;
 import io.towline.network.Network;
 import io.towline.network.RequestSender;
-import io.towline.raft.MonotonicClock;
 import io.towline.raft.RaftNode;
 import io.towline.raft.RaftStatus;
 import io.towline.raft.core.state.Leader;
 import java.net.InetSocketAddress;
 import java.util.Optional;
-import java.util.concurrent.Future;
 
 /** The {@link QuorumLink} of a server process, on {@code eventLoop}. */
 public record NetworkQuorumLink(Network network, RaftNode raft, EventLoop eventLoop)
-    implements QuorumLink {
+    implements QuorumLink, ForwardingScheduler {
   @Override
   public Optional<Leader> findLeader() {
     while (true) {
@@ -29,11 +27,6 @@ public record NetworkQuorumLink(Network network, RaftNode raft, EventLoop eventL
         return address.map(known -> new Leader(after.leaderId(), after.epoch(), known));
       }
     }
-  }
-
-  @Override
-  public long getNowMs() {
-    return MonotonicClock.getMs();
   }
 
   @Override
@@ -49,16 +42,7 @@ public record NetworkQuorumLink(Network network, RaftNode raft, EventLoop eventL
   }
 
   @Override
-  public boolean tryExecute(Runnable task) {
-    return Futures.tryExecute(eventLoop, () -> Futures.runOrHalt(task));
-  }
-
-  @Override
-  public Runnable schedule(Runnable task, long delayMs) {
-    if (eventLoop.isShuttingDown()) {
-      return () -> {};
-    }
-    Future<?> timer = eventLoop.schedule(() -> Futures.runOrHalt(task), delayMs, MILLISECONDS);
-    return () -> timer.cancel(false);
+  public Scheduler scheduler() {
+    return new EventLoopScheduler(eventLoop);
   }
 }

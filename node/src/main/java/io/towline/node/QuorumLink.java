@@ -1,5 +1,6 @@
 package io.towline.node;
 
+import io.towline.config.concurrent.Scheduler;
 import io.towline.network.RequestSender;
 import java.net.InetSocketAddress;
 import java.util.Optional;
@@ -8,26 +9,15 @@ import java.util.Optional;
  * What a channel to the active controller needs from its process: one thread, the current leader
  * and connections. The simulator has its own implementation.
  */
-public interface QuorumLink {
+public interface QuorumLink extends Scheduler {
   /** The leader of {@code epoch}, and the unresolved address of its controller listener. */
   record Leader(int nodeId, int epoch, InetSocketAddress address) {}
 
   Optional<Leader> findLeader();
-
-  /** Returns monotonic time. */
-  long getNowMs();
 
   /** Runs {@code listener} on the link's thread whenever the leader or its address changes. */
   void addLeaderListener(Runnable listener);
 
   /** Returns a sender whose futures complete on the link's thread. */
   RequestSender connect(InetSocketAddress address, String clientId);
-
-  /** Queues {@code task} for the link's thread, and returns false if that has stopped. */
-  boolean tryExecute(Runnable task);
-
-  /**
-   * Runs {@code task} on the link's thread after {@code delayMs}. Running the result cancels it.
-   */
-  Runnable schedule(Runnable task, long delayMs);
 }

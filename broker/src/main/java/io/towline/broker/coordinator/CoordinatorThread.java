@@ -3,6 +3,7 @@ package io.towline.broker.coordinator;
 import io.towline.broker.manager.DataPlane;
 import io.towline.broker.partition.LeadershipListener;
 import io.towline.broker.partition.PartitionReplica;
+import io.towline.config.concurrent.ForwardingScheduler;
 import io.towline.config.concurrent.Scheduler;
 import io.towline.coordinator.shard.Coordinator;
 import io.towline.coordinator.shard.CoordinatorEnvironment;
@@ -23,7 +24,7 @@ public record CoordinatorThread(
     RandomGenerator random,
     Supplier<MetadataImage> images,
     LongSupplier controllerClockMs)
-    implements CoordinatorEnvironment {
+    implements CoordinatorEnvironment, ForwardingScheduler {
   /**
    * Makes {@code coordinator} load the partitions that {@code plane} leads. Call it before any
    * metadata is applied.
@@ -53,26 +54,6 @@ public record CoordinatorThread(
             }
           }
         });
-  }
-
-  @Override
-  public void execute(Runnable task) {
-    scheduler.execute(task);
-  }
-
-  @Override
-  public void schedule(long delayMs, Runnable task) {
-    scheduler.schedule(task, delayMs);
-  }
-
-  @Override
-  public long getNowMs() {
-    return scheduler.getNowMs();
-  }
-
-  @Override
-  public long getWallClockMs() {
-    return scheduler.getWallClockMs();
   }
 
   @Override

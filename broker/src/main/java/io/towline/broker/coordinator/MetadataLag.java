@@ -134,7 +134,7 @@ public final class MetadataLag {
     long startMs = environment.getNowMs();
     long nextQueryMs = startMs + getQueryIntervalMs();
     var answer = new CompletableFuture<Long>();
-    environment.schedule(TIMEOUT_MS, () -> answer.complete(-1L));
+    environment.schedule(() -> answer.complete(-1L), TIMEOUT_MS);
     query.queryMetadataOffset(offset -> environment.execute(() -> answer.complete(offset)));
     Futures.handleResult(
         answer, (offset, _) -> handleAnswer(round, requireNonNull(offset), startMs, nextQueryMs));
@@ -158,7 +158,7 @@ public final class MetadataLag {
     }
     waitForImage(round, nowMs + TIMEOUT_MS);
     environment.schedule(
-        offset < 0 ? RETRY_DELAY_MS : Math.max(0, nextQueryMs - nowMs), this::endRound);
+        this::endRound, offset < 0 ? RETRY_DELAY_MS : Math.max(0, nextQueryMs - nowMs));
   }
 
   private void endRound() {
@@ -195,11 +195,11 @@ public final class MetadataLag {
     if (!imageWaits.isEmpty() && !isPollScheduled) {
       isPollScheduled = true;
       environment.schedule(
-          POLL_INTERVAL_MS,
           () -> {
             isPollScheduled = false;
             pollImage();
-          });
+          },
+          POLL_INTERVAL_MS);
     }
   }
 }

@@ -85,7 +85,7 @@ public final class DeletedTopicCheck {
       long startMs = environment.getNowMs();
       boolean hasLease = lease.isValid(startMs);
       if (hasLease) {
-        environment.schedule(MetadataLag.TIMEOUT_MS, () -> timedOutGapCount = gapCount);
+        environment.schedule(() -> timedOutGapCount = gapCount, MetadataLag.TIMEOUT_MS);
       }
       query.queryMetadataOffset(offset -> {
         // A refused query runs into the timeout, during which the topics are compared with peers.

@@ -62,12 +62,12 @@ final class RelayedOffsetQuery {
   CompletableFuture<Long> queryHighWatermark() {
     CompletableFuture<Long> result = queryAndCompare(_ -> false);
     thread.schedule(
-        DIRECT_TIMEOUT_MS,
         () -> {
           if (!result.isDone()) {
             selectRelays().forEach(relayId -> queryRelay(relayId, result));
           }
-        });
+        },
+        DIRECT_TIMEOUT_MS);
     return result;
   }
 
@@ -85,12 +85,12 @@ final class RelayedOffsetQuery {
     var result = new CompletableFuture<Long>();
     Futures.handleResult(directQuery.get(), (offset, _) -> result.complete(requireNonNull(offset)));
     thread.schedule(
-        COMPARISON_DELAY_MS,
         () -> {
           if (!result.isDone() || needsComparison.test(result.resultNow())) {
             selectRelaysAndFollowers().forEach(comparison::compareWithBroker);
           }
-        });
+        },
+        COMPARISON_DELAY_MS);
     return result;
   }
 

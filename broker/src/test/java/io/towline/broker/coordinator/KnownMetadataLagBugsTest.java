@@ -32,7 +32,7 @@ class KnownMetadataLagBugsTest {
     var environment = new ScriptedEnvironment(link, MetadataImage.EMPTY.withEndOffset(5));
     var lag =
         new MetadataLag(
-            environment, callback -> environment.schedule(60_000, () -> callback.accept(8)));
+            environment, callback -> environment.schedule(() -> callback.accept(8), 60_000));
 
     var admission = lag.waitUntilCurrent();
     link.advanceTime(5_000);

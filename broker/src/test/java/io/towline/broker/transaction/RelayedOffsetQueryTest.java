@@ -6,6 +6,7 @@ import io.towline.broker.ScriptedLink;
 import io.towline.broker.coordinator.CoordinatorThread;
 import io.towline.broker.coordinator.MetadataLag;
 import io.towline.broker.replication.Peers;
+import io.towline.config.concurrent.ForwardingScheduler;
 import io.towline.config.concurrent.Scheduler;
 import io.towline.coordinator.GroupCoordinator;
 import io.towline.coordinator.shard.MetadataCatchUp;
@@ -32,7 +33,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A quorum outage, in which a coordinator reaches only its follower. */
-class RelayedOffsetQueryTest implements Peers, Scheduler, MetadataCatchUp.OffsetQuery {
+class RelayedOffsetQueryTest implements Peers, ForwardingScheduler, MetadataCatchUp.OffsetQuery {
   private static final String TOPIC = "events";
   private static final Uuid TOPIC_ID = new Uuid(1, 1);
   private static final Uuid OTHER_TOPIC_ID = new Uuid(2, 2);
@@ -161,22 +162,7 @@ class RelayedOffsetQueryTest implements Peers, Scheduler, MetadataCatchUp.Offset
   }
 
   @Override
-  public long getNowMs() {
-    return link.getNowMs();
-  }
-
-  @Override
-  public long getWallClockMs() {
-    return link.getNowMs();
-  }
-
-  @Override
-  public void schedule(Runnable task, long delayMs) {
-    link.schedule(task, delayMs);
-  }
-
-  @Override
-  public void execute(Runnable task) {
-    schedule(task, 0);
+  public Scheduler scheduler() {
+    return link;
   }
 }

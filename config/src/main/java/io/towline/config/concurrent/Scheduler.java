@@ -13,7 +13,17 @@ public interface Scheduler extends Executor {
   /** Returns the time since the Unix epoch, which is used only for record timestamps and expiry. */
   long getWallClockMs();
 
-  void schedule(Runnable task, long delayMs);
+  /** Queues {@code task}, and returns false if the thread has stopped. */
+  boolean tryExecute(Runnable task);
+
+  /** Queues {@code task}, or drops it if the thread has stopped. */
+  @Override
+  default void execute(Runnable task) {
+    tryExecute(task);
+  }
+
+  /** Runs {@code task} after {@code delayMs}. Running the result cancels it. */
+  Runnable schedule(Runnable task, long delayMs);
 
   /** Runs {@code task} every {@code intervalMs} for as long as the scheduler runs. */
   default void repeat(Runnable task, long intervalMs) {

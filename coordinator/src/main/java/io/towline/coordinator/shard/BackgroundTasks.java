@@ -24,7 +24,7 @@ public final class BackgroundTasks {
   public void addTask(BooleanSupplier step) {
     steps.add(step);
     if (steps.size() == 1) {
-      environment.schedule(STEP_DELAY_MS, this::runStep);
+      environment.schedule(this::runStep, STEP_DELAY_MS);
     }
   }
 
@@ -34,7 +34,7 @@ public final class BackgroundTasks {
       steps.add(step);
     }
     if (!steps.isEmpty()) {
-      environment.schedule(STEP_DELAY_MS, this::runStep);
+      environment.schedule(this::runStep, STEP_DELAY_MS);
     }
   }
 }

@@ -174,7 +174,7 @@ public class Coordinator<S extends Shard> {
     } else if (environment.getNowMs() >= deadlineMs) {
       response.completeExceptionally(new ApiException(ErrorCode.COORDINATOR_NOT_AVAILABLE));
     } else {
-      environment.schedule(LOAD_POLL_INTERVAL_MS, () -> pollLoad(key, deadlineMs, response, task));
+      environment.schedule(() -> pollLoad(key, deadlineMs, response, task), LOAD_POLL_INTERVAL_MS);
     }
   }
 
@@ -228,8 +228,8 @@ public class Coordinator<S extends Shard> {
       case HOLD -> {
         if (!wasHeld) {
           environment.schedule(
-              HOLD_MS,
-              () -> checkOrder(key, origin, check, operation, response, /* wasHeld= */ true));
+              () -> checkOrder(key, origin, check, operation, response, /* wasHeld= */ true),
+              HOLD_MS);
         } else {
           origin.connection().confirmClient(nowMs);
           checkOrder(key, origin, check, operation, response, /* wasHeld= */ false);
@@ -382,7 +382,7 @@ public class Coordinator<S extends Shard> {
   private void reloadPartition(int partitionIndex, LedPartition partition, String reason) {
     LOG.info("Reloading the coordinator of {}-{}: {}", topicName, partitionIndex, reason);
     partition.runtime = null;
-    environment.schedule(RELOAD_DELAY_MS, () -> loadPartition(partitionIndex, partition));
+    environment.schedule(() -> loadPartition(partitionIndex, partition), RELOAD_DELAY_MS);
   }
 
   private void unloadPartition(int partitionIndex) {

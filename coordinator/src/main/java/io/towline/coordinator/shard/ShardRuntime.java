@@ -233,7 +233,7 @@ final class ShardRuntime<S extends Shard> implements ShardHost {
   private void scheduleConfirmation() {
     if (!isConfirmationScheduled && !waitingResponses.isEmpty()) {
       isConfirmationScheduled = true;
-      environment.schedule(CONFIRMATION_INTERVAL_MS, this::confirmForWaitingOperations);
+      environment.schedule(this::confirmForWaitingOperations, CONFIRMATION_INTERVAL_MS);
     }
   }
 
@@ -389,13 +389,13 @@ final class ShardRuntime<S extends Shard> implements ShardHost {
       // The task must not keep a closed shard's state alive until its deadline.
       var reference = new WeakReference<>(this);
       environment.schedule(
-          Math.max(0, deadlineMs - environment.getNowMs()),
           () -> {
             ShardRuntime<S> runtime = reference.get();
             if (runtime != null) {
               runtime.runTimers(deadlineMs);
             }
-          });
+          },
+          Math.max(0, deadlineMs - environment.getNowMs()));
     }
   }
 

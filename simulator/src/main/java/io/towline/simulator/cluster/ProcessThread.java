@@ -8,6 +8,7 @@ import io.towline.simulator.quorum.ReplicaHost;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.random.RandomGenerator;
 
 /** One thread of a simulated process. Its tasks run in order, also across a pause. */
@@ -38,7 +39,7 @@ final class ProcessThread implements Scheduler {
   }
 
   @Override
-  public void execute(Runnable task) {
+  public boolean tryExecute(Runnable task) {
     tasks.add(task);
     if (!isDrainScheduled) {
       isDrainScheduled = true;
@@ -46,11 +47,20 @@ final class ProcessThread implements Scheduler {
       // Now and then the thread is slow to wake, so that other threads overtake it.
       process.scheduleUs(random.nextInt(random.nextInt(50) == 0 ? 20_000 : 100), this::drainTasks);
     }
+    return true;
   }
 
   @Override
-  public void schedule(Runnable task, long delayMs) {
-    process.scheduleMs(delayMs, () -> execute(task));
+  public Runnable schedule(Runnable task, long delayMs) {
+    var isCancelled = new AtomicBoolean();
+    Runnable cancellable =
+        () -> {
+          if (!isCancelled.get()) {
+            task.run();
+          }
+        };
+    process.scheduleMs(delayMs, () -> execute(cancellable));
+    return () -> isCancelled.set(true);
   }
 
   private void drainTasks() {

@@ -1,15 +1,17 @@
 package io.towline.simulator.cluster;
 
+import io.towline.config.concurrent.ForwardingScheduler;
+import io.towline.config.concurrent.Scheduler;
 import io.towline.network.RequestSender;
 import io.towline.node.QuorumLink;
 import io.towline.raft.core.model.QuorumView;
 import io.towline.simulator.quorum.ReplicaHost;
 import java.net.InetSocketAddress;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicBoolean;
 
 /** A process's link to the leader that its own Raft node knows. */
-record SimulatedLink(ReplicaHost host, ProcessThread thread) implements QuorumLink {
+record SimulatedLink(ReplicaHost host, Scheduler scheduler)
+    implements QuorumLink, ForwardingScheduler {
   @Override
   public Optional<QuorumLink.Leader> findLeader() {
     if (!host.getNode().hasView(view -> view.leaderId() >= 0)) {
@@ -23,13 +25,8 @@ record SimulatedLink(ReplicaHost host, ProcessThread thread) implements QuorumLi
   }
 
   @Override
-  public long getNowMs() {
-    return thread.getNowMs();
-  }
-
-  @Override
   public void addLeaderListener(Runnable listener) {
-    host.addLeaderListener(() -> thread.execute(listener));
+    host.addLeaderListener(() -> scheduler.execute(listener));
   }
 
   @Override
@@ -37,25 +34,6 @@ record SimulatedLink(ReplicaHost host, ProcessThread thread) implements QuorumLi
     var connection =
         host.getCluster().getNetwork().connect(host.getProcess(), address.getHostString());
     connection.setClientId(clientId);
-    return new SimulatedSender(connection, thread);
-  }
-
-  @Override
-  public boolean tryExecute(Runnable task) {
-    thread.execute(task);
-    return true;
-  }
-
-  @Override
-  public Runnable schedule(Runnable task, long delayMs) {
-    var isCancelled = new AtomicBoolean();
-    thread.schedule(
-        () -> {
-          if (!isCancelled.get()) {
-            task.run();
-          }
-        },
-        delayMs);
-    return () -> isCancelled.set(true);
+    return new SimulatedSender(connection, scheduler);
   }
 }

@@ -27,13 +27,16 @@ final class ManualScheduler implements Scheduler {
   }
 
   @Override
-  public void execute(Runnable task) {
+  public boolean tryExecute(Runnable task) {
     schedule(task, 0);
+    return true;
   }
 
   @Override
-  public void schedule(Runnable task, long delayMs) {
-    tasks.add(new Task(nowMs + delayMs, nextSequence++, task));
+  public Runnable schedule(Runnable task, long delayMs) {
+    var entry = new Task(nowMs + delayMs, nextSequence++, task);
+    tasks.add(entry);
+    return () -> tasks.remove(entry);
   }
 
   /** Advances both clocks, as during a pause of the process. */
