@@ -172,10 +172,8 @@ public final class LogDirectories {
               topic,
               producerPool);
     }
-    // Only a conversion from stock gives an adopted log a high watermark. The truncation at an
-    // unsynced gap must keep a stray of all later records.
+    // Only a conversion from stock gives an adopted log a high watermark.
     if (log.get().getOrigin() == LogOrigin.ADOPTED
-        && !log.get().hasUnsyncedGap()
         && (log.get().getHighWatermark() > log.get().getStartOffset()
             || log.get().getSizeBytes() == 0)) {
       log.get().setOrigin(LogOrigin.OWN);

@@ -427,7 +427,7 @@ public final class ResponseReader {
                   records,
                   bounds.divergingEpoch(),
                   addLeaderHint(key, error),
-                  bounds.wholeLogEnd()));
+                  FetchResponse.SnapshotId.NONE));
     }
 
     /**

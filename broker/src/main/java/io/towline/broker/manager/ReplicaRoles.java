@@ -220,11 +220,6 @@ final class ReplicaRoles {
       if (replica != null && replica.getLog().getOrigin() == LogOrigin.MISSING_SEGMENTS) {
         replica = resolveMissingSegments(replica, current);
       }
-      if (replica != null
-          && replica.getLog().hasUnsyncedGap()
-          && current.leader() == broker.getId()) {
-        replica.getStore().forgetUnsyncedGap(replica.getLog());
-      }
       if (replica != null && directories.isOnline(directories.getDirectory(replica.getStore()))) {
         applyRole(replica, current);
         directoryReports.reportDirectory(replica);

@@ -8,8 +8,6 @@ import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.message.fetch.FetchResponseBuilder;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.log.PartitionLog;
-import io.towline.storage.store.LogStore;
-import io.towline.storage.wal.Revision;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -71,22 +69,6 @@ final class FollowerRole {
       replica.notifyWatchers(ReplicaWatcher.Change.COMMITTED);
     }
     return isUsable;
-  }
-
-  /**
-   * Takes the next step to remove the records after an unsynced gap, whose offsets the leader may
-   * have records for. The log has no such gap once that truncation is durable.
-   */
-  void truncateAtUnsyncedGap() {
-    PartitionLog log = replica.getLog();
-    Revision kept = log.getComparedExtent();
-    if (kept.endOffset() < log.getEndOffset()) {
-      truncateLog(kept.lastEpoch(), kept.endOffset());
-    }
-    if (kept.endOffset() >= log.getEndOffset()) {
-      LogStore store = replica.getStore();
-      broker.getDiskExecutor().execute(() -> store.forgetUnsyncedGap(log));
-    }
   }
 
   /** Returns {@code endPosition}, or that of a {@link LastRecordCheck} which must precede it. */

@@ -93,17 +93,14 @@ final class LogBounds {
   static ReadBounds computeWholeLogBounds(ReplicaLog replicaLog, FetchRequest.Partition position) {
     PartitionLog log = replicaLog.get();
     if (position.lastFetchedEpoch() >= 0) {
-      Revision extent = log.getComparedExtent();
+      Revision extent = log.getRevision();
       int epoch = position.lastFetchedEpoch();
       var atLogEnd =
           new EpochCache.EpochEnd(Math.min(epoch, extent.lastEpoch()), extent.endOffset());
       EpochCache.EpochEnd end =
           extent.startOffset() == extent.endOffset()
               ? atLogEnd
-              : log.getEpochs()
-                  .truncateFromEnd(extent.endOffset())
-                  .findEnd(epoch, extent.endOffset())
-                  .orElse(atLogEnd);
+              : log.getEpochs().findEnd(epoch, extent.endOffset()).orElse(atLogEnd);
       if (isDiverged(position, end)) {
         var bounds =
             new ReadBounds(
@@ -113,11 +110,7 @@ final class LogBounds {
                 Math.min(replicaLog.getLastStableOffset(), extent.endOffset()),
                 -1,
                 PartitionReplica.ANY_EPOCH,
-                new DivergingEpoch(end.epoch(), end.endOffset()),
-                extent.endOffset() < log.getEndOffset()
-                    ? new FetchResponse.SnapshotId(
-                        log.getEndOffset(), log.getEpochs().getLastEpoch())
-                    : FetchResponse.SnapshotId.NONE);
+                new DivergingEpoch(end.epoch(), end.endOffset()));
         return log.getOrigin() == LogOrigin.MISSING_SEGMENTS
             ? bounds.withStartOffset(FetchResponse.MISSING_SEGMENTS_START_OFFSET)
             : bounds;

@@ -473,11 +473,6 @@ public final class PartitionReplica {
   public synchronized FetchRequest.@Nullable Partition getFetchPosition(
       int epoch, int maxBytes, Executor executor, Runnable retry) {
     PartitionLog current = getLog();
-    if (isFollowing(epoch) && current.hasUnsyncedGap()) {
-      follower.truncateAtUnsyncedGap();
-      // The leader refuses this placeholder, so only this partition waits.
-      return log.getFetchPosition(Integer.MAX_VALUE, maxBytes);
-    }
     if (isFollowing(epoch) && current.getDurableEndOffset() < current.getEndOffset()) {
       waiters.addFetchRetry(current.getEndOffset(), executor, retry);
       return null;

@@ -8,7 +8,6 @@ import io.towline.protocol.message.fetch.FetchResponse;
  *
  * @param maxOffset the exclusive end of what the fetcher may read; -1 after an error or divergence
  * @param leaderEpoch the epoch under which the bounds hold
- * @param wholeLogEnd for a log comparison, the end of a log that has an unsynced gap
  */
 public record ReadBounds(
     ErrorCode error,
@@ -17,27 +16,7 @@ public record ReadBounds(
     long lastStableOffset,
     long maxOffset,
     int leaderEpoch,
-    FetchResponse.DivergingEpoch divergingEpoch,
-    FetchResponse.SnapshotId wholeLogEnd) {
-  ReadBounds(
-      ErrorCode error,
-      long startOffset,
-      long highWatermark,
-      long lastStableOffset,
-      long maxOffset,
-      int leaderEpoch,
-      FetchResponse.DivergingEpoch divergingEpoch) {
-    this(
-        error,
-        startOffset,
-        highWatermark,
-        lastStableOffset,
-        maxOffset,
-        leaderEpoch,
-        divergingEpoch,
-        FetchResponse.SnapshotId.NONE);
-  }
-
+    FetchResponse.DivergingEpoch divergingEpoch) {
   public static ReadBounds ofError(ErrorCode error) {
     return new ReadBounds(error, -1, -1, -1, -1, -1, FetchResponse.DivergingEpoch.NONE);
   }
@@ -53,8 +32,7 @@ public record ReadBounds(
             lastStableOffset,
             lastStableOffset,
             leaderEpoch,
-            divergingEpoch,
-            wholeLogEnd);
+            divergingEpoch);
   }
 
   /** Makes a follower whose log ends in {@code lastFetchedEpoch} truncate it to {@code offset}. */
@@ -66,14 +44,7 @@ public record ReadBounds(
 
   ReadBounds withStartOffset(long offset) {
     return new ReadBounds(
-        error,
-        offset,
-        highWatermark,
-        lastStableOffset,
-        maxOffset,
-        leaderEpoch,
-        divergingEpoch,
-        wholeLogEnd);
+        error, offset, highWatermark, lastStableOffset, maxOffset, leaderEpoch, divergingEpoch);
   }
 
   /** Whether the fetcher must change its request before it can read. */

@@ -187,7 +187,7 @@ public final class LogComparisons {
           key.index(),
           Arrays.toString(partition.replicas()),
           probes.stream().map(probe -> probe.startOffset).toList(),
-          probes.stream().map(LogProbe::getWholeEnd).toList());
+          probes.stream().map(LogProbe::getEnd).toList());
     }
   }
 

@@ -43,9 +43,6 @@ final class LogProbe {
   /** Whether segments before the log's last one were deleted by hand. */
   boolean lacksSegments;
 
-  /** The log's real end if {@link #getEnd} is the start of an unsynced gap, or else null. */
-  @Nullable LogPosition endAfterGap;
-
   long startOffset;
 
   /** The epoch of the last record of an emptied log, if a Towline broker knows it. */
@@ -79,27 +76,6 @@ final class LogProbe {
 
   LogPosition getEnd() {
     return requireNonNull(answeredEnd);
-  }
-
-  /** Returns the log's end, including the records after an unsynced gap. */
-  LogPosition getWholeEnd() {
-    return endAfterGap == null ? getEnd() : endAfterGap;
-  }
-
-  /** Returns whether this log has, or supersedes, the records after a gap in {@code other}. */
-  boolean coversRecordsAfterGap(LogProbe other) {
-    LogPosition end = other.endAfterGap;
-    if (end == null || getHighWatermark() >= end.endOffset()) {
-      return true;
-    }
-    // A power loss may have caused this log's own gap, at offsets for which the other has records.
-    long gapOffset = getEnd().endOffset();
-    if (endAfterGap != null
-        && gapOffset > other.getEnd().endOffset()
-        && gapOffset < end.endOffset()) {
-      return false;
-    }
-    return getWholeEnd().epoch() == end.epoch() && getWholeEnd().endOffset() >= end.endOffset();
   }
 
   /** Returns an offset below which the log's records are known to be committed. */

@@ -116,7 +116,6 @@ final class LogRanking {
     ranked.sort(
         Comparator.comparing(LogProbe::getEnd)
             .thenComparingLong(probe -> probe.startOffset)
-            .thenComparing(LogProbe::getWholeEnd)
             .reversed());
     for (int index = 0; index < ranked.size(); index++) {
       Verdict verdict = Verdict.SUPERSEDES;

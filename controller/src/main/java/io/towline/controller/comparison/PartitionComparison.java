@@ -56,9 +56,6 @@ final class PartitionComparison {
     }
     // LogRanking requests prefix ends, which an unclean election also needs, so it always runs.
     int brokerId = new LogRanking(probes, completeIds, /* isUnclean= */ false).findLatestLog();
-    if (mayLoseRecordsAfterGap(brokerId, completeIds)) {
-      return Partition.NO_LEADER;
-    }
     return completeCount >= MIN_COMPLETE_REPLICA_COUNT
             || probes.size() == partition.replicas().length
         ? brokerId
@@ -81,22 +78,6 @@ final class PartitionComparison {
         .filter(id -> BrokerIds.contains(completeIds, id))
         .findFirst()
         .orElse(brokerId);
-  }
-
-  /**
-   * A log is ranked only up to an unsynced gap, and its later records may be committed. Two
-   * complete replicas without such a gap include an intact one, which has them in that case.
-   */
-  private boolean mayLoseRecordsAfterGap(int leaderId, int[] completeIds) {
-    long gaplessCount =
-        probes.stream()
-            .filter(probe ->
-                probe.endAfterGap == null && BrokerIds.contains(completeIds, probe.brokerId))
-            .count();
-    return gaplessCount < MIN_COMPLETE_REPLICA_COUNT
-        && probes.stream()
-            .filter(probe -> probe.brokerId == leaderId)
-            .anyMatch(leader -> !probes.stream().allMatch(leader::coversRecordsAfterGap));
   }
 
   private LogProbe getOrCreateProbe(MetadataView image, Partition partition, Broker broker) {

@@ -113,8 +113,10 @@ final class ProbeBatch {
       probe.startOffset = result.logStartOffset();
       probe.lacksSegments = result.logStartOffset() == FetchResponse.MISSING_SEGMENTS_START_OFFSET;
       FetchResponse.SnapshotId wholeEnd = result.snapshotId();
-      probe.endAfterGap =
-          wholeEnd.endOffset() < 0 ? null : new LogPosition(wholeEnd.endOffset(), wholeEnd.epoch());
+      if (wholeEnd.endOffset() >= 0 && wholeEnd.epoch() <= probe.getQueryEpoch()) {
+        // A broker of release 0.3.0 reports a gap in a converted log as its end.
+        end = new FetchResponse.DivergingEpoch(wholeEnd.epoch(), wholeEnd.endOffset());
+      }
       // A stock broker can report an epoch in which it led without writing a record.
       boolean isEmptied =
           probe.isDurable && !probe.isEndKnown() && end.endOffset() == probe.startOffset;

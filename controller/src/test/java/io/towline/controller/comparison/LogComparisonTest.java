@@ -1,7 +1,6 @@
 package io.towline.controller.comparison;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.controller.ControllerFixture;
 import io.towline.metadata.ConfigResource;
@@ -290,9 +289,8 @@ class LogComparisonTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"3, -1", "5, 3"})
-  void waitsUnlessTheLatestLogReachesTheEndsAfterUnsyncedGaps(
-      int recordCount, int expectedLeaderId) {
+  @CsvSource({"3, 1", "6, 3"})
+  void ranksTheWholeLogOfAnEarlierReleaseThatReportsAGap(int recordCount, int expectedLeaderId) {
     controller.killBrokers(3, 2, 1);
     controller.brokerLogs.setEndAfterGap(1, 5, 7);
     controller.brokerLogs.setEndAfterGap(2, 5, 7);
@@ -300,60 +298,6 @@ class LogComparisonTest {
     startBroker(2, 1, 7);
     startBroker(1, 1, 7);
     assertThat(compareLogs()).isEqualTo(expectedLeaderId);
-  }
-
-  // Expected to fail: journal/bugs/storage/D-049-swap-cuts-copied-compacted-log.md
-  @Test
-  void keepsTheRecordsAfterAGapWhoseEndIsUnknown() {
-    controller.killBrokers(3, 2, 1);
-    // A controller of release 0.2.0 does not read that logs 1 and 2 continue after a gap.
-    startBroker(3, 1, 7, 7, 7);
-    startBroker(2, 1, 7);
-    startBroker(1, 1, 7);
-    int leaderId = compareLogs();
-
-    assertThatThrownBy(() -> assertThat(leaderId).isNotEqualTo(3))
-        .isInstanceOf(AssertionError.class);
-  }
-
-  @Test
-  void waitsIfTheLatestLogHasAGapWhereOthersMayHaveRecords() {
-    controller.killBrokers(3, 2, 1);
-    for (int brokerId = 1; brokerId <= 3; brokerId++) {
-      controller.brokerLogs.setEndAfterGap(brokerId, 5, 7);
-    }
-    startBroker(3, 1, 7, 7, 7);
-    startBroker(2, 1, 7);
-    startBroker(1, 1, 7);
-    assertThat(compareLogs()).isEqualTo(-1);
-  }
-
-  // Expected to fail: journal/bugs/storage/D-049-swap-cuts-copied-compacted-log.md
-  @Test
-  void electsAnIntactLogBesideAnUncommittedRecordAfterAGap() {
-    controller.killBrokers(3, 2, 1);
-    controller.brokerLogs.setEndAfterGap(1, 4, 7);
-    startBroker(2, 1, 7, 7, 7);
-    startBroker(1, 1, 7);
-    int leaderId = compareLogs();
-    assertThat(leaderId).isIn(-1, 2);
-
-    assertThatThrownBy(() -> assertThat(leaderId).isEqualTo(2)).isInstanceOf(AssertionError.class);
-  }
-
-  // Expected to fail: journal/bugs/storage/D-049-swap-cuts-copied-compacted-log.md
-  @Test
-  void electsNoLogWithALostTailAfterASharedGap() {
-    controller.killBrokers(3, 2, 1);
-    // Log 1 has also lost offset 3, but reports only its first gap.
-    for (int brokerId = 3; brokerId >= 1; brokerId--) {
-      controller.brokerLogs.setEndAfterGap(brokerId, brokerId == 1 ? 6 : 5, 7);
-      startBroker(brokerId, 1, 7);
-    }
-    int leaderId = compareLogs();
-
-    assertThatThrownBy(() -> assertThat(leaderId).isNotEqualTo(1))
-        .isInstanceOf(AssertionError.class);
   }
 
   @Test

@@ -8,16 +8,22 @@ import io.towline.metadata.Broker;
 import io.towline.metadata.ConfigResource;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Topic;
+import io.towline.metadata.config.EffectiveConfigs;
+import io.towline.metadata.config.TopicConfigs;
 import io.towline.network.Network;
 import io.towline.raft.disk.MetadataPaths;
+import io.towline.server.NodeDirectories;
 import io.towline.server.client.QuorumClient;
 import io.towline.server.client.ToolClient;
 import io.towline.storage.disk.LocalDisk;
 import io.towline.storage.segment.DirectoryNames;
+import io.towline.storage.stock.StockDirectory;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,8 +35,9 @@ public final class ConversionCheck {
   private ConversionCheck() {}
 
   /**
-   * Throws if the cluster uses what only stock brokers serve or enforce. Otherwise it renames a
-   * broker's copy of the metadata to a stray if that has orphaned topic configs.
+   * Throws if the cluster uses what only stock brokers serve or enforce, or if a log may have lost
+   * records. Otherwise it renames a broker's copy of the metadata to a stray if that has orphaned
+   * topic configs.
    *
    * @return this broker's latest registration in its own copy of the metadata, if any
    */
@@ -94,16 +101,43 @@ public final class ConversionCheck {
   }
 
   private static void checkImage(Config config, MetadataImage image, Network network)
-      throws BrokerStartException {
+      throws IOException {
     StockFeatureCheck.requireAdmission(image, config.get(NodeSettings.NODE_ID), network);
     checkTimestamps(config, image);
     ListenerOverrideCheck.requireFileValues(config, image);
+    requireNoFailure(config, findUnexplainedGaps(config, image));
+  }
+
+  /** Describes each of the broker's stock logs that may have lost records, and its remedy. */
+  static List<String> findUnexplainedGaps(Config config, MetadataImage image) throws IOException {
+    var configs = new EffectiveConfigs(config);
+    Predicate<String> isCompacted =
+        topic ->
+            configs.getTopicValue(image, topic, TopicConfigs.CLEANUP_POLICY).contains("compact");
+    var findings = new ArrayList<String>();
+    for (Path directory : NodeDirectories.listStockDirectories(config)) {
+      try {
+        findings.addAll(
+            new StockDirectory(LocalDisk.INSTANCE, directory)
+                .findUnexplainedGaps(isCompacted, Runtime.getRuntime().availableProcessors()));
+      } catch (IOException e) {
+        // The conversion reads the same listing and checkpoint files, and takes the directory
+        // offline.
+        LOG.warn("Cannot check the logs in {}: {}", directory, e.toString());
+      }
+    }
+    return findings;
   }
 
   static void checkTimestamps(Config config, MetadataImage image) throws BrokerStartException {
     var failures = new ArrayList<String>();
     TimestampChecks.checkLimits(
         config, image, failures::add, warning -> LOG.warn("Timestamp limits: {}", warning));
+    requireNoFailure(config, failures);
+  }
+
+  private static void requireNoFailure(Config config, List<String> failures)
+      throws BrokerStartException {
     if (!failures.isEmpty()) {
       throw new BrokerStartException(
           "Broker %d cannot run Towline: %s. Run towline preflight for all findings."

@@ -63,6 +63,11 @@ public final class PreflightCommand implements Callable<Integer> {
     if (findings.runCheck("config", () -> checkConfig(config))) {
       if (findings.runCheck("directories", () -> checkIdentity(config))) {
         findings.runCheck("replay", () -> checkReplay(config));
+        findings.runCheck(
+            "logs",
+            () ->
+                ConversionCheck.findUnexplainedGaps(config, image)
+                    .forEach(findings::reportFailure));
         for (Path directory : NodeSettings.getAllDirectories(config)) {
           findings.runCheck("disk space", () -> DiskChecks.checkSpace(directory, findings));
           findings.runCheck("disk latency", () -> DiskChecks.measureSync(directory, findings));

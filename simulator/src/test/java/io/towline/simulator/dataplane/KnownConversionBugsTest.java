@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.towline.protocol.ErrorCode;
 import io.towline.storage.log.PartitionLog;
 import java.io.IOException;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Open bugs. The final assertion of each test is the correct behavior, and is expected to fail. */
@@ -16,40 +15,6 @@ class KnownConversionBugsTest {
   private final PartitionLog log = first.getReplica(0).getLog();
 
   KnownConversionBugsTest() throws IOException {}
-
-  // journal/bugs/storage/D-029-gap-aborts-committed-transaction.md
-  @Test
-  void keepsAnAbortWhoseSegmentAndTransactionIndexAreMissing() throws IOException {
-    var transactions = new ScriptedTransactions(cluster);
-    transactions.writeRecord(1, 0, 0, "aborted");
-    log.roll();
-    transactions.abortTransaction(1, 0);
-    log.roll();
-    cluster.writeAndCommit("later");
-    StockFiles.stopAsStock(first);
-    deleteSegmentFiles(1, ".log", ".txnindex");
-    convertAndElect();
-    List<String> values = transactions.readCommitted(0);
-    assertThat(values).contains("later");
-
-    assertThatThrownBy(() -> assertThat(values).doesNotContain("aborted"))
-        .isInstanceOf(AssertionError.class);
-  }
-
-  // journal/bugs/storage/D-033-missing-first-segment-spreads.md
-  @Test
-  void detectsAMissingFirstSegmentWithoutTheEpochCheckpoint() throws IOException {
-    cluster.writeAndCommit("lost");
-    log.roll();
-    cluster.writeAndCommit("later");
-    StockFiles.stopAsStock(first);
-    deleteSegmentFiles(0, ".log", ".index", ".timeindex");
-    first.disk.delete(log.getDirectory().resolve("leader-epoch-checkpoint"));
-    convertAndElect();
-    long startOffset = first.getReplica(0).getLog().getStartOffset();
-
-    assertThatThrownBy(() -> assertThat(startOffset).isZero()).isInstanceOf(AssertionError.class);
-  }
 
   // journal/bugs/transactions/T-056-first-batch-without-fingerprint.md
   @Test
@@ -103,12 +68,6 @@ class KnownConversionBugsTest {
     long offset = cluster.writeAndCommit(Batches.createIdempotentBatch(0, 0, "unanswered"));
 
     assertThatThrownBy(() -> assertThat(offset).isZero()).isInstanceOf(AssertionError.class);
-  }
-
-  private void deleteSegmentFiles(long baseOffset, String... suffixes) throws IOException {
-    for (String suffix : suffixes) {
-      first.disk.delete(StockFiles.getPath(log.getDirectory(), baseOffset, suffix));
-    }
   }
 
   private void convertAndElect() throws IOException {

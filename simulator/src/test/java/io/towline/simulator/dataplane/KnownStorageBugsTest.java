@@ -31,30 +31,6 @@ class KnownStorageBugsTest {
 
   KnownStorageBugsTest() throws IOException {}
 
-  // journal/bugs/storage/D-029-gap-aborts-committed-transaction.md
-  @Test
-  void conversionKeepsACommitWhoseSegmentAndIndexesAreMissing() throws IOException {
-    var transactions = new ScriptedTransactions(cluster);
-    PartitionLog log = first.getReplica(0).getLog();
-    transactions.writeRecord(1, 0, 0, "committed");
-    log.roll();
-    transactions.commitTransaction(1, 0);
-    log.roll();
-    cluster.writeAndCommit("later");
-    StockFiles.stopAsStock(first);
-    for (String suffix : List.of(".log", ".index", ".timeindex")) {
-      first.disk.delete(StockFiles.getPath(log.getDirectory(), 1, suffix));
-    }
-    StockFiles.convertDirectory(first);
-    cluster.start(1);
-    cluster.electLeader(1, 1);
-    List<String> values = transactions.readCommitted(0);
-    assertThat(values).contains("later");
-
-    assertThatThrownBy(() -> assertThat(values).contains("committed"))
-        .isInstanceOf(AssertionError.class);
-  }
-
   // journal/bugs/migration/M-008-slow-copy-from-stock.md
   @Test
   void copyFromAStockLeaderEndsAlthoughItOutlastsTheTombstones() throws IOException {

@@ -180,9 +180,8 @@ class ManualDirectoryChangesTest {
     assertThat(broker.readLog()).containsExactly("b", "c", "d");
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void letsALaggingFollowerKeepAFirstSegmentThatItsLeaderLacks(boolean isStock) throws IOException {
+  @Test
+  void letsALaggingFollowerKeepAFirstSegmentThatItsLeaderLacks() throws IOException {
     ScriptedBroker second = cluster.getBroker(2);
     cluster.setTopicConfig("min.insync.replicas", "1");
     reassignPartition(1, 2);
@@ -190,13 +189,8 @@ class ManualDirectoryChangesTest {
     second.isIsolated = true;
     cluster.electLeader(1, 1);
     cluster.writeAndCommit("e");
-    if (isStock) {
-      StockFiles.stopAsStock(broker);
-    } else {
-      stopBroker(true);
-    }
+    stopBroker(true);
     disk.delete(FIRST.resolve(FIRST_SEGMENT));
-    StockFiles.convertDirectory(broker);
     startBroker();
     second.isIsolated = false;
     cluster.runFor(2 * ScriptedCluster.MAX_LAG_MS);

@@ -1,18 +1,15 @@
 package io.towline.simulator.dataplane;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.TransactionMarker;
 import io.towline.storage.log.PartitionLog;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class MissingMarkerTest {
   @ParameterizedTest
@@ -44,9 +41,8 @@ class MissingMarkerTest {
   }
 
   /** The state is saved after the epoch's start, and before the marker. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void writesTheMarkerAtTheEndOfAGapInWhichAnEpochStarts(boolean isConverted) throws IOException {
+  @Test
+  void writesTheMarkerAtTheEndOfAGapInWhichAnEpochStarts() throws IOException {
     ScriptedCluster cluster = ScriptedCluster.createWithTopic(1);
     var transactions = new ScriptedTransactions(cluster);
     ScriptedBroker leader = cluster.getBroker(1);
@@ -62,18 +58,8 @@ class MissingMarkerTest {
     log.roll();
     transactions.writeRecord(1, 0, 1, "committed");
     transactions.commitTransaction(1, 0);
-    if (isConverted) {
-      StockFiles.stopAsStock(leader);
-      for (Path path : leader.disk.list(log.getDirectory())) {
-        if (path.toString().endsWith(".snapshot")) {
-          leader.disk.delete(path);
-        }
-      }
-    } else {
-      leader.shutDown();
-    }
+    leader.shutDown();
     leader.disk.delete(StockFiles.getPath(log.getDirectory(), 1, ".log"));
-    StockFiles.convertDirectory(leader);
     for (int startCount = 0; startCount < 2; startCount++) {
       cluster.start(1);
       cluster.electLeaderOnceInSync(1);
@@ -82,49 +68,6 @@ class MissingMarkerTest {
       assertThat(RecordBatch.wrap(recovered.read(3, Long.MAX_VALUE, 0, true)).isControl()).isTrue();
       assertThat(recovered.getEpochs()).isEqualTo(log.getEpochs());
       leader.losePower();
-    }
-  }
-
-  /** Producer 1 ends its first transaction in the missing segment, and producer 2 after it. */
-  @ParameterizedTest
-  @CsvSource({
-    "true, .log, 0, first long end",
-    "false, .log, 0, second",
-    "false, .log, 4, second",
-    "false, .log .index .timeindex .txnindex .snapshot, 0, second"
-  })
-  void takesTheOutcomesFromStocksFiles(
-      boolean commitsFirst, String suffixes, long compactedOffset, String expectedValues)
-      throws IOException {
-    ScriptedCluster cluster = ScriptedCluster.createWithTopic(1);
-    var transactions = new ScriptedTransactions(cluster);
-    ScriptedBroker leader = cluster.getBroker(1);
-    PartitionLog log = leader.getReplica(0).getLog();
-    transactions.writeRecord(1, 0, 0, "first");
-    transactions.writeRecord(2, 0, 0, "long");
-    log.roll();
-    endTransaction(transactions, 1, commitsFirst);
-    transactions.writeRecord(2, 0, 1, "missing");
-    log.roll();
-    transactions.writeRecord(1, 0, 1, "second");
-    transactions.writeRecord(2, 0, 2, "end");
-    endTransaction(transactions, 1, !commitsFirst);
-    endTransaction(transactions, 2, commitsFirst);
-    StockFiles.stopAsStock(leader);
-    for (String suffix : suffixes.split(" ", -1)) {
-      leader.disk.delete(StockFiles.getPath(log.getDirectory(), 2, suffix));
-    }
-    leader.disk.replace(
-        log.getDirectory().resolveSibling("cleaner-offset-checkpoint"),
-        "0\n1\n%s 0 %d\n".formatted(ScriptedCluster.TOPIC, compactedOffset).getBytes(UTF_8));
-    StockFiles.convertDirectory(leader);
-    cluster.start(1);
-    cluster.getBroker(2).losePower();
-    cluster.restartSecondBroker(/* erasesDisk= */ true);
-
-    for (int brokerId = 1; brokerId <= 2; brokerId++) {
-      cluster.electLeaderOnceInSync(brokerId);
-      assertThat(transactions.readCommitted(0)).containsExactly(expectedValues.split(" ", -1));
     }
   }
 
@@ -210,10 +153,8 @@ class MissingMarkerTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void restoresTheProducerEpochAndCoordinatorEpochOfAMarker(boolean isConverted)
-      throws IOException {
+  @Test
+  void restoresTheProducerEpochAndCoordinatorEpochOfAMarker() throws IOException {
     ScriptedCluster cluster = ScriptedCluster.createWithTopic(1);
     var transactions = new ScriptedTransactions(cluster);
     ScriptedBroker leader = cluster.getBroker(1);
@@ -223,14 +164,9 @@ class MissingMarkerTest {
     transactions.commitTransaction(1, 1);
     log.roll();
     cluster.writeAndCommit("later");
-    if (isConverted) {
-      StockFiles.stopAsStock(leader);
-    } else {
-      saveState(leader);
-      leader.shutDown();
-    }
+    saveState(leader);
+    leader.shutDown();
     leader.disk.delete(StockFiles.getPath(log.getDirectory(), 1, ".log"));
-    StockFiles.convertDirectory(leader);
     cluster.start(1);
     cluster.electLeaderOnceInSync(1);
 

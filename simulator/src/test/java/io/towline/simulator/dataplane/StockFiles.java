@@ -11,6 +11,7 @@ import io.towline.storage.log.BatchCursor;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.segment.Segment;
 import io.towline.storage.stock.DirectoryHandover;
+import io.towline.storage.stock.StockDirectory;
 import io.towline.storage.store.LogStore;
 import io.towline.storage.witness.WitnessLocation;
 import java.io.IOException;
@@ -80,6 +81,11 @@ final class StockFiles {
   static void crashAsStock(ScriptedBroker broker) throws IOException {
     stopAsStock(broker);
     broker.disk.delete(broker.paths.getFirst().resolve(".kafka_cleanshutdown"));
+  }
+
+  static List<String> findGaps(ScriptedBroker broker, boolean isCompacted) throws IOException {
+    return new StockDirectory(broker.disk, broker.paths.getFirst())
+        .findUnexplainedGaps(_ -> isCompacted, 1);
   }
 
   static void convertDirectory(ScriptedBroker broker) throws IOException {

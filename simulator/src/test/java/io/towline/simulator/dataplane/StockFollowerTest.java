@@ -382,13 +382,13 @@ class StockFollowerTest {
     for (String suffix : List.of(".log", ".index", ".timeindex")) {
       leader.disk.delete(StockFiles.getPath(log.getDirectory(), 1, suffix));
     }
-    if (isCompacted) {
-      leader.disk.replace(
-          leader.paths.getFirst().resolve("cleaner-offset-checkpoint"),
-          "0\n1\n%s 0 3\n".formatted(ScriptedCluster.TOPIC).getBytes(UTF_8));
-    }
     StockFiles.convertDirectory(leader);
-    return StockFiles.getPath(log.getDirectory(), 1, ".log");
+    Path segment = StockFiles.getPath(log.getDirectory(), 1, ".log");
+    if (!isCompacted) {
+      // Recovery then writes the filler of a missing segment.
+      leader.disk.delete(segment);
+    }
+    return segment;
   }
 
   private void startLeader() throws IOException {

@@ -12,8 +12,8 @@ import io.towline.protocol.record.RecordBatchBuilder;
 import io.towline.storage.disk.DiskFile;
 import io.towline.storage.log.LogOrigin;
 import io.towline.storage.log.PartitionLog;
-import io.towline.storage.segment.UnsyncedGap;
 import io.towline.storage.stock.DirectoryHandover;
+import io.towline.storage.stock.StockDirectory;
 import io.towline.storage.store.LogStore;
 import io.towline.storage.store.StoreConfig;
 import io.towline.storage.witness.WitnessLocation;
@@ -38,12 +38,14 @@ class StockConversionTest {
   private static final Path PARTITION = DATA.resolve("events-0");
   private static final Path RECOVERY_POINTS = DATA.resolve("recovery-point-offset-checkpoint");
   private static final Path CLEAN_SHUTDOWN = DATA.resolve(".kafka_cleanshutdown");
+  private static final Path ACCEPTANCE = PARTITION.resolve("towline-accept-gaps");
   private static final Path GUARD = DATA.resolve(DirectoryHandover.GUARD_NAME);
   private static final WitnessLocation LOCATION =
       new WitnessLocation.OtherDevice(DATA, Path.of("/witness"));
   private static final String STOCK_SUFFIX = "." + "a".repeat(32);
 
   private MemoryDisk disk = new MemoryDisk();
+  private boolean isCompacted;
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -51,6 +53,7 @@ class StockConversionTest {
     boolean isInterrupted = true;
     for (int seed = 0; isInterrupted; seed++) {
       writeInterruptedCompaction();
+      assertThat(findGaps()).isEmpty();
       disk.failAfterOperations(seed / 10);
       try {
         acquireDirectory();
@@ -108,36 +111,149 @@ class StockConversionTest {
   }
 
   @Test
-  void cutsALogAtAGapThatAPowerLossMayHaveCaused() throws IOException {
-    createDirectory(1);
-    writeSegment(0, ".log", 0, 1);
+  void refusesAGapThatAPowerLossMayHaveCaused() throws IOException {
+    createDirectory(0);
+    writeRolledSegment(0, 0, 5);
     writeSegment(5, ".log", 5);
+    assertRefusedUntilAccepted("offsets 1 to 4, and the topic's cleanup.policy", 0L, 5L);
+  }
+
+  @Test
+  void cutsALogAtATornSegmentAsStockDoes() throws IOException {
+    createDirectory(0);
+    writeSegment(0, ".log", List.of(createBatch(0), createBatch(1).limit(20)));
+    writeSegment(5, ".log", 5);
+    assertThat(findGaps()).isEmpty();
     try (LogStore store = openStore()) {
-      assertThat(store.getLogs().getFirst().getEndOffset()).isEqualTo(2);
+      assertThat(store.getLogs().getFirst().getEndOffset()).isOne();
       assertThat(disk.list(DATA.resolve("events-0.1-stray"))).hasSize(1);
     }
   }
 
   /** A time index with timestamp 1 describes a batch that the first segment has lost. */
   @ParameterizedTest
-  @CsvSource({"0, true", "1, false"})
-  void keepsTheSegmentsAfterAnUnsyncedGapUnlessTheTimeIndexShowsALoss(
-      long indexedTimestamp, boolean keepsSegments) throws IOException {
+  @CsvSource({"1, true", "0, false"})
+  void refusesAnUnsyncedGapThatStocksFilesDoNotConfirm(long indexedTimestamp, boolean hasSnapshot)
+      throws IOException {
+    isCompacted = true;
     createDirectory(0);
     writeRolledSegment(0, indexedTimestamp, 2);
     writeSegment(2, ".log", 2, 3);
+    if (!hasSnapshot) {
+      disk.delete(getPath(2, ".snapshot"));
+    }
+    assertRefusedUntilAccepted("offsets 1 to 1, and stock crashed", 0L, 2L, 3L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false", "4, false", "4, true"})
+  void keepsAWholeCopyOfACompactedLog(long recoveryPoint, boolean isClean) throws IOException {
+    isCompacted = true;
+    createDirectory(recoveryPoint);
+    writeRolledSegment(0, 0, 2);
+    writeSegment(2, ".log", 2, 3);
+    if (isClean) {
+      writeText(CLEAN_SHUTDOWN, "{\"version\":0,\"brokerEpoch\":9}");
+    }
+    assertThat(findGaps()).isEmpty();
     try (LogStore store = openStore()) {
-      PartitionLog log = store.getLogs().getFirst();
-      assertThat(readOffsets(log)).isEqualTo(keepsSegments ? List.of(0L, 2L, 3L) : List.of(0L));
-      assertThat(log.getComparedExtent().endOffset()).isOne();
-      assertThat(log.getOrigin()).isEqualTo(LogOrigin.ADOPTED);
+      assertThat(readOffsets(store.getLogs().getFirst())).containsExactly(0L, 2L, 3L);
+      assertThat(store.getLogs().getFirst().getOrigin()).isEqualTo(LogOrigin.ADOPTED);
+      assertThat(store.getCleanShutdownEpoch().isPresent()).isEqualTo(isClean);
+      assertThat(DirectoryHandover.listIncompleteLogs(store.getLogs())).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false", "0, true", "2, false"})
+  void refusesALogThatLacksASegmentAndItsIndex(long baseOffset, boolean isTopicCompacted)
+      throws IOException {
+    isCompacted = isTopicCompacted;
+    writeCleanLog();
+    disk.delete(getPath(baseOffset, ".log"));
+    disk.delete(getPath(baseOffset, ".index"));
+    assertRefusedUntilAccepted(
+        "offsets %d to %d".formatted(baseOffset, baseOffset + 1),
+        2 - baseOffset,
+        3 - baseOffset,
+        4L,
+        5L);
+  }
+
+  @Test
+  void refusesACompactedLogWithTheIndexOfAMissingSegment() throws IOException {
+    isCompacted = true;
+    writeCleanLog();
+    writeText(DATA.resolve("cleaner-offset-checkpoint"), "0\n1\nevents 0 4\n");
+    disk.delete(getPath(2, ".log"));
+    assertRefusedUntilAccepted("offsets 2 to 3, and the index", 0L, 1L, 4L, 5L);
+  }
+
+  @Test
+  void refusesARaisedStartOffsetWithoutTheEpochCheckpoint() throws IOException {
+    createDirectory(3);
+    writeSegment(2, ".log", 2);
+    disk.delete(PARTITION.resolve("leader-epoch-checkpoint"));
+    assertRefusedUntilAccepted("offsets 0 to 1, and no leader-epoch-checkpoint", 2L);
+  }
+
+  @Test
+  void dropsTheCleanEpochIfTheLastSegmentIsMissing() throws IOException {
+    writeCleanLog();
+    disk.delete(getPath(4, ".log"));
+    assertThat(findGaps()).isEmpty();
+    try (LogStore store = openStore()) {
       assertThat(store.getCleanShutdownEpoch()).isEmpty();
+      assertThat(store.getLogs().getFirst().getOrigin()).isEqualTo(LogOrigin.ADOPTED);
+      assertThat(readOffsets(store.getLogs().getFirst())).hasSize(4);
+    }
+  }
+
+  /** The renamed segment may be a compaction's input, or does not reach the first one. */
+  @ParameterizedTest
+  @CsvSource({"true, 0, 2", "false, 2, 2", "false, 0, 4"})
+  void refusesARaisedStartOffsetThatRetentionDoesNotExplain(
+      boolean isTopicCompacted, long compactedOffset, long firstOffset) throws IOException {
+    isCompacted = isTopicCompacted;
+    createDirectory(firstOffset + 1);
+    writeText(
+        DATA.resolve("cleaner-offset-checkpoint"), "0\n1\nevents 0 " + compactedOffset + "\n");
+    writeSegment(0, ".log.deleted", 0, 1);
+    writeSegment(firstOffset, ".log", firstOffset);
+    assertRefusedUntilAccepted("leader-epoch-checkpoint includes them", firstOffset);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void needsNoFurtherAcceptanceAfterAnyInterruption(boolean hasGap) throws IOException {
+    boolean isInterrupted = true;
+    for (int seed = 0; isInterrupted; seed++) {
+      createDirectory(6);
+      writeSegment(0, ".log.deleted", 0, 1);
+      writeSegment(2, ".log", hasGap ? 2 : 3);
+      writeSegment(4, ".log", 4, 5);
+      writeText(CLEAN_SHUTDOWN, "");
+      if (hasGap) {
+        writeText(ACCEPTANCE, "");
+      }
+      disk.failAfterOperations(seed / 5);
+      try {
+        acquireDirectory();
+        isInterrupted = false;
+      } catch (IOException e) {
+        assertThat(e).hasMessageContaining("Injected failure");
+      }
+      disk.losePower(new Random(seed));
+      if (DirectoryHandover.isOwnedByStock(disk, DATA)) {
+        assertThat(findGaps()).as("seed %d", seed).isEmpty();
+      }
     }
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void remembersTheFirstUnsyncedGapAtAnyInterruption(boolean losesPower) throws IOException {
+  void keepsTheSegmentsAfterAGapAtAnyInterruption(boolean losesPower) throws IOException {
+    isCompacted = true;
     boolean isInterrupted = true;
     for (int seed = 0; isInterrupted; seed++) {
       createDirectory(0);
@@ -155,49 +271,12 @@ class StockConversionTest {
       if (losesPower) {
         disk.losePower(new Random(seed));
       }
+      assertThat(findGaps()).as("seed %d", seed).isEmpty();
       try (LogStore store = openStore()) {
         PartitionLog log = store.getLogs().getFirst();
         assertThat(readOffsets(log)).as("seed %d", seed).containsExactly(0L, 2L, 5L);
-        assertThat(log.getComparedExtent().endOffset()).as("seed %d", seed).isOne();
+        assertThat(log.getOrigin()).as("seed %d", seed).isEqualTo(LogOrigin.ADOPTED);
       }
-    }
-  }
-
-  @Test
-  void forgetsAnUnsyncedGapAfterACleanShutdownOfStock() throws IOException {
-    writeCleanLog();
-    new UnsyncedGap(2, 6).writeFile(disk, PARTITION);
-    try (LogStore store = openStore()) {
-      assertThat(store.getLogs().getFirst().hasUnsyncedGap()).isFalse();
-    }
-  }
-
-  @Test
-  void forgetsAnUnsyncedGapOnceTheLogHasGrown() throws IOException {
-    createDirectory(0);
-    writeRolledSegment(0, 0, 2);
-    writeSegment(2, ".log", 2);
-    LogStore first = openStore();
-    first.getLogs().getFirst().append(createBatch(3));
-    first.close(7);
-    try (LogStore store = openStore()) {
-      assertThat(store.getLogs().getFirst().getComparedExtent().endOffset()).isEqualTo(4);
-    }
-  }
-
-  @ParameterizedTest
-  @ValueSource(longs = {1, 3})
-  void fillsOnlyTheGapsAfterCompactedSegments(long compactedOffset) throws IOException {
-    createDirectory(0);
-    writeText(
-        DATA.resolve("cleaner-offset-checkpoint"), "0\n1\nevents 0 " + compactedOffset + "\n");
-    writeSegment(0, ".log", 0);
-    writeSegment(3, ".log", 3, 4);
-    writeSegment(8, ".log", 8);
-    try (LogStore store = openStore()) {
-      assertThat(readOffsets(store.getLogs().getFirst())).containsExactly(0L, 3L, 4L);
-      assertThat(store.getLogs().getFirst().getEndOffset()).isEqualTo(5);
-      assertThat(disk.list(DATA.resolve("events-0.1-stray"))).hasSize(1);
     }
   }
 
@@ -217,107 +296,21 @@ class StockConversionTest {
     assertThat(DirectoryHandover.isOwnedByStock(disk, DATA)).isTrue();
   }
 
-  @ParameterizedTest
-  @CsvSource({"0, MISSING_SEGMENTS", "2, MISSING_SEGMENTS", "4, ADOPTED"})
-  void dropsTheCleanEpochIfASegmentIsMissing(long baseOffset, LogOrigin origin) throws IOException {
-    writeCleanLog();
-    disk.delete(getPath(baseOffset, ".log"));
-    disk.delete(getPath(baseOffset, ".index"));
-    try (LogStore store = openStore()) {
-      assertThat(store.getCleanShutdownEpoch()).isEmpty();
-      assertThat(store.getLogs().getFirst().getOrigin()).isEqualTo(origin);
-      assertThat(readOffsets(store.getLogs().getFirst())).hasSize(4);
-    }
-  }
-
   /** Retention has renamed offsets 0 to 3. DeleteRecords had raised the start offset before. */
   @ParameterizedTest
-  @CsvSource({"0, 0", "1, 4", "2, 2", "3, 4"})
-  void acceptsARetentionPassDuringStocksShutdown(long epochStartOffset, long expectedStartOffset)
-      throws IOException {
+  @ValueSource(longs = {0, 1, 2, 3})
+  void acceptsARetentionPassDuringStocksShutdown(long epochStartOffset) throws IOException {
     createDirectory(6);
     writeText(PARTITION.resolve("leader-epoch-checkpoint"), "0\n1\n3 " + epochStartOffset + "\n");
     writeSegment(0, ".log.deleted", 0, 1);
     writeSegment(2, ".log.deleted", 2, 3);
     writeSegment(4, ".log", 4, 5);
     writeText(CLEAN_SHUTDOWN, "{\"version\":0,\"brokerEpoch\":9}");
+    assertThat(findGaps()).isEmpty();
     try (LogStore store = openStore()) {
       assertThat(store.getLogs().getFirst().getOrigin()).isEqualTo(LogOrigin.ADOPTED);
-      assertThat(store.getLogs().getFirst().getStartOffset()).isEqualTo(expectedStartOffset);
+      assertThat(store.getLogs().getFirst().getStartOffset()).isEqualTo(4);
       assertThat(store.getCleanShutdownEpoch()).hasValue(9);
-    }
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {0, 2})
-  void detectsAMissingSegmentAfterOneThatRetentionHasRenamed(long epochStartOffset)
-      throws IOException {
-    createDirectory(6);
-    writeText(PARTITION.resolve("leader-epoch-checkpoint"), "0\n1\n3 " + epochStartOffset + "\n");
-    writeSegment(0, ".log.deleted", 0, 1);
-    writeSegment(4, ".log", 4, 5);
-    writeText(CLEAN_SHUTDOWN, "{\"version\":0,\"brokerEpoch\":9}");
-    try (LogStore store = openStore()) {
-      assertThat(store.getLogs().getFirst().getOrigin()).isEqualTo(LogOrigin.MISSING_SEGMENTS);
-      assertThat(store.getLogs().getFirst().getStartOffset()).isEqualTo(epochStartOffset);
-    }
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void detectsAMissingFirstSegmentBesideTheInputOfACompaction(boolean hasCheckpoint)
-      throws IOException {
-    createDirectory(6);
-    writeText(PARTITION.resolve("leader-epoch-checkpoint"), "0\n1\n3 0\n");
-    writeSegment(0, ".log.deleted", 0, 1);
-    writeSegment(4, ".log", 4, 5);
-    if (hasCheckpoint) {
-      writeText(DATA.resolve("cleaner-offset-checkpoint"), "0\n1\nevents 0 4\n");
-    } else {
-      writeSegment(4, ".log.deleted", 4, 5);
-    }
-    writeText(CLEAN_SHUTDOWN, "{\"version\":0,\"brokerEpoch\":9}");
-    try (LogStore store = openStore()) {
-      assertThat(store.getLogs().getFirst().getOrigin()).isEqualTo(LogOrigin.MISSING_SEGMENTS);
-      assertThat(store.getLogs().getFirst().getStartOffset()).isZero();
-    }
-  }
-
-  @Test
-  void detectsAMissingFirstSegmentAfterACrashInTheFirstCompaction() throws IOException {
-    createDirectory(6);
-    writeText(PARTITION.resolve("leader-epoch-checkpoint"), "0\n1\n3 0\n");
-    writeSegment(0, ".log.deleted", 0, 1);
-    writeSegment(4, ".log", 4, 5);
-    try (LogStore store = openStore()) {
-      assertThat(store.getLogs().getFirst().getStartOffset()).isZero();
-    }
-  }
-
-  /**
-   * Only the first row is a retention pass. In the others, the segment at offset 2 or 6 is lost.
-   */
-  @ParameterizedTest
-  @CsvSource({
-    "2.snapshot.deleted 4.snapshot.deleted, 6, 6",
-    "2.snapshot 4.snapshot.deleted, 6, 2",
-    "4.snapshot.deleted, 6, 2",
-    "2.snapshot 2.snapshot.deleted 4.snapshot.deleted, 6, 2",
-    "2.snapshot.deleted 4.snapshot.deleted, 8, 2"
-  })
-  void recognizesARetentionPassByItsRenamedSnapshots(
-      String snapshots, long firstOffset, long expectedStartOffset) throws IOException {
-    createDirectory(firstOffset + 1);
-    writeText(PARTITION.resolve("leader-epoch-checkpoint"), "0\n1\n3 2\n");
-    writeSegment(2, ".log.deleted", 2, 3);
-    writeSegment(4, ".log.deleted", 4, 5);
-    writeSegment(firstOffset, ".log", firstOffset);
-    for (String name : snapshots.split(" ", -1)) {
-      writeText(PARTITION.resolve("0".repeat(19) + name), "");
-    }
-    writeText(CLEAN_SHUTDOWN, "{\"version\":0,\"brokerEpoch\":9}");
-    try (LogStore store = openStore()) {
-      assertThat(store.getLogs().getFirst().getStartOffset()).isEqualTo(expectedStartOffset);
     }
   }
 
@@ -332,37 +325,6 @@ class StockConversionTest {
     writeText(CLEAN_SHUTDOWN, "{\"version\":0,\"brokerEpoch\":9}");
     try (LogStore store = openStore()) {
       assertThat(store.getLogs().getFirst().getStartOffset()).isEqualTo(4);
-    }
-  }
-
-  // Expected to fail: journal/bugs/storage/D-045-stale-epochs-after-retention.md
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void keepsTheStartOffsetOfARetentionPassDuringStocksShutdown(boolean hasStockRestarted)
-      throws IOException {
-    createDirectory(4);
-    writeText(PARTITION.resolve("leader-epoch-checkpoint"), "0\n1\n3 0\n");
-    if (!hasStockRestarted) {
-      writeSegment(0, ".log.deleted", 0, 1);
-    }
-    writeSegment(2, ".log", 2, 3);
-    writeText(CLEAN_SHUTDOWN, "{\"version\":0,\"brokerEpoch\":9}");
-    try (LogStore store = openStore()) {
-      long startOffset = store.getLogs().getFirst().getStartOffset();
-
-      assertThat(startOffset).isIn(0L, 2L);
-      assertThatThrownBy(() -> assertThat(startOffset).isEqualTo(2))
-          .isInstanceOf(AssertionError.class);
-    }
-  }
-
-  @Test
-  void detectsAMissingCompactedSegmentByItsIndex() throws IOException {
-    writeCleanLog();
-    writeText(DATA.resolve("cleaner-offset-checkpoint"), "0\n1\nevents 0 4\n");
-    disk.delete(getPath(2, ".log"));
-    try (LogStore store = openStore()) {
-      assertThat(store.getLogs().getFirst().getOrigin()).isEqualTo(LogOrigin.MISSING_SEGMENTS);
     }
   }
 
@@ -430,6 +392,7 @@ class StockConversionTest {
   @Test
   void keepsStockFromStartingOnALogThatLacksASegment() throws IOException {
     writeCleanLog();
+    acquireDirectory();
     disk.delete(getPath(2, ".log"));
     LogStore store = openStore();
     store.close(-1);
@@ -528,6 +491,7 @@ class StockConversionTest {
    * tail.
    */
   private void writeInterruptedCompaction() throws IOException {
+    isCompacted = true;
     createDirectory(20);
     writeText(DATA.resolve("log-start-offset-checkpoint"), "0\n1\nevents 0 4\n");
     writeText(DATA.resolve("replication-offset-checkpoint"), "0\n1\nevents 0 21\n");
@@ -586,6 +550,26 @@ class StockConversionTest {
       file.sync();
     }
     writeText(getPath(baseOffset, suffix.replace(".log", ".index")), "");
+  }
+
+  private List<String> findGaps() throws IOException {
+    return new StockDirectory(disk, DATA)
+        .findUnexplainedGaps(topic -> isCompacted && topic.equals("events"), 1);
+  }
+
+  private void assertRefusedUntilAccepted(String message, Long... expectedOffsets)
+      throws IOException {
+    assertThat(findGaps())
+        .singleElement()
+        .asString()
+        .contains(PARTITION.toString(), message, "towline-accept-gaps");
+    writeText(ACCEPTANCE, "");
+    assertThat(findGaps()).isEmpty();
+    try (LogStore store = openStore()) {
+      assertThat(readOffsets(store.getLogs().getFirst())).containsExactly(expectedOffsets);
+      assertThat(store.getLogs().getFirst().getOrigin()).isEqualTo(LogOrigin.ADOPTED);
+      assertThat(disk.exists(ACCEPTANCE)).isFalse();
+    }
   }
 
   private void acquireDirectory() throws IOException {

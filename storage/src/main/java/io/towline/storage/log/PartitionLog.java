@@ -9,7 +9,6 @@ import io.towline.storage.segment.IndexFile;
 import io.towline.storage.segment.LogLoader;
 import io.towline.storage.segment.Segment;
 import io.towline.storage.segment.SegmentWriter;
-import io.towline.storage.segment.UnsyncedGap;
 import io.towline.storage.wal.LogIdentity;
 import io.towline.storage.wal.Revision;
 import io.towline.storage.wal.WalEntry;
@@ -44,7 +43,6 @@ public final class PartitionLog extends Log {
   private volatile LogPolicy policy = LogPolicy.RETAIN_ALL;
   private volatile long highWatermark;
   private volatile LogOrigin origin = LogOrigin.OWN;
-  private volatile @Nullable UnsyncedGap unsyncedGap;
   private volatile long recoveredEndOffset;
   private volatile boolean isCreationDurable;
   private volatile boolean isDeleted;
@@ -132,35 +130,6 @@ public final class PartitionLog extends Log {
       if (owner != null) {
         owner.markCheckpointStale();
       }
-    }
-  }
-
-  public boolean hasUnsyncedGap() {
-    return unsyncedGap != null;
-  }
-
-  /** Returns the extent that counts in a log comparison, which ends at an {@link UnsyncedGap}. */
-  public synchronized Revision getComparedExtent() {
-    Revision extent = getRevision();
-    UnsyncedGap gap = unsyncedGap;
-    if (gap == null) {
-      return extent;
-    }
-    long endOffset = Math.clamp(gap.startOffset(), extent.startOffset(), extent.endOffset());
-    return new Revision(
-        extent.version(), extent.startOffset(), endOffset, getEpochs().getEpochAt(endOffset - 1));
-  }
-
-  /** Makes the whole log count in a log comparison. All of its changes must be durable. */
-  public void forgetUnsyncedGap() throws IOException {
-    writeLock.lock();
-    try {
-      if (unsyncedGap != null && !isDetached()) {
-        UnsyncedGap.deleteFile(files.getDisk(), directory);
-      }
-      unsyncedGap = null;
-    } finally {
-      writeLock.unlock();
     }
   }
 
@@ -281,7 +250,6 @@ public final class PartitionLog extends Log {
       throws IOException {
     isCreationDurable = true;
     recoveryFiles.loadState(maxStateOffset);
-    unsyncedGap = UnsyncedGap.loadFile(files.getDisk(), directory, getEndOffset());
     recoveredEndOffset = getEndOffset();
     highWatermark = Math.clamp(savedHighWatermark, getStartOffset(), getEndOffset());
     synchronized (this) {

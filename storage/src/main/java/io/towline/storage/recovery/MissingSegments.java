@@ -1,16 +1,12 @@
 package io.towline.storage.recovery;
 
-import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.EpochCache;
 import io.towline.storage.disk.Disk;
 import io.towline.storage.segment.FillerSegments;
 import io.towline.storage.segment.Segment;
-import io.towline.storage.segment.UnsyncedGap;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.function.LongToIntFunction;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,18 +16,7 @@ import org.slf4j.LoggerFactory;
  */
 public record MissingSegments(Disk disk, Path directory) {
   private static final Logger LOG = LoggerFactory.getLogger(MissingSegments.class);
-  private static final String MARKER_NAME = UnsyncedGap.FILE_NAME;
-
-  /** See {@link FillerSegments#writeFiller}. */
-  public Segment fillGap(
-      Segment previous,
-      long endOffset,
-      @Nullable List<RecordBatch> markers,
-      LongToIntFunction epochs)
-      throws IOException {
-    recordLoss(previous.getEndOffset(), endOffset);
-    return FillerSegments.writeFiller(disk, previous, endOffset, markers, epochs);
-  }
+  private static final String MARKER_NAME = "towline-gap";
 
   /**
    * Closes a gap whose markers are unknown.
@@ -53,15 +38,8 @@ public record MissingSegments(Disk disk, Path directory) {
   }
 
   /**
-   * Closes the gap before {@code first}. Followers would take a higher start offset for retention,
-   * and delete what may be the only copy of its records.
-   */
-  public void fillStart(long startOffset, Segment first, int epoch) throws IOException {
-    fillStart(startOffset, first.getBaseOffset(), first, epoch, EpochCache.EMPTY);
-  }
-
-  /**
    * Fills the offsets before {@code endOffset}, with {@code maxEpoch} if none was saved for them.
+   * Followers would take a higher start offset for retention, and delete what may be the only copy.
    */
   void fillStart(
       long startOffset, long endOffset, Segment first, int maxEpoch, EpochCache savedEpochs)
@@ -79,20 +57,17 @@ public record MissingSegments(Disk disk, Path directory) {
 
   private void recordLoss(long startOffset, long endOffset) throws IOException {
     LOG.error("{} has no segment for offsets {} to {}", directory, startOffset, endOffset - 1);
-    writeMarker();
-  }
-
-  /** Makes the next recovery report that the log lacks segments. */
-  public void writeMarker() throws IOException {
     disk.replace(directory.resolve(MARKER_NAME), new byte[0]);
   }
 
+  /** A marker with content is from release 0.3.0, which wrote it for a gap that stock serves. */
   public boolean hasMarker() throws IOException {
-    return disk.exists(directory.resolve(MARKER_NAME)) && !UnsyncedGap.hasFile(disk, directory);
+    Path path = directory.resolve(MARKER_NAME);
+    return disk.exists(path) && disk.readAll(path).length == 0;
   }
 
   void deleteMarker() throws IOException {
-    if (hasMarker()) {
+    if (disk.exists(directory.resolve(MARKER_NAME))) {
       disk.delete(directory.resolve(MARKER_NAME));
       disk.syncDirectory(directory);
     }

@@ -151,10 +151,8 @@ public final class StoreRecovery {
   /** Call it once a checkpoint holds the origins of the logs. */
   public void deleteMarkers() throws IOException {
     for (PartitionLog log : logs.values()) {
-      if (log.getOrigin() == LogOrigin.MISSING_SEGMENTS) {
-        new MissingSegments(disk, log.getDirectory()).deleteMarker();
-      }
       if (log.getOrigin() != LogOrigin.OWN) {
+        new MissingSegments(disk, log.getDirectory()).deleteMarker();
         new StrayMarker(disk, log.getDirectory()).deleteFile();
       }
     }

@@ -37,7 +37,7 @@ public final class DirectoryNames {
               "|",
               "\\d{20}\\.log(\\.cleaned|\\.deleted)?",
               "partition\\.metadata(\\.tmp)?",
-              UnsyncedGap.FILE_NAME,
+              "towline-(gap|accept-gaps)",
               StrayMarker.FILE_NAME,
               TOWLINE_FILE_NAME.pattern(),
               STOCK_FILE_NAME.pattern()));

@@ -13,7 +13,6 @@ import java.nio.ByteBuffer;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongToIntFunction;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Segments without records, which close a gap in a log, since each segment must end where the next
@@ -37,7 +36,9 @@ public final class FillerSegments {
 
   private FillerSegments() {}
 
-  /** Like {@link #writeFiller}, for a gap that stock's compaction has left. */
+  /**
+   * Atomically writes a segment for compacted offsets from {@code previous} to {@code endOffset}.
+   */
   public static Segment writeCompactedFiller(
       Disk disk, Segment previous, long endOffset, LongToIntFunction epochs) throws IOException {
     int epoch = Math.max(0, epochs.applyAsInt(endOffset - 1));
@@ -82,31 +83,6 @@ public final class FillerSegments {
   public static boolean replacesMissingSegment(RecordBatch batch) {
     return replacesLostRecords(batch)
         && (batch.isControl() || EmptyBatches.getPrecedingSequenceCount(batch) > 0);
-  }
-
-  /**
-   * Atomically writes a segment from the end of {@code previous} to {@code endOffset}.
-   *
-   * @param markers those of the transactions that ended there, or null if they are unknown
-   * @param epochs gives the leader epoch of an offset
-   */
-  public static Segment writeFiller(
-      Disk disk,
-      Segment previous,
-      long endOffset,
-      @Nullable List<RecordBatch> markers,
-      LongToIntFunction epochs)
-      throws IOException {
-    LongToIntFunction validEpochs = offset -> Math.max(0, epochs.applyAsInt(offset));
-    var writer = new WireWriter();
-    if (markers == null || markers.isEmpty()) {
-      int flag = markers == null ? UNKNOWN_MARKERS_FLAG : NO_MARKERS_FLAG;
-      writer.writeRaw(createBatch(endOffset - 1, validEpochs.applyAsInt(endOffset - 1), flag));
-    } else {
-      assignOffsets(markers, previous.getEndOffset(), endOffset, validEpochs)
-          .forEach(marker -> writer.writeRaw(marker.toBuffer()));
-    }
-    return writeSegment(disk, previous.getEndOffset(), previous, writer.toBuffer());
   }
 
   /**

@@ -53,10 +53,40 @@ public final class StockIndexes {
   }
 
   /**
-   * Returns whether the {@code .timeindex} of a loaded {@code segment} ends with its greatest
-   * timestamp, as it does once stock has rolled it. A segment without timestamps has no entry.
+   * Returns the end offset of {@code segment}. It reads from the last batch that stock has indexed.
+   * Returns {@code Long.MAX_VALUE} if a header is invalid, since no later segment is then loaded.
    */
-  public static boolean matchesTimeIndex(Disk disk, Segment segment) throws IOException {
+  public static long readEndOffset(Disk disk, Segment segment) throws IOException {
+    int position = 0;
+    if (disk.exists(segment.getSibling(".index"))) {
+      try (DiskFile index = disk.openForRead(segment.getSibling(".index"))) {
+        if (index.getSize() >= OFFSET_ENTRY_BYTES) {
+          position = index.read(index.getSize() - Integer.BYTES, Integer.BYTES).getInt(0);
+        }
+      }
+    }
+    try (DiskFile file = disk.openForRead(segment.path)) {
+      long endOffset =
+          position > 0 && position < file.getSize()
+              ? scanHeaders(segment, file, position)
+              : Long.MAX_VALUE;
+      return endOffset == Long.MAX_VALUE ? scanHeaders(segment, file, 0) : endOffset;
+    }
+  }
+
+  private static long scanHeaders(Segment segment, DiskFile file, int position) throws IOException {
+    var start = new Boundary(segment.baseOffset, position);
+    var scanner = new SegmentScanner(file, segment.path, start, file.getSize(), WINDOW_BYTES);
+    long endOffset = scanner.skipToEnd();
+    return scanner.getBoundary().position() == file.getSize() ? endOffset : Long.MAX_VALUE;
+  }
+
+  /**
+   * Returns whether the {@code .timeindex} of {@code segment} ends with its {@code maxTimestamp},
+   * as it does once stock has rolled it. A segment without timestamps has no entry.
+   */
+  public static boolean matchesTimeIndex(Disk disk, Segment segment, long maxTimestamp)
+      throws IOException {
     Path path = segment.getSibling(".timeindex");
     if (!disk.exists(path)) {
       return false;
@@ -64,8 +94,8 @@ public final class StockIndexes {
     try (DiskFile file = disk.openForRead(path)) {
       long position = file.getSize() - TIME_ENTRY_BYTES;
       return position < 0
-          ? segment.maxTimestamp < 0
-          : file.read(position, Long.BYTES).getLong(0) == segment.maxTimestamp;
+          ? maxTimestamp < 0
+          : file.read(position, Long.BYTES).getLong(0) == maxTimestamp;
     }
   }
 

@@ -110,7 +110,7 @@ public final class DirectoryHandover {
   /** Returns the directories of the logs whose missing segments stock would take for compacted. */
   public static List<Path> listIncompleteLogs(List<PartitionLog> logs) {
     return logs.stream()
-        .filter(log -> log.getOrigin() == LogOrigin.MISSING_SEGMENTS || log.hasUnsyncedGap())
+        .filter(log -> log.getOrigin() == LogOrigin.MISSING_SEGMENTS)
         .map(PartitionLog::getDirectory)
         .toList();
   }

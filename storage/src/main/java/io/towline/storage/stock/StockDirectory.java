@@ -15,19 +15,22 @@ import io.towline.storage.recovery.Parallel;
 import io.towline.storage.recovery.StoreRecovery;
 import io.towline.storage.segment.DirectoryNames;
 import io.towline.storage.segment.PartitionMetadataFile;
-import io.towline.storage.segment.UnsyncedGap;
 import io.towline.storage.wal.LogIdentity;
 import io.towline.storage.wal.Revision;
 import io.towline.storage.wal.WalPosition;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -84,6 +87,52 @@ public final class StockDirectory {
         threadCount,
         path -> sizeBytes.add(new StockPartition(disk, path).inspectSegments()));
     return sizeBytes.sum();
+  }
+
+  /**
+   * Describes each log that may have lost records before its end, and its remedy. Such a log must
+   * not be converted. Stock may be running.
+   *
+   * @param isCompacted whether the {@code cleanup.policy} of a topic name includes {@code compact}
+   */
+  public List<String> findUnexplainedGaps(Predicate<String> isCompacted, int threadCount)
+      throws IOException {
+    var findings = new ConcurrentSkipListSet<String>();
+    Parallel.forEach(
+        StoreRecovery.listLogDirectories(disk, directory),
+        threadCount,
+        path -> {
+          try {
+            // A directory without a topic id becomes a stray.
+            if (PartitionMetadataFile.read(disk, path).isPresent()) {
+              findUnexplainedGap(path, isCompacted).ifPresent(findings::add);
+            }
+          } catch (NoSuchFileException _) {
+            // A running stock broker has deleted the file.
+          } catch (IOException e) {
+            findings.add(
+                "%s cannot be read: %s. Repair it, or move it out of log.dirs".formatted(path, e));
+          }
+        });
+    return List.copyOf(findings);
+  }
+
+  private Optional<String> findUnexplainedGap(Path path, Predicate<String> isCompacted)
+      throws IOException {
+    String name = path.getFileName().toString();
+    var check =
+        new GapCheck(
+            new StockPartition(disk, path),
+            isCompacted.test(name.substring(0, name.lastIndexOf('-'))),
+            startOffsets.getOrDefault(name, 0L),
+            compactedOffsets.getOrDefault(name, 0L),
+            getRecoveryPoint(name));
+    // A conversion clears both of these before it deletes the leader epochs.
+    return check.findGap(/* hasEpochFile= */ wasShutDown || recoveryPoints.containsKey(name));
+  }
+
+  private long getRecoveryPoint(String name) {
+    return wasShutDown ? Long.MAX_VALUE : recoveryPoints.getOrDefault(name, 0L);
   }
 
   /** Converts the directory. The write-ahead log continues at the witness's {@code commitCount}. */
@@ -149,6 +198,9 @@ public final class StockDirectory {
             List.of(),
             List.of())
         .write(disk, directory);
+    for (StockPartition partition : partitions) {
+      disk.delete(partition.directory().resolve(GapCheck.ACCEPTANCE_FILE_NAME));
+    }
     disk.delete(OffsetFile.COMPACTED_OFFSETS.getPath(directory));
     disk.delete(OffsetFile.RECOVERY_POINTS.getPath(directory));
     LOG.info(
@@ -166,22 +218,13 @@ public final class StockDirectory {
     String name = identity.getDirectoryName();
     var partition = new StockPartition(disk, directory.resolve(name));
     long startOffset = startOffsets.getOrDefault(name, 0L);
-    long compactedOffset = compactedOffsets.getOrDefault(name, 0L);
-    if (wasShutDown) {
-      // Stock has run since an interrupted conversion, and this replica may be eligible to lead.
-      UnsyncedGap.deleteFile(disk, partition.directory());
-    }
-    partition.detectMissingSegments(startOffset, compactedOffset, wasShutDown);
     boolean trustsDerivedFiles = wasShutDown && partition.hasAllIndexes();
     if (trustsDerivedFiles) {
       indexedBytes.add(partition.convertIndexes(startOffset));
     }
     Revision extent =
         partition.scanSegments(
-            startOffset,
-            wasShutDown ? Long.MAX_VALUE : recoveryPoints.getOrDefault(name, 0L),
-            compactedOffset,
-            highWatermarks.getOrDefault(name, 0L));
+            startOffset, getRecoveryPoint(name), highWatermarks.getOrDefault(name, 0L));
     if (trustsDerivedFiles && partition.convertProducers(extent)) {
       snapshotCount.increment();
     } else {

@@ -9,7 +9,6 @@ import io.towline.storage.log.ConvertedStartState;
 import io.towline.storage.log.Log;
 import io.towline.storage.log.StateFile;
 import io.towline.storage.log.StateSnapshot;
-import io.towline.storage.recovery.MissingSegments;
 import io.towline.storage.recovery.Salvage;
 import io.towline.storage.segment.DirectoryNames;
 import io.towline.storage.segment.EpochStarts;
@@ -26,11 +25,9 @@ import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
-import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongToIntFunction;
@@ -145,7 +142,8 @@ record StockPartition(Disk disk, Path directory) {
     ConvertedStartState.Builder builder = builders.get();
     for (Segment segment : segments) {
       forEachValidBatch(
-          segment,
+          segment.getBaseOffset(),
+          segment.getPath(),
           batch -> {
             if (batch.baseOffset() < startOffset) {
               builder.addBatch(batch);
@@ -158,154 +156,20 @@ record StockPartition(Disk disk, Path directory) {
     }
   }
 
-  /**
-   * Marks the log as incomplete if stock's other files describe a segment that is absent and not
-   * the last. This finds the first segment, and one in the compacted range, which leave no
-   * unexplained gap.
-   *
-   * @param wasShutDown after a crash, an index may belong to a segment that stock was deleting
-   */
-  void detectMissingSegments(
-      long checkpointedStartOffset, long compactedOffset, boolean wasShutDown) throws IOException {
-    NavigableMap<Long, Path> segments = listFiles(".log");
-    if (segments.isEmpty()) {
-      return;
-    }
-    List<EpochCache.Entry> epochs = readEpochs().entries();
-    long startOffset =
-        epochs.isEmpty()
-            ? Long.MAX_VALUE
-            : Math.max(checkpointedStartOffset, epochs.getFirst().startOffset());
-    // Compaction gives its input the same suffix as retention does, but keeps the first offset.
-    boolean isCompacted =
-        compactedOffset > startOffset
-            || listFiles(".log.deleted").ceilingKey(segments.firstKey()) != null;
-    long firstOffset = segments.firstKey();
-    if (startOffset < firstOffset && !isCompacted) {
-      if (wasShutDown
-          && checkpointedStartOffset < startOffset
-          && (isInsideDeletedSegment(startOffset)
-              || hasRetentionRenamed(startOffset, firstOffset))) {
-        // Stock checkpoints a start offset above the first segment's base, so retention has raised
-        // this one.
-        startOffset = firstOffset;
-      } else {
-        firstOffset = restoreDeletedSegments(checkpointedStartOffset, startOffset, firstOffset);
-      }
-    }
-    if (startOffset < firstOffset) {
-      new MissingSegments(disk, directory)
-          .fillStart(
-              startOffset,
-              new Segment(directory, firstOffset),
-              readEpochs().getEpochAt(firstOffset - 1));
-    } else if (wasShutDown && hasOrphanIndex(0, segments.lastKey())) {
-      LOG.error("{} lacks a segment that its indexes describe", directory);
-      new MissingSegments(disk, directory).writeMarker();
-    }
-  }
-
-  /**
-   * Restores the renamed segments with offsets from {@code startOffset} to {@code firstOffset}, and
-   * returns the new first base offset. A retention pass during stock's shutdown no longer writes
-   * the leader epochs, and so leaves the same files as a first compaction whose output is lost.
-   */
-  private long restoreDeletedSegments(
-      long checkpointedStartOffset, long startOffset, long firstOffset) throws IOException {
-    long nextOffset = firstOffset;
-    for (var file : listFiles(".log.deleted").headMap(firstOffset, false).reversed().entrySet()) {
-      long endOffset = readEndOffset(file.getKey(), file.getValue());
-      // Only the checkpoint keeps the records below the start offset deleted.
-      if (nextOffset <= startOffset
-          || endOffset <= startOffset
-          || (checkpointedStartOffset < startOffset
-              && readFirstOffset(file.getValue()) < startOffset)) {
-        break;
-      }
-      // A truncation can leave a file that overlaps a later segment.
-      if (endOffset <= nextOffset) {
-        restoreSegment(new Segment(directory, file.getKey()));
-        nextOffset = file.getKey();
-      }
-    }
-    return nextOffset;
-  }
-
-  private void restoreSegment(Segment segment) throws IOException {
-    LOG.info("Restoring {}, which stock had started to delete or replace", segment.getPath());
-    for (String suffix : List.of(".index", ".timeindex", ".txnindex", ".log")) {
-      disk.delete(segment.getSibling(suffix));
-      if (disk.exists(segment.getSibling(suffix + ".deleted"))) {
-        disk.rename(segment.getSibling(suffix + ".deleted"), segment.getSibling(suffix));
-      }
-      disk.syncDirectory(directory);
-    }
-  }
-
-  /** Returns whether a renamed segment has batches on both sides of {@code offset}. */
-  private boolean isInsideDeletedSegment(long offset) throws IOException {
-    var file = listFiles(".log.deleted").lowerEntry(offset);
-    return file != null
-        && readFirstOffset(file.getValue()) < offset
-        && readEndOffset(file.getKey(), file.getValue()) > offset;
-  }
-
-  /**
-   * Returns whether the renamed segments have all offsets from {@code startOffset} to {@code
-   * endOffset}, and each has lost its producer snapshot too. Compaction keeps that of its first
-   * input.
-   */
-  private boolean hasRetentionRenamed(long startOffset, long endOffset) throws IOException {
-    Set<Long> renamedSnapshots = new HashSet<>(listFiles(".snapshot.deleted").keySet());
-    renamedSnapshots.removeAll(listFiles(".snapshot").keySet());
-    long nextOffset = endOffset;
-    for (var file : listFiles(".log.deleted").headMap(endOffset, false).reversed().entrySet()) {
-      if (nextOffset <= startOffset) {
-        // An earlier pass has renamed the remaining files.
-        break;
-      }
-      if (!renamedSnapshots.contains(file.getKey())
-          || readEndOffset(file.getKey(), file.getValue()) != nextOffset) {
-        return false;
-      }
-      nextOffset = file.getKey();
-    }
-    return nextOffset <= startOffset;
-  }
-
-  private long readFirstOffset(Path path) throws IOException {
+  void forEachValidBatch(long baseOffset, Path path, Consumer<RecordBatch> action)
+      throws IOException {
     try (DiskFile file = disk.openForRead(path)) {
-      return file.getSize() < Long.BYTES ? Long.MAX_VALUE : file.read(0, Long.BYTES).getLong(0);
-    }
-  }
-
-  /** Returns an upper bound of the end offset that {@link #scanSegments} finds. */
-  long readEndOffset() throws IOException {
-    var last = listFiles(".log").lastEntry();
-    return Math.max(last.getKey(), readEndOffset(last.getKey(), last.getValue()));
-  }
-
-  void forEachValidBatch(Segment segment, Consumer<RecordBatch> action) throws IOException {
-    try (DiskFile file = disk.openForRead(segment.getPath())) {
-      var start = new Boundary(segment.getBaseOffset(), 0);
-      new SegmentScanner(file, segment.getPath(), start, file.getSize(), Log.SCAN_BYTES)
+      new SegmentScanner(file, path, new Boundary(baseOffset, 0), file.getSize(), Log.SCAN_BYTES)
           .forEachValidBatch(action);
     }
   }
 
-  private long readEndOffset(long baseOffset, Path path) throws IOException {
+  long readEndOffset(long baseOffset, Path path) throws IOException {
     try (DiskFile file = disk.openForRead(path)) {
       return new SegmentScanner(
               file, path, new Boundary(baseOffset, 0), file.getSize(), Log.SCAN_BYTES)
           .skipToEnd();
     }
-  }
-
-  /** Returns whether an offset index without its segment starts in a range of offsets. */
-  boolean hasOrphanIndex(long startOffset, long endOffset) throws IOException {
-    return !listFiles(".log")
-        .keySet()
-        .containsAll(listFiles(".index").subMap(startOffset, endOffset).keySet());
   }
 
   /**
@@ -326,41 +190,18 @@ record StockPartition(Disk disk, Path directory) {
 
   /**
    * Checks every batch that no index covers, saves the indexes and returns the extent of the valid
-   * prefix.
+   * prefix. Like stock, it keeps the segments after a gap; see {@link GapCheck}.
    *
    * @param recoveryPoint the offset below which stock has synced the log
-   * @param compactedOffset stock has compacted the segments that start below this offset
    */
-  Revision scanSegments(
-      long checkpointedStartOffset, long recoveryPoint, long compactedOffset, long highWatermark)
+  Revision scanSegments(long checkpointedStartOffset, long recoveryPoint, long highWatermark)
       throws IOException {
-    NavigableMap<Long, Path> replaced = listFiles(".log.deleted");
     var loader = new LogLoader(disk, directory, true, 0);
     EpochCache epochs = readEpochs();
-    var unsyncedGaps = new UnsyncedGapFiller(this);
     loader.setGapFiller((previous, endOffset) -> {
       LongToIntFunction gapEpochs =
           offset -> Math.max(loader.getEpochs().getLastEpoch(), epochs.getEpochAt(offset));
-      // Stock's compaction can remove the last batches of a segment.
-      // A follower that has copied a compacted log has gaps, but no compacted offset.
-      boolean mayBeCompacted =
-          endOffset <= compactedOffset
-              || replaced.ceilingKey(previous.getBaseOffset()) != null
-              || (compactedOffset == 0 && endOffset <= recoveryPoint && hasGaps(previous));
-      // After a crash, an index may belong to a segment that stock was deleting.
-      if (mayBeCompacted
-          && !(recoveryPoint == Long.MAX_VALUE
-              && hasOrphanIndex(previous.getEndOffset(), endOffset))) {
-        return FillerSegments.writeCompactedFiller(disk, previous, endOffset, gapEpochs);
-      }
-      // Above the recovery point, a power loss may have removed the unsynced end of a segment.
-      if (endOffset > recoveryPoint && previous.getBaseOffset() >= compactedOffset) {
-        return unsyncedGaps.fillGap(loader.getSegments(), endOffset, gapEpochs);
-      }
-      List<RecordBatch> markers =
-          new GapMarkers(this, previous.getEndOffset(), endOffset)
-              .findMarkers(loader.getSegments(), recoveryPoint);
-      return new MissingSegments(disk, directory).fillGap(previous, endOffset, markers, gapEpochs);
+      return FillerSegments.writeCompactedFiller(disk, previous, endOffset, gapEpochs);
     });
     loader.load(checkpointedStartOffset);
     List<Segment> segments = loader.getSegments();
@@ -381,7 +222,7 @@ record StockPartition(Disk disk, Path directory) {
       isRewritten |= EpochStarts.insertBatches(disk, segment, epochs);
     }
     if (isRewritten) {
-      return scanSegments(checkpointedStartOffset, recoveryPoint, compactedOffset, highWatermark);
+      return scanSegments(checkpointedStartOffset, recoveryPoint, highWatermark);
     }
     if (isCut && last.getEndOffset() < highWatermark) {
       // Valid, committed batches can follow the invalid one.
@@ -414,7 +255,7 @@ record StockPartition(Disk disk, Path directory) {
    * Reads entries of the form {@code EPOCH START_OFFSET}. Returns no epochs if the file is missing
    * or malformed.
    */
-  private EpochCache readEpochs() throws IOException {
+  EpochCache readEpochs() throws IOException {
     Path path = directory.resolve("leader-epoch-checkpoint");
     List<MatchResult> entries =
         CheckpointText.readEntries(disk, path, EPOCH_ENTRY).orElse(List.of());
@@ -426,19 +267,6 @@ record StockPartition(Disk disk, Path directory) {
       epochs = epochs.assign(Integer.parseInt(entry.group(1)), Long.parseLong(entry.group(2)));
     }
     return epochs.entries().size() == entries.size() ? epochs : EpochCache.EMPTY;
-  }
-
-  private boolean hasGaps(Segment segment) throws IOException {
-    try (DiskFile file = disk.openForRead(segment.getPath())) {
-      return !new SegmentScanner(
-              file,
-              segment.getPath(),
-              new Boundary(segment.getBaseOffset(), 0),
-              file.getSize(),
-              Log.SCAN_BYTES)
-          .scanGaps(Integer.MAX_VALUE)
-          .isEmpty();
-    }
   }
 
   private static boolean isLegacyHeader(ByteBuffer header, long baseOffset) {

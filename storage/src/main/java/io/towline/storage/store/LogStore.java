@@ -317,16 +317,6 @@ public final class LogStore implements Closeable {
     fail(corruption);
   }
 
-  /** Blocks in {@link PartitionLog#forgetUnsyncedGap}, and fails the store after an I/O error. */
-  public void forgetUnsyncedGap(PartitionLog log) {
-    try {
-      commit();
-      log.forgetUnsyncedGap();
-    } catch (IOException e) {
-      fail(e);
-    }
-  }
-
   /** Returns whether the disk is so far behind that callers must delay further appends. */
   public boolean isOverloaded() {
     return cachedBytes.get() > config.cacheBytes()

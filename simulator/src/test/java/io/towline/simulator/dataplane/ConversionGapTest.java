@@ -1,0 +1,180 @@
+package io.towline.simulator.dataplane;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.protocol.message.fetch.FetchRequest;
+import io.towline.protocol.message.fetch.FetchRequestBuilder;
+import io.towline.protocol.message.fetch.FetchResponse;
+import io.towline.storage.disk.ChecksummedFile;
+import io.towline.storage.log.PartitionLog;
+import io.towline.storage.segment.DirectoryNames;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A stock broker is swapped with a log that has a gap between two segments. */
+class ConversionGapTest {
+  private static final int NO_LEADER = -1;
+
+  private final ScriptedCluster cluster = ScriptedCluster.createWithTopic(1);
+  private final ScriptedTransactions transactions = new ScriptedTransactions(cluster);
+  private final ScriptedBroker broker = cluster.getBroker(1);
+  private final Path directory = getLog().getDirectory();
+
+  ConversionGapTest() throws IOException {}
+
+  /** The controller still counts this replica as complete if that leader fails. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsItsWholeLogIfAnotherReplicaLeadsAndFails(boolean isConvertedByEarlierRelease)
+      throws IOException {
+    crashWithGap(() -> cluster.writeAndCommit("compacted"));
+    assertThat(StockFiles.findGaps(broker, /* isCompacted= */ true)).isEmpty();
+    StockFiles.convertDirectory(broker);
+    if (isConvertedByEarlierRelease) {
+      // Release 0.3.0 stored the gap's start offset and the log's end offset.
+      broker.disk.replace(
+          directory.resolve("towline-gap"),
+          ChecksummedFile.encode(writer -> {
+            writer.writeLong(1);
+            writer.writeLong(3);
+          }));
+    }
+    cluster.start(1);
+    cluster.getBroker(2).isIsolated = true;
+    cluster.electLeader(2, 2);
+    cluster.runFor(ScriptedCluster.MAX_LAG_MS);
+    broker.losePower();
+    cluster.electLeader(NO_LEADER, 2);
+    cluster.start(1);
+
+    assertThat(probeLog(2).divergingEpoch()).isEqualTo(new FetchResponse.DivergingEpoch(1, 3));
+    assertThat(broker.readLog()).containsExactly("kept", "later");
+    assertThat(broker.disk.exists(directory.resolve("towline-gap"))).isFalse();
+    assertThat(broker.disk.list(broker.paths.getFirst())).noneMatch(DirectoryNames::isStray);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesALostBatchAndFetchesItOnceTheDirectoryIsRemoved(boolean isCompacted)
+      throws IOException {
+    crashWithGap(() -> cluster.writeAndCommit(Batches.createIdempotentBatch(0, 0, "lost")));
+    assertThat(StockFiles.findGaps(broker, isCompacted))
+        .singleElement()
+        .asString()
+        .contains("lacks offsets 1 to 1", "move that directory out of log.dirs");
+    fetchPartitionAgain();
+
+    assertThat(broker.readLog()).containsExactly("kept", "lost", "later");
+  }
+
+  @Test
+  void keepsATransactionThatSpansACompactedGap() throws IOException {
+    transactions.writeRecord(1, 0, 0, "open");
+    crashWithGap(() -> cluster.writeAndCommit("compacted"));
+    assertThat(StockFiles.findGaps(broker, /* isCompacted= */ true)).isEmpty();
+    StockFiles.convertDirectory(broker);
+    cluster.start(1);
+    cluster.electLeader(1, 1, 2, 3);
+    transactions.commitTransaction(1, 0);
+
+    assertThat(transactions.readCommitted(0)).containsExactly("open", "kept", "later");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "true, .log",
+    "true, .log .index .timeindex .snapshot",
+    "false, .log",
+    "false, .log .txnindex"
+  })
+  void neverGuessesTheOutcomeOfALostMarker(boolean commits, String suffixes) throws IOException {
+    stopWithoutMarker(commits, suffixes.split(" ", -1));
+    fetchPartitionAgain();
+
+    assertThat(transactions.readCommitted(0))
+        .isEqualTo(commits ? List.of("first", "later") : List.of("later"));
+  }
+
+  @Test
+  void convertsALogOnceTheRecordsBeforeALostMarkerAreDeleted() throws IOException {
+    stopWithoutMarker(/* commits= */ false, ".log");
+    broker.disk.replace(
+        directory.resolveSibling("log-start-offset-checkpoint"),
+        "0\n1\n%s 0 2\n".formatted(ScriptedCluster.TOPIC).getBytes(UTF_8));
+    assertThat(StockFiles.findGaps(broker, /* isCompacted= */ false)).isEmpty();
+    StockFiles.convertDirectory(broker);
+    cluster.start(1);
+    cluster.electLeaderOnceInSync(1);
+
+    assertThat(transactions.readCommitted(2)).containsExactly("later");
+  }
+
+  private void stopWithoutMarker(boolean commits, String... suffixes) throws IOException {
+    transactions.writeRecord(1, 0, 0, "first");
+    getLog().roll();
+    if (commits) {
+      transactions.commitTransaction(1, 0);
+    } else {
+      transactions.abortTransaction(1, 0);
+    }
+    getLog().roll();
+    cluster.writeAndCommit("later");
+    StockFiles.stopAsStock(broker);
+    for (String suffix : suffixes) {
+      broker.disk.delete(StockFiles.getPath(directory, 1, suffix));
+    }
+    broker.disk.replace(directory.resolve("towline-accept-gaps"), new byte[0]);
+    assertThat(StockFiles.findGaps(broker, /* isCompacted= */ false))
+        .singleElement()
+        .asString()
+        .contains("the outcome of a transaction", "below offset=2");
+  }
+
+  private void fetchPartitionAgain() throws IOException {
+    broker.disk.deleteDirectory(directory);
+    StockFiles.convertDirectory(broker);
+    cluster.electLeader(2, 2, 3);
+    cluster.start(1);
+    cluster.electLeaderOnceInSync(1);
+  }
+
+  /** All batches have one timestamp, so the time index does not show the removed one. */
+  private void crashWithGap(Runnable removedWrite) throws IOException {
+    cluster.writeAndCommit("kept");
+    int keptBytes = (int) getLog().getSizeBytes();
+    removedWrite.run();
+    getLog().roll();
+    cluster.electLeader(1, 1, 2, 3);
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+    cluster.writeAndCommit("later");
+    StockFiles.crashAsStock(broker);
+    Path path = StockFiles.getPath(directory, 0, ".log");
+    broker.disk.replace(path, Arrays.copyOf(broker.disk.readAll(path), keptBytes));
+    cluster.electLeader(NO_LEADER, 1, 2, 3);
+  }
+
+  private FetchResponse.Partition probeLog(int epoch) {
+    FetchRequest.Partition position =
+        new FetchRequestBuilder.Partition()
+            .setLastFetchedEpoch(epoch)
+            .setFetchOffset(Long.MAX_VALUE)
+            .build();
+    FetchRequest request =
+        Batches.buildFetch(cluster.getTopicId(), position)
+            .setReplicaId(FetchRequest.ANY_REPLICA_READER_ID)
+            .build();
+    FetchResponse response = cluster.awaitResponse(broker.fetch(request, ScriptedBroker.CALLER));
+    return response.responses().getFirst().partitions().getFirst();
+  }
+
+  private PartitionLog getLog() {
+    return broker.getReplica(0).getLog();
+  }
+}
