@@ -6,7 +6,7 @@
 
 **Cause:** Every replica applied retention by its own clock, and followers adopt their leader's start offset.
 
-**Fix:** Only the leader applies retention (`LeaderRetention`). That alone failed, since the broker deleted as soon as it led. Records must
+**Fix:** Only the leader applies retention (`ReplicaCleanupGuard`). That alone failed, since the broker deleted as soon as it led. Records must
 now also have expired by the controller's clock, which `ControllerClock` derives from the metadata log.
 
 **Test:** `RetentionTest`: `deletesNothingOnAFollowerWithAFastClock` and `deletesNothingOnALeaderWhoseClockIsAheadOfTheController`.
@@ -18,9 +18,12 @@ checkpoint, up to 60 s later. A slow controller clock delays retention.
 retention of 1 hour, all replicas deleted 10 fresh records; with only the leader ahead they kept them. A `broker,controller` node
 now continues its predecessor's clock while it leads the quorum (`deletesNothingByTheFastClockOfALeaderThatHasBecomeTheActiveController`). If that clock was slow, it delays retention on this broker until the next failover.
 
-**Open:** a node that has followed no other controller since its start, or a broker whose host has the active controller as another process, sees one clock only. No request
-between nodes carries a follower's time, and stored timestamps cannot tell a fast clock from an outage. Ignoring forward steps would stop retention on every host that boots with a slow clock.
-Expected to fail: `KnownRetentionBugsTest`.
+**One host with the leader and the active controller:** 0.3.0 saw one clock there, unless the node had followed another controller. Each broker now also
+[reads a peer's clock](../../decisions/storage/second-clock.md), and compaction's minimum lag and tombstone retention use the same time.
+Tests: `SharedClockTest`, `ClusterClocksTest` and `RetentionTest.compactsNothingWithinTheMinimumLagByAFastClock`.
+
+**No fix exists** if no other host runs a Towline node that reports its clock. No request that a broker may send returns a stock node's time, and stored timestamps cannot tell a fast clock
+from an outage. Ignoring forward steps would stop retention on every host that boots with a slow clock.
 
 **Found by the test of this fix:** A leader of release 0.2.0 does not announce the new start offset of an idle partition, so its follower kept
 the expired records. A follower now lists all its partitions every 5 s for a leader of another build, which then reports them

@@ -7,7 +7,7 @@ them.
 
 **Cause:** Retention ran with the last known settings, whatever the state of the broker.
 
-**Fix:** `LeaderRetention` deletes only with a lease, a confirmed leadership, and the settings under which the records expired.
+**Fix:** `ReplicaCleanupGuard` deletes only with a lease, a confirmed leadership, and the settings under which the records expired.
 
 **Test:** `RetentionTest`: `deletesNothingOnADeposedLeader` and `deletesNothingWithoutALease`.
 

@@ -12,7 +12,8 @@ import io.towline.broker.forward.Forwarder;
 import io.towline.broker.group.GroupApis;
 import io.towline.broker.lifecycle.BrokerLifecycle;
 import io.towline.broker.lifecycle.BrokerStartException;
-import io.towline.broker.lifecycle.ControllerClock;
+import io.towline.broker.lifecycle.ClockPeers;
+import io.towline.broker.lifecycle.ClusterClocks;
 import io.towline.broker.lifecycle.MetadataApplier;
 import io.towline.broker.manager.DataPlane;
 import io.towline.broker.manager.DataPlaneApis;
@@ -28,6 +29,7 @@ import io.towline.config.resource.ResourceBudget;
 import io.towline.coordinator.GroupCounts;
 import io.towline.metadata.MetadataImage;
 import io.towline.network.ApiRegistry;
+import io.towline.network.Endpoint;
 import io.towline.node.LeadershipLease;
 import io.towline.node.follower.MetadataListener;
 import io.towline.protocol.Uuid;
@@ -66,19 +68,13 @@ public final class BrokerCore {
     lifecycle =
         new BrokerLifecycle(
             config, environment.clusterId(), environment.lifecycle(), applier, new Member());
-    var controllerClock =
-        new ControllerClock(
-            environment.dataPlane().scheduler()::getNowMs,
-            () -> {
-              int leaderId = environment.confirmedLeaderId().getAsInt();
-              return leaderId >= 0 && leaderId != brokerId;
-            });
+    ClusterClocks clocks = createClocks(brokerId);
     plane =
         new DataPlane(
             config,
             environment.directories(),
             environment.dataPlane(),
-            new SafetyChecks(controllerClock::getTimeMs, forwarder::confirmCommitted),
+            new SafetyChecks(clocks, forwarder::confirmCommitted),
             lifecycle::triggerHeartbeat);
 
     ResourceBudget resources = environment.dataPlane().resources();
@@ -113,7 +109,7 @@ public final class BrokerCore {
     metadataListeners =
         List.of(
             forwarder.getLogListener(),
-            controllerClock,
+            clocks,
             applier,
             update -> groups.handleMetadata(update.image()),
             update -> listings.forEach(listing -> listing.handleMetadata(update.image())));
@@ -162,13 +158,31 @@ public final class BrokerCore {
     return plane.getReplicas().getBroker();
   }
 
+  private ClusterClocks createClocks(int brokerId) {
+    var peers =
+        new ClockPeers(
+            brokerId,
+            environment.lifecycle().endpoints().stream().map(Endpoint::host).toList(),
+            environment.images(),
+            environment.voters(),
+            environment.forwarderLink(),
+            environment.dataPlane().peers()::connect);
+    return new ClusterClocks(
+        peers,
+        () -> {
+          int leaderId = environment.confirmedLeaderId().getAsInt();
+          return leaderId >= 0 && leaderId != brokerId;
+        },
+        environment.dataPlane().random());
+  }
+
   private CoordinatorThread createCoordinatorThread(String name) {
     return new CoordinatorThread(
         environment.coordinatorThreads().apply(name),
         environment.coordinatorLoader(),
         environment.dataPlane().random(),
         environment.images(),
-        getBroker()::getControllerClockMs);
+        getBroker().getRemoteClocks());
   }
 
   private final class Member implements BrokerLifecycle.Member {

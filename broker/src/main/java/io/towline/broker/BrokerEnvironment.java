@@ -11,7 +11,9 @@ import io.towline.node.QuorumLink;
 import io.towline.storage.store.LogStore;
 import io.towline.storage.witness.WitnessLocation;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
@@ -28,6 +30,7 @@ import java.util.function.Supplier;
  * @param images the latest committed image, which is set before the listeners receive it
  * @param confirmedLeaderId the quorum's leader if this node is that leader or in contact with it,
  *     else -1
+ * @param voters the address of each voter, by node id
  */
 public record BrokerEnvironment(
     Config config,
@@ -41,6 +44,7 @@ public record BrokerEnvironment(
     Executor coordinatorLoader,
     Supplier<MetadataImage> images,
     IntSupplier confirmedLeaderId,
+    Supplier<Map<Integer, InetSocketAddress>> voters,
     Host host) {
 
   /** The steps of a start-up that the process performs. They may block. */

@@ -27,6 +27,7 @@ import io.towline.node.ControllerChannel;
 import io.towline.node.NetworkQuorumLink;
 import io.towline.node.admin.LocalAdminApis;
 import io.towline.node.follower.MetadataPublisher;
+import io.towline.protocol.message.quorum.Listener;
 import io.towline.raft.RaftNode;
 import io.towline.storage.MetaProperties;
 import io.towline.storage.disk.LocalDisk;
@@ -34,8 +35,10 @@ import io.towline.storage.store.LogStore;
 import io.towline.storage.witness.WitnessLocation;
 import java.io.Closeable;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -123,6 +126,7 @@ public final class BrokerServer implements Closeable {
                 this::executeOnLoader,
                 publisher::getImage,
                 () -> raft.getStatus().confirmedLeaderId(),
+                () -> getVoterAddresses(raft, network.listeners().getOutboundName(Role.CONTROLLER)),
                 new Host(config, network, server)));
     admin =
         new AdminApis(
@@ -187,6 +191,20 @@ public final class BrokerServer implements Closeable {
     diskExecutor.shutdown();
     clientDiskExecutor.shutdown();
     LocalDirectories.closeAll(directories, core.getBroker().getEpoch());
+  }
+
+  private static Map<Integer, InetSocketAddress> getVoterAddresses(
+      RaftNode raft, String listenerName) {
+    var addresses = new HashMap<Integer, InetSocketAddress>();
+    for (var voter : raft.getStatus().voters().entrySet()) {
+      for (Listener listener : voter.getValue()) {
+        if (listener.name().equals(listenerName)) {
+          addresses.put(
+              voter.getKey(), InetSocketAddress.createUnresolved(listener.host(), listener.port()));
+        }
+      }
+    }
+    return addresses;
   }
 
   private void executeOnLoader(Runnable task) {

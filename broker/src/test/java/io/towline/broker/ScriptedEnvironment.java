@@ -3,6 +3,7 @@ package io.towline.broker;
 import io.towline.config.concurrent.ForwardingScheduler;
 import io.towline.config.concurrent.Scheduler;
 import io.towline.coordinator.shard.CoordinatorEnvironment;
+import io.towline.coordinator.shard.RemoteClocks;
 import io.towline.metadata.MetadataImage;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
@@ -22,8 +23,8 @@ public final class ScriptedEnvironment implements CoordinatorEnvironment, Forwar
   }
 
   @Override
-  public long getControllerClockMs() {
-    return getWallClockMs();
+  public RemoteClocks getRemoteClocks() {
+    return () -> getWallClockMs();
   }
 
   @Override

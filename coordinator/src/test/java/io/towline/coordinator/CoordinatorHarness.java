@@ -10,6 +10,7 @@ import io.towline.coordinator.shard.Client;
 import io.towline.coordinator.shard.Coordinator;
 import io.towline.coordinator.shard.CoordinatorEnvironment;
 import io.towline.coordinator.shard.CoordinatorLog;
+import io.towline.coordinator.shard.RemoteClocks;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.MetadataImageBuilder;
 import io.towline.metadata.MetadataView;
@@ -327,8 +328,8 @@ final class CoordinatorHarness implements CoordinatorEnvironment, CoordinatorLog
   }
 
   @Override
-  public long getControllerClockMs() {
-    return nowMs + controllerClockErrorMs;
+  public RemoteClocks getRemoteClocks() {
+    return () -> nowMs + controllerClockErrorMs;
   }
 
   @Override

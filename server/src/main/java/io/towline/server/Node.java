@@ -100,6 +100,7 @@ public final class Node implements AutoCloseable {
             SettingCatalog.getSettings(),
             new LogbackLevels(),
             publisher::getLatestUpdate);
+    adminApis.getStatusValues().addClock(identity.nodeId(), System::currentTimeMillis);
     controller =
         roles.contains(Role.CONTROLLER)
             ? new ControllerServer(

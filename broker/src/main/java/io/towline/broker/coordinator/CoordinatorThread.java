@@ -7,9 +7,9 @@ import io.towline.config.concurrent.ForwardingScheduler;
 import io.towline.config.concurrent.Scheduler;
 import io.towline.coordinator.shard.Coordinator;
 import io.towline.coordinator.shard.CoordinatorEnvironment;
+import io.towline.coordinator.shard.RemoteClocks;
 import io.towline.metadata.MetadataImage;
 import java.util.concurrent.Executor;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
@@ -23,7 +23,7 @@ public record CoordinatorThread(
     Executor loader,
     RandomGenerator random,
     Supplier<MetadataImage> images,
-    LongSupplier controllerClockMs)
+    RemoteClocks remoteClocks)
     implements CoordinatorEnvironment, ForwardingScheduler {
   /**
    * Makes {@code coordinator} load the partitions that {@code plane} leads. Call it before any
@@ -57,8 +57,8 @@ public record CoordinatorThread(
   }
 
   @Override
-  public long getControllerClockMs() {
-    return controllerClockMs.getAsLong();
+  public RemoteClocks getRemoteClocks() {
+    return remoteClocks;
   }
 
   @Override

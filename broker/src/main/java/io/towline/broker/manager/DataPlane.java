@@ -278,7 +278,7 @@ public final class DataPlane {
     long nowMs = broker.getScheduler().getNowMs();
     minClockOffsetMs = Math.min(minClockOffsetMs, broker.getScheduler().getWallClockMs() - nowMs);
     long beforeMs =
-        Math.min(nowMs + minClockOffsetMs, broker.getControllerClockMs())
+        Math.min(nowMs + minClockOffsetMs, broker.getRemoteClocks().getEarliestTimeMs())
             - configs.get(broker.getImage(), ReplicaSettings.PRODUCER_ID_EXPIRATION_MS);
     replicas.getAll().forEach(replica -> replica.expireProducers(beforeMs));
   }

@@ -2,6 +2,7 @@ package io.towline.broker.partition;
 
 import io.towline.broker.latency.LatencyMonitor;
 import io.towline.config.concurrent.Scheduler;
+import io.towline.coordinator.shard.RemoteClocks;
 import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Partition;
@@ -65,9 +66,8 @@ public final class LocalBroker {
     return scheduler;
   }
 
-  /** Returns a lower bound of the active controller's wall clock. */
-  public long getControllerClockMs() {
-    return checks.controllerClockMs().getAsLong();
+  public RemoteClocks getRemoteClocks() {
+    return checks.remoteClocks();
   }
 
   /** Returns whether the replicas have applied all metadata that was committed at this call. */

@@ -58,7 +58,7 @@ public final class ReplicaCleanupGuard implements CleanupGuard {
 
   @Override
   public long getExpiryTimeMs(long wallClockMs) {
-    return Math.min(wallClockMs, broker.getControllerClockMs());
+    return Math.min(wallClockMs, broker.getRemoteClocks().getEarliestTimeMs());
   }
 
   @Override

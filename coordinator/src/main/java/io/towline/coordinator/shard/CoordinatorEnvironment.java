@@ -6,8 +6,7 @@ import java.util.random.RandomGenerator;
 
 /** All that the coordinator takes from outside. It runs every task on one thread, in order. */
 public interface CoordinatorEnvironment extends Scheduler {
-  /** Returns a lower bound of the active controller's wall clock. */
-  long getControllerClockMs();
+  RemoteClocks getRemoteClocks();
 
   RandomGenerator getRandom();
 

@@ -90,12 +90,13 @@ public final class ShardContext {
 
   /** Returns the time to store. One slow clock must not make new state look old. */
   public long getWallClockMs() {
-    return Math.max(environment.getWallClockMs(), environment.getControllerClockMs());
+    return Math.max(environment.getWallClockMs(), environment.getRemoteClocks().getLatestTimeMs());
   }
 
   /** Returns the time by which stored state expires. One fast clock must not delete it. */
   public long getExpiryClockMs() {
-    return Math.min(environment.getWallClockMs(), environment.getControllerClockMs());
+    return Math.min(
+        environment.getWallClockMs(), environment.getRemoteClocks().getEarliestTimeMs());
   }
 
   public ShardHost getHost() {

@@ -12,14 +12,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A node's state that no API of the protocol carries, for the {@code towline} command. Only the
- * exact request of {@link #buildRequest} reads a value, so no config listing shows it. Thread-safe.
+ * A node's state that no API of the protocol carries, for the {@code towline} command and for
+ * brokers. Only the exact request of {@link #buildRequest} reads a value, so no config listing
+ * shows it. Thread-safe.
  */
 public final class StatusValues {
+  /** A node's wall clock, in milliseconds since the Unix epoch. */
+  public static final String CLOCK_KEY = "towline.status.clock";
+
   private final Map<DescribeConfigsRequest, Map.Entry<String, Supplier<String>>> values =
       new ConcurrentHashMap<>();
 
@@ -42,10 +47,17 @@ public final class StatusValues {
     values.put(buildRequest(nodeId, key), Map.entry(key, valueSupplier));
   }
 
+  public void addClock(int nodeId, LongSupplier wallClockMs) {
+    addValue(nodeId, CLOCK_KEY, () -> Long.toString(wallClockMs.getAsLong()));
+  }
+
   /** Returns null unless {@code request} reads a value that {@code caller} may see. */
-  @Nullable DescribeConfigsResponse describeValue(DescribeConfigsRequest request, Caller caller) {
+  public @Nullable DescribeConfigsResponse describeValue(
+      DescribeConfigsRequest request, Caller caller) {
     var value = request.resources().size() == 1 ? values.get(request) : null;
-    if (value == null || !caller.isAllowedOnCluster(AclOperation.DESCRIBE)) {
+    if (value == null
+        || !(caller.isAllowedOnCluster(AclOperation.DESCRIBE)
+            || caller.isAllowedOnCluster(AclOperation.CLUSTER_ACTION))) {
       return null;
     }
     var entry =

@@ -36,6 +36,7 @@ import io.towline.protocol.message.topic.CreateTopicsRequest;
 import io.towline.protocol.message.topic.DeleteTopicsRequest;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.raft.RaftListener;
+import io.towline.raft.core.model.Voter;
 import io.towline.raft.core.wire.MetadataPartition;
 import io.towline.simulator.disk.MemoryDisk;
 import io.towline.simulator.engine.Call;
@@ -49,6 +50,7 @@ import io.towline.storage.store.StoreConfig;
 import io.towline.storage.witness.WitnessLocation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -156,6 +158,10 @@ final class SimulatedBroker implements MetadataListener, Peers {
           }
           store.removeDeletedFiles();
         }));
+  }
+
+  void applyRetention() {
+    thread.execute(() -> runOnStore(store -> store.applyRetention(thread.getWallClockMs())));
   }
 
   /** Starts to move a random replica to a random directory, which can also cancel a move. */
@@ -271,6 +277,7 @@ final class SimulatedBroker implements MetadataListener, Peers {
                 thread,
                 this::getReceivedImage,
                 this::getConfirmedLeaderId,
+                this::getVoterAddresses,
                 new Host()));
     core.registerApis(registry);
     earlyEvents.forEach(this::publishEvent);
@@ -334,6 +341,15 @@ final class SimulatedBroker implements MetadataListener, Peers {
 
   private int getConfirmedLeaderId() {
     return host.getNode().hasView(_ -> true) ? host.getView().confirmedLeaderId() : -1;
+  }
+
+  private Map<Integer, InetSocketAddress> getVoterAddresses() {
+    var addresses = new LinkedHashMap<Integer, InetSocketAddress>();
+    for (Voter voter : host.getView().voterSet().voters()) {
+      String hostName = host.getCluster().getNode(voter.nodeId()).getMachine().getHostName();
+      addresses.put(voter.nodeId(), InetSocketAddress.createUnresolved(hostName, 0));
+    }
+    return addresses;
   }
 
   private SimulatedLink createLink() {

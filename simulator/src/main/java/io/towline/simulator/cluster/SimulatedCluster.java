@@ -12,9 +12,11 @@ import io.towline.metadata.feature.BootstrapRecords;
 import io.towline.metadata.feature.MetadataVersion;
 import io.towline.metadata.log.MetadataBatchBuilder;
 import io.towline.network.Futures;
+import io.towline.node.admin.StatusValues;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
 import io.towline.protocol.Uuid;
+import io.towline.protocol.message.admin.DescribeConfigsRequest;
 import io.towline.raft.RaftListener;
 import io.towline.simulator.engine.Connection;
 import io.towline.simulator.engine.Scheduler;
@@ -211,6 +213,16 @@ final class SimulatedCluster {
 
   private RaftListener createApplication(ReplicaHost host) {
     int nodeId = host.getNode().getId();
+    var statusValues = new StatusValues();
+    statusValues.addClock(nodeId, host.getNode().getMachine()::getWallClockMs);
+    host.getServer()
+        .addHandler(
+            DescribeConfigsRequest.class,
+            call ->
+                call.sendResponse(
+                    requireNonNull(
+                        statusValues.describeValue(
+                            (DescribeConfigsRequest) call.getRequest(), Messages.CALLER))));
     if (host.getNode().isController()) {
       var controller = new SimulatedController(host, this);
       controllers.put(nodeId, controller);

@@ -64,8 +64,7 @@ class ControlledShutdownTest {
     }
   }
 
-  private static void produceWithAcksOne(
-      SimulatedCluster cluster, RecordTracker tracker, int leaderId) {
+  static void produceWithAcksOne(SimulatedCluster cluster, RecordTracker tracker, int leaderId) {
     ByteBuffer batch =
         new RecordBatchBuilder()
             .append(DataClients.RECORD_TIMESTAMP_MS, null, ByteBuffer.allocate(Long.BYTES))

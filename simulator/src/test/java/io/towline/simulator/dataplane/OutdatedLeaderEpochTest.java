@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.metadata.PartitionRecordBuilder;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Collections;
 import org.junit.jupiter.api.Test;
 
@@ -35,6 +36,23 @@ class OutdatedLeaderEpochTest {
     cluster.electLeader(1, 1);
     cluster.electLeader(1, 1);
     assertThat(cluster.writeAndCommit("next")).isOne();
+  }
+
+  @Test
+  void compactsNothingInAnEpochBelowThatOfItsLog() throws IOException {
+    cluster.electLeader(1, 1, 2, 3);
+    for (int sequence = 0; sequence < 3; sequence++) {
+      cluster.writeAndCommit(Batches.createKeyedBatch("key", sequence, "v"));
+    }
+    broker.shutDown();
+    cluster.setTopicConfig("cleanup.policy", "compact");
+    restoreFirstEpoch();
+    cluster.start(1);
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+
+    broker.compactLog(Duration.ofDays(2));
+
+    assertThat(broker.readLog()).containsExactly("v", "v", "v");
   }
 
   private void restoreFirstEpoch() {

@@ -132,6 +132,24 @@ class RetentionTest {
   }
 
   @Test
+  void compactsNothingWithinTheMinimumLagByAFastClock() throws IOException {
+    cluster.setTopicConfig("cleanup.policy", "compact");
+    cluster.setTopicConfig("min.compaction.lag.ms", "3600000");
+    for (int sequence = 0; sequence < 3; sequence++) {
+      cluster.writeAndCommit(Batches.createKeyedBatch("key", sequence, "v"));
+    }
+    ScriptedBroker leader = cluster.getBroker(1);
+
+    leader.controllerClockMs = () -> Batches.TIMESTAMP;
+    leader.compactLog(Duration.ofDays(2));
+    assertThat(leader.readLog()).containsExactly("a", "v", "v", "v");
+
+    leader.controllerClockMs = () -> Long.MAX_VALUE;
+    leader.compactLog(Duration.ofDays(2));
+    assertThat(leader.readLog()).containsOnlyOnce("v");
+  }
+
+  @Test
   void deletesNothingOnADeposedLeader() throws IOException {
     cluster.getBroker(1).isIsolated = true;
     cluster.getBroker(1).isMetadataDelayed = true;

@@ -42,6 +42,7 @@ public final class Compactor {
   private final long truncationCount;
 
   private final long nowMs;
+  private final long expiryTimeMs;
   private final long bufferBytes;
   private final BooleanSupplier isCanceled;
 
@@ -50,9 +51,16 @@ public final class Compactor {
   private double dirtyRatio;
   private boolean hasMalformedBatch;
 
-  public Compactor(PartitionLog log, long nowMs, long bufferBytes, BooleanSupplier isCanceled) {
+  /** Periods start at {@code nowMs}. Those that protect records end by {@code expiryTimeMs}. */
+  public Compactor(
+      PartitionLog log,
+      long nowMs,
+      long expiryTimeMs,
+      long bufferBytes,
+      BooleanSupplier isCanceled) {
     this.log = log;
     this.nowMs = nowMs;
+    this.expiryTimeMs = expiryTimeMs;
     this.bufferBytes = bufferBytes;
     this.isCanceled = isCanceled;
     policy = log.getPolicy();
@@ -93,6 +101,7 @@ public final class Compactor {
             transactions.aborted(),
             followers.copiedOffset(),
             nowMs,
+            expiryTimeMs,
             policy.deleteRetentionMs());
     try {
       long endOffset = cleanable.getLast().getEndOffset();
@@ -126,7 +135,7 @@ public final class Compactor {
   }
 
   private boolean selectSegments(long maxEndOffset) throws IOException {
-    var ages = new SegmentAges(nowMs);
+    var ages = new SegmentAges(expiryTimeMs);
     if (policy.minCompactionLagMs() > 0) {
       ages.readFileTimes(log);
     }
@@ -191,7 +200,7 @@ public final class Compactor {
   private boolean haveTombstonesExpired() {
     return progress.tombstoneOffset() > 0
         && progress.tombstoneOffset() <= followers.copiedOffset()
-        && nowMs - progress.tombstoneTimeMs() >= policy.deleteRetentionMs();
+        && expiryTimeMs - progress.tombstoneTimeMs() >= policy.deleteRetentionMs();
   }
 
   /** Reads the dirty range until the buffer is full, and returns the offset that it reached. */

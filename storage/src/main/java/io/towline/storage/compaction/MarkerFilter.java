@@ -21,7 +21,7 @@ final class MarkerFilter {
   private final Map<Long, SequenceRun> sequenceRuns;
   private final AbortedTransactions aborted;
   private final long copiedOffset;
-  private final long nowMs;
+  private final long expiryTimeMs;
   private final long deleteHorizonMs;
 
   /** The producers with a kept transactional batch after their last marker. */
@@ -38,11 +38,12 @@ final class MarkerFilter {
       AbortedTransactions aborted,
       long copiedOffset,
       long nowMs,
+      long expiryTimeMs,
       long deleteRetentionMs) {
     this.sequenceRuns = sequenceRuns;
     this.aborted = aborted;
     this.copiedOffset = copiedOffset;
-    this.nowMs = nowMs;
+    this.expiryTimeMs = expiryTimeMs;
     deleteHorizonMs = nowMs + Math.min(deleteRetentionMs, Long.MAX_VALUE - nowMs);
   }
 
@@ -67,7 +68,7 @@ final class MarkerFilter {
       return null;
     }
     if (batch.hasDeleteHorizon()
-        && batch.baseTimestamp() <= nowMs
+        && batch.baseTimestamp() <= expiryTimeMs
         && batch.endOffset() <= copiedOffset) {
       if (aborted.contains(batch)) {
         removedAbortOffsets.add(batch.baseOffset());

@@ -411,6 +411,7 @@ public final class LogStore implements Closeable {
             new Compactor(
                 log,
                 nowMs,
+                cleanupGuard.getExpiryTimeMs(nowMs),
                 config.compactionBufferBytes(),
                 () -> workers.isStopping() || log.isCompactionPaused());
         if (compactor.compact(confirmation)) {

@@ -77,7 +77,7 @@ class CompactorTest {
         });
 
     assertThat(
-            new Compactor(log, 0, 1 << 20, () -> false)
+            new Compactor(log, 0, 0, 1 << 20, () -> false)
                 .compact(new PolicyConfirmation(List.of(log), guard, () -> {})))
         .isFalse();
     assertThat(log.getStartOffset()).isEqualTo(2);

@@ -1,0 +1,23 @@
+# A second clock from another host
+
+**Problem.** State expired by the earlier of the broker's and the active controller's clock ([R-15](../../bugs/replication/R-015-follower-clock.md),
+[T-43](../../bugs/transactions/T-043-wrong-clock-expires-state.md)). If both run on one host, that is one clock. With that host 2 hours ahead and a retention of 1 hour,
+0.3.0 deleted 100 of 100 fresh records on real processes. All remain now, and expired ones are still deleted.
+
+| Option | Result |
+|---|---|
+| The last timestamp that another controller wrote to the metadata log | Not built. A snapshot removes it, and a sole voter has none |
+| Followers send their time in Fetch | Not built. It overloads another field on the data path, and a sole replica has no follower |
+| Ask a peer only if the controller has the broker's host name | Not built. Two containers on one machine have different names and one clock |
+| The earliest of several peers' clocks | Not built. One slow clock would stop retention on several brokers for good |
+| **One peer at a time, in random order, each minute** | Chosen. It is one short connection per broker and minute, or 17 a second among 1,000 brokers, spread over all nodes |
+
+The request is DescribeConfigs for `towline.status.clock`. `ClusterAction` suffices for it, so it needs no new ACL. A sample is continued by the local monotonic clock.
+
+**Waiting.** A broker without a sample expires nothing, but only if the peer is more independent than the controller. Otherwise a stopped peer would halt
+retention on a broker whose controller already provides another host's clock.
+
+**Stored times.** Coordinators store the latest time, so that a slow clock does not make new state look old. Clients see that time, for example in the duration filter of
+ListTransactions. It therefore includes the peer's clock only under the condition for waiting; otherwise one fast broker would affect every coordinator in turn.
+
+**Limits.** A sample from a third process on the same machine, under another host name, adds nothing for that minute. Stock and 0.3.0 report no clock.
