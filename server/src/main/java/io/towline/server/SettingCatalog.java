@@ -22,6 +22,7 @@ import io.towline.metadata.config.GroupConfigs;
 import io.towline.network.NetworkSettings;
 import io.towline.network.sasl.SaslSettings;
 import io.towline.network.tls.TlsSettings;
+import io.towline.network.transport.SecurityPlugins;
 import io.towline.node.follower.SnapshotSettings;
 import io.towline.node.security.SecuritySettings;
 import io.towline.raft.QuorumSettings;
@@ -121,6 +122,7 @@ public final class SettingCatalog {
    *     towline.} key
    */
   public static List<String> validate(Config config) {
+    SecurityPlugins.checkBuiltInOnly(config);
     var knownKeys = new TreeSet<String>();
     for (Setting<?> setting : getSettings()) {
       knownKeys.add(setting.name());

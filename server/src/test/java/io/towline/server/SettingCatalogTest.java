@@ -47,6 +47,12 @@ class SettingCatalogTest {
   }
 
   @Test
+  void refusesASecurityPluginInsteadOfListingItAsIgnored() {
+    assertThatThrownBy(() -> validateSetting("principal.builder.class", "com.example.Builder"))
+        .hasMessageContaining("Towline cannot load security plug-ins");
+  }
+
+  @Test
   void refusesABadValueOfAKeyThatTheRoleDoesNotRead() {
     assertThatThrownBy(() -> validateSetting("num.partitions", "3 # three"))
         .hasMessageStartingWith("node.properties: num.partitions=3 # three: expected an integer");

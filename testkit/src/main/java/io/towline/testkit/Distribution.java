@@ -2,7 +2,6 @@ package io.towline.testkit;
 
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** The software that a node runs. System properties {@code towline.*} locate the checkout. */
 public enum Distribution {
@@ -55,10 +54,21 @@ public enum Distribution {
     return createCommand(tool, List.of(arguments));
   }
 
+  /**
+   * Like Towline's formatter, stock's leaves off the features that keep a Towline broker from
+   * joining, unless {@code arguments} set their levels.
+   */
   ProcessBuilder createFormatCommand(List<String> arguments) {
-    return isStock()
-        ? createCommand("storage", Stream.concat(Stream.of("format"), arguments.stream()).toList())
-        : createCommand("format", arguments);
+    ProcessBuilder command =
+        isStock() ? createCommand("storage", "format") : createCommand("format");
+    command.command().addAll(arguments);
+    for (String prefix : List.of("share.version=", "streams.version=")) {
+      if (this == STOCK_4_4
+          && arguments.stream().noneMatch(argument -> argument.startsWith(prefix))) {
+        command.command().addAll(List.of("--feature", prefix + 0));
+      }
+    }
+    return command;
   }
 
   @Override

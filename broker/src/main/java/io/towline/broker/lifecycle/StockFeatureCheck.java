@@ -9,6 +9,7 @@ import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Topic;
 import io.towline.metadata.TopicNames;
 import io.towline.metadata.config.TopicConfigs;
+import io.towline.metadata.feature.Feature;
 import io.towline.network.Client;
 import io.towline.network.Network;
 import io.towline.network.RequestSender;
@@ -27,8 +28,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a Towline broker out of a cluster that uses what only stock brokers serve. It runs before
- * the registration, because controllers assign replicas even to a broker that stays fenced.
+ * Keeps a Towline broker out of a cluster that uses or enables what only stock brokers serve. It
+ * runs before the registration, because controllers assign replicas even to a broker that stays
+ * fenced.
  */
 public final class StockFeatureCheck {
   private static final Logger LOG = LoggerFactory.getLogger(StockFeatureCheck.class);
@@ -79,10 +81,32 @@ public final class StockFeatureCheck {
                       ? " and %d more".formatted(uses.size() - MAX_NAMED_COUNT)
                       : ""));
     }
+    // While a feature is enabled, stock brokers accept its groups at any time, and wait without an
+    // error for the coordinators on Towline brokers. The last stock broker leaves no such peer.
+    List<String> featureNames = listEnabledFeatureNames(image);
+    if (!featureNames.isEmpty() && !stockIds.equals(List.of(brokerId))) {
+      throw new BrokerStartException(
+          "Broker %d cannot run Towline beside stock brokers. %s. Or keep stock Kafka on all brokers. See docs/operations/swap.md."
+              .formatted(brokerId, formatRemedy(featureNames)));
+    }
     if (!silentIds.isEmpty() && !silentIds.equals(List.of(brokerId))) {
       LOG.warn("Cannot check the stock brokers {} for share and streams groups", silentIds);
     }
     return silentIds;
+  }
+
+  /** Returns the names of the enabled features that only stock brokers serve. */
+  public static List<String> listEnabledFeatureNames(MetadataImage image) {
+    return Feature.STOCK_BROKER_FEATURES.stream()
+        .filter(feature -> image.features().getLevel(feature.featureName()) > 0)
+        .map(Feature::featureName)
+        .toList();
+  }
+
+  /** Returns the effect of the enabled {@code featureNames}, and the command that disables them. */
+  public static String formatRemedy(List<String> featureNames) {
+    return "Towline brokers cannot serve the groups of the enabled features %s. Run 'kafka-features.sh --bootstrap-server HOST:PORT disable --feature %s'"
+        .formatted(featureNames, String.join(" --feature ", featureNames));
   }
 
   private static List<String> listTopicUses(MetadataImage image) {

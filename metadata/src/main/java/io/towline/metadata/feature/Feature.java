@@ -16,6 +16,9 @@ public enum Feature {
   STREAMS("streams.version", 0, 1),
   TRANSACTION("transaction.version", 0, 2);
 
+  /** The features that Towline controllers support, but whose APIs only stock brokers serve. */
+  public static final List<Feature> STOCK_BROKER_FEATURES = List.of(SHARE, STREAMS);
+
   private final String featureName;
   private final short minLevel;
   private final short maxLevel;
@@ -67,7 +70,7 @@ public enum Feature {
     return maxLevel;
   }
 
-  /** Returns the level that a cluster formatted at {@code version} starts with. */
+  /** Returns stock's initial level for a cluster that is formatted at {@code version}. */
   public short getDefaultLevel(MetadataVersion version) {
     int level =
         switch (this) {

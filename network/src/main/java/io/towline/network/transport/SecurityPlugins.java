@@ -6,7 +6,7 @@ import java.util.Map;
 import java.util.Set;
 
 /** Refuses settings that name security plug-ins, since ignoring one would weaken a listener. */
-final class SecurityPlugins {
+public final class SecurityPlugins {
   private static final String SECURITY_PACKAGE = "org.apache.kafka.common.security.";
 
   /** For each key, the values that select behavior which Towline has built in. */
@@ -28,7 +28,7 @@ final class SecurityPlugins {
 
   private SecurityPlugins() {}
 
-  static void checkBuiltInOnly(Config config) {
+  public static void checkBuiltInOnly(Config config) {
     config
         .values()
         .forEach((key, value) ->

@@ -1,5 +1,6 @@
 package io.towline.server.inspect;
 
+import io.towline.broker.lifecycle.StockFeatureCheck;
 import io.towline.metadata.config.BrokerConfigs;
 import io.towline.server.status.ClusterStatus;
 import io.towline.server.status.ClusterStatus.BrokerStatus;
@@ -83,6 +84,9 @@ final class StatusText {
       lines.add(
           "Retention and compaction are paused, so disks fill up. Check the topic configs, then delete the cluster default "
               + BrokerConfigs.RETENTION_PAUSED);
+    }
+    if (!status.unsupportedFeatures().isEmpty()) {
+      lines.add(StockFeatureCheck.formatRemedy(status.unsupportedFeatures()));
     }
     return lines.toString();
   }

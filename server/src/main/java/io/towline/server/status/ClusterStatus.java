@@ -1,5 +1,6 @@
 package io.towline.server.status;
 
+import io.towline.broker.lifecycle.StockFeatureCheck;
 import io.towline.metadata.Broker;
 import io.towline.metadata.ConfigResource;
 import io.towline.metadata.MetadataImage;
@@ -32,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param topicsWithMinIsrOne the replicated topics that set {@code min.insync.replicas=1}, as
  *     release 0.2.0 did by itself for two replicas
+ * @param unsupportedFeatures the enabled features that the registered Towline brokers do not serve
  */
 public record ClusterStatus(
     int leaderId,
@@ -42,7 +44,8 @@ public record ClusterStatus(
     List<BrokerStatus> brokers,
     Partitions partitions,
     List<String> topicsWithMinIsrOne,
-    boolean retentionPaused) {
+    boolean retentionPaused,
+    List<String> unsupportedFeatures) {
   /**
    * A replica that has not reached the commit point for this long is lagging. Healthy ones fetch at
    * least twice a second.
@@ -154,7 +157,8 @@ public record ClusterStatus(
         brokers,
         partitions,
         topicsWithMinIsrOne,
-        retentionPaused);
+        retentionPaused,
+        unsupportedFeatures);
   }
 
   /** Creates the status without suspicions, handovers and offline directories. */
@@ -214,7 +218,17 @@ public record ClusterStatus(
             .toList(),
         Partitions.countPartitions(image),
         listTopicsWithMinIsrOne(image),
-        BrokerConfigs.isRetentionPaused(image));
+        BrokerConfigs.isRetentionPaused(image),
+        listUnsupportedFeatures(image));
+  }
+
+  private static List<String> listUnsupportedFeatures(MetadataImage image) {
+    for (Broker broker : image.getBrokers()) {
+      if (IncarnationIds.isFromTowline(broker.incarnationId())) {
+        return StockFeatureCheck.listEnabledFeatureNames(image);
+      }
+    }
+    return List.of();
   }
 
   private static List<String> listTopicsWithMinIsrOne(MetadataImage image) {

@@ -4,17 +4,52 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.config.Config;
+import io.towline.metadata.feature.BootstrapRecords;
+import io.towline.metadata.feature.MetadataVersion;
 import io.towline.protocol.Uuid;
+import io.towline.protocol.metadata.FeatureLevelRecord;
+import io.towline.raft.disk.BootstrapSnapshot;
 import io.towline.storage.MetaProperties;
 import io.towline.storage.disk.LocalDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class NodeFormatterTest {
+  @Test
+  void enablesAStockBrokerFeatureOnlyOnRequest(@TempDir Path directory) throws IOException {
+    var config =
+        new Config(
+            "test",
+            Map.of(
+                "node.id", "1",
+                "process.roles", "controller",
+                "listeners", "CONTROLLER://localhost:9093",
+                "controller.listener.names", "CONTROLLER",
+                "controller.quorum.voters", "1@localhost:9093",
+                "log.dirs", directory.toString()));
+    new NodeFormatter(config)
+        .format(
+            new FormatOptions(
+                "cluster",
+                MetadataVersion.LATEST,
+                Map.of("streams.version", (short) 1),
+                List.of(),
+                FormatOptions.QuorumKind.STATIC,
+                List.of(),
+                false));
+
+    assertThat(
+            BootstrapRecords.read(BootstrapSnapshot.readDataBatches(LocalDisk.INSTANCE, directory)))
+        .map(record -> ((FeatureLevelRecord) record).name())
+        .contains("group.version", "streams.version")
+        .doesNotContain("share.version");
+  }
+
   @Test
   void needsTheQuorumKindOnlyForTheMetadataDirectory(@TempDir Path directory) throws IOException {
     Path metadataDirectory = Files.createDirectory(directory.resolve("first"));

@@ -44,7 +44,8 @@ class StatusTextTest {
                     brokers,
                     new Partitions(1, 9, 0, 0, 3, 4),
                     List.of("pair"),
-                    true)))
+                    true,
+                    List.of("share.version"))))
         .contains(
             "2 registered, 1 active",
             "offline directories [AAAAAAAAAAAAAAAAAAAAAQ]",
@@ -52,6 +53,7 @@ class StatusTextTest {
             "Brokers on stock: 2",
             "acknowledge one copy: 1, such as [pair]",
             "delete the cluster default towline.retention.paused",
+            "disable --feature share.version'",
             "3 partitions left, 4 new replicas still copying");
   }
 
@@ -72,6 +74,7 @@ class StatusTextTest {
             brokers,
             new Partitions(0, 0, 0, 0, 0, 0),
             List.of(),
-            false));
+            false,
+            List.of()));
   }
 }

@@ -10,20 +10,21 @@ import io.towline.testkit.Cluster;
 import io.towline.testkit.ClusterBuilder;
 import io.towline.testkit.Distribution;
 import io.towline.testkit.Node;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.FeatureUpdate;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.KafkaShareConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
 import org.apache.kafka.streams.CloseOptions;
 import org.apache.kafka.streams.KafkaStreams;
 import org.apache.kafka.streams.StreamsBuilder;
@@ -38,11 +39,14 @@ class StockFeatureTest {
   private static final NewTopic TIERED_TOPIC =
       new NewTopic("archive", 1, (short) 1).configs(Map.of("remote.storage.enable", "true"));
 
+  private static final String DISABLE_ARGUMENTS =
+      "disable --feature share.version --feature streams.version";
+
   @TempDir Path directory;
 
   @Test
   void refusesUntilShareGroupsStreamsGroupsAndTieredTopicsAreDeleted() throws Exception {
-    try (Cluster cluster = formatCluster();
+    try (Cluster cluster = describeCluster(Distribution.TOWLINE, 1).format();
         Admin controllerAdmin = cluster.createControllerAdmin(cluster.getBootstrapControllers())) {
       Node broker = cluster.getNode(101);
       Node newBroker = cluster.getNode(102);
@@ -95,14 +99,8 @@ class StockFeatureTest {
       cluster.waitUntilServing();
       admin.deleteTopics(List.of("__share_group_state")).all().get();
       runPreflight(broker).requireSuccess();
+      runFeatureTool(cluster, DISABLE_ARGUMENTS);
       newBroker.start();
-      admin
-          .updateFeatures(
-              Map.of(
-                  "share.version",
-                  new FeatureUpdate((short) 0, FeatureUpdate.UpgradeType.SAFE_DOWNGRADE)))
-          .all()
-          .get();
       cluster.waitUntilServing();
       assertShareConsumerFails(cluster);
       broker.swap(Distribution.TOWLINE);
@@ -117,17 +115,89 @@ class StockFeatureTest {
     }
   }
 
-  private Cluster formatCluster() throws IOException {
+  @Test
+  void refusesAFirstStartUntilTheFeaturesAreDisabledAndNeverARestart() throws Exception {
+    try (Cluster cluster = describeCluster(Distribution.STOCK_4_4, 2).format()) {
+      Node broker = cluster.getNode(101);
+      Node newBroker = cluster.getNode(103);
+      List.of(1, 101, 102).forEach(id -> cluster.getNode(id).start());
+      cluster.waitUntilServing();
+      cluster
+          .getAdmin()
+          .createTopics(List.of(new NewTopic(TOPIC, Map.of(0, List.of(101)))))
+          .all()
+          .get();
+      assertThat(produceRecord(cluster)).isZero();
+      assertThat(readStatus(cluster)).doesNotContain(DISABLE_ARGUMENTS);
+
+      var preflight = runPreflight(broker);
+      assertThat(preflight.output()).contains(DISABLE_ARGUMENTS);
+      assertThat(preflight.exitStatus()).isOne();
+      newBroker.start();
+      assertThat(newBroker.waitForExit()).contains(DISABLE_ARGUMENTS).doesNotContain("\tat ");
+      broker.terminate();
+      broker.start(Distribution.TOWLINE);
+      assertThat(broker.waitForExit()).contains(DISABLE_ARGUMENTS).doesNotContain("\tat ");
+      assertThat(broker.getDataDirectory().resolve(".kafka_cleanshutdown")).exists();
+
+      runFeatureTool(cluster, DISABLE_ARGUMENTS);
+      broker.start(Distribution.TOWLINE);
+      newBroker.start();
+      cluster.waitUntilServing();
+      runPreflight(cluster.getNode(102)).requireSuccess();
+      assertThat(readStatus(cluster)).doesNotContain(DISABLE_ARGUMENTS);
+      assertShareConsumerFails(cluster);
+      assertStreamsGroupFails(cluster);
+
+      runFeatureTool(cluster, "upgrade --feature share.version=2 --feature streams.version=1");
+      broker.swap(Distribution.TOWLINE);
+      cluster.waitUntilServing();
+      assertThat(readStatus(cluster)).contains(DISABLE_ARGUMENTS);
+      assertThat(produceRecord(cluster)).isOne();
+    }
+  }
+
+  /** Returns the record's offset. */
+  private static long produceRecord(Cluster cluster) throws Exception {
+    try (var producer =
+        new KafkaProducer<>(
+            Map.of("bootstrap.servers", cluster.getBootstrapServers()),
+            new StringSerializer(),
+            new StringSerializer())) {
+      return producer.send(new ProducerRecord<>(TOPIC, "job")).get().offset();
+    }
+  }
+
+  private void runFeatureTool(Cluster cluster, String arguments) {
+    ProcessBuilder command =
+        Distribution.STOCK_4_4.createCommand(
+            "features", "--bootstrap-server", cluster.getBootstrapServers());
+    command.command().addAll(List.of(arguments.split(" ", -1)));
+    ChildProcess.run(command, directory).requireSuccess();
+  }
+
+  private String readStatus(Cluster cluster) {
+    ChildProcess.Result result =
+        ChildProcess.run(
+            Distribution.TOWLINE.createCommand(
+                "status", "--bootstrap-controller", cluster.getBootstrapControllers()),
+            directory);
+    result.requireSuccess();
+    return result.output();
+  }
+
+  /** Has the default feature levels of stock 4.4.0, and one Towline broker after the stock ones. */
+  private ClusterBuilder describeCluster(Distribution controller, int stockBrokerCount) {
     return new ClusterBuilder(directory)
-        .addControllers(1, Distribution.TOWLINE)
-        .addBrokers(1, Distribution.STOCK_4_4)
+        .addFormatArguments("--feature", "share.version=2", "--feature", "streams.version=1")
+        .addControllers(1, controller)
+        .addBrokers(stockBrokerCount, Distribution.STOCK_4_4)
         .addBrokers(1, Distribution.TOWLINE)
         .setProperty("offsets.topic.num.partitions", "1")
         .setProperty("offsets.topic.replication.factor", "1")
         .setProperty("share.coordinator.state.topic.num.partitions", "1")
         .setProperty("share.coordinator.state.topic.replication.factor", "1")
-        .setProperty("share.coordinator.state.topic.min.isr", "1")
-        .format();
+        .setProperty("share.coordinator.state.topic.min.isr", "1");
   }
 
   private static void createGroups(Cluster cluster) {
