@@ -1,7 +1,5 @@
 package io.towline.simulator;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import org.junit.jupiter.api.Test;
 
 /** The fixed set of seeds. {@code scripts/simulate --scenario disk-loss} runs more. */
@@ -10,14 +8,8 @@ class DiskLossScenarioTest {
 
   @Test
   void keepsEveryPromiseUnderDenseDiskLosses() {
-    SeedRunner.Report report = SeedRunner.run(new DiskLossScenario(), 0, SEED_COUNT, 4, 1);
-
-    assertThat(
-            report.failures().stream()
-                .map(failure -> SimulatorCommand.describeFailure("disk-loss", failure)))
-        .isEmpty();
-    assertThat(report.counters())
-        .containsKeys(
+    SeedSuite.assertSeedsPass("disk-loss", new DiskLossScenario(), SEED_COUNT)
+        .assertReached(
             "disk lost after ACKNOWLEDGEMENT",
             "disk lost after VOTE",
             "disk lost after SURVEY",

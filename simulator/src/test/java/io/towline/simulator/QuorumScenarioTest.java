@@ -15,15 +15,9 @@ class QuorumScenarioTest {
 
   @Test
   void keepsEveryPromiseUnderEveryFault() {
-    SeedRunner.Report report = SeedRunner.run(new QuorumScenario(), 0, SEED_COUNT, 4, 1);
-
-    assertThat(
-            report.failures().stream()
-                .map(failure -> SimulatorCommand.describeFailure("quorum", failure)))
-        .isEmpty();
-    assertThat(report.counters())
-        .containsKeys(Stream.of(FaultKind.values()).map(FaultKind::name).toArray(String[]::new))
-        .containsKeys(
+    SeedSuite.assertSeedsPass("quorum", new QuorumScenario(), SEED_COUNT)
+        .assertReached(Stream.of(FaultKind.values()).map(FaultKind::name).toArray(String[]::new))
+        .assertReached(
             "log truncated",
             "snapshot installed",
             "voter added",

@@ -19,11 +19,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Checks the classes and libraries that the distribution ships. */
+@Tag("smoke")
 class ArchitectureTest {
   private static final Path LIBRARY_DIRECTORY =
       Distribution.getOutputDirectory("server").resolve("dist/lib");

@@ -36,6 +36,7 @@ import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -46,6 +47,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the unmodified Java clients and kcat against {@code towline up}. */
 @Execution(ExecutionMode.SAME_THREAD)
+@Tag("smoke")
 class ClientCompatibilityTest {
   private static final List<String> VALUES =
       IntStream.range(0, 500).mapToObj(index -> "shipment-event-" + index).toList();

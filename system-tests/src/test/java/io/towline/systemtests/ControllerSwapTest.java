@@ -29,7 +29,6 @@ import org.apache.kafka.common.resource.PatternType;
 import org.apache.kafka.common.resource.ResourcePattern;
 import org.apache.kafka.common.resource.ResourceType;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -38,7 +37,6 @@ import org.junit.jupiter.params.provider.CsvSource;
  * Replaces five stock controllers in place, one at a time, and rolls them back, while three stock
  * brokers serve producers and admin changes.
  */
-@Order(1) // The longest tests start first.
 class ControllerSwapTest {
   private static final NewTopic TOPIC =
       new NewTopic("shipments", 6, (short) 3).configs(Map.of("min.insync.replicas", "2"));

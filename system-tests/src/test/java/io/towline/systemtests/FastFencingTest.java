@@ -7,12 +7,14 @@ import io.towline.testkit.ClusterBuilder;
 import io.towline.testkit.Distribution;
 import io.towline.testkit.Node;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** A dead broker is fenced long before its lease, which outlasts every wait of this test, ends. */
+@Tag("smoke")
 class FastFencingTest {
   @TempDir Path directory;
 

@@ -10,9 +10,11 @@ import io.towline.testkit.Node;
 import io.towline.testkit.Waits;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("smoke")
 class ReplacedDiskRollbackTest {
   @TempDir Path directory;
 

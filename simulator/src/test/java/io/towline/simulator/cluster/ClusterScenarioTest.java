@@ -3,7 +3,7 @@ package io.towline.simulator.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.simulator.SeedRunner;
-import io.towline.simulator.SimulatorCommand;
+import io.towline.simulator.SeedSuite;
 import io.towline.simulator.fault.FaultKind;
 import org.junit.jupiter.api.Test;
 
@@ -12,12 +12,8 @@ class ClusterScenarioTest {
 
   @Test
   void keepsRecordsAndGivesNoWrongAnswerUnderRandomFaults() {
-    SeedRunner.Report report = SeedRunner.run(new ClusterScenario(), 0, SEED_COUNT, 4, 1);
-    assertThat(report.failures())
-        .map(failure -> SimulatorCommand.describeFailure("cluster", failure))
-        .isEmpty();
-    assertThat(report.counters())
-        .containsKeys(
+    SeedSuite.assertSeedsPass("cluster", new ClusterScenario(), SEED_COUNT)
+        .assertReached(
             "record acknowledged",
             "admin answer checked",
             "forwarded change confirmed",
@@ -44,13 +40,8 @@ class ClusterScenarioTest {
 
   @Test
   void keepsTransactionsAtomicUnderRandomFaults() {
-    SeedRunner.Report report =
-        SeedRunner.run(ClusterScenario.createWithTransactions(), 0, 150, 4, 1);
-    assertThat(report.failures())
-        .map(failure -> SimulatorCommand.describeFailure("transactions", failure))
-        .isEmpty();
-    assertThat(report.counters())
-        .containsKeys(
+    SeedSuite.assertSeedsPass("transactions", ClusterScenario.createWithTransactions(), 150)
+        .assertReached(
             "transaction committed",
             "transaction aborted",
             "transaction failed: PRODUCER_FENCED",
@@ -59,13 +50,8 @@ class ClusterScenarioTest {
 
   @Test
   void keepsTransactionsOfOneEpochAtomicUnderDelayedRequests() {
-    SeedRunner.Report report =
-        SeedRunner.run(ClusterScenario.createWithSharedEpochs(), 0, 60, 4, 1);
-    assertThat(report.failures())
-        .map(failure -> SimulatorCommand.describeFailure("shared-epochs", failure))
-        .isEmpty();
-    assertThat(report.counters())
-        .containsKeys(
+    SeedSuite.assertSeedsPass("shared-epochs", ClusterScenario.createWithSharedEpochs(), 60)
+        .assertReached(
             "transaction committed",
             "transaction aborted",
             "EndTxnRequest delayed",
@@ -75,12 +61,8 @@ class ClusterScenarioTest {
 
   @Test
   void keepsDeletedKeysDeletedUnderCompactionMovesAndRandomFaults() {
-    SeedRunner.Report report = SeedRunner.run(ClusterScenario.createWithCompaction(), 0, 60, 4, 1);
-    assertThat(report.failures())
-        .map(failure -> SimulatorCommand.describeFailure("compaction", failure))
-        .isEmpty();
-    assertThat(report.counters())
-        .containsKeys("log compacted", "compacted replica checked", "move between directories");
+    SeedSuite.assertSeedsPass("compaction", ClusterScenario.createWithCompaction(), 60)
+        .assertReached("log compacted", "compacted replica checked", "move between directories");
   }
 
   @Test

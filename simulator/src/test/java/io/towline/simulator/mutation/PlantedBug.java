@@ -20,8 +20,8 @@ import java.util.stream.Collectors;
 record PlantedBug(String name, String expectedFailure, Mutation... mutations) {
   /** Returns the first failure among {@code seedCount} seeds, or an empty string. */
   static String findFailure(String scenarioName, Scenario scenario, int seedCount) {
-
-    return SeedRunner.run(scenario, 0, seedCount, 1, 1).failures().stream()
+    return SeedRunner.run(scenario, 0, seedCount, 3, 1).failures().stream()
+        .limit(1)
         .map(failure -> SimulatorCommand.describeFailure(scenarioName, failure))
         .collect(Collectors.joining());
   }

@@ -17,10 +17,12 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Sends the same requests to a stock broker and a Towline broker, and compares the replies. */
+@Tag("smoke")
 final class BrokerDifferentialTest {
   /** The replies in which Towline differs on purpose. */
   private static final Set<String> DELIBERATE_DIFFERENCES =

@@ -28,6 +28,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -35,6 +36,7 @@ import org.junit.jupiter.api.io.TempDir;
  * Sends captured requests to a Towline controller and expects stock's bytes. Only the cluster id,
  * the topic id, the broker epochs and the text of an error message are substituted.
  */
+@Tag("smoke")
 class BrokerFixtureTest {
   private static final HexFormat HEX = HexFormat.of();
   private static final String RECORDED_CLUSTER_ID = "ZvHLKeSRQQ2mvFDPRdQmSw";

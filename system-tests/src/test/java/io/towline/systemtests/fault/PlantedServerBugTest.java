@@ -15,13 +15,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.spi.ToolProvider;
-import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The fault harness's clients and checks find transaction bugs in real brokers. */
 @NeedsCompiler
-@Order(1) // The longest tests start first.
 class PlantedServerBugTest {
   private static final String HANGING_RULE = "no hanging transaction";
 

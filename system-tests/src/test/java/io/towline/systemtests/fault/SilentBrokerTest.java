@@ -25,11 +25,13 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The session timeout and the lag limit outlast the test, so only a suspicion ends each wait. */
 @NeedsCompiler
+@Tag("smoke")
 class SilentBrokerTest {
   private static final String TOPIC = "shipments";
 

@@ -35,6 +35,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ProducerFencedException;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -48,6 +49,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  * feature level, so they run in sequence.
  */
 @Execution(ExecutionMode.SAME_THREAD)
+@Tag("smoke")
 class TransactionTest {
   @TempDir static Path directory;
   private static Cluster cluster;
