@@ -295,6 +295,7 @@ final class ReplicaRoles {
     } else {
       fetchers.addReplica(replica, state.leader(), state.leaderEpoch());
     }
+    fetchers.requestProducerState(replica);
     if (isLeader) {
       Arrays.stream(isNewEpoch ? state.replicas() : state.addingReplicas())
           .forEach(expectedFollowers::add);

@@ -1,6 +1,5 @@
 package io.towline.broker.partition;
 
-import io.towline.config.resource.MemoryPool;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.log.ConvertedStartState;
 
@@ -8,10 +7,8 @@ import io.towline.storage.log.ConvertedStartState;
  * Replays the deleted batches in a stock broker's segments, so that their retries are recognized.
  */
 public final class DeletedProducers implements ConvertedStartState.Builder {
-  /** Each thread of a conversion has one instance. Beyond this size, producers are evicted. */
-  private static final int MAX_STATE_BYTES = 32 << 20;
-
-  private final ProducerStates states = new ProducerStates(new MemoryPool(MAX_STATE_BYTES));
+  private final ProducerStates states =
+      new ProducerStates(ProducerSnapshots.createStartStatePool());
   private final long wallClockMs;
   private long nextOffset;
 
@@ -38,6 +35,6 @@ public final class DeletedProducers implements ConvertedStartState.Builder {
     }
     // The copy keeps the coordinator epochs of the markers, but not their offsets.
     return ProducerSnapshots.encodeStartState(
-        states.copyBefore(Long.MAX_VALUE, new MemoryPool(MAX_STATE_BYTES)), startOffset);
+        states.copyBefore(Long.MAX_VALUE, ProducerSnapshots.createStartStatePool()), startOffset);
   }
 }

@@ -4,6 +4,7 @@ import io.towline.protocol.message.data.DescribeProducersResponse;
 import io.towline.protocol.record.RecordBatch;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.function.LongPredicate;
 
 /**
  * The epoch and next sequence of a partition's expired producers, least recent first. A batch that
@@ -54,6 +55,22 @@ final class ExpiredProducers {
     positions.remove(producerId);
   }
 
+  void removeDescribed(LongPredicate idFilter) {
+    positions
+        .long2LongEntrySet()
+        .removeIf(
+            entry -> entry.getLongValue() >= DESCRIBED_FLAG && idFilter.test(entry.getLongKey()));
+  }
+
+  /** Adds the positions in {@code other} of the producers that have none here. */
+  void addAbsent(ExpiredProducers other, LongPredicate idFilter) {
+    for (var entry : other.positions.long2LongEntrySet()) {
+      if (!positions.containsKey(entry.getLongKey()) && idFilter.test(entry.getLongKey())) {
+        putPosition(entry.getLongKey(), entry.getLongValue());
+      }
+    }
+  }
+
   boolean isNextBatch(RecordBatch batch) {
     return positions.containsKey(batch.producerId())
         && (positions.get(batch.producerId()) & ~DESCRIBED_FLAG)
@@ -82,6 +99,20 @@ final class ExpiredProducers {
     return isDescribed(producerId)
         && (getDescribedEpoch(producerId) > entry.getEpoch()
             || precedesDescribed(producerId, entry.getEpoch(), entry.getNextSequence()));
+  }
+
+  /**
+   * Whether {@code entry} cannot decide about {@code batch}. That includes a batch beyond a
+   * described position, whose predecessors a stock leader may have stored and deleted.
+   */
+  boolean supersedesEntry(RecordBatch batch, ProducerEntry entry) {
+    long producerId = batch.producerId();
+    return supersedesEntry(producerId, entry)
+        || (isDescribed(producerId)
+            && batch.baseSequence() > 0
+            && !mayBeRetry(batch)
+            && (batch.producerEpoch() != entry.getEpoch()
+                || batch.baseSequence() != entry.getNextSequence()));
   }
 
   private boolean precedesDescribed(long producerId, short epoch, int sequence) {

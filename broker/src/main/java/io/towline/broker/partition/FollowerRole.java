@@ -46,6 +46,10 @@ final class FollowerRole {
     leaderEpoch = state.leaderEpoch();
   }
 
+  boolean matchesLeader() {
+    return matchesLeader;
+  }
+
   /** Needs no lock. */
   long getLag() {
     return lag;
@@ -55,12 +59,16 @@ final class FollowerRole {
   boolean applyFetch(FetchResponse.Partition response, List<RecordBatch> batches) {
     PartitionLog log = replica.getLog();
     long highWatermark = log.getHighWatermark();
+    ProducerStates producers = replica.getReplicaLog().getProducers();
     boolean isUsable =
         replica.getReplicaLog().applyFetch(response, batches, leaderId, leaderEpoch, broker);
     matchesLeader =
         isUsable
             && response.errorCode() == ErrorCode.NONE.code()
             && response.divergingEpoch().endOffset() < 0;
+    if (!producers.equals(replica.getReplicaLog().getProducers())) {
+      replica.getStateTransfer().forgetSources();
+    }
     if (response.highWatermark() >= 0) {
       lag = Math.max(0, response.highWatermark() - log.getEndOffset());
     }
@@ -80,8 +88,10 @@ final class FollowerRole {
             && endPosition.lastFetchedEpoch() < leaderEpoch
             && broker.isStockBroker(leaderId)
             && !isElectable();
-    lastRecordCheck = needsCheck ? LastRecordCheck.create(endPosition) : null;
-    return lastRecordCheck == null ? endPosition : lastRecordCheck.position();
+    LastRecordCheck.Step step =
+        lastRecordCheck == null ? LastRecordCheck.Step.FIRST_READ : lastRecordCheck.step();
+    lastRecordCheck = needsCheck ? new LastRecordCheck(endPosition, step) : null;
+    return lastRecordCheck == null ? endPosition : lastRecordCheck.getPosition();
   }
 
   boolean isCheckingLastRecord() {
@@ -96,7 +106,7 @@ final class FollowerRole {
       FetchRequest.Partition position,
       FetchResponse.Partition response,
       List<RecordBatch> batches) {
-    if (lastRecordCheck == null || !lastRecordCheck.position().equals(position)) {
+    if (lastRecordCheck == null || !lastRecordCheck.getPosition().equals(position)) {
       return false;
     }
     LastRecordCheck.Result result = lastRecordCheck.evaluateResponse(response, batches);
@@ -104,11 +114,14 @@ final class FollowerRole {
         switch (result) {
           case UNKNOWN, PENDING -> false;
           case COMPARABLE -> true;
-          case COMPACTED -> truncateLog(position.lastFetchedEpoch(), position.fetchOffset());
+          case COMPACTED ->
+              truncateLog(position.lastFetchedEpoch(), lastRecordCheck.getCheckedOffset());
         };
     if (isComplete) {
       checkedEndOffset = replica.getLog().getEndOffset();
       lastRecordCheck = null;
+    } else if (result == LastRecordCheck.Result.PENDING) {
+      lastRecordCheck = lastRecordCheck.createNextStep();
     }
     // A backoff would miss the short periods in which the leader is below its throttled rate.
     return isComplete || result == LastRecordCheck.Result.PENDING;

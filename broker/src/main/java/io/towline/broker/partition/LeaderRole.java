@@ -110,6 +110,9 @@ public final class LeaderRole {
       requireClusterContact(request.waitsForReplicas());
     }
     requireMinIsr(request);
+    if (batch.producerId() >= 0 && request.expectedLeaderEpoch() == PartitionReplica.ANY_EPOCH) {
+      replica.getStateTransfer().requireMergedSources(electionTimeMs);
+    }
     long nowMs = broker.getScheduler().getNowMs();
     ProducerStates producers = getProducers();
     AppendResult result = null;
@@ -153,6 +156,7 @@ public final class LeaderRole {
   AppendResult appendMarker(WriteTxnMarkersRequest.Marker marker, AppendRequest request) {
     requireMinIsr(request);
     long nowMs = broker.getScheduler().getNowMs();
+    replica.getStateTransfer().requireMergedSources(electionTimeMs);
     getProducers().validateMarker(marker);
     RecordBatch batch =
         new TransactionMarker(marker.transactionResult(), marker.coordinatorEpoch())

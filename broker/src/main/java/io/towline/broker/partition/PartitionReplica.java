@@ -48,6 +48,7 @@ public final class PartitionReplica {
 
   private final ReplicaWaiters waiters;
   private final FollowerRole follower;
+  private final ProducerStateTransfer stateTransfer;
   private final List<ReplicaWatcher> watchers = new ArrayList<>(0);
   private final AtomicLongArray pendingTraffic = TrafficCounters.createPendingCounts();
   private volatile ReplicaLog log;
@@ -83,6 +84,7 @@ public final class PartitionReplica {
     this.proposalSender = proposalSender;
     waiters = new ReplicaWaiters(this, broker);
     follower = new FollowerRole(this, broker);
+    stateTransfer = new ProducerStateTransfer(this, broker);
     id = new PartitionId(log.get().getTopicId(), log.get().getPartition());
     backlogEndOffset = log.get().getEndOffset();
     attachLog(getLog().getStartOffset());
@@ -103,6 +105,14 @@ public final class PartitionReplica {
 
   public ReplicaLog getReplicaLog() {
     return log;
+  }
+
+  public ProducerStateTransfer getStateTransfer() {
+    return stateTransfer;
+  }
+
+  FollowerRole getFollower() {
+    return follower;
   }
 
   public LogStore getStore() {
@@ -388,6 +398,9 @@ public final class PartitionReplica {
    * {@code lastFetchedEpoch}, the diverging epoch reports where that epoch ends in this log.
    */
   public synchronized ReadBounds getLogBounds(FetchRequest.Partition position) {
+    if (position.logStartOffset() == FetchRequest.PRODUCER_STATE_START_OFFSET) {
+      return stateTransfer.computeBounds(position);
+    }
     ErrorCode error = checkLeadership(position.currentLeaderEpoch());
     boolean isFollower = closeError == ErrorCode.NONE && error == ErrorCode.NOT_LEADER_OR_FOLLOWER;
     return error == ErrorCode.NONE || isFollower

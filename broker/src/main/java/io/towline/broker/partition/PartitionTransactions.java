@@ -11,6 +11,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.longs.LongSets;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -106,6 +107,21 @@ final class PartitionTransactions {
         open.values().stream().sorted(Comparator.comparingLong(Open::firstOffset)).toList();
     open.clear();
     sorted.forEach(transaction -> open.put(transaction.producerId, transaction));
+  }
+
+  /** Adds open {@code transactions} whose first batches precede the log's start offset. */
+  void addDeleted(List<Open> transactions) {
+    var ids = new LongOpenHashSet(idsWithoutBatches);
+    var added = new ArrayList<Open>();
+    for (Open deleted : transactions) {
+      Open own = open.get(deleted.producerId);
+      if (own == null) {
+        ids.add(deleted.producerId);
+      }
+      added.add(own == null ? deleted : new Open(own.producerId, own.epoch, deleted.firstOffset));
+    }
+    idsWithoutBatches = ids;
+    addOpen(added);
   }
 
   /** Records that the log is empty. */

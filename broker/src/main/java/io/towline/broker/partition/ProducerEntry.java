@@ -263,6 +263,42 @@ final class ProducerEntry {
     }
   }
 
+  /**
+   * Combines this entry with another replica's for the same log. Returns whichever is later, with
+   * the earlier batches and the fences of the other.
+   */
+  ProducerEntry merge(ProducerEntry other) {
+    boolean isOtherLater =
+        epoch == other.epoch ? other.getLastOffset() > getLastOffset() : other.epoch > epoch;
+    ProducerEntry later = isOtherLater ? other : this;
+    ProducerEntry earlier = isOtherLater ? this : other;
+    later.coordinatorEpoch = Math.max(coordinatorEpoch, other.coordinatorEpoch);
+    later.markerOffset = Math.max(markerOffset, other.markerOffset);
+    later.updateTimeMs = Math.max(updateTimeMs, other.updateTimeMs);
+    if (epoch == other.epoch && earlier.hasBatchFrom(0)) {
+      later.prependBatches(earlier);
+      later.addEarlierSequences(earlier);
+    }
+    return later;
+  }
+
+  private long getLastOffset() {
+    return batches.length == 0 ? -1 : batches[batches.length - STRIDE + OFFSET];
+  }
+
+  /** Caches the batches of {@code earlier} that lead up to the first one of this entry. */
+  private void prependBatches(ProducerEntry earlier) {
+    int length = 0;
+    while (length < earlier.batches.length && earlier.batches[length + OFFSET] < batches[OFFSET]) {
+      length += STRIDE;
+    }
+    if (length > 0 && earlier.getEndSequence(length - STRIDE) == getBaseSequence(0)) {
+      long[] joined = Arrays.copyOf(earlier.batches, length + batches.length);
+      System.arraycopy(batches, 0, joined, length, batches.length);
+      batches = joined;
+    }
+  }
+
   /** Describes this entry to compaction, which keeps what another replica needs to rebuild it. */
   SequenceRun getSequenceRun() {
     if (findRepeatStart() > 0) {

@@ -1,11 +1,17 @@
 package io.towline.broker.partition;
 
+import io.towline.config.resource.MemoryPool;
+import io.towline.protocol.Records;
 import io.towline.protocol.WireReader;
 import io.towline.protocol.WireWriter;
+import io.towline.protocol.record.RecordBatch;
+import io.towline.protocol.record.RecordBatchBuilder;
+import io.towline.protocol.record.RecordCursor;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongIterator;
 import it.unimi.dsi.fastutil.longs.LongIterators;
 import java.nio.ByteBuffer;
+import java.util.List;
 
 /**
  * The encoding of {@link ProducerStates}: rows of an int64 id and a {@link ProducerEntry}, least
@@ -44,11 +50,16 @@ final class ProducerSnapshots {
    */
   private static final long START_TRANSACTIONS_ROW_ID = -8;
 
+  /** The row of the {@link MissingBatches}. A state without it counts as complete. */
+  private static final long MISSING_ROW_ID = -9;
+
   /** Release 0.1.0 reads a row's values in groups of this size. */
   private static final int VALUE_GROUP_SIZE = 3;
 
   /** The epoch, the next sequence and the written count. */
   private static final int UNUSED_FIELD_BYTES = Short.BYTES + 2 * Integer.BYTES;
+
+  private static final int MAX_START_STATE_BYTES = 32 << 20;
 
   private ProducerSnapshots() {}
 
@@ -80,6 +91,8 @@ final class ProducerSnapshots {
         states.addExpired(values);
       } else if (id == COORDINATOR_EPOCHS_ROW_ID) {
         readCoordinatorEpochs(values, states);
+      } else if (id == MISSING_ROW_ID) {
+        states.setMissing(new MissingBatches(values[0], updateTimeMs));
       } else if (id == SCAN_ROW_ID) {
         states.markIncompleteBelow(values[2]);
       } else if ((id == TRANSACTIONS_ROW_ID || id == START_TRANSACTIONS_ROW_ID)
@@ -133,6 +146,30 @@ final class ProducerSnapshots {
         : encode(states, startOffset, START_TRANSACTIONS_ROW_ID);
   }
 
+  /** Returns {@code state} as the value of one record, or no records for an empty state. */
+  static Records wrapState(byte[] state) {
+    return state.length == 0
+        ? Records.EMPTY
+        : new Records.Memory(
+            new RecordBatchBuilder().append(-1, null, ByteBuffer.wrap(state)).build(0, -1));
+  }
+
+  /** Decodes the state at {@code offset} from the {@code batches} of {@link #wrapState}. */
+  static ProducerStates unwrapState(List<RecordBatch> batches, long offset, MemoryPool pool) {
+    var states = new ProducerStates(pool);
+    for (RecordBatch batch : batches) {
+      RecordCursor cursor = batch.openCursor();
+      cursor.next();
+      decode(cursor.requireValue(), offset, states);
+    }
+    return states;
+  }
+
+  /** Returns a pool that bounds a state of deleted records that is saved or sent. */
+  static MemoryPool createStartStatePool() {
+    return new MemoryPool(MAX_START_STATE_BYTES);
+  }
+
   /** Encodes the state without its transactions. */
   static byte[] encodeProducers(ProducerStates states) {
     return writeProducers(new WireWriter(), states);
@@ -168,6 +205,10 @@ final class ProducerSnapshots {
           evicted.minId(),
           evicted.maxId(),
           evicted.maxTimestamp());
+    }
+    MissingBatches missing = states.getMissing();
+    if (missing.endOffset() > 0) {
+      writeRow(writer, MISSING_ROW_ID, missing.wallClockMs(), missing.endOffset());
     }
     var coordinatorEpochs = new LongArrayList();
     states.forEachEntry((entry, producerId) -> {

@@ -31,6 +31,7 @@ final class ProducerStates {
   private final MemoryPool pool;
   private final ExpiredProducers expired = new ExpiredProducers();
   private EvictedProducers evicted = EvictedProducers.NONE;
+  private MissingBatches missing = MissingBatches.NONE;
   private PartitionTransactions transactions = new PartitionTransactions();
 
   /** The largest marker offset among the entries that were evicted or have expired. */
@@ -53,6 +54,7 @@ final class ProducerStates {
   ProducerStates copyBefore(long endOffset, MemoryPool targetPool) {
     var copy = new ProducerStates(targetPool);
     copy.evicted = evicted;
+    copy.missing = missing.limitTo(endOffset);
     copy.transactions.addOpen(transactions.listOpenAt(endOffset));
     copy.recountTransactionBytes();
     forEachEntry((entry, producerId) -> {
@@ -66,17 +68,64 @@ final class ProducerStates {
   }
 
   /**
-   * Returns the positions of the producers with a batch from {@code offset} on, for {@link
-   * #addExpired}.
+   * Returns the positions of all entries as described ones, for {@link #addExpired}: a leader may
+   * have stored and deleted these batches, other ones or later ones.
    */
-  long[] encodeUnverifiedFrom(long offset) {
+  long[] encodeUnverified() {
     var positions = new ExpiredProducers();
     forEachEntry((entry, producerId) -> {
-      if (entry.hasBatchFrom(offset)) {
+      if (!expired.supersedesEntry(producerId, entry)) {
         positions.addUnverified(producerId, entry);
       }
     });
     return positions.encodeValues();
+  }
+
+  MissingBatches getMissing() {
+    return missing;
+  }
+
+  void setMissing(MissingBatches missing) {
+    this.missing = missing;
+  }
+
+  /**
+   * Adds what {@code other} knows, and takes over its entries. It must be another replica's state
+   * at an offset of this log, no lower than the end of the missing batches.
+   */
+  void mergeFrom(ProducerStates other, long logStartOffset) {
+    transactions.addDeleted(
+        other.transactions.listOpen().stream()
+            .filter(open -> open.firstOffset() < logStartOffset && !hasMarkerAfter(open))
+            .toList());
+    if (other.missing.endOffset() < missing.endOffset()) {
+      // Its batches replace this replica's approximation of them.
+      expired.removeDescribed(id -> other.entries.containsKey(id) || !entries.containsKey(id));
+      missing = other.missing;
+    }
+    expired.addAbsent(
+        other.expired,
+        id -> {
+          ProducerEntry own = entries.get(id);
+          return own == null
+              || (other.expired.isDescribed(id) && !own.hasBatchFrom(logStartOffset));
+        });
+    for (long id : List.copyOf(other.entries.keySet()).reversed()) {
+      ProducerEntry own = entries.get(id);
+      if (own == null) {
+        entries.putAndMoveToFirst(id, other.entries.get(id));
+      } else {
+        entries.put(id, own.merge(other.entries.get(id)));
+      }
+    }
+    addEvicted(other.evicted);
+    recountTransactionBytes();
+    recountBytes();
+  }
+
+  private boolean hasMarkerAfter(PartitionTransactions.Open open) {
+    ProducerEntry entry = entries.get(open.producerId());
+    return (entry == null ? forgottenMarkerOffset : entry.getMarkerOffset()) > open.firstOffset();
   }
 
   long getSizeBytes() {
@@ -250,7 +299,7 @@ final class ProducerStates {
       return null;
     }
     boolean hasNewRecords = hasNewRecords(batch, request);
-    if (entry == null || expired.supersedesEntry(batch.producerId(), entry)) {
+    if (entry == null || expired.supersedesEntry(batch, entry)) {
       if (!hasNewRecords && !expired.isNextBatch(batch)) {
         if (expired.mayBeRetry(batch)) {
           throw ReusedSequences.createUnknownBatchRefusal(batch);
@@ -366,7 +415,7 @@ final class ProducerStates {
     ProducerEntry entry = entries.get(batch.producerId());
     return batch.producerId() >= 0
         && batch.baseSequence() > 0
-        && (entry == null || expired.supersedesEntry(batch.producerId(), entry))
+        && (entry == null || expired.supersedesEntry(batch, entry))
         && !expired.isNextBatch(batch);
   }
 
@@ -405,6 +454,7 @@ final class ProducerStates {
 
   void truncate(long endOffset) {
     transactions.truncate(endOffset);
+    missing = missing.limitTo(endOffset);
     forgottenMarkerOffset = Math.min(forgottenMarkerOffset, endOffset - 1);
     entries.values().removeIf(entry -> !entry.truncate(endOffset));
     recountBytes();
@@ -415,6 +465,10 @@ final class ProducerStates {
    * before {@code wallClockMs}.
    */
   void expireBefore(long wallClockMs) {
+    if (missing.wallClockMs() < wallClockMs) {
+      // The entries of those batches would have expired too.
+      missing = MissingBatches.NONE;
+    }
     int previousCount = entries.size();
     for (var iterator = entries.long2ObjectEntrySet().iterator(); iterator.hasNext(); ) {
       var entry = iterator.next();

@@ -4,14 +4,10 @@ import io.towline.config.resource.MemoryPool;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Records;
 import io.towline.protocol.Uuid;
-import io.towline.protocol.message.data.DescribeProducersResponse;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.record.RecordBatch;
-import io.towline.protocol.record.RecordBatchBuilder;
-import io.towline.protocol.record.RecordCursor;
 import io.towline.storage.EpochCache;
-import io.towline.storage.log.ConvertedStartState;
 import io.towline.storage.log.LogOrigin;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.log.StateSnapshot;
@@ -23,7 +19,6 @@ import io.towline.storage.wal.Revision;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
@@ -39,9 +34,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class ReplicaLog {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaLog.class);
-
-  /** Bounds the producer state of deleted records that is saved or sent, by its size in memory. */
-  private static final int MAX_START_STATE_BYTES = 32 << 20;
 
   /** The producers of a log that was discarded for a new copy, and where that log ended. */
   private record DiscardedState(ProducerStates producers, Revision end) {}
@@ -68,8 +60,6 @@ public final class ReplicaLog {
 
   /** Whether the recovery found no state of the deleted records, and nothing was appended since. */
   private boolean lacksStartState;
-
-  private @Nullable StartStateReplay replay;
 
   private ReplicaLog(
       LogStore store, PartitionLog log, MemoryPool producerPool, ProducerStates producers) {
@@ -118,12 +108,10 @@ public final class ReplicaLog {
             log,
             producerPool,
             ProducerRecovery.recoverStates(log, wallClockMs, producerPool));
-    recovered.lacksStartState =
-        log.getStartOffset() > 0
-            && log.getRecoveredState().isEmpty()
-            // A replay would replace the converted entries, of which a stock leader describes less.
-            && (log.getStartOffset() == log.getEndOffset()
-                || ConvertedStartState.loadFile(log).isEmpty());
+    if (log.getStartOffset() > 0 && log.getRecoveredState().isEmpty()) {
+      recovered.lacksStartState = true;
+      recovered.producers.setMissing(new MissingBatches(log.getStartOffset(), wallClockMs));
+    }
     return recovered;
   }
 
@@ -270,7 +258,6 @@ public final class ReplicaLog {
       log.append(batch.toBuffer());
     }
     lacksStartState = false;
-    replay = null;
     producers.add(batch, highWatermark, wallClockMs);
   }
 
@@ -280,45 +267,22 @@ public final class ReplicaLog {
    * OFFSET_OUT_OF_RANGE, with which other implementations ignore records.
    */
   Records encodeDeletedProducers(long startOffset) {
-    return wrapState(encodeStateBefore(startOffset));
+    return ProducerSnapshots.wrapState(encodeStateBefore(startOffset));
   }
 
-  /** Returns the equivalent of {@link #encodeDeletedProducers} for a stock leader's producers. */
-  public static Records encodeDescribedProducers(
-      List<DescribeProducersResponse.Producer> described) {
-    var positions = new ExpiredProducers();
-    described.stream()
-        .filter(producer -> producer.lastSequence() >= 0)
-        .sorted(Comparator.comparingLong(DescribeProducersResponse.Producer::lastTimestamp))
-        .forEachOrdered(positions::addDescribed);
-    var states = new ProducerStates(new MemoryPool(MAX_START_STATE_BYTES));
-    states.addExpired(positions.encodeValues());
-    return wrapState(ProducerSnapshots.encodeProducers(states));
+  /** Adds another replica's producer state at {@code offset}, which is in {@code batches}. */
+  void mergeProducers(List<RecordBatch> batches, long offset) {
+    mergeProducers(
+        ProducerSnapshots.unwrapState(batches, offset, ProducerSnapshots.createStartStatePool()));
   }
 
-  /** Returns the same for the transactions that it describes as open below {@code startOffset}. */
-  public static Records encodeDescribedTransactions(
-      List<DescribeProducersResponse.Producer> described, long startOffset) {
-    var states = new ProducerStates(new MemoryPool(MAX_START_STATE_BYTES));
-    states
-        .getTransactions()
-        .addOpen(
-            described.stream()
-                .map(producer ->
-                    new PartitionTransactions.Open(
-                        producer.producerId(),
-                        (short) producer.producerEpoch(),
-                        producer.currentTxnStartOffset()))
-                .filter(open -> open.firstOffset() >= 0 && open.firstOffset() < startOffset)
-                .toList());
-    return wrapState(ProducerSnapshots.encodeStartState(states, startOffset));
-  }
-
-  private static Records wrapState(byte[] state) {
-    return state.length == 0
-        ? Records.EMPTY
-        : new Records.Memory(
-            new RecordBatchBuilder().append(-1, null, ByteBuffer.wrap(state)).build(0, -1));
+  private void mergeProducers(ProducerStates other) {
+    producers.mergeFrom(other, log.getStartOffset());
+    byte[] startState = encodeStateBefore(log.getStartOffset());
+    synchronized (log) {
+      log.getStartState().saveState(log.getStartOffset(), startState);
+    }
+    log.getRecoveryFiles().markStateOutdated();
   }
 
   void advanceStartOffset(long offset) {
@@ -336,7 +300,7 @@ public final class ReplicaLog {
 
   private byte[] encodeStateBefore(long offset) {
     return ProducerSnapshots.encodeStartState(
-        producers.copyBefore(offset, new MemoryPool(MAX_START_STATE_BYTES)), offset);
+        producers.copyBefore(offset, ProducerSnapshots.createStartStatePool()), offset);
   }
 
   /** Returns a follower's request for what follows the log end. */
@@ -373,9 +337,6 @@ public final class ReplicaLog {
       return false;
     }
     if (response.errorCode() == ErrorCode.OFFSET_OUT_OF_RANGE.code()) {
-      if (!replayOnLeaderState(response.logStartOffset(), batches, broker)) {
-        return false;
-      }
       return restartAtLeaderStart(
           response.logStartOffset(), batches, leaderEpoch, broker.isStockBroker(leaderId));
     }
@@ -384,7 +345,7 @@ public final class ReplicaLog {
     }
     if (response.divergingEpoch().endOffset() >= 0) {
       // The response's high watermark describes the leader's records, not the diverged ones here.
-      return truncate(response.divergingEpoch(), broker.getDiskExecutor());
+      return truncate(response.divergingEpoch(), broker);
     }
     if (isUnverifiable(response.logStartOffset(), leaderEpoch)) {
       startStateEpoch = leaderEpoch;
@@ -446,6 +407,10 @@ public final class ReplicaLog {
       }
       if (LogCopy.hasGap(log.getEndOffset(), batch)) {
         producers.getTransactions().removeOpenWithoutBatches();
+      }
+      if (batch.baseOffset() > log.getEndOffset() && broker.isStockBroker(leaderId)) {
+        // Stock's compaction keeps only the last batch of each producer.
+        producers.setMissing(new MissingBatches(batch.baseOffset(), wallClockMs));
       }
       append(batch, response.highWatermark(), wallClockMs);
     }
@@ -584,93 +549,43 @@ public final class ReplicaLog {
       return false;
     }
     startStateEpoch = EpochCache.NO_EPOCH;
-    // The end offset of a log that has lost no record must not decrease for that state alone.
-    // A restart also drops the epoch of its last record, which an empty state does not justify.
-    boolean keepsEndOffset =
+    boolean keepsLog =
         lacksStartState
-            && !log.hasMissingRecords()
-            && (startOffset < log.getEndOffset()
-                || (startOffset == log.getEndOffset() && batches.isEmpty()));
+            && startOffset <= log.getEndOffset()
+            && !(isEmpty && log.hasMissingRecords());
     lacksStartState = false;
-    if (keepsEndOffset || (!isEmpty && !isRequested && startOffset <= log.getEndOffset())) {
+    if (keepsLog) {
+      // A restart could lower the end offset, and would drop the epoch of the last record.
+      if (startOffset >= log.getStartOffset()) {
+        mergeProducers(
+            ProducerSnapshots.unwrapState(
+                    batches, startOffset, ProducerSnapshots.createStartStatePool())
+                .copyBefore(log.getStartOffset(), ProducerSnapshots.createStartStatePool()));
+      }
+      return false;
+    }
+    if (!isEmpty && !isRequested && startOffset <= log.getEndOffset()) {
       return false;
     }
     discarded = null;
     ProducerStates previous = producers;
     clearProducers();
+    producers = ProducerSnapshots.unwrapState(batches, startOffset, producerPool);
     if (isRequested && (isLeaderStock || batches.isEmpty())) {
       // A stock leader's description has no batches.
-      producers = previous.copyBefore(log.getHighWatermark(), producerPool);
+      ProducerStates committed =
+          previous.copyBefore(log.getHighWatermark(), ProducerSnapshots.createStartStatePool());
       // The leader's records after that offset can have ended any transaction.
-      producers.setTransactions(new PartitionTransactions());
+      committed.setTransactions(new PartitionTransactions());
+      committed.setMissing(producers.getMissing());
       if (isLeaderStock) {
-        // It may describe nothing, and have stored the later batches of this log.
-        producers.addExpired(previous.encodeUnverifiedFrom(log.getHighWatermark()));
+        // It may describe nothing, and have stored the later batches of this log or other ones.
+        committed.addExpired(previous.encodeUnverified());
       }
+      producers.mergeFrom(committed, startOffset);
     }
-    decodeState(batches, startOffset, producers);
     restartAt(startOffset);
     return true;
-  }
-
-  /**
-   * Gives a log that has records but no start state the producers in {@code batches}. Returns false
-   * while that is running, so that the request is repeated and this replica does not join the ISR.
-   */
-  private boolean replayOnLeaderState(
-      long leaderStartOffset, List<RecordBatch> batches, LocalBroker broker) {
-    if (!lacksStartState) {
-      return true;
-    }
-    long startOffset = log.getStartOffset();
-    if (replay == null) {
-      if (batches.isEmpty()
-          || startOffset == log.getEndOffset()
-          || leaderStartOffset < startOffset
-          || leaderStartOffset > log.getEndOffset()) {
-        return true;
-      }
-      var leaderState = new ProducerStates(new MemoryPool(MAX_START_STATE_BYTES));
-      decodeState(batches, leaderStartOffset, leaderState);
-      replay =
-          new StartStateReplay(
-              log,
-              leaderState.copyBefore(startOffset, new MemoryPool(producerPool.getLimitBytes())),
-              broker.getScheduler().getWallClockMs(),
-              broker.getDiskExecutor());
-    }
-    if (!replay.isDone()) {
-      return false;
-    }
-    ProducerStates replayed = replay.getResult();
-    replay = null;
-    if (replayed != null) {
-      replaceEntries(replayed);
-      log.getRecoveryFiles().markStateOutdated();
-    }
-    return true;
-  }
-
-  private static void decodeState(
-      List<RecordBatch> batches, long startOffset, ProducerStates states) {
-    for (RecordBatch batch : batches) {
-      RecordCursor cursor = batch.openCursor();
-      cursor.next();
-      ProducerSnapshots.decode(cursor.requireValue(), startOffset, states);
-    }
-  }
-
-  /** Keeps the transactions, which the recovery has read from the same records. */
-  private void replaceEntries(ProducerStates source) {
-    source.setTransactions(producers.getTransactions());
-    long endOffset = log.getEndOffset();
-    byte[] state = ProducerSnapshots.encode(source, endOffset);
-    clearProducers();
-    ProducerSnapshots.decode(ByteBuffer.wrap(state), endOffset, producers);
-    byte[] startState = encodeStateBefore(log.getStartOffset());
-    synchronized (log) {
-      log.getStartState().saveState(log.getStartOffset(), startState);
-    }
   }
 
   /**
@@ -693,7 +608,7 @@ public final class ReplicaLog {
   }
 
   /** Returns false if segments must first be read, so that the fetch is repeated. */
-  private boolean truncate(FetchResponse.DivergingEpoch leaderEnd, Executor diskExecutor) {
+  private boolean truncate(FetchResponse.DivergingEpoch leaderEnd, LocalBroker broker) {
     long previousEndOffset = log.getEndOffset();
     long offset =
         log.getEpochs()
@@ -708,7 +623,7 @@ public final class ReplicaLog {
     }
     discarded = null;
     boolean keepsRecords = offset > log.getStartOffset();
-    if (keepsRecords && !tryTruncate(offset, diskExecutor)) {
+    if (keepsRecords && !tryTruncate(offset, broker.getDiskExecutor())) {
       return false;
     }
     if (!keepsRecords) {
@@ -716,6 +631,7 @@ public final class ReplicaLog {
         restartWithProducers(offset);
       } else {
         clearProducers();
+        producers.setMissing(new MissingBatches(offset, broker.getScheduler().getWallClockMs()));
         restartAt(offset);
       }
       return true;

@@ -1,15 +1,14 @@
 package io.towline.broker.replication;
 
 import io.towline.broker.partition.DeadlineTimer;
+import io.towline.broker.partition.DescribedProducers;
 import io.towline.broker.partition.LocalBroker;
 import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.PartitionReplica;
-import io.towline.broker.partition.ReplicaLog;
 import io.towline.config.concurrent.Scheduler;
 import io.towline.metadata.Broker;
 import io.towline.network.Futures;
 import io.towline.network.RequestSender;
-import io.towline.network.VersionRange;
 import io.towline.node.BuildId;
 import io.towline.node.IncarnationIds;
 import io.towline.protocol.ErrorCode;
@@ -23,7 +22,6 @@ import io.towline.protocol.message.fetch.FetchResponseBuilder;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.store.LogStore;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -34,9 +32,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,9 +50,6 @@ final class LeaderFetcher {
   private static final long OVERLOAD_BACKOFF_MS = 2;
   private static final int TIMEOUT_MS = 30_000;
   private static final long RELISTING_INTERVAL_MS = 5_000;
-
-  /** Earlier versions lack topic ids. */
-  static final VersionRange VERSIONS = VersionRange.atLeast(13);
 
   /**
    * One followed partition. It is in the session, waits to be listed in a request, or is delayed.
@@ -82,6 +77,7 @@ final class LeaderFetcher {
   private final Scheduler scheduler;
   private final FetchLimits limits;
   private final IntSupplier maxResponseBytes;
+  private final Consumer<PartitionReplica> progressListener;
   private final Map<PartitionId, Entry> entries = new LinkedHashMap<>();
   private final Set<Entry> changed = new LinkedHashSet<>();
   private final Set<PartitionId> forgotten = new LinkedHashSet<>();
@@ -116,12 +112,14 @@ final class LeaderFetcher {
       int leaderId,
       Peers peers,
       FetchLimits limits,
-      IntSupplier maxResponseBytes) {
+      IntSupplier maxResponseBytes,
+      Consumer<PartitionReplica> progressListener) {
     this.broker = broker;
     this.leaderId = leaderId;
     this.peers = peers;
     this.limits = limits;
     this.maxResponseBytes = maxResponseBytes;
+    this.progressListener = progressListener;
     scheduler = peers.getScheduler(leaderId);
   }
 
@@ -173,7 +171,7 @@ final class LeaderFetcher {
                   .setReplicaId(broker.getId())
                   .setReplicaState(new FetchRequest.ReplicaState(broker.getId(), broker.getEpoch()))
                   .build(),
-              VERSIONS,
+              Fetches.VERSIONS,
               TIMEOUT_MS + limits.maxWaitMs());
     }
   }
@@ -314,7 +312,7 @@ final class LeaderFetcher {
     isInFlight = true;
     isInterrupted = false;
     Futures.handleResult(
-        sender.send(request, VERSIONS, TIMEOUT_MS + maxWaitMs), this::handleResponse);
+        sender.send(request, Fetches.VERSIONS, TIMEOUT_MS + maxWaitMs), this::handleResponse);
   }
 
   private List<FetchRequest.ForgottenTopic> listForgottenTopics() {
@@ -398,7 +396,8 @@ final class LeaderFetcher {
       lookup = Objects.requireNonNullElseGet(lookup, StartOffsetLookup::new);
       lookup.addPartition(
           entry.replica.getTopic(),
-          entry.position,
+          entry.replica.getId(),
+          entry.position.currentLeaderEpoch(),
           (startOffset, producers) ->
               applyBatches(
                   entry,
@@ -406,11 +405,10 @@ final class LeaderFetcher {
                       .setErrorCode(response.errorCode())
                       .setLogStartOffset(startOffset)
                       .build(),
-                  Stream.of(
-                          ReplicaLog.encodeDescribedProducers(producers),
-                          ReplicaLog.encodeDescribedTransactions(producers, startOffset))
-                      .flatMap(state -> RecordBatch.split(state.toBuffer()).stream())
-                      .toList(),
+                  RecordBatch.split(
+                      DescribedProducers.encodeState(
+                              producers, startOffset, scheduler.getWallClockMs())
+                          .toBuffer()),
                   /* byteCount= */ 0));
     } else {
       applyResponse(entry, response);
@@ -422,16 +420,14 @@ final class LeaderFetcher {
     if (position == null) {
       return;
     }
-    ByteBuffer records = Objects.requireNonNullElse(response.records(), Records.EMPTY).toBuffer();
     List<RecordBatch> batches;
     try {
-      batches = RecordBatch.split(records);
-      batches.forEach(RecordBatch::ensureValid);
+      batches = Fetches.readBatches(response);
     } catch (MalformedInputException e) {
       handlePartitionFailure(entry, e.toString());
       return;
     }
-    int byteCount = records.remaining();
+    int byteCount = Objects.requireNonNullElse(response.records(), Records.EMPTY).sizeBytes();
     EpochStartSearch search =
         broker.isStockBroker(leaderId) ? new EpochStartSearch(position, batches) : null;
     if (search == null || search.isComplete()) {
@@ -486,6 +482,7 @@ final class LeaderFetcher {
 
   private void recordProgress(Entry entry, FetchRequest.Partition position, int byteCount) {
     entry.backoff.reset();
+    progressListener.accept(entry.replica);
     if (byteCount > 0 && entry.replica.getStore().isOverloaded()) {
       overloadedStore = entry.replica.getStore();
     }

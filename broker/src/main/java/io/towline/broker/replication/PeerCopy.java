@@ -44,9 +44,7 @@ public record PeerCopy(Peers peers, Broker peer, PartitionId partitionId) implem
   @Override
   public ByteBuffer read(long offset) throws IOException {
     FetchResponse.Partition result =
-        sendFetch(offset).responses().stream()
-            .flatMap(topic -> topic.partitions().stream())
-            .findFirst()
+        Fetches.findPartition(sendFetch(offset))
             .orElseThrow(() -> new IOException("the Fetch response lists no partition"));
     if (result.errorCode() != ErrorCode.NONE.code()) {
       throw new IOException("the Fetch failed with " + ErrorCode.forCode(result.errorCode()));
@@ -67,17 +65,12 @@ public record PeerCopy(Peers peers, Broker peer, PartitionId partitionId) implem
             .setPartitionMaxBytes(MAX_BYTES)
             .build();
     FetchRequest request =
-        new FetchRequestBuilder()
-            .setReplicaId(FetchRequest.ANY_REPLICA_READER_ID)
-            .setReplicaState(new FetchRequest.ReplicaState(FetchRequest.ANY_REPLICA_READER_ID, -1))
-            .setTopics(
-                List.of(new FetchRequest.Topic("", partitionId.topicId(), List.of(position))))
-            .build();
+        Fetches.createRequest(FetchRequest.ANY_REPLICA_READER_ID, partitionId, position);
     try (RequestSender sender = peers.connect(peer)) {
       if (sender == null) {
         throw new IOException("it has registered no inter-broker listener");
       }
-      return sender.send(request, LeaderFetcher.VERSIONS, TIMEOUT_MS).join();
+      return sender.send(request, Fetches.VERSIONS, TIMEOUT_MS).join();
     } catch (CompletionException e) {
       throw new IOException(String.valueOf(e.getCause()), e);
     }

@@ -21,6 +21,7 @@ public final class ReplicaFetchers {
   private final Peers peers;
   private final FetchLimits limits;
   private final Map<Integer, LeaderFetcher> fetchers = new ConcurrentHashMap<>();
+  private final Map<Integer, ProducerStateFetcher> stateFetchers = new ConcurrentHashMap<>();
   private final Map<PartitionId, Route> routes = new HashMap<>();
   private final Map<LeaderFetcher, List<Runnable>> changes = new LinkedHashMap<>();
 
@@ -35,7 +36,14 @@ public final class ReplicaFetchers {
     LeaderFetcher fetcher =
         fetchers.computeIfAbsent(
             leaderId,
-            id -> new LeaderFetcher(broker, id, peers, limits, this::getMaxResponseBytes));
+            id ->
+                new LeaderFetcher(
+                    broker,
+                    id,
+                    peers,
+                    limits,
+                    this::getMaxResponseBytes,
+                    this::requestProducerState));
     var route = new Route(fetcher, replica, leaderEpoch);
     if (!route.equals(routes.get(replica.getId()))) {
       stopFollowing(replica.getId());
@@ -48,6 +56,15 @@ public final class ReplicaFetchers {
     Route route = routes.remove(id);
     if (route != null) {
       addChange(route.fetcher, () -> route.fetcher.remove(id));
+    }
+  }
+
+  /** Requests the producer state that {@code replica} lacks, in either role. Thread-safe. */
+  public void requestProducerState(PartitionReplica replica) {
+    for (int sourceId : replica.getStateTransfer().listSourceIds()) {
+      stateFetchers
+          .computeIfAbsent(sourceId, id -> new ProducerStateFetcher(broker, id, peers))
+          .addReplica(replica);
     }
   }
 

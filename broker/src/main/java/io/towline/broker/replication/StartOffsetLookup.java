@@ -1,5 +1,6 @@
 package io.towline.broker.replication;
 
+import io.towline.broker.partition.PartitionId;
 import io.towline.network.Futures;
 import io.towline.network.RequestSender;
 import io.towline.network.VersionRange;
@@ -8,12 +9,12 @@ import io.towline.protocol.message.data.DescribeProducersRequest;
 import io.towline.protocol.message.data.DescribeProducersResponse;
 import io.towline.protocol.message.data.ListOffsetsRequest;
 import io.towline.protocol.message.data.ListOffsetsResponse;
-import io.towline.protocol.message.fetch.FetchRequest;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * Asks a stock leader for its start offsets and producers, which it omits from OFFSET_OUT_OF_RANGE.
@@ -28,70 +29,112 @@ final class StartOffsetLookup {
      * Applies the result.
      *
      * @param startOffset -1 after any failure
-     * @param producers empty after any failure, as without {@code Read} on the topic
+     * @param producers empty without {@code Read} on the topic
      */
     void accept(long startOffset, List<DescribeProducersResponse.Producer> producers);
   }
 
   private record Key(String topic, int index) {}
 
-  private final Map<String, ListOffsetsRequest.Topic> topics = new LinkedHashMap<>();
-  private final Map<Key, Callback> callbacks = new LinkedHashMap<>();
+  private record Query(PartitionId id, int leaderEpoch, Callback callback) {}
 
-  void addPartition(String topic, FetchRequest.Partition position, Callback callback) {
-    topics
-        .computeIfAbsent(topic, _ -> new ListOffsetsRequest.Topic(topic, new ArrayList<>()))
-        .partitions()
-        .add(
-            new ListOffsetsRequest.Partition(
-                position.partition(), position.currentLeaderEpoch(), ListOffsetsRequest.EARLIEST));
-    callbacks.put(new Key(topic, position.partition()), callback);
+  private final Map<Key, Query> queries = new LinkedHashMap<>();
+  private Map<Key, Long> startOffsets = Map.of();
+  private Map<Key, List<DescribeProducersResponse.Producer>> producers = Map.of();
+
+  void addPartition(String topic, PartitionId id, int leaderEpoch, Callback callback) {
+    queries.put(new Key(topic, id.index()), new Query(id, leaderEpoch, callback));
   }
 
   /**
    * Runs each partition's callback and then {@code completion}, on the thread of {@code sender}.
+   * The description covers all batches below the start offsets, which precede it, and none from the
+   * end offsets on, which follow it.
    */
   void sendRequest(RequestSender sender, int brokerId, int timeoutMs, Runnable completion) {
-    var request =
-        new ListOffsetsRequest(brokerId, (byte) 0, List.copyOf(topics.values()), timeoutMs);
     Futures.handleResult(
-        sender.send(request, VERSIONS, timeoutMs),
+        sender
+            .send(
+                createOffsetRequest(brokerId, ListOffsetsRequest.EARLIEST, timeoutMs),
+                VERSIONS,
+                timeoutMs)
+            .thenCompose(response -> {
+              startOffsets = readOffsets(response);
+              return sender.send(createProducerRequest(), VersionRange.atLeast(0), timeoutMs);
+            })
+            .thenCompose(response -> {
+              producers = readProducers(response);
+              return sender.send(
+                  createOffsetRequest(brokerId, ListOffsetsRequest.LATEST, timeoutMs),
+                  VERSIONS,
+                  timeoutMs);
+            }),
         (response, _) -> {
           if (response == null) {
-            runCallbacks(Map.of(), Map.of(), completion);
+            // The follower repeats the lookup, since it would never get the description otherwise.
+            queries.values().forEach(query -> query.callback.accept(-1, List.of()));
+            completion.run();
           } else {
-            describeProducers(sender, timeoutMs, readOffsets(response), completion);
+            completeQueries(sender, timeoutMs, readOffsets(response), completion);
           }
         });
   }
 
-  /** Follows ListOffsets, so that the answer covers all batches below {@code offsets}. */
-  private void describeProducers(
-      RequestSender sender, int timeoutMs, Map<Key, Long> offsets, Runnable completion) {
-    var request =
-        new DescribeProducersRequest(
-            topics.values().stream()
-                .map(topic ->
-                    new DescribeProducersRequest.Topic(
-                        topic.name(),
-                        topic.partitions().stream()
-                            .mapToInt(ListOffsetsRequest.Partition::partitionIndex)
-                            .toArray()))
-                .toList());
-    Futures.handleResult(
-        sender.send(request, VersionRange.atLeast(0), timeoutMs),
-        (response, _) ->
-            runCallbacks(
-                offsets, response == null ? Map.of() : readProducers(response), completion));
+  private void completeQueries(
+      RequestSender sender, int timeoutMs, Map<Key, Long> endOffsets, Runnable completion) {
+    while (!queries.isEmpty()) {
+      Key key = queries.keySet().iterator().next();
+      Query query = Objects.requireNonNull(queries.remove(key));
+      long endOffset = endOffsets.getOrDefault(key, -1L);
+      // Without an end offset, the leader epoch may have ended before the description.
+      long startOffset = endOffset < 0 ? -1 : startOffsets.getOrDefault(key, -1L);
+      List<DescribeProducersResponse.Producer> described = producers.getOrDefault(key, List.of());
+      if (startOffset >= 0 && startOffset < endOffset && !described.isEmpty()) {
+        new UncommittedBatchScan(query.id, query.leaderEpoch, described, endOffset)
+            .sendRequests(
+                sender,
+                timeoutMs,
+                committed -> {
+                  query.callback.accept(startOffset, committed);
+                  completeQueries(sender, timeoutMs, endOffsets, completion);
+                });
+        return;
+      }
+      query.callback.accept(startOffset, described);
+    }
+    completion.run();
   }
 
-  private void runCallbacks(
-      Map<Key, Long> offsets,
-      Map<Key, List<DescribeProducersResponse.Producer>> producers,
-      Runnable completion) {
-    callbacks.forEach((key, callback) ->
-        callback.accept(offsets.getOrDefault(key, -1L), producers.getOrDefault(key, List.of())));
-    completion.run();
+  private ListOffsetsRequest createOffsetRequest(int brokerId, long timestamp, int timeoutMs) {
+    var topics = new ArrayList<ListOffsetsRequest.Topic>();
+    groupQueriesByTopic()
+        .forEach((topic, group) ->
+            topics.add(
+                new ListOffsetsRequest.Topic(
+                    topic,
+                    group.stream()
+                        .map(query ->
+                            new ListOffsetsRequest.Partition(
+                                query.id.index(), query.leaderEpoch, timestamp))
+                        .toList())));
+    return new ListOffsetsRequest(brokerId, (byte) 0, topics, timeoutMs);
+  }
+
+  private DescribeProducersRequest createProducerRequest() {
+    var topics = new ArrayList<DescribeProducersRequest.Topic>();
+    groupQueriesByTopic()
+        .forEach((topic, group) ->
+            topics.add(
+                new DescribeProducersRequest.Topic(
+                    topic, group.stream().mapToInt(query -> query.id.index()).toArray())));
+    return new DescribeProducersRequest(topics);
+  }
+
+  private Map<String, List<Query>> groupQueriesByTopic() {
+    var groups = new LinkedHashMap<String, List<Query>>();
+    queries.forEach(
+        (key, query) -> groups.computeIfAbsent(key.topic, _ -> new ArrayList<>()).add(query));
+    return groups;
   }
 
   private static Map<Key, List<DescribeProducersResponse.Producer>> readProducers(

@@ -4,11 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.broker.partition.DeletedProducers;
-import io.towline.broker.partition.ReplicaLog;
-import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Records;
 import io.towline.protocol.message.data.DescribeProducersResponse;
-import io.towline.protocol.message.fetch.FetchResponseBuilder;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordCursor;
 import io.towline.storage.log.ConvertedStartState;
@@ -17,7 +14,6 @@ import io.towline.storage.log.PartitionLog;
 import io.towline.storage.log.StateSnapshot;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -75,13 +71,11 @@ class DeletedOpenTransactionTest {
 
   @Test
   void keepsTheTransactionThatAStockLeaderDescribes() throws IOException {
-    var described =
-        List.of(
-            new DescribeProducersResponse.Producer(1, 0, 0, Batches.TIMESTAMP, -1, 0),
-            new DescribeProducersResponse.Producer(2, 0, 0, Batches.TIMESTAMP, -1, -1),
-            // The leader can still truncate this transaction's first batch.
-            new DescribeProducersResponse.Producer(3, 0, 0, Batches.TIMESTAMP, -1, 2));
-    copyAndElectSecond(ReplicaLog.encodeDescribedTransactions(described, 1));
+    copyFromStockAndElectSecond(
+        new DescribeProducersResponse.Producer(1, 0, 0, Batches.TIMESTAMP, -1, 0),
+        new DescribeProducersResponse.Producer(2, 0, 0, Batches.TIMESTAMP, -1, -1),
+        // The leader can still truncate this transaction's first batch.
+        new DescribeProducersResponse.Producer(3, 0, 0, Batches.TIMESTAMP, -1, 2));
     assertThat(transactions.fetchCommitted(1).lastStableOffset()).isOne();
 
     transactions.abortTransaction(1, 0);
@@ -123,6 +117,9 @@ class DeletedOpenTransactionTest {
     second.disk.delete(log.getDirectory().resolve("towline-start-state"));
     ConvertedStartState.writeFile(
         second.disk, log.getDirectory(), new StateSnapshot(4, builder.encodeState(4)));
+    cluster.registerAsStock(1);
+    cluster.registerAsStock(3);
+    second.setStockDescription();
     cluster.restartSecondBroker(/* erasesDisk= */ false);
     cluster.electLeaderOnceInSync(2);
 
@@ -134,7 +131,7 @@ class DeletedOpenTransactionTest {
   // Expected to fail: journal/bugs/storage/D-048-deleted-open-transaction.md
   @Test
   void keepsTheTransactionAfterACopyWithoutProducerState() throws IOException {
-    copyAndElectSecond(Records.EMPTY);
+    copyFromStockAndElectSecond();
     long offset = transactions.fetchCommitted(1).lastStableOffset();
 
     assertThatThrownBy(() -> assertThat(offset).isOne()).isInstanceOf(AssertionError.class);
@@ -190,12 +187,11 @@ class DeletedOpenTransactionTest {
     assertThat(transactions.fetchCommitted(2).lastStableOffset()).isEqualTo(11);
   }
 
-  private void copyAndElectSecond(Records startState) throws IOException {
-    second.responseEditor =
-        response ->
-            response.errorCode() == ErrorCode.OFFSET_OUT_OF_RANGE.code()
-                ? new FetchResponseBuilder.Partition(response).setRecords(startState).build()
-                : response;
+  private void copyFromStockAndElectSecond(DescribeProducersResponse.Producer... described)
+      throws IOException {
+    cluster.registerAsStock(1);
+    cluster.registerAsStock(3);
+    second.setStockDescription(described);
     second.losePower();
     cluster.restartSecondBroker(/* erasesDisk= */ true);
     cluster.electLeaderOnceInSync(2);

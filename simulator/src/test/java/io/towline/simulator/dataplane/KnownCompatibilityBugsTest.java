@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.protocol.ErrorCode;
-import io.towline.protocol.Records;
-import io.towline.protocol.message.fetch.FetchResponseBuilder;
 import io.towline.protocol.record.RecordBatchBuilder;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -78,11 +76,10 @@ class KnownCompatibilityBugsTest {
     transactions.commitTransaction(1, 0);
     first.getReplica(0).deleteRecords(2);
     transactions.writeRecord(1, 0, 1, "open");
-    third.responseEditor =
-        response ->
-            response.errorCode() == ErrorCode.OFFSET_OUT_OF_RANGE.code()
-                ? new FetchResponseBuilder.Partition(response).setRecords(Records.EMPTY).build()
-                : response;
+    // Only stock has the state, and it denies DescribeProducers.
+    cluster.registerAsStock(1);
+    cluster.registerAsStock(2);
+    third.setStockDescription();
     third.isIsolated = false;
     cluster.electLeaderOnceInSync(3);
     int deposedEpoch = ScriptedTransactions.COORDINATOR_EPOCH - 1;

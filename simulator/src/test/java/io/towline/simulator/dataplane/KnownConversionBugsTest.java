@@ -57,6 +57,9 @@ class KnownConversionBugsTest {
     first.getReplica(0).deleteRecords(1);
     cluster.runFor(ScriptedCluster.EXCHANGE_MS);
     StockFiles.stopAsStock(first);
+    // A Towline replica would supply the state.
+    cluster.registerAsStock(2);
+    cluster.registerAsStock(3);
     // Retention has removed the segment, and a restart of stock the snapshot.
     for (var path : first.disk.list(log.getDirectory())) {
       if (path.toString().endsWith(".snapshot")) {

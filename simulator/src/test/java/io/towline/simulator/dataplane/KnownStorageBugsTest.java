@@ -6,8 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.metadata.ConfigResource;
 import io.towline.protocol.ErrorCode;
-import io.towline.protocol.Records;
-import io.towline.protocol.message.fetch.FetchResponseBuilder;
 import io.towline.protocol.metadata.ConfigRecord;
 import io.towline.protocol.metadata.RegisterBrokerRecordBuilder;
 import io.towline.protocol.record.RecordBatch;
@@ -131,6 +129,8 @@ class KnownStorageBugsTest {
       cluster.writeAndCommit(Batches.createKeyedBatch("key", sequence, "v"));
     }
     first.compactLog(Duration.ofDays(2));
+    cluster.registerAsStock(1);
+    cluster.registerAsStock(3);
     cluster.getBroker(2).isIsolated = false;
     cluster.electLeaderOnceInSync(2);
     ErrorCode error =
@@ -150,8 +150,9 @@ class KnownStorageBugsTest {
     cluster.writeAndCommit(Batches.createKeyedBatch("key", 0, "v"));
     first.getReplica(0).deleteRecords(1);
     // Stock sends no producer state with OFFSET_OUT_OF_RANGE, and can deny DescribeProducers.
-    third.responseEditor =
-        response -> new FetchResponseBuilder.Partition(response).setRecords(Records.EMPTY).build();
+    cluster.registerAsStock(1);
+    cluster.registerAsStock(2);
+    third.setStockDescription();
     third.isIsolated = false;
     cluster.electLeaderOnceInSync(3);
     long offset = cluster.writeAndCommit(Batches.createKeyedBatch("key", 0, "v"));

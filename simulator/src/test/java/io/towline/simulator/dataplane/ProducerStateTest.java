@@ -3,12 +3,11 @@ package io.towline.simulator.dataplane;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.towline.broker.partition.ReplicaLog;
+import io.towline.broker.partition.DescribedProducers;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Records;
 import io.towline.protocol.message.data.DescribeProducersResponse;
 import io.towline.protocol.message.fetch.FetchResponseBuilder;
-import io.towline.protocol.metadata.RegisterBrokerRecordBuilder;
 import io.towline.protocol.metadata.RemoveTopicRecord;
 import io.towline.protocol.record.RecordBatchBuilder;
 import java.io.IOException;
@@ -199,7 +198,10 @@ class ProducerStateTest {
     }
     var producer =
         new DescribeProducersResponse.Producer(1, epoch, sequence, Batches.TIMESTAMP, -1, -1);
-    ByteBuffer described = ReplicaLog.encodeDescribedProducers(List.of(producer)).toBuffer();
+    cluster.registerAsStock(1);
+    cluster.registerAsStock(3);
+    ByteBuffer described =
+        DescribedProducers.encodeState(List.of(producer), 3, Batches.TIMESTAMP).toBuffer();
     ByteBuffer state =
         ByteBuffer.allocate(kept.remaining() + described.remaining())
             .put(kept)
@@ -257,13 +259,9 @@ class ProducerStateTest {
     cluster.writeAndCommit(createBatch(1, 0, 0));
     deleteRecords(1);
     var producer = new DescribeProducersResponse.Producer(1, 1, 0, Batches.TIMESTAMP, -1, -1);
-    cluster.getBroker(2).responseEditor =
-        response ->
-            response.errorCode() == ErrorCode.OFFSET_OUT_OF_RANGE.code()
-                ? new FetchResponseBuilder.Partition(response)
-                    .setRecords(ReplicaLog.encodeDescribedProducers(List.of(producer)))
-                    .build()
-                : response;
+    cluster.registerAsStock(1);
+    cluster.registerAsStock(3);
+    cluster.getBroker(2).setStockDescription(producer);
 
     ScriptedBroker leader = electFrom("new replica");
 
@@ -318,7 +316,6 @@ class ProducerStateTest {
     assertThat(cluster.writeAndCommit(createBatch(1, 2, 0))).isEqualTo(3);
   }
 
-  // Expected to fail: journal/bugs/storage/D-056-start-state-of-a-removed-directory.md
   @Test
   void confirmsARetryIfItLeadsDirectlyAfterTheLossOfItsStateFiles() throws IOException {
     removeStateFilesOfSecond();
@@ -326,11 +323,8 @@ class ProducerStateTest {
     cluster.start(2);
     cluster.electLeader(2, 1, 2, 3);
     cluster.runFor(ScriptedCluster.FETCH_TIMEOUT_MS);
-    ErrorCode error = cluster.awaitError(cluster.getBroker(2).produce(-1, createBatch(1, 0, 0)));
-    assertThat(error.isRetriable()).isFalse();
 
-    assertThatThrownBy(() -> assertThat(error).isEqualTo(ErrorCode.NONE))
-        .isInstanceOf(AssertionError.class);
+    assertThat(cluster.writeAndCommit(createBatch(1, 0, 0))).isZero();
   }
 
   @ParameterizedTest
@@ -351,7 +345,7 @@ class ProducerStateTest {
     second.losePower();
     cluster.electLeader(1, 1, 3);
     deleteRecords(2);
-    followStockWithoutADescriptionAndElectSecond();
+    followStockWithoutADescriptionAndElectSecond(/* hasTowlinePeer= */ false);
     if (expires) {
       second.getReplica(0).expireProducers(Long.MAX_VALUE);
     }
@@ -361,21 +355,29 @@ class ProducerStateTest {
     assertThat(cluster.writeAndCommit(createBatch(1, sequence + 1, 0))).isEqualTo(2);
   }
 
-  // Expected to fail: journal/bugs/storage/D-055-entry-hides-described-position.md
   @Test
   void acceptsTheSuccessorOfADeletedBatchThatReplacedItsUnreplicatedOne() throws IOException {
-    divergeSecondFromStock();
-    ErrorCode error = cluster.awaitError(cluster.getBroker(2).produce(-1, createBatch(1, 2, 0)));
-    assertThat(error).isIn(ErrorCode.NONE, ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
+    divergeSecondFromStock(/* hasTowlinePeer= */ false);
 
-    assertThatThrownBy(() -> assertThat(error).isEqualTo(ErrorCode.NONE))
-        .isInstanceOf(AssertionError.class);
+    // The second attempt proves that sequence 1 is not in flight.
+    assertThat(cluster.awaitError(cluster.getBroker(2).produce(-1, createBatch(1, 2, 0))))
+        .isEqualTo(ErrorCode.NOT_ENOUGH_REPLICAS);
+    assertThat(cluster.writeAndCommit(createBatch(1, 2, 0))).isEqualTo(2);
+  }
+
+  @Test
+  void replacesItsUnverifiableBatchesByThoseOfATowlinePeer() throws IOException {
+    divergeSecondFromStock(/* hasTowlinePeer= */ true);
+
+    assertThat(cluster.writeAndCommit(createBatch(1, 1, 0))).isOne();
+    assertThat(cluster.writeAndCommit(createBatch(1, 2, 0))).isEqualTo(2);
+    assertThat(cluster.writeAndCommit(createBatch(2, 0, 0))).isEqualTo(3);
   }
 
   // Expected to fail: journal/bugs/storage/D-055-entry-hides-described-position.md
   @Test
   void storesTheRetryOfItsUnreplicatedBatchThatStockDidNotStore() throws IOException {
-    divergeSecondFromStock();
+    divergeSecondFromStock(/* hasTowlinePeer= */ false);
     ErrorCode error = cluster.awaitError(cluster.getBroker(2).produce(-1, createBatch(2, 0, 0)));
     assertThat(error).isIn(ErrorCode.NONE, ErrorCode.UNKNOWN_SERVER_ERROR);
 
@@ -430,28 +432,7 @@ class ProducerStateTest {
   }
 
   /** Broker 2 crashes with producer 2's batch, and its successor stores and deletes another. */
-  // Expected to fail: journal/bugs/storage/D-067-description-includes-uncommitted-batch.md
-  @Test
-  void storesTheRetryOfAnUncommittedBatchThatStockHasDescribed() throws IOException {
-    cluster.writeAndCommit(createBatch(1, 0, 0));
-    deleteRecords(1);
-    // The stock leader has appended sequence 1, which no follower copies before the election.
-    var producer = new DescribeProducersResponse.Producer(1, 0, 1, Batches.TIMESTAMP, -1, -1);
-    Records described = ReplicaLog.encodeDescribedProducers(List.of(producer));
-    cluster.getBroker(2).responseEditor =
-        response ->
-            response.errorCode() == ErrorCode.OFFSET_OUT_OF_RANGE.code()
-                ? new FetchResponseBuilder.Partition(response).setRecords(described).build()
-                : response;
-    ScriptedBroker leader = electFrom("new replica");
-    ErrorCode error = cluster.awaitError(leader.produce(-1, createBatch(1, 1, 0)));
-    assertThat(error).isIn(ErrorCode.NONE, ErrorCode.UNKNOWN_SERVER_ERROR);
-
-    assertThatThrownBy(() -> assertThat(error).isEqualTo(ErrorCode.NONE))
-        .isInstanceOf(AssertionError.class);
-  }
-
-  private void divergeSecondFromStock() throws IOException {
+  private void divergeSecondFromStock(boolean hasTowlinePeer) throws IOException {
     cluster.writeAndCommit(createBatch(1, 0, 0));
     cluster.electLeaderOnceInSync(2);
     ScriptedBroker second = cluster.getBroker(2);
@@ -467,21 +448,16 @@ class ProducerStateTest {
     cluster.getBroker(3).isIsolated = false;
     assertThat(cluster.writeAndCommit(createBatch(1, 1, 0))).isOne();
     deleteRecords(2);
-    followStockWithoutADescriptionAndElectSecond();
+    followStockWithoutADescriptionAndElectSecond(hasTowlinePeer);
   }
 
-  private void followStockWithoutADescriptionAndElectSecond() throws IOException {
-    cluster.applyRecord(
-        new RegisterBrokerRecordBuilder()
-            .setBrokerId(1)
-            .setBrokerEpoch(1)
-            .setFenced(false)
-            .build());
-    cluster.getBroker(2).responseEditor =
-        response ->
-            response.errorCode() == ErrorCode.OFFSET_OUT_OF_RANGE.code()
-                ? new FetchResponseBuilder.Partition(response).setRecords(Records.EMPTY).build()
-                : response;
+  private void followStockWithoutADescriptionAndElectSecond(boolean hasTowlinePeer)
+      throws IOException {
+    cluster.registerAsStock(1);
+    if (!hasTowlinePeer) {
+      cluster.registerAsStock(3);
+    }
+    cluster.getBroker(2).setStockDescription();
     cluster.restartSecondBroker(/* erasesDisk= */ false);
     cluster.electLeaderOnceInSync(2);
   }

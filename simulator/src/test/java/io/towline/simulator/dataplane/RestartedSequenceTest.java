@@ -4,10 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.broker.partition.PartitionReplica;
-import io.towline.broker.partition.ReplicaLog;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.data.DescribeProducersResponse;
-import io.towline.protocol.message.fetch.FetchResponseBuilder;
 import io.towline.protocol.record.Compression;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordBatchBuilder;
@@ -480,13 +478,9 @@ class RestartedSequenceTest {
     cluster.writeAndCommit(createBatch(0, 0, "unanswered"));
     deleteRecords(1);
     var described = new DescribeProducersResponse.Producer(7, 0, 0, Batches.TIMESTAMP, -1, -1);
-    third.responseEditor =
-        response ->
-            response.errorCode() == ErrorCode.OFFSET_OUT_OF_RANGE.code()
-                ? new FetchResponseBuilder.Partition(response)
-                    .setRecords(ReplicaLog.encodeDescribedProducers(List.of(described)))
-                    .build()
-                : response;
+    cluster.registerAsStock(1);
+    cluster.registerAsStock(2);
+    third.setStockDescription(described);
     third.isIsolated = false;
     cluster.electLeaderOnceInSync(3);
     third.isClientKafkajs = isKafkajs;

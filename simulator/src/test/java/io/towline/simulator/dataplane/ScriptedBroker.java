@@ -10,6 +10,7 @@ import io.towline.broker.fetch.FetchOrigin;
 import io.towline.broker.fetch.OffsetLookups;
 import io.towline.broker.manager.DataPlane;
 import io.towline.broker.manager.Environment;
+import io.towline.broker.partition.DescribedProducers;
 import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.SafetyChecks;
 import io.towline.broker.produce.ProduceOrigin;
@@ -26,6 +27,7 @@ import io.towline.network.RequestMemory;
 import io.towline.network.RequestSender;
 import io.towline.network.VersionRange;
 import io.towline.protocol.Api;
+import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Principal;
 import io.towline.protocol.Records;
 import io.towline.protocol.Request;
@@ -33,6 +35,7 @@ import io.towline.protocol.Response;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.data.AlterReplicaLogDirsRequest;
 import io.towline.protocol.message.data.AlterReplicaLogDirsResponse;
+import io.towline.protocol.message.data.DescribeProducersResponse;
 import io.towline.protocol.message.data.ListOffsetsRequest;
 import io.towline.protocol.message.data.ListOffsetsResponse;
 import io.towline.protocol.message.data.OffsetForLeaderEpochRequest;
@@ -41,6 +44,7 @@ import io.towline.protocol.message.data.ProduceRequest;
 import io.towline.protocol.message.data.ProduceResponse;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchResponse;
+import io.towline.protocol.message.fetch.FetchResponseBuilder;
 import io.towline.protocol.message.fetch.FetchResponseCodec;
 import io.towline.simulator.disk.MemoryDisk;
 import io.towline.storage.log.PartitionLog;
@@ -90,7 +94,7 @@ final class ScriptedBroker {
   Supplier<CompletableFuture<Boolean>> metadataCheck =
       () -> CompletableFuture.completedFuture(true);
 
-  /** Changes each partition of the fetch responses that this broker receives. */
+  /** Changes each partition of the fetch responses that this broker receives as a follower. */
   UnaryOperator<FetchResponse.Partition> responseEditor = UnaryOperator.identity();
 
   private final ScriptedCluster cluster;
@@ -207,6 +211,23 @@ final class ScriptedBroker {
     AlterReplicaLogDirsResponse response =
         getPlane().createLogDirsHandler().alterReplicaLogDirs(request, CALLER);
     assertThat(response.results().getFirst().partitions().getFirst().errorCode()).isZero();
+  }
+
+  /**
+   * Replaces the producer state that this broker's leader sends by a stock leader's description.
+   */
+  void setStockDescription(DescribeProducersResponse.Producer... described) {
+    responseEditor =
+        response ->
+            response.errorCode() == ErrorCode.OFFSET_OUT_OF_RANGE.code()
+                ? new FetchResponseBuilder.Partition(response)
+                    .setRecords(
+                        DescribedProducers.encodeState(
+                            List.of(described),
+                            response.logStartOffset(),
+                            scheduler.getWallClockMs()))
+                    .build()
+                : response;
   }
 
   void losePower() {
@@ -374,9 +395,11 @@ final class ScriptedBroker {
             Futures.handleResult(
                 leader.fetch((FetchRequest) request, CALLER),
                 (response, _) -> {
-                  requireNonNull(response)
-                      .responses()
-                      .forEach(topic -> topic.partitions().replaceAll(responseEditor));
+                  if (((FetchRequest) request).getSenderId() == id) {
+                    requireNonNull(response)
+                        .responses()
+                        .forEach(topic -> topic.partitions().replaceAll(responseEditor));
+                  }
                   ByteBuffer encoded = FetchResponseCodec.INSTANCE.encode(response, (short) 17);
                   if (canReach(leader)) {
                     ownScheduler.execute(() -> result.complete(codec.decode(encoded, (short) 17)));

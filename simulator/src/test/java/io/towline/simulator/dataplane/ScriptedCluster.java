@@ -12,6 +12,7 @@ import io.towline.metadata.Partition;
 import io.towline.metadata.feature.MetadataVersion;
 import io.towline.node.ControllerChannel;
 import io.towline.node.IncarnationIds;
+import io.towline.node.PeerCapabilities;
 import io.towline.protocol.Api;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Request;
@@ -112,6 +113,7 @@ final class ScriptedCluster {
             .setBrokerEpoch(epoch)
             .setRack("rack-" + id)
             .setIncarnationId(IncarnationIds.generateWithLeases(new Random(epoch)))
+            .setFeatures(PeerCapabilities.listBrokerFeatures())
             .setFenced(false)
             .setEndPoints(
                 List.of(
@@ -119,6 +121,16 @@ final class ScriptedCluster {
                         ScriptedBroker.LISTENER, "broker-" + id, 9092, (short) 0)))
             .setLogDirs(
                 IntStream.range(0, broker.paths.size()).mapToObj(broker::getDirectoryId).toList())
+            .build());
+  }
+
+  /** Replaces the registration of broker {@code id} by one without Towline's incarnation id. */
+  void registerAsStock(int id) {
+    applyRecord(
+        new RegisterBrokerRecordBuilder()
+            .setBrokerId(id)
+            .setBrokerEpoch(getBroker(id).getPlane().getReplicas().getBroker().getEpoch())
+            .setFenced(false)
             .build());
   }
 

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.towline.protocol.Records;
 import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.message.fetch.FetchResponseBuilder;
-import io.towline.protocol.metadata.RegisterBrokerRecordBuilder;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.segment.DirectoryNames;
 import java.io.IOException;
@@ -55,7 +54,7 @@ class StockLeaderEpochsTest {
     writeDivergentLogs(uncommittedCount);
     copyAcrossGap(1, 2);
     cluster.setTopicConfig("cleanup.policy", "compact");
-    registerAsStock(3);
+    cluster.registerAsStock(3);
     // Broker 3 makes the check itself, where stock sends the batch after the gap.
     ByteBuffer nextBatch = third.getReplica(0).getLog().read(2, Long.MAX_VALUE, 1, true);
     first.responseEditor =
@@ -77,15 +76,11 @@ class StockLeaderEpochsTest {
     assertThat(first.readLog()).containsExactly("common", "latest");
   }
 
-  // Expected to fail: journal/bugs/migration/M-031-copy-lacks-epoch-start.md
   @Test
   void detectsADivergenceOfAThrottledStockLeaderWithAnOutdatedHighWatermark() throws IOException {
     followThrottledLeader(/* highWatermark= */ 1, /* throttledCount= */ 1);
-    List<String> values = first.readLog();
-    assertThat(values).contains("common", "latest");
 
-    assertThatThrownBy(() -> assertThat(values).doesNotContain("uncommitted"))
-        .isInstanceOf(AssertionError.class);
+    assertThat(first.readLog()).containsExactly("common", "latest");
   }
 
   // Expected to fail: journal/bugs/migration/M-031-copy-lacks-epoch-start.md
@@ -96,7 +91,7 @@ class StockLeaderEpochsTest {
     cluster.setTopicConfig("cleanup.policy", "compact");
     first.losePower();
     cluster.electLeader(2, 2);
-    registerAsStock(2);
+    cluster.registerAsStock(2);
     var recordBytes = new AtomicInteger();
     first.responseEditor =
         response -> {
@@ -116,7 +111,7 @@ class StockLeaderEpochsTest {
     writeDivergentLogs();
     copyAcrossGap(1, 2);
     cluster.setTopicConfig("cleanup.policy", "compact");
-    registerAsStock(3);
+    cluster.registerAsStock(3);
     ByteBuffer nextBatch = third.getReplica(0).getLog().read(2, Long.MAX_VALUE, 1, true);
     var responseCount = new AtomicInteger();
     first.responseEditor =
@@ -197,19 +192,8 @@ class StockLeaderEpochsTest {
   }
 
   private void copyFromStockLeader(int leaderId, long startOffset, long endOffset) {
-    registerAsStock(leaderId);
+    cluster.registerAsStock(leaderId);
     copyAcrossGap(startOffset, endOffset);
-  }
-
-  private void registerAsStock(int leaderId) {
-    // A stock leader has an incarnation id without Towline's mark.
-    cluster.applyRecord(
-        new RegisterBrokerRecordBuilder()
-            .setBrokerId(leaderId)
-            .setBrokerEpoch(
-                cluster.getBroker(leaderId).getPlane().getReplicas().getBroker().getEpoch())
-            .setFenced(false)
-            .build());
   }
 
   /** The leader's responses lack the batches from {@code startOffset} up to {@code endOffset}. */

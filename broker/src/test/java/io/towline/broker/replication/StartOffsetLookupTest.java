@@ -1,0 +1,145 @@
+package io.towline.broker.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.broker.partition.PartitionId;
+import io.towline.network.RequestSender;
+import io.towline.network.VersionRange;
+import io.towline.protocol.Api;
+import io.towline.protocol.Records;
+import io.towline.protocol.Request;
+import io.towline.protocol.Response;
+import io.towline.protocol.Uuid;
+import io.towline.protocol.message.data.DescribeProducersRequest;
+import io.towline.protocol.message.data.DescribeProducersResponse;
+import io.towline.protocol.message.data.DescribeProducersResponse.Producer;
+import io.towline.protocol.message.data.DescribeProducersResponseBuilder;
+import io.towline.protocol.message.data.DescribeProducersResponseCodec;
+import io.towline.protocol.message.data.ListOffsetsRequest;
+import io.towline.protocol.message.data.ListOffsetsResponse;
+import io.towline.protocol.message.data.ListOffsetsResponseBuilder;
+import io.towline.protocol.message.data.ListOffsetsResponseCodec;
+import io.towline.protocol.message.fetch.FetchRequest;
+import io.towline.protocol.message.fetch.FetchResponse;
+import io.towline.protocol.message.fetch.FetchResponseBuilder;
+import io.towline.protocol.message.fetch.FetchResponseCodec;
+import io.towline.protocol.record.RecordBatchBuilder;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class StartOffsetLookupTest {
+  private static final PartitionId ID = new PartitionId(new Uuid(1, 1), 0);
+  private static final String TOPIC = "events";
+
+  /**
+   * Also the high watermark. Producer 1 has one batch at each offset, with that as its sequence.
+   */
+  private static final long START_OFFSET = 5;
+
+  private static final long END_OFFSET = 8;
+
+  private boolean failsDescription;
+  private long startOffset;
+  private List<Producer> producers = List.of();
+
+  @Test
+  void removesUncommittedBatchesFromTheDescription() {
+    runLookup();
+
+    assertThat(startOffset).isEqualTo(START_OFFSET);
+    assertThat(producers).containsExactlyInAnyOrder(createProducer(1, 4), createProducer(2, 9));
+  }
+
+  @Test
+  void failsIfTheDescriptionIsLost() {
+    failsDescription = true;
+    runLookup();
+
+    assertThat(startOffset).isEqualTo(-1);
+  }
+
+  private void runLookup() {
+    var lookup = new StartOffsetLookup();
+    lookup.addPartition(
+        TOPIC,
+        ID,
+        /* leaderEpoch= */ 0,
+        (offset, described) -> {
+          startOffset = offset;
+          producers = described;
+        });
+    var completion = new CompletableFuture<Boolean>();
+    lookup.sendRequest(
+        new StockLeader(),
+        /* brokerId= */ 2,
+        /* timeoutMs= */ 1_000,
+        () -> completion.complete(true));
+    assertThat(completion).isDone();
+  }
+
+  private static Producer createProducer(long id, int lastSequence) {
+    return new Producer(id, 0, lastSequence, 0, -1, -1);
+  }
+
+  private final class StockLeader implements RequestSender {
+    @Override
+    public <R extends Response> CompletableFuture<R> send(
+        Request<R> request, VersionRange versions, int timeoutMs) {
+      if (failsDescription && request instanceof DescribeProducersRequest) {
+        return CompletableFuture.failedFuture(new IOException("Connection reset"));
+      }
+      Api<?, R> api = Api.forRequest(request);
+      short version = api.maxVersion();
+      ByteBuffer response =
+          switch (request) {
+            case ListOffsetsRequest query ->
+                ListOffsetsResponseCodec.INSTANCE.encode(listOffsets(query), version);
+            case FetchRequest fetch ->
+                FetchResponseCodec.INSTANCE.encode(readBatch(fetch), version);
+            default -> DescribeProducersResponseCodec.INSTANCE.encode(describeProducers(), version);
+          };
+      return CompletableFuture.completedFuture(api.responseCodec().decode(response, version));
+    }
+
+    @Override
+    public void close() {}
+
+    private static ListOffsetsResponse listOffsets(ListOffsetsRequest request) {
+      long timestamp = request.topics().getFirst().partitions().getFirst().timestamp();
+      var result =
+          new ListOffsetsResponseBuilder.Partition()
+              .setOffset(timestamp == ListOffsetsRequest.EARLIEST ? START_OFFSET : END_OFFSET)
+              .build();
+      return new ListOffsetsResponse(
+          0, List.of(new ListOffsetsResponse.Topic(TOPIC, List.of(result))));
+    }
+
+    private static DescribeProducersResponse describeProducers() {
+      var result =
+          new DescribeProducersResponseBuilder.Partition()
+              .setActiveProducers(List.of(createProducer(1, 7), createProducer(2, 9)))
+              .build();
+      return new DescribeProducersResponse(
+          0, List.of(new DescribeProducersResponse.Topic(TOPIC, List.of(result))));
+    }
+
+    private static FetchResponse readBatch(FetchRequest request) {
+      long offset = request.topics().getFirst().partitions().getFirst().fetchOffset();
+      var result = new FetchResponseBuilder.Partition().setHighWatermark(START_OFFSET);
+      if (request.getSenderId() == -3 && offset < END_OFFSET) {
+        result.setRecords(
+            new Records.Memory(
+                new RecordBatchBuilder()
+                    .setProducer(1, (short) 0, (int) offset)
+                    .append(0, null, null)
+                    .build(offset, 0)));
+      }
+      return new FetchResponseBuilder()
+          .setResponses(List.of(new FetchResponse.Topic("", ID.topicId(), List.of(result.build()))))
+          .build();
+    }
+  }
+}

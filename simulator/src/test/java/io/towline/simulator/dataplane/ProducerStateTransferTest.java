@@ -1,0 +1,162 @@
+package io.towline.simulator.dataplane;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.message.data.DescribeProducersResponse.Producer;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Broker 3 copies from stock broker 1 after a removal of records that broker 2 has replicated. */
+class ProducerStateTransferTest {
+  private final ScriptedCluster cluster = ScriptedCluster.createWithTopic(1);
+  private final ScriptedTransactions transactions = new ScriptedTransactions(cluster);
+  private final ScriptedBroker first = cluster.getBroker(1);
+  private final ScriptedBroker second = cluster.getBroker(2);
+  private final ScriptedBroker third = cluster.getBroker(3);
+
+  ProducerStateTransferTest() throws IOException {
+    third.isIsolated = true;
+    cluster.electLeader(1, 1, 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fencesADeposedCoordinator(boolean hasOnlyStockPeers) {
+    transactions.writeRecord(1, 0, 0, "deleted");
+    transactions.commitTransaction(1, 0);
+    deleteRecords(2);
+    transactions.writeRecord(1, 0, 1, "open");
+    int coordinatorEpoch = ScriptedTransactions.COORDINATOR_EPOCH;
+    if (hasOnlyStockPeers) {
+      cluster.registerAsStock(2);
+      startCopy(new Producer(1, 0, 1, Batches.TIMESTAMP, coordinatorEpoch, 2));
+    } else {
+      startCopy();
+    }
+    cluster.electLeaderOnceInSync(3);
+
+    var marker = ScriptedTransactions.createMarker(1, 0, false, coordinatorEpoch - 1, 0);
+    assertThat(transactions.writeMarker(marker))
+        .isEqualTo(ErrorCode.TRANSACTION_COORDINATOR_FENCED);
+    transactions.commitTransaction(1, 0);
+    assertThat(transactions.readCommitted(2)).containsExactly("open");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsADeletedTransactionOpenUntilItsMarker(boolean endsBeforeCopy) {
+    transactions.writeRecord(1, 0, 0, "deleted");
+    cluster.writeAndCommit("later");
+    deleteRecords(1);
+    if (endsBeforeCopy) {
+      transactions.abortTransaction(1, 0);
+    }
+    startCopy();
+    cluster.electLeaderOnceInSync(3);
+    if (!endsBeforeCopy) {
+      assertThat(transactions.fetchCommitted(1).lastStableOffset()).isOne();
+      transactions.abortTransaction(1, 0);
+    }
+
+    assertThat(transactions.fetchCommitted(1).lastStableOffset()).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 4})
+  void confirmsTheRetriesOfDeletedBatchesAfterItsSourceHasFailed(int startOffset)
+      throws IOException {
+    writeBatches(4);
+    deleteRecords(startOffset);
+    startCopy(new Producer(7, 0, 3, Batches.TIMESTAMP, -1, -1));
+    cluster.electLeaderOnceInSync(1);
+    second.losePower();
+    restartThird();
+    cluster.electLeader(3, 1, 3);
+    cluster.runFor(ScriptedCluster.FETCH_TIMEOUT_MS);
+
+    writeBatches(5);
+  }
+
+  @Test
+  void confirmsTheRetriesOfBatchesThatStockHasCompacted() throws IOException {
+    cluster.setTopicConfig("cleanup.policy", "compact");
+    // Stock keeps no empty batches for retries.
+    first.getReplica(0).getLog().setSequenceRunSupplier(Map::of);
+    writeBatches(4);
+    first.compactLog(Duration.ofDays(2));
+    startCopy();
+    cluster.electLeaderOnceInSync(3);
+
+    writeBatches(5);
+  }
+
+  @Test
+  void newLeaderRefusesProducersUntilItsSourceAnswers() throws IOException {
+    electThirdWithoutState();
+    assertThat(cluster.awaitError(third.produce(-1, createBatch(0))))
+        .isEqualTo(ErrorCode.NOT_ENOUGH_REPLICAS);
+
+    second.isIsolated = false;
+    cluster.runFor(3 * ScriptedCluster.FETCH_TIMEOUT_MS);
+    writeBatches(2);
+  }
+
+  @Test
+  void newLeaderAcceptsProducersOnceItsSourceHasLeftTheIsr() throws IOException {
+    electThirdWithoutState();
+    cluster.applyRecord(cluster.buildChange().setIsr(new int[] {1, 3}).build());
+    transactions.writeRecord(1, 0, 0, "accepted");
+
+    second.isIsolated = false;
+    cluster.runFor(2 * ScriptedCluster.MAX_LAG_MS);
+    writeBatches(1);
+  }
+
+  /** The restart shows that the log has stored the incompleteness of its state. */
+  private void electThirdWithoutState() throws IOException {
+    writeBatches(1);
+    deleteRecords(1);
+    second.isIsolated = true;
+    startCopy();
+    cluster.runFor(2 * ScriptedCluster.MAX_LAG_MS);
+    third.getReplica(0).getStore().checkpoint();
+    restartThird();
+    cluster.electLeader(3, 1, 2, 3);
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+  }
+
+  private void restartThird() throws IOException {
+    third.losePower();
+    cluster.electLeader(1, 1);
+    cluster.start(3);
+    cluster.runFor(ScriptedCluster.FETCH_TIMEOUT_MS);
+  }
+
+  private void startCopy(Producer... described) {
+    cluster.registerAsStock(1);
+    third.setStockDescription(described);
+    third.isIsolated = false;
+  }
+
+  private void deleteRecords(long startOffset) {
+    first.getReplica(0).deleteRecords(startOffset);
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+  }
+
+  /** Writes or retries the sequences below {@code count}, each of which must get its own offset. */
+  private void writeBatches(int count) {
+    for (int sequence = 0; sequence < count; sequence++) {
+      assertThat(cluster.writeAndCommit(createBatch(sequence))).isEqualTo(sequence);
+    }
+  }
+
+  private static ByteBuffer createBatch(int sequence) {
+    return Batches.createKeyedBatch("key", sequence, "value");
+  }
+}
