@@ -1,0 +1,148 @@
+# Journal
+
+The journal records why Towline is built as it is: each problem, the options with their numbers, and what failed. An entry describes the
+time at which it was written. [docs/](../docs) describes today's product.
+
+## Open work
+
+- [Suspicions and checks that are still open](open/checks.md)
+- [What each remaining limit needs](open/remaining-limits.md)
+- [Speed targets that are still missed](open/speed-gaps.md)
+
+## Design decisions
+
+### Quorum
+
+- [The commit latency of one small change](decisions/quorum/commit-latency.md)
+- [What belongs inside the consensus core](decisions/quorum/consensus-core-boundary.md)
+- [Failover without new messages](decisions/quorum/fast-failover.md)
+- [Recovery of a voter with an old or empty disk](decisions/quorum/lost-disk-recovery.md)
+- [Preallocating the metadata log](decisions/quorum/metadata-log-preallocation.md)
+- [A quorum leader confirms that it leads](decisions/quorum/quorum-leader-confirmation.md)
+- [Metadata that is older than the brokers' logs](decisions/quorum/restored-metadata.md)
+- [Handing over from a slow quorum leader](decisions/quorum/slow-quorum-leader.md)
+- [Recovery as states, without clocks, and an exhaustive search](decisions/quorum/voter-recovery-states.md)
+- [Where the witness lives](decisions/quorum/witness-location.md)
+- [When a voter syncs its witness](decisions/quorum/witness-sync.md)
+
+### Metadata delivery
+
+- [The cost of a burst with TLS or many observers](decisions/delivery/burst-fan-out-cost.md)
+- [A burst on a 1 Gbit/s link](decisions/delivery/limited-link.md)
+- [Compressing the metadata log](decisions/delivery/metadata-compression.md)
+- [Sending the log to 300 observers](decisions/delivery/observer-fan-out.md)
+- [Serving a snapshot to every broker at once](decisions/delivery/snapshot-serving.md)
+- [Bursts and a returning zone without compression](decisions/delivery/uncompressed-bursts.md)
+
+### Controller
+
+- [The metadata path through real brokers](decisions/controller/admin-through-brokers.md)
+- [Config rules of three stock releases](decisions/controller/config-comparison.md)
+- [One admission rule](decisions/controller/controller-admission.md)
+- [Bounding the backlog of small changes](decisions/controller/controller-backlog-limit.md)
+- [Pacing bulk writes, and the controller thread](decisions/controller/controller-bulk-pacing.md)
+- [Whom the controller may elect](decisions/controller/controller-elections.md)
+- [A forwarded change takes effect at most once](decisions/controller/forwarding-at-most-once.md)
+- [Comparing logs instead of trusting a disk](decisions/controller/log-comparison.md)
+- [The metadata image](decisions/controller/metadata-image.md)
+- [Telling overload from a faulty machine](decisions/controller/overload-and-suspicion.md)
+- [A registered peer version](decisions/controller/peer-version.md)
+- [Ordering a broker's registrations](decisions/controller/registration-order.md)
+- [Adding replicas without replacing a reassignment](decisions/controller/replica-expansion.md)
+- [The reply waits for its own change only](decisions/controller/reply-after-own-change.md)
+- [Silent and slow brokers](decisions/controller/silent-and-slow-brokers.md)
+- [The minimum ISR of topics with two replicas](decisions/controller/two-replica-topics.md)
+
+### Replication
+
+- [A broker's or a rack's return](decisions/replication/broker-return.md)
+- [What compaction must keep for replication](decisions/replication/compaction-and-replication.md)
+- [From an election to the first acknowledgement](decisions/replication/data-plane-failover.md)
+- [Threads, locks and wake-ups in the data plane](decisions/replication/data-plane-threading.md)
+- [Starting to follow a partition](decisions/replication/follower-poll-interrupt.md)
+- [Reads from followers](decisions/replication/follower-reads.md)
+- [Confirming a partition's leadership](decisions/replication/leadership-confirmation.md)
+- [Replicas that miss a tombstone](decisions/replication/missed-tombstones.md)
+- [Transaction state in a partition](decisions/replication/partition-transactions.md)
+- [Producers that a partition does not know](decisions/replication/producer-state.md)
+- [Keeping stock brokers safe](decisions/replication/stock-broker-safety.md)
+
+### Storage
+
+- [Swapping brokers in place](decisions/storage/broker-swap.md)
+- [What the batch cache holds](decisions/storage/cache-ownership.md)
+- [One sync for many logs](decisions/storage/checkpoint-syncs.md)
+- [Checksums for base offsets that follow a gap](decisions/storage/gap-checksums.md)
+- [A second clock from another host](decisions/storage/second-clock.md)
+- [Repairing a damaged segment without a restart](decisions/storage/segment-repair.md)
+- [Data that recovery cannot place](decisions/storage/unknown-data.md)
+- [A write-ahead log, or direct segment writes](decisions/storage/write-ahead-log.md)
+
+### Groups and transactions
+
+- [Requests that arrive after their own retry](decisions/coordinators/delayed-requests.md)
+- [Keeping coordinator state consistent with its log](decisions/coordinators/group-coordinator.md)
+- [Features that only stock brokers serve](decisions/coordinators/stock-broker-features.md)
+- [The transaction coordinator](decisions/coordinators/transaction-coordinator.md)
+
+### Platform
+
+- [One assembly of the broker](decisions/platform/broker-assembly.md)
+- [Broker metrics](decisions/platform/broker-metrics.md)
+- [The build id](decisions/platform/build-id.md)
+- [Command start-up](decisions/platform/command-start-up.md)
+- [Codecs generated from annotated records](decisions/platform/generated-codecs.md)
+- [A producer's latency beside heavy clients](decisions/platform/heavy-clients.md)
+- [JVM options: footprint, restart and pauses](decisions/platform/jvm-options.md)
+- [One accounting of memory, and traffic classes](decisions/platform/memory-accounting.md)
+- [Module boundaries](decisions/platform/module-boundaries.md)
+- [Monitoring without a leader](decisions/platform/monitoring-without-a-leader.md)
+- [One serial executor instead of three inline paths](decisions/platform/serial-executor.md)
+- [The ports of `train` and `demo`](decisions/platform/temporary-ports.md)
+
+### Testing
+
+- [The benchmark's log check raced with its own probes](decisions/testing/benchmark-log-check.md)
+- [Simulating the whole cluster](decisions/testing/cluster-simulation.md)
+- [A failing test for each defect of release 0.1.0](decisions/testing/defect-tests.md)
+- [Fault harness](decisions/testing/fault-harness.md)
+
+## Measurements
+
+- [The baseline, and how it was measured](measurements/baseline.md)
+- [Measurements up to 51e5617](measurements/earlier-measurements.md)
+- [The runs on many machines](measurements/many-machines.md)
+- [Rooflines of the metadata path](measurements/metadata-path-rooflines.md)
+- [The cost of a small request in the network layer](measurements/network-cost-per-request.md)
+- [Floors and remaining gaps on real brokers](measurements/real-broker-rooflines.md)
+- [Towline 0.3.0 (3a880973) beside stock 4.4.0](measurements/release-0.3.0-at-scale.md)
+
+## Checks and reviews
+
+- [Adapted reproductions](checks/adapted-reproductions.md)
+- [Tests that changed since 0.2.0](checks/changed-tests.md)
+- [Contradictions between the documents of 0.2.0](checks/contradictions.md)
+- [Known failures and their tests](checks/known-failures.md)
+- [Leads about producers, limits and security](checks/leads-clients.md)
+- [Leads about groups and transactions](checks/leads-coordinators.md)
+- [Leads about replication and elections](checks/leads-elections.md)
+- [Leads about the minimum ISR](checks/leads-minimum-isr.md)
+- [Leads about operations](checks/leads-operations.md)
+- [Leads about the quorum](checks/leads-quorum.md)
+- [Leads about storage](checks/leads-storage.md)
+- [Promise check](checks/promise-check.md)
+
+## Bugs
+
+Each bug has one file, whose name starts with its id. [docs/known-issues.md](../docs/known-issues.md) lists the open ones.
+
+| Ids | Directory |
+|---|---|
+| Q | [quorum](bugs/quorum) |
+| R | [replication](bugs/replication) |
+| D | [storage](bugs/storage) |
+| T | [transactions](bugs/transactions) |
+| M | [migration](bugs/migration) |
+| N | [network](bugs/network) |
+| C | [testing](bugs/testing) |
+| U | [other](bugs/other) |
