@@ -7,6 +7,10 @@
 - **Fix:** Before its conversion, a broker compares its topic configs with the quorum's. If it has a key that the quorum lacks, it [renames its metadata log to a stray](R-055-swap-deletes-metadata-copy.md) and
   copies it again. That also works beside stock controllers.
 - **Test:** `OrphanedConfigSwapTest`
-- **Cost:** The first start reads the metadata from the quorum, or waits 5 s for a leader. A key that is deleted during a broker's swap causes that copy too.
-- **Open:** Without a quorum the broker starts on its own copy, since a refusal would block the swap of a stopped cluster. A voter cannot discard its log,
-  and of two voters that differ, either may be right (R-43). Expected to fail: the test of R-43.
+- **Cost:** The first start reads the metadata from the quorum. A key that is deleted during a broker's swap causes that copy too.
+- **Second fix:** A broker no longer starts on its own copy without a quorum. It waits for `initial.broker.registration.timeout.ms`, which blocks nothing, since it could not register either.
+  A voter cannot discard its log. `preflight` and the first start of a combined node compare its configs with the quorum's at the same offset, so that a later deletion is no difference,
+  and refuse a key that can lose records. Other keys are ignored, because stock releases drop those that they no longer know.
+  Test: `OrphanedConfigSwapTest.refusesAVoterWithAnOrphanedConfigUntilItIsDeleted`.
+- **Open:** Nothing differs if the leader's snapshot has the config too, as a sole voter's does. It then equals one that an operator has set. A voter that starts without a quorum cannot wait
+  for one, so only `preflight` checks it. Expected to fail: the test of R-43.

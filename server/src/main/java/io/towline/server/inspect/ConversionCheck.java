@@ -1,5 +1,8 @@
 package io.towline.server.inspect;
 
+import io.towline.broker.lifecycle.LifecycleSettings;
+import io.towline.server.client.Retry;
+import java.time.Duration;
 import io.towline.broker.lifecycle.BrokerStartException;
 import io.towline.broker.lifecycle.StockFeatureCheck;
 import io.towline.config.Config;
@@ -32,6 +35,9 @@ import org.slf4j.LoggerFactory;
 public final class ConversionCheck {
   private static final Logger LOG = LoggerFactory.getLogger(ConversionCheck.class);
 
+  /** A smaller quorum has no leader while one voter is down. */
+  private static final int MIN_REDUNDANT_VOTER_COUNT = 3;
+
   private ConversionCheck() {}
 
   /**
@@ -51,53 +57,54 @@ public final class ConversionCheck {
       // The stored copy lacks what the operator has deleted since the broker stopped.
       checkImage(config, readQuorumImage(config, clusterId).orElseThrow(() -> refusal), network);
     }
-    discardOrphanedConfigs(config, clusterId, stored);
+    if (config.get(NodeSettings.PROCESS_ROLES).contains(NodeSettings.Role.CONTROLLER)) {
+      requireNoFailure(config, findControllerFailures(config, clusterId, stored));
+    } else {
+      discardOrphanedConfigs(config, clusterId, stored);
+    }
     return stored.getBroker(config.get(NodeSettings.NODE_ID));
   }
 
   /**
-   * Makes a broker copy the metadata again if {@code stored} has a topic config that the quorum
-   * lacks. A stock snapshot can keep those of a deleted topic, and no later record removes them.
+   * Makes a broker copy the metadata again if {@code stored} has {@link OrphanedConfigs}. It waits for the quorum as long as its registration would.
    */
   private static void discardOrphanedConfigs(Config config, String clusterId, MetadataImage stored)
       throws IOException {
-    List<ConfigResource> topics =
-        stored.configs().byResource().keySet().stream()
-            .filter(resource -> resource.type() == ConfigResource.TOPIC)
-            .toList();
-    // A voter's log is not a cache.
-    if (topics.isEmpty()
-        || config.get(NodeSettings.PROCESS_ROLES).contains(NodeSettings.Role.CONTROLLER)) {
+    if (OrphanedConfigs.listTopics(stored).isEmpty()) {
       return;
     }
-    Optional<ConfigResource> affected =
-        readQuorumImage(config, clusterId)
-            // A quorum that is behind this copy may have lost records, which start-up reports.
-            .filter(current -> current.endOffset() >= stored.endOffset())
-            .flatMap(current ->
-                topics.stream()
-                    .filter(topic -> hasOrphanedConfig(topic, stored, current))
-                    .findFirst());
-    if (affected.isPresent()) {
+    LOG.info("Reading the quorum's metadata, to compare its topic configs with this broker's");
+    MetadataImage current;
+    try (QuorumClient quorum = openQuorum(config, clusterId)) {
+      current = Retry.runUntilSuccess(Duration.ofMillis(config.get(LifecycleSettings.REGISTRATION_TIMEOUT_MS)), () -> ImageReader.readRemote(quorum));
+    } catch (IOException e) {
+      throw new IOException(
+          ("Broker %d cannot read the quorum's metadata, which its first start as Towline requires."
+              + " Start the controllers, and allow its principal Describe and ClusterAction on the cluster")
+              .formatted(config.get(NodeSettings.NODE_ID)), e);
+    }
+    List<OrphanedConfigs.TopicKey> orphans = OrphanedConfigs.findKeys(stored, current);
+    if (!orphans.isEmpty()) {
       // A restored quorum may lack records of this copy. Stock ignores a stray of the metadata log.
       DirectoryNames.renameToStray(
           LocalDisk.INSTANCE,
           MetadataPaths.getPartitionDirectory(NodeSettings.getMetadataDirectory(config)),
           "it has a config of topic %s that the quorum lacks, so the metadata is copied again"
-              .formatted(affected.get().name()));
+              .formatted(orphans.getFirst().topicName()));
     }
   }
 
-  private static boolean hasOrphanedConfig(
-      ConfigResource resource, MetadataImage stored, MetadataImage current) {
-    Topic topic = stored.getTopic(resource.name());
-    // The replay of a topic's deletion removes all its configs.
-    return (topic == null || current.getTopic(topic.id()) != null)
-        && !current
-            .configs()
-            .get(resource)
-            .keySet()
-            .containsAll(stored.configs().get(resource).keySet());
+  /** A voter cannot wait for the quorum, which may need its vote. */
+  private static List<String> findControllerFailures(Config config, String clusterId, MetadataImage stored) {
+    if (QuorumOptions.getControllerAddresses(config).size() < MIN_REDUNDANT_VOTER_COUNT) {
+      return List.of();
+    }
+    try (QuorumClient quorum = openQuorum(config, clusterId)) {
+      return OrphanedConfigs.findControllerFailures(stored, quorum);
+    } catch (IOException e) {
+      LOG.warn("Cannot compare this node's topic configs with the quorum's: {}", e.getMessage());
+      return List.of();
+    }
   }
 
   private static void checkImage(Config config, MetadataImage image, Network network)
@@ -146,15 +153,18 @@ public final class ConversionCheck {
   }
 
   private static Optional<MetadataImage> readQuorumImage(Config config, String clusterId) {
-    try (var quorum =
-        new QuorumClient(
-            ToolClient.openWithNodeConfig(StoredTlsSettings.replaceExpiredStores(config)),
-            QuorumOptions.getControllerAddresses(config),
-            clusterId)) {
+    try (QuorumClient quorum = openQuorum(config, clusterId)) {
       return Optional.of(ImageReader.readRemote(quorum));
     } catch (IOException e) {
       LOG.warn("Checked only this broker's copy of the metadata: {}", e.getMessage());
       return Optional.empty();
     }
+  }
+
+  static QuorumClient openQuorum(Config config, @Nullable String clusterId) {
+    return new QuorumClient(
+        ToolClient.openWithNodeConfig(StoredTlsSettings.replaceExpiredStores(config)),
+        QuorumOptions.getControllerAddresses(config),
+        clusterId);
   }
 }

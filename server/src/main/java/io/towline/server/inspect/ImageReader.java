@@ -14,10 +14,17 @@ import java.nio.ByteBuffer;
 /** Replays whole snapshots and log batches into an image, for a tool. */
 public final class ImageReader implements RaftListener {
   private MetadataImageBuilder builder = MetadataImage.EMPTY.toBuilder();
+  private long maxEndOffset = Long.MAX_VALUE;
 
   /** Returns the committed metadata of a running quorum. */
   public static MetadataImage readRemote(QuorumClient quorum) throws IOException {
+    return readRemote(quorum, Long.MAX_VALUE);
+  }
+
+  /** Like {@link #readRemote(QuorumClient)}, but stops at {@code maxEndOffset} or a later snapshot. */
+  static MetadataImage readRemote(QuorumClient quorum, long maxEndOffset) throws IOException {
     var reader = new ImageReader();
+    reader.maxEndOffset = maxEndOffset;
     new RemoteLogReader(quorum, reader).readToHighWatermark();
     return reader.getImage();
   }
@@ -28,7 +35,7 @@ public final class ImageReader implements RaftListener {
 
   @Override
   public void handleCommit(ByteBuffer batches, long highWatermark) {
-    RecordBatch.split(batches).forEach(batch -> BatchReplay.replayLogBatch(builder, batch));
+    RecordBatch.split(batches).stream().filter(batch -> batch.endOffset() <= maxEndOffset).forEach(batch -> BatchReplay.replayLogBatch(builder, batch));
   }
 
   @Override

@@ -81,6 +81,7 @@ public final class PreflightCommand implements Callable<Integer> {
           }
           if (config.get(NodeSettings.PROCESS_ROLES).contains(NodeSettings.Role.CONTROLLER)
               && clusterId != null) {
+            findings.runCheck("topics", () -> checkTopicConfigs(config));
             findings.runCheck(
                 "comparison",
                 () ->
@@ -207,7 +208,7 @@ public final class PreflightCommand implements Callable<Integer> {
   }
 
   private void checkPeers(Config config) throws IOException {
-    try (QuorumClient quorum = openQuorum(config)) {
+    try (QuorumClient quorum = ConversionCheck.openQuorum(config, clusterId)) {
       for (InetSocketAddress address : QuorumOptions.getControllerAddresses(config)) {
         try {
           checkFeatures(
@@ -231,7 +232,7 @@ public final class PreflightCommand implements Callable<Integer> {
 
   /** Reads the quorum's metadata, because a new broker's directory has none. */
   private void checkBrokers(Config config) throws IOException {
-    try (QuorumClient quorum = openQuorum(config);
+    try (QuorumClient quorum = ConversionCheck.openQuorum(config, clusterId);
         var network = new NettyNetwork(config)) {
       MetadataImage current = ImageReader.readRemote(quorum);
       List<Integer> silentIds =
@@ -248,11 +249,10 @@ public final class PreflightCommand implements Callable<Integer> {
     }
   }
 
-  private QuorumClient openQuorum(Config config) {
-    return new QuorumClient(
-        ToolClient.openWithNodeConfig(StoredTlsSettings.replaceExpiredStores(config)),
-        QuorumOptions.getControllerAddresses(config),
-        clusterId);
+  private void checkTopicConfigs(Config config) throws IOException {
+    try (QuorumClient quorum = ConversionCheck.openQuorum(config, clusterId)) {
+      OrphanedConfigs.findControllerFailures(image, quorum).forEach(findings::reportFailure);
+    }
   }
 
   private void checkFeatures(InetSocketAddress address, ApiVersionsResponse response) {

@@ -1,5 +1,8 @@
 package io.towline.systemtests.swap;
 
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.testkit.Cluster;
@@ -52,6 +55,14 @@ class OrphanedConfigSwapTest {
       broker.terminate();
       Path snapshot = broker.listMetadataFiles(".checkpoint").getLast();
       assertThat(Files.readString(snapshot, StandardCharsets.ISO_8859_1)).contains(RETENTION_MS);
+      if (isRecreatedBeforeSwap) {
+        cluster.getNode(1).terminate();
+        broker.setProperty("initial.broker.registration.timeout.ms", "1000");
+        broker.start(Distribution.TOWLINE);
+        assertThat(broker.waitForExit()).contains("cannot read the quorum's metadata");
+        broker.setProperty("initial.broker.registration.timeout.ms", "60000");
+        cluster.getNode(1).start();
+      }
       broker.start(Distribution.TOWLINE);
       cluster.waitUntilServing();
 
@@ -73,6 +84,46 @@ class OrphanedConfigSwapTest {
         cluster.waitUntilServing();
         assertThat(keptSnapshot).exists();
       }
+    }
+  }
+
+  @Test
+  void refusesAVoterWithAnOrphanedConfigUntilItIsDeleted(@TempDir Path directory) throws Exception {
+    try (Cluster cluster = new ClusterBuilder(directory).addControllers(3, Distribution.STOCK_4_4).addBrokers(1, Distribution.TOWLINE).format()) {
+      // Node 101 is never started, and only reserves the address for clients.
+      Node node = cluster.getNode(1);
+      node.setProperty("process.roles", "broker,controller");
+      node.setProperty("listeners", "CONTROLLER://%s,BROKER://%s".formatted(node.getAddress(), cluster.getBootstrapServers()));
+      node.setProperty("inter.broker.listener.name", "BROKER");
+      cluster.getControllers().forEach(Node::start);
+      CombinedNode.createTopic(cluster, "first");
+      Admin admin = cluster.getAdmin();
+      var topic = new NewTopic("events", 1, (short) 1);
+      admin.createTopics(List.of(topic.configs(Map.of("retention.ms", RETENTION_MS)))).all().get();
+      admin.deleteTopics(List.of("events")).all().get();
+      node.terminate();
+      node.setProperty("metadata.log.max.record.bytes.between.snapshots", "1");
+      node.start();
+      CombinedNode.createTopic(cluster, "events");
+      cluster.waitUntil("a snapshot with the topic", () -> hasTopicInSnapshot(node));
+      String finding = "retention.ms for topic events, which the quorum's lacks";
+      assertThat(MissingSegmentSwapTest.runPreflight(node)).containsPattern("FAIL .*" + finding);
+      node.terminate();
+      node.start(Distribution.TOWLINE);
+      assertThat(node.waitForExit()).contains(finding);
+
+      node.start(Distribution.STOCK_4_4);
+      CombinedNode.createTopic(cluster, "second");
+      var resource = new ConfigResource(ConfigResource.Type.TOPIC, "events");
+      for (var type : List.of(AlterConfigOp.OpType.SET, AlterConfigOp.OpType.DELETE)) {
+        var change = new AlterConfigOp(new ConfigEntry("retention.ms", "-1"), type);
+        admin.incrementalAlterConfigs(Map.of(resource, List.of(change))).all().get();
+      }
+      node.swap(Distribution.TOWLINE);
+      CombinedNode.createTopic(cluster, "third");
+
+      Config config = admin.describeConfigs(List.of(resource)).all().get().get(resource);
+      assertThat(config.get("retention.ms").value()).isEqualTo("604800000");
     }
   }
 
