@@ -1,4 +1,4 @@
-# M-34: after a rollback, stock found no offset for a timestamp (partly open)
+# M-34: after a rollback, stock found no offset for a timestamp
 
 **Found by:** a review of what stock reads after a rollback.
 
@@ -13,7 +13,10 @@ last header of each segment, also without records. Stock's own cleaner keeps few
 
 **Cost:** None known. With `compact,delete`, such a segment expires by the records that it still has.
 
-**Still open,** until stock's cleaner has merged the segment:
-- A segment without records. A negative timestamp marks a filler, and any other can be searched for. `KnownSwapBugsTest.stockFindsARecordAfterASegmentWithoutRecords`.
-- The header of a producer's cached batch, whose timestamp a new replica needs to answer a retry.
-- The filler of a lost segment. An earlier modification time would expire it, and followers would then delete the records that it replaces.
+**Left by that fix:** a segment without records, the header of a producer's cached batch, and the filler of a lost segment. None of their timestamps can be lowered while Towline runs.
+
+**Second fix:** `towline checkpoint`, which every rollback runs, merges each such segment with the following ones up to the record that Towline's own search finds (`RollbackMerge`).
+Doing so at each shutdown would copy segments for a rollback that rarely comes. Merging in the compactor would not cover cached headers.
+Tests: `RollbackTimestampTest.stockFindsARecordAfterASegmentWithoutRecords` and `StockConversionTest.mergesASegmentWithoutAMatchingRecordForARollback`.
+
+**Cost and limit:** The command copies those segments, and a merged one expires with its newest record. A merge ends at 2 GiB or at what `segment.index.bytes` can index, since stock could not open a larger segment.

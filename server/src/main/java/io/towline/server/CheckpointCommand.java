@@ -1,5 +1,13 @@
 package io.towline.server;
 
+import io.towline.metadata.Topic;
+import io.towline.broker.partition.TopicPolicy;
+import io.towline.storage.stock.RollbackMerge;
+import io.towline.storage.log.PartitionLog;
+import io.towline.server.inspect.StoredMetadata;
+import io.towline.metadata.MetadataImage;
+import io.towline.metadata.config.EffectiveConfigs;
+import java.util.Collection;
 import io.towline.broker.directory.DataDirectory;
 import io.towline.broker.directory.LogDirectories;
 import io.towline.broker.partition.DeletedProducers;
@@ -29,7 +37,7 @@ import picocli.CommandLine.Parameters;
     name = "checkpoint",
     description = {
       "Writes a crashed broker's write-ahead logs to its segments, so that stock Kafka can start on them.",
-      "A clean shutdown does the same."
+      "It also merges the segments at which stock's search by timestamp would end without a record."
     },
     footer = {"", "Example:", "  towline checkpoint /etc/kafka/broker.properties"})
 public final class CheckpointCommand implements Callable<Integer> {
@@ -59,6 +67,12 @@ public final class CheckpointCommand implements Callable<Integer> {
                 () -> new DeletedProducers(System.currentTimeMillis()),
                 (path, error) -> failures.add(path + ": " + Main.describeFailure(error)));
         removeDuplicateLogs(stores);
+        try {
+          mergeSegments(config, stores.values());
+        } catch (IOException | RuntimeException e) {
+          // A full disk or damaged metadata must not prevent a rollback.
+          System.err.println("Stock's search by timestamp may miss records, because segments were not merged: " + e);
+        }
         for (LogStore store : stores.values()) {
           LogStores.releaseStore(store, store.getCleanShutdownEpoch().orElse(-1));
           DirectoryHandover.listIncompleteLogs(store.getLogs())
@@ -74,6 +88,22 @@ public final class CheckpointCommand implements Callable<Integer> {
     System.out.println(
         "Stock Kafka or Towline can start on " + NodeSettings.getLogDirectories(config));
     return 0;
+  }
+
+  private static void mergeSegments(Config config, Collection<LogStore> stores) throws IOException {
+    var configs = new EffectiveConfigs(config);
+    MetadataImage image = new StoredMetadata(NodeSettings.getMetadataDirectory(config)).replayUntilDamage();
+    for (LogStore store : stores) {
+      // The next start puts transaction markers into the fillers of an incomplete log.
+      if (DirectoryHandover.listIncompleteLogs(store.getLogs()).isEmpty()) {
+        for (PartitionLog log : store.getLogs()) {
+          Topic topic = image.getTopic(log.getTopicId());
+          if (topic != null) {
+            RollbackMerge.mergeSegments(log, TopicPolicy.computeIndexableBytes(configs, image, topic.name()));
+          }
+        }
+      }
+    }
   }
 
   /**

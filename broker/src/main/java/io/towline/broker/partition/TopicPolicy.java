@@ -1,5 +1,6 @@
 package io.towline.broker.partition;
 
+import io.towline.metadata.ConfigResource;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.config.BrokerConfigs;
 import io.towline.metadata.config.ConfigKey;
@@ -82,14 +83,23 @@ public record TopicPolicy(
             : TopicConfigs.SEGMENT_BYTES);
   }
 
-  /** After a rollback, stock exits on a segment that needs more index entries than fit. */
   private static int computeSegmentBytes(Values values) {
+    return Math.min(computeIndexableBytes(values), getSegmentBytes(values));
+  }
+
+  /** Returns the size of the largest segment of {@code topicName} that stock can index. */
+  public static int computeIndexableBytes(EffectiveConfigs configs, MetadataImage image, String topicName) {
+    return computeIndexableBytes(new Values(configs, image, image.configs().get(ConfigResource.ofTopic(topicName))));
+  }
+
+  /** After a rollback, stock exits on a segment that needs more index entries than fit. */
+  private static int computeIndexableBytes(Values values) {
     // An entry of the time index has a timestamp and an offset, and the last one is reserved.
     long entryCount =
         values.get(TopicConfigs.SEGMENT_INDEX_BYTES) / (Long.BYTES + Integer.BYTES) - 1L;
     int intervalBytes =
         Math.max(RecordBatch.HEADER_BYTES, values.get(TopicConfigs.INDEX_INTERVAL_BYTES));
-    return Math.clamp(entryCount * intervalBytes, 1, getSegmentBytes(values));
+    return Math.clamp(entryCount * intervalBytes, 1, Integer.MAX_VALUE);
   }
 
   private static IntPredicate parseThrottledReplicas(List<String> items, int brokerId) {

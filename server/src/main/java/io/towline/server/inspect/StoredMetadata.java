@@ -65,7 +65,7 @@ public final class StoredMetadata {
   }
 
   /** Like {@link #replayAll}, but stops at a damaged batch, which a power loss can leave. */
-  MetadataImage replayUntilDamage() throws IOException {
+  public MetadataImage replayUntilDamage() throws IOException {
     return replayLatest(_ -> {});
   }
 

@@ -1,5 +1,8 @@
 package io.towline.simulator.disk;
 
+import io.towline.storage.stock.RollbackMerge;
+import io.towline.storage.batch.EmptyBatches;
+import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -450,6 +453,28 @@ class StockConversionTest {
       assertThat(disk.list(DATA))
           .contains(DATA.resolve("moving-0" + STOCK_SUFFIX + "-stray"))
           .doesNotContain(deleted);
+    }
+  }
+
+  /** The first segment and the third have a header with a timestamp, but no record. */
+  @ParameterizedTest
+  @CsvSource({"1000, 0 2", "100, 0 1 2 3"})
+  void mergesASegmentWithoutAMatchingRecordForARollback(int maxSegmentBytes, String expectedOffsets) throws IOException {
+    createDirectory(4);
+    for (int offset = 0; offset < 4; offset++) {
+      ByteBuffer batch = new RecordBatchBuilder().append(offset, null, null).build(offset, 3);
+      writeSegment(offset, ".log", List.of(offset % 2 == 0 ? EmptyBatches.removeRecords(RecordBatch.wrap(batch), 0) : batch));
+    }
+    LogStore first = openStore();
+    RollbackMerge.mergeSegments(first.getLogs().getFirst(), maxSegmentBytes);
+    first.close(7);
+
+    assertThat(disk.list(PARTITION)).filteredOn(path -> path.toString().endsWith(".log"))
+        .isEqualTo(Stream.of(expectedOffsets.split(" ", -1)).map(offset -> getPath(Long.parseLong(offset), ".log")).toList());
+    try (LogStore store = openStore()) {
+      assertThat(readOffsets(store.getLogs().getFirst())).containsExactly(1L, 3L);
+      assertThat(store.getDamage()).isEmpty();
+      assertThat(store.getCleanShutdownEpoch()).hasValue(7);
     }
   }
 

@@ -63,14 +63,6 @@ class KnownSwapBugsTest {
     }
   }
 
-  // journal/bugs/migration/M-034-timestamp-search-after-rollback.md
-  @Test
-  void stockFindsARecordAfterASegmentWithoutRecords() throws Exception {
-    long offset = RollbackTimestampTest.findOffset(directory, 1_000, "a", "b", "a", "b", "c");
-
-    assertThatThrownBy(() -> assertThat(offset).isEqualTo(2)).isInstanceOf(AssertionError.class);
-  }
-
   // journal/bugs/migration/M-023-timestamp-limits.md
   @Test
   void newBrokerOfA39ClusterAcceptsATimestampTwoHoursAhead() throws Exception {
