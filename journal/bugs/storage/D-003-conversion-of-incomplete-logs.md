@@ -23,3 +23,5 @@ becomes a stray and is fetched again.
 **Found by the test of this fix:** Those false gaps also made the whole broker register as unclean. Without a compacted offset, a gap after
 a segment that has gaps itself now counts as compaction (`keepsTheCleanEpochOfAFollowerThatCopiedACompactedLog`). After a segment without
 any, the cost remains.
+
+**After release 0.3.0,** a conversion refuses such a gap instead of marking it (`StockConversionTest.refusesALogThatLacksASegmentAndItsIndex`, `.refusesACompactedLogWithTheIndexOfAMissingSegment`). See [the rule for gaps](../../decisions/storage/conversion-gaps.md).

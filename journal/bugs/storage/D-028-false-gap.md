@@ -1,4 +1,4 @@
-# D-28: compaction gaps make a swapped broker unclean (open)
+# D-28: compaction gaps make a swapped broker unclean
 
 **Found by:** an independent test of the fix of [D-3](D-003-conversion-of-incomplete-logs.md), which caused it.
 
@@ -7,11 +7,13 @@
 **Cause:** A stock follower that copies a compacted log starts a segment at its next batch, so a gap can fall between two segments, above its
 own compacted offset.
 
-**Why no fix is possible:** A segment that was deleted with its indexes and snapshot leaves the same files. Stock names the snapshot of a roll
+**Why the files do not decide it:** A segment that was deleted with its indexes and snapshot leaves the same files. Stock names the snapshot of a roll
 after the new segment, and no index records where its segment ended. Its producers can prove that a segment existed, but not that none did, since
 a segment may have only records without a producer. A complete log should lead at once, and an incomplete one would make the other replicas
 differ or truncate. The topic's `cleanup.policy` does not decide it: a compacted topic can lose a segment too.
 
 **Of the same kind:** Such a gap also aborted the transactions that spanned it, which [D-29](D-029-gap-aborts-committed-transaction.md) fixed.
 
-**Test:** `KnownBugsTest`, case `false-gap-stays-offline`.
+**Fix:** By [the rule for gaps](../../decisions/storage/conversion-gaps.md), such a gap is compaction if the topic is compacted. Otherwise the broker refuses to start until an operator accepts it. It keeps its clean epoch in both cases.
+
+**Test:** `StockConversionTest.keepsAWholeCopyOfACompactedLog` and `MissingSegmentSwapTest`.

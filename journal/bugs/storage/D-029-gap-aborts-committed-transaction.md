@@ -19,7 +19,6 @@ that base timestamp.
 
 **No fix is possible** if the marker's segment is deleted together with its indexes, and no other replica has it. A commit and an abort
 then leave the same files. Towline aborts, since a reader can notice missing records but not aborted ones.
-`KnownStorageBugsTest.conversionKeepsACommitWhoseSegmentAndIndexesAreMissing`.
 
 **No fix is possible** either if an abort's `.log` and `.txnindex` are deleted but its `.index` remains. Stock creates a `.txnindex` only at a segment's first abort,
 so this leaves the same files as a commit whose `.log` alone is deleted. On stock 4.4.0, one transaction was committed and in a second run aborted, with the marker in its own segment.
@@ -32,4 +31,8 @@ Apart from those two files, both partition directories had the same file names a
 
 Any rule is thus wrong for one of the two histories. Towline commits, which is right after the loss of one file. Aborting would bring back this bug for that case, to
 protect against the loss of exactly two files.
-Expected to fail: `KnownConversionBugsTest.keepsAnAbortWhoseSegmentAndTransactionIndexAreMissing`.
+
+## Closed after release 0.3.0
+
+Since any outcome can be wrong, the conversion now chooses none. By [the rule for gaps](../../decisions/storage/conversion-gaps.md) it refuses the log, also with the override. `GapMarkers` and its test are gone.
+Tests: `ConversionGapTest.neverGuessesTheOutcomeOfALostMarker` and `.convertsALogOnceTheRecordsBeforeALostMarkerAreDeleted`.

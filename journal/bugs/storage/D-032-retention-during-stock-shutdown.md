@@ -10,3 +10,5 @@ starts below the first segment.
 **Fix:** The removal of the renamed files is dropped too. The conversion [restores](D-035-cleaner-input-taken-for-retention.md) the `.log.deleted` files that have offsets from the epochs' start on.
 
 **Test:** `StockConversionTest.acceptsARetentionPassDuringStocksShutdown`.
+
+**After release 0.3.0,** the conversion keeps the start offset instead of restoring those files. See [the rule for gaps](../../decisions/storage/conversion-gaps.md).

@@ -15,4 +15,6 @@
 **Of the same kind:** Stock's files show the former start only in their leader epochs, so the loss is missed if that file is gone too.
 Stock checkpoints a start offset only if it is inside a segment, so no other file has it. An intact log that retention has trimmed looks the same after an interrupted conversion, which
 deletes that file. Taking it for a loss from offset 0 would make every trimmed log of that directory a stray, and lower the earliest offset of each that has one replica.
-Expected to fail: `KnownConversionBugsTest.detectsAMissingFirstSegmentWithoutTheEpochCheckpoint`.
+
+**After release 0.3.0,** a conversion refuses both logs by [the rule for gaps](../../decisions/storage/conversion-gaps.md). An interrupted conversion differs after all: it has cleared the recovery points before it deletes that file.
+Test: `StockConversionTest.refusesARaisedStartOffsetWithoutTheEpochCheckpoint`.

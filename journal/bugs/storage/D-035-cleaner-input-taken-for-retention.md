@@ -16,3 +16,5 @@
 In both cases the renamed files have the records, so the conversion now restores them (`StockConversionTest.detectsAMissingFirstSegmentAfterACrashInTheFirstCompaction`). Expired
 records then stay until the next retention pass. A segment with records below an uncheckpointed start offset is not restored, since those would return. After a clean shutdown it
 proves retention, and after a crash it counts as lost.
+
+**After release 0.3.0,** a conversion restores nothing and refuses such a log (`StockConversionTest.refusesARaisedStartOffsetThatRetentionDoesNotExplain`). See [the rule for gaps](../../decisions/storage/conversion-gaps.md).

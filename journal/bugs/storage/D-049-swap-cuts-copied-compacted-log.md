@@ -1,4 +1,4 @@
-# D-49: a swap after a crash cut a compacted log that stock had just copied (partly open)
+# D-49: a swap after a crash cut a compacted log that stock had just copied
 
 - **Found by:** an independent test of operations.
 - **Symptom:** a stock broker copied a compacted partition, was killed before its next checkpoint, and started as Towline. 10 of 11 records became a stray, and their offsets were reused.
@@ -36,7 +36,7 @@ a shorter, intact one. Those programs cannot be changed. `LogComparisonTest.keep
   so the wait stays. Expected to fail: `LogComparisonTest.electsAnIntactLogBesideAnUncommittedRecordAfterAGap`.
 - **Open:** an unclean election still ranks a log only up to its gap, so it can choose the stale replica, like the controller in `.keepsTheRecordsAfterAGapWhoseEndIsUnknown`. Ranking by the real end was not built.
 
-## Open, from an independent test of that wait
+## From an independent test of that wait
 
 No fix was built for either. Release 0.2.0 shares the first.
 
@@ -44,3 +44,8 @@ No fix was built for either. Release 0.2.0 shares the first.
 |---|---|---|---|
 | Two copies truncated at their gap, and their leader failed before they had fetched again. One was elected with an empty log | They still counted as complete | Keep reporting the former end until the log has reached it | `UnsyncedGapTest.reportsItsFormerEndUntilItHasFetchedTheTruncatedRecords` |
 | A log with a lost tail after a gap that all replicas share was elected | A log reports only its first gap | Report a digest of all gaps, and wait if the digests differ | `LogComparisonTest.electsNoLogWithALostTailAfterASharedGap` |
+
+## Closed after release 0.3.0
+
+All of the mechanisms above and their tests were replaced by [the rule for gaps](../../decisions/storage/conversion-gaps.md). The log stays whole as a follower and in a comparison, under any controller.
+Tests: `ConversionGapTest.keepsItsWholeLogIfAnotherReplicaLeadsAndFails` and `StockConversionTest.keepsAWholeCopyOfACompactedLog`. A lost tail that no file of a compacted topic shows is served as stock serves it.

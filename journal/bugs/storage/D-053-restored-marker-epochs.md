@@ -8,3 +8,5 @@
 - **Of the same kind:** a conversion (`GapMarkers`) now takes both from stock's snapshot at the end of the gap.
 - **Test:** `MissingMarkerTest.restoresTheProducerEpochAndCoordinatorEpochOfAMarker`.
 - **Cost:** none.
+
+**After release 0.3.0,** a conversion writes no marker. See [the rule for gaps](../../decisions/storage/conversion-gaps.md).

@@ -13,3 +13,17 @@
   - The conversion could use `leader-epoch-checkpoint`, whose first entry DeleteRecords raises at once. But a real stock follower whose epoch file had been removed wrote the same entry,
     `0 3`, without any deletion. Once it led, every replica would delete those records.
 - **Expected to fail:** `KnownBugsTest`, case `stock-leader-forgets-deletion`.
+
+## Why a refusal does not close it
+
+[The rule for gaps](../../decisions/storage/conversion-gaps.md) replaces a guess with a refusal where stock's files show that something is missing. Here two histories give a running Towline node the same responses:
+
+1. DeleteRecords raised the start offset of stock replica B to a segment's base, and replica A forgot or missed that.
+2. Nothing was deleted, and B lost its first segment or applied retention before A.
+
+Adopting B's start offset deletes the only copy of committed records after a lost segment, and keeping A's undoes the deletion. Waiting for an operator would follow nearly every crash,
+since stock replicas apply retention independently. The same holds for the log comparison of [R-47](../replication/R-047-comparison-undoes-deletion.md).
+The deletion is in no metadata record, and a stock leader tells no Towline node of the request.
+
+A conversion could refuse a crashed log whose first leader epoch starts above its checkpointed start offset. That was not built. It would cover only a swap within a minute of the deletion and directly after the crash,
+and the converted log is the one that stock itself serves. A lower `log.flush.start.offset.checkpoint.interval.ms` shortens the window on every path.

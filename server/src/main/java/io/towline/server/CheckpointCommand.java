@@ -1,31 +1,31 @@
 package io.towline.server;
 
-import io.towline.metadata.Topic;
-import io.towline.broker.partition.TopicPolicy;
-import io.towline.storage.stock.RollbackMerge;
-import io.towline.storage.log.PartitionLog;
-import io.towline.server.inspect.StoredMetadata;
-import io.towline.metadata.MetadataImage;
-import io.towline.metadata.config.EffectiveConfigs;
-import java.util.Collection;
 import io.towline.broker.directory.DataDirectory;
 import io.towline.broker.directory.LogDirectories;
 import io.towline.broker.partition.DeletedProducers;
+import io.towline.broker.partition.TopicPolicy;
 import io.towline.config.Config;
 import io.towline.config.ConfigFile;
 import io.towline.config.NodeSettings;
 import io.towline.config.resource.MemoryOwner;
 import io.towline.config.resource.ResourceBudget;
+import io.towline.metadata.MetadataImage;
+import io.towline.metadata.Topic;
+import io.towline.metadata.config.EffectiveConfigs;
 import io.towline.protocol.Uuid;
 import io.towline.server.cli.Main;
+import io.towline.server.inspect.StoredMetadata;
 import io.towline.storage.MetaProperties;
 import io.towline.storage.disk.LocalDisk;
+import io.towline.storage.log.PartitionLog;
 import io.towline.storage.stock.DirectoryHandover;
+import io.towline.storage.stock.RollbackMerge;
 import io.towline.storage.store.LogStore;
 import io.towline.storage.store.LogStores;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -71,7 +71,9 @@ public final class CheckpointCommand implements Callable<Integer> {
           mergeSegments(config, stores.values());
         } catch (IOException | RuntimeException e) {
           // A full disk or damaged metadata must not prevent a rollback.
-          System.err.println("Stock's search by timestamp may miss records, because segments were not merged: " + e);
+          System.err.println(
+              "Stock's search by timestamp may miss records, because segments were not merged: "
+                  + e);
         }
         for (LogStore store : stores.values()) {
           LogStores.releaseStore(store, store.getCleanShutdownEpoch().orElse(-1));
@@ -92,14 +94,16 @@ public final class CheckpointCommand implements Callable<Integer> {
 
   private static void mergeSegments(Config config, Collection<LogStore> stores) throws IOException {
     var configs = new EffectiveConfigs(config);
-    MetadataImage image = new StoredMetadata(NodeSettings.getMetadataDirectory(config)).replayUntilDamage();
+    MetadataImage image =
+        new StoredMetadata(NodeSettings.getMetadataDirectory(config)).replayUntilDamage();
     for (LogStore store : stores) {
       // The next start puts transaction markers into the fillers of an incomplete log.
       if (DirectoryHandover.listIncompleteLogs(store.getLogs()).isEmpty()) {
         for (PartitionLog log : store.getLogs()) {
           Topic topic = image.getTopic(log.getTopicId());
           if (topic != null) {
-            RollbackMerge.mergeSegments(log, TopicPolicy.computeIndexableBytes(configs, image, topic.name()));
+            RollbackMerge.mergeSegments(
+                log, TopicPolicy.computeIndexableBytes(configs, image, topic.name()));
           }
         }
       }

@@ -88,8 +88,10 @@ public record TopicPolicy(
   }
 
   /** Returns the size of the largest segment of {@code topicName} that stock can index. */
-  public static int computeIndexableBytes(EffectiveConfigs configs, MetadataImage image, String topicName) {
-    return computeIndexableBytes(new Values(configs, image, image.configs().get(ConfigResource.ofTopic(topicName))));
+  public static int computeIndexableBytes(
+      EffectiveConfigs configs, MetadataImage image, String topicName) {
+    return computeIndexableBytes(
+        new Values(configs, image, image.configs().get(ConfigResource.ofTopic(topicName))));
   }
 
   /** After a rollback, stock exits on a segment that needs more index entries than fit. */

@@ -1,28 +1,26 @@
 package io.towline.server.inspect;
 
-import io.towline.broker.lifecycle.LifecycleSettings;
-import io.towline.server.client.Retry;
-import java.time.Duration;
 import io.towline.broker.lifecycle.BrokerStartException;
+import io.towline.broker.lifecycle.LifecycleSettings;
 import io.towline.broker.lifecycle.StockFeatureCheck;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
 import io.towline.metadata.Broker;
-import io.towline.metadata.ConfigResource;
 import io.towline.metadata.MetadataImage;
-import io.towline.metadata.Topic;
 import io.towline.metadata.config.EffectiveConfigs;
 import io.towline.metadata.config.TopicConfigs;
 import io.towline.network.Network;
 import io.towline.raft.disk.MetadataPaths;
 import io.towline.server.NodeDirectories;
 import io.towline.server.client.QuorumClient;
+import io.towline.server.client.Retry;
 import io.towline.server.client.ToolClient;
 import io.towline.storage.disk.LocalDisk;
 import io.towline.storage.segment.DirectoryNames;
 import io.towline.storage.stock.StockDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -66,7 +64,8 @@ public final class ConversionCheck {
   }
 
   /**
-   * Makes a broker copy the metadata again if {@code stored} has {@link OrphanedConfigs}. It waits for the quorum as long as its registration would.
+   * Makes a broker copy the metadata again if {@code stored} has {@link OrphanedConfigs}. It waits
+   * for the quorum as long as its registration would.
    */
   private static void discardOrphanedConfigs(Config config, String clusterId, MetadataImage stored)
       throws IOException {
@@ -76,12 +75,16 @@ public final class ConversionCheck {
     LOG.info("Reading the quorum's metadata, to compare its topic configs with this broker's");
     MetadataImage current;
     try (QuorumClient quorum = openQuorum(config, clusterId)) {
-      current = Retry.runUntilSuccess(Duration.ofMillis(config.get(LifecycleSettings.REGISTRATION_TIMEOUT_MS)), () -> ImageReader.readRemote(quorum));
+      current =
+          Retry.runUntilSuccess(
+              Duration.ofMillis(config.get(LifecycleSettings.REGISTRATION_TIMEOUT_MS)),
+              () -> ImageReader.readRemote(quorum));
     } catch (IOException e) {
       throw new IOException(
           ("Broker %d cannot read the quorum's metadata, which its first start as Towline requires."
-              + " Start the controllers, and allow its principal Describe and ClusterAction on the cluster")
-              .formatted(config.get(NodeSettings.NODE_ID)), e);
+                  + " Start the controllers, and allow its principal Describe and ClusterAction on the cluster")
+              .formatted(config.get(NodeSettings.NODE_ID)),
+          e);
     }
     List<OrphanedConfigs.TopicKey> orphans = OrphanedConfigs.findKeys(stored, current);
     if (!orphans.isEmpty()) {
@@ -95,7 +98,8 @@ public final class ConversionCheck {
   }
 
   /** A voter cannot wait for the quorum, which may need its vote. */
-  private static List<String> findControllerFailures(Config config, String clusterId, MetadataImage stored) {
+  private static List<String> findControllerFailures(
+      Config config, String clusterId, MetadataImage stored) {
     if (QuorumOptions.getControllerAddresses(config).size() < MIN_REDUNDANT_VOTER_COUNT) {
       return List.of();
     }

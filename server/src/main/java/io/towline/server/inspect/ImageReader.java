@@ -21,7 +21,9 @@ public final class ImageReader implements RaftListener {
     return readRemote(quorum, Long.MAX_VALUE);
   }
 
-  /** Like {@link #readRemote(QuorumClient)}, but stops at {@code maxEndOffset} or a later snapshot. */
+  /**
+   * Like {@link #readRemote(QuorumClient)}, but stops at {@code maxEndOffset} or a later snapshot.
+   */
   static MetadataImage readRemote(QuorumClient quorum, long maxEndOffset) throws IOException {
     var reader = new ImageReader();
     reader.maxEndOffset = maxEndOffset;
@@ -35,7 +37,9 @@ public final class ImageReader implements RaftListener {
 
   @Override
   public void handleCommit(ByteBuffer batches, long highWatermark) {
-    RecordBatch.split(batches).stream().filter(batch -> batch.endOffset() <= maxEndOffset).forEach(batch -> BatchReplay.replayLogBatch(builder, batch));
+    RecordBatch.split(batches).stream()
+        .filter(batch -> batch.endOffset() <= maxEndOffset)
+        .forEach(batch -> BatchReplay.replayLogBatch(builder, batch));
   }
 
   @Override

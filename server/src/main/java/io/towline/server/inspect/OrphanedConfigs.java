@@ -1,9 +1,9 @@
 package io.towline.server.inspect;
 
-import io.towline.server.client.QuorumClient;
-import io.towline.metadata.Topic;
-import io.towline.metadata.MetadataImage;
 import io.towline.metadata.ConfigResource;
+import io.towline.metadata.MetadataImage;
+import io.towline.metadata.Topic;
+import io.towline.server.client.QuorumClient;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,7 +16,14 @@ import java.util.Set;
 final class OrphanedConfigs {
   /** The keys whose inherited value can lose records. */
   private static final Set<String> DURABILITY_KEYS =
-      Set.of("cleanup.policy", "delete.retention.ms", "min.compaction.lag.ms", "min.insync.replicas", "retention.bytes", "retention.ms", "unclean.leader.election.enable");
+      Set.of(
+          "cleanup.policy",
+          "delete.retention.ms",
+          "min.compaction.lag.ms",
+          "min.insync.replicas",
+          "retention.bytes",
+          "retention.ms",
+          "unclean.leader.election.enable");
 
   record TopicKey(String topicName, String key) {}
 
@@ -47,7 +54,8 @@ final class OrphanedConfigs {
   }
 
   /** Describes what an operator must remove from a controller, which cannot discard its log. */
-  static List<String> findControllerFailures(MetadataImage stored, QuorumClient quorum) throws IOException {
+  static List<String> findControllerFailures(MetadataImage stored, QuorumClient quorum)
+      throws IOException {
     if (listTopics(stored).isEmpty()) {
       return List.of();
     }
@@ -55,7 +63,9 @@ final class OrphanedConfigs {
         .filter(orphan -> DURABILITY_KEYS.contains(orphan.key()))
         .map(orphan ->
             "this node's metadata has %s for topic %s, which the quorum's lacks. While stock runs on it, %s"
-                .formatted(orphan.key(), orphan.topicName(),
+                .formatted(
+                    orphan.key(),
+                    orphan.topicName(),
                     stored.getTopic(orphan.topicName()) == null
                         ? "create that topic and then delete it"
                         : "set that key with kafka-configs.sh and then delete it"))

@@ -1,8 +1,5 @@
 package io.towline.simulator.disk;
 
-import io.towline.storage.stock.RollbackMerge;
-import io.towline.storage.batch.EmptyBatches;
-import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,10 +9,12 @@ import io.towline.config.Config;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordBatchBuilder;
+import io.towline.storage.batch.EmptyBatches;
 import io.towline.storage.disk.DiskFile;
 import io.towline.storage.log.LogOrigin;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.stock.DirectoryHandover;
+import io.towline.storage.stock.RollbackMerge;
 import io.towline.storage.stock.StockDirectory;
 import io.towline.storage.store.LogStore;
 import io.towline.storage.store.StoreConfig;
@@ -29,6 +28,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -459,18 +459,27 @@ class StockConversionTest {
   /** The first segment and the third have a header with a timestamp, but no record. */
   @ParameterizedTest
   @CsvSource({"1000, 0 2", "100, 0 1 2 3"})
-  void mergesASegmentWithoutAMatchingRecordForARollback(int maxSegmentBytes, String expectedOffsets) throws IOException {
+  void mergesASegmentWithoutAMatchingRecordForARollback(int maxSegmentBytes, String expectedOffsets)
+      throws IOException {
     createDirectory(4);
     for (int offset = 0; offset < 4; offset++) {
       ByteBuffer batch = new RecordBatchBuilder().append(offset, null, null).build(offset, 3);
-      writeSegment(offset, ".log", List.of(offset % 2 == 0 ? EmptyBatches.removeRecords(RecordBatch.wrap(batch), 0) : batch));
+      writeSegment(
+          offset,
+          ".log",
+          List.of(
+              offset % 2 == 0 ? EmptyBatches.removeRecords(RecordBatch.wrap(batch), 0) : batch));
     }
     LogStore first = openStore();
     RollbackMerge.mergeSegments(first.getLogs().getFirst(), maxSegmentBytes);
     first.close(7);
 
-    assertThat(disk.list(PARTITION)).filteredOn(path -> path.toString().endsWith(".log"))
-        .isEqualTo(Stream.of(expectedOffsets.split(" ", -1)).map(offset -> getPath(Long.parseLong(offset), ".log")).toList());
+    assertThat(disk.list(PARTITION))
+        .filteredOn(path -> path.toString().endsWith(".log"))
+        .isEqualTo(
+            Stream.of(expectedOffsets.split(" ", -1))
+                .map(offset -> getPath(Long.parseLong(offset), ".log"))
+                .toList());
     try (LogStore store = openStore()) {
       assertThat(readOffsets(store.getLogs().getFirst())).containsExactly(1L, 3L);
       assertThat(store.getDamage()).isEmpty();

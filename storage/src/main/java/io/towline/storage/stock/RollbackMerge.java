@@ -36,7 +36,8 @@ public final class RollbackMerge {
       }
       run.add(segment);
       boolean hasTimestamp = segment.getMaxTimestamp() >= 0;
-      long timestamp = hasTimestamp ? segment.getMaxTimestamp() : log.readModifiedTimeMs(segment).orElse(-1);
+      long timestamp =
+          hasTimestamp ? segment.getMaxTimestamp() : log.readModifiedTimeMs(segment).orElse(-1);
       if (timestamp > reachedTimestamp) {
         reachedTimestamp = timestamp;
         var match = log.findByTimestamp(timestamp, Long.MAX_VALUE);
@@ -58,7 +59,9 @@ public final class RollbackMerge {
       log.roll();
     }
     log.flushSegments();
-    var batches = new BatchCursor(log, run.getFirst().getBaseOffset(), run.getLast().getEndOffset());
-    new SegmentRewrite(log, run, log.getSegments().getTruncationCount()).replaceSegments(batches::next);
+    var batches =
+        new BatchCursor(log, run.getFirst().getBaseOffset(), run.getLast().getEndOffset());
+    new SegmentRewrite(log, run, log.getSegments().getTruncationCount())
+        .replaceSegments(batches::next);
   }
 }

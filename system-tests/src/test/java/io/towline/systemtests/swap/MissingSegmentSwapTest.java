@@ -1,11 +1,11 @@
 package io.towline.systemtests.swap;
 
-import io.towline.testkit.ChildProcess;
-import io.towline.testkit.Distribution;
-import io.towline.testkit.Cluster;
-import io.towline.testkit.Node;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.towline.testkit.ChildProcess;
+import io.towline.testkit.Cluster;
+import io.towline.testkit.Distribution;
+import io.towline.testkit.Node;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -22,7 +22,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 class MissingSegmentSwapTest {
   @Test
-  void refusesASoleReplicaWithoutASegmentUntilItsGapIsAccepted(@TempDir Path directory) throws Exception {
+  void refusesASoleReplicaWithoutASegmentUntilItsGapIsAccepted(@TempDir Path directory)
+      throws Exception {
     try (Cluster cluster = CombinedNode.formatCluster(directory, Distribution.STOCK_4_4)) {
       Node node = cluster.getNode(1);
       node.start();
@@ -46,26 +47,35 @@ class MissingSegmentSwapTest {
 
       assertThat(runPreflight(node)).containsPattern("FAIL +logs .*events-0 lacks offsets 2 to 3");
       node.start(Distribution.TOWLINE);
-      assertThat(node.waitForExit()).contains("events-0 lacks offsets 2 to 3", "towline-accept-gaps");
+      assertThat(node.waitForExit())
+          .contains("events-0 lacks offsets 2 to 3", "towline-accept-gaps");
       assertThat(partition.resolveSibling(".kafka_cleanshutdown")).exists();
 
       Files.createFile(partition.resolve("towline-accept-gaps"));
       node.start(Distribution.TOWLINE);
       CombinedNode.createTopic(cluster, "after");
       var offsets = new ArrayList<Long>();
-      Map<String, Object> settings = Map.of("bootstrap.servers", cluster.getBootstrapServers(), "auto.offset.reset", "earliest");
-      try (var consumer = new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
+      Map<String, Object> settings =
+          Map.of(
+              "bootstrap.servers", cluster.getBootstrapServers(), "auto.offset.reset", "earliest");
+      try (var consumer =
+          new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
         consumer.assign(List.of(new TopicPartition("events", 0)));
-        cluster.waitUntil("the last record", () -> {
-          consumer.poll(Duration.ofMillis(100)).forEach(record -> offsets.add(record.offset()));
-          return offsets.contains(4L);
-        });
+        cluster.waitUntil(
+            "the last record",
+            () -> {
+              consumer.poll(Duration.ofMillis(100)).forEach(record -> offsets.add(record.offset()));
+              return offsets.contains(4L);
+            });
       }
       assertThat(offsets).containsExactly(0L, 1L, 4L);
     }
   }
 
   static String runPreflight(Node node) {
-    return ChildProcess.run(Distribution.TOWLINE.createCommand("preflight", node.getConfigFile().toString()), node.getDirectory()).output();
+    return ChildProcess.run(
+            Distribution.TOWLINE.createCommand("preflight", node.getConfigFile().toString()),
+            node.getDirectory())
+        .output();
   }
 }

@@ -1,8 +1,5 @@
 package io.towline.systemtests.swap;
 
-import org.apache.kafka.clients.admin.ConfigEntry;
-import org.apache.kafka.clients.admin.AlterConfigOp;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.testkit.Cluster;
@@ -16,9 +13,12 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.config.ConfigResource;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -89,11 +89,18 @@ class OrphanedConfigSwapTest {
 
   @Test
   void refusesAVoterWithAnOrphanedConfigUntilItIsDeleted(@TempDir Path directory) throws Exception {
-    try (Cluster cluster = new ClusterBuilder(directory).addControllers(3, Distribution.STOCK_4_4).addBrokers(1, Distribution.TOWLINE).format()) {
+    try (Cluster cluster =
+        new ClusterBuilder(directory)
+            .addControllers(3, Distribution.STOCK_4_4)
+            .addBrokers(1, Distribution.TOWLINE)
+            .format()) {
       // Node 101 is never started, and only reserves the address for clients.
       Node node = cluster.getNode(1);
       node.setProperty("process.roles", "broker,controller");
-      node.setProperty("listeners", "CONTROLLER://%s,BROKER://%s".formatted(node.getAddress(), cluster.getBootstrapServers()));
+      node.setProperty(
+          "listeners",
+          "CONTROLLER://%s,BROKER://%s"
+              .formatted(node.getAddress(), cluster.getBootstrapServers()));
       node.setProperty("inter.broker.listener.name", "BROKER");
       cluster.getControllers().forEach(Node::start);
       CombinedNode.createTopic(cluster, "first");

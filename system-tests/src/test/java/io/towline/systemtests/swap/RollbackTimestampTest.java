@@ -1,8 +1,8 @@
 package io.towline.systemtests.swap;
 
-import io.towline.testkit.ChildProcess;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.towline.testkit.ChildProcess;
 import io.towline.testkit.Cluster;
 import io.towline.testkit.Distribution;
 import io.towline.testkit.Node;
@@ -26,19 +26,23 @@ class RollbackTimestampTest {
   @Test
   void stockFindsARecordAfterASegmentThatEndsWithAnEmptyBatch(@TempDir Path directory)
       throws Exception {
-    assertThat(findOffset(directory, /* runsCheckpoint= */ false, 2_000, "a", "b", "b", "c", "d")).isEqualTo(2);
+    assertThat(findOffset(directory, /* runsCheckpoint= */ false, 2_000, "a", "b", "b", "c", "d"))
+        .isEqualTo(2);
   }
 
   @Test
   void stockFindsARecordAfterASegmentWithoutRecords(@TempDir Path directory) throws Exception {
-    assertThat(findOffset(directory, /* runsCheckpoint= */ true, 1_000, "a", "b", "a", "b", "c")).isEqualTo(2);
+    assertThat(findOffset(directory, /* runsCheckpoint= */ true, 1_000, "a", "b", "a", "b", "c"))
+        .isEqualTo(2);
   }
 
   /**
    * Writes five {@code keys}, two to a segment, compacts them and rolls back. Returns stock's
    * offset for {@code targetTimestamp}. The records have timestamps 1,000 to 5,000.
    */
-  private static long findOffset(Path directory, boolean runsCheckpoint, long targetTimestamp, String... keys) throws Exception {
+  private static long findOffset(
+      Path directory, boolean runsCheckpoint, long targetTimestamp, String... keys)
+      throws Exception {
     try (Cluster cluster = CombinedNode.formatCluster(directory, Distribution.STOCK_4_4)) {
       Node node = cluster.getNode(1);
       node.start(Distribution.TOWLINE);
@@ -53,7 +57,11 @@ class RollbackTimestampTest {
       cluster.getAdmin().createTopics(List.of(topic)).all().get();
       // The header of an idempotent producer's cached batch keeps its timestamp.
       Map<String, Object> settings =
-          Map.of("bootstrap.servers", cluster.getBootstrapServers(), "enable.idempotence", runsCheckpoint);
+          Map.of(
+              "bootstrap.servers",
+              cluster.getBootstrapServers(),
+              "enable.idempotence",
+              runsCheckpoint);
       var serializer = new StringSerializer();
       try (var producer = new KafkaProducer<>(settings, serializer, serializer)) {
         long timestamp = 0;
@@ -70,7 +78,10 @@ class RollbackTimestampTest {
       node.setProperty("log.cleaner.enable", "false");
       node.terminate();
       if (runsCheckpoint) {
-        ChildProcess.run(Distribution.TOWLINE.createCommand("checkpoint", node.getConfigFile().toString()), directory).requireSuccess();
+        ChildProcess.run(
+                Distribution.TOWLINE.createCommand("checkpoint", node.getConfigFile().toString()),
+                directory)
+            .requireSuccess();
       }
       node.start(Distribution.STOCK_4_4);
       CombinedNode.createTopic(cluster, "after");
