@@ -1,5 +1,7 @@
 package io.towline.node;
 
+import io.towline.metadata.MetadataView;
+import java.util.Arrays;
 import java.util.function.IntFunction;
 
 /** How a broker responds, from best to worst, as the controller or a partition leader sees it. */
@@ -16,18 +18,23 @@ public enum Responsiveness {
   }
 
   /**
-   * Returns whether a broker in this state is kept out of {@code isr}, because the members that
-   * respond better reach {@code minIsrSize} without it. Removal and readmission use this one rule,
-   * so two suspects in one partition do not replace each other in turn.
+   * Returns whether {@code brokerId}, in this state, is kept out of {@code isr}, because the
+   * members that respond better reach {@code minIsrSize} and do not need its rack. Removal and
+   * readmission use this one rule, so two suspects in one partition do not replace each other in
+   * turn.
    */
-  public boolean isExcludedFrom(int[] isr, int minIsrSize, IntFunction<Responsiveness> members) {
+  public boolean isExcludedFrom(
+      MetadataView image,
+      int brokerId,
+      int[] isr,
+      int minIsrSize,
+      IntFunction<Responsiveness> members) {
     if (this == NORMAL) {
       return false;
     }
-    int betterCount = 0;
-    for (int memberId : isr) {
-      betterCount += members.apply(memberId).isBetterThan(this) ? 1 : 0;
-    }
-    return betterCount >= Math.max(MIN_COPY_COUNT, minIsrSize);
+    int[] betterIds =
+        Arrays.stream(isr).filter(id -> members.apply(id).isBetterThan(this)).toArray();
+    return betterIds.length >= Math.max(MIN_COPY_COUNT, minIsrSize)
+        && !RackDiversity.addsSecondRack(image, brokerId, betterIds);
   }
 }

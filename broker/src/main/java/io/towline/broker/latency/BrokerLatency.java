@@ -21,9 +21,18 @@ final class BrokerLatency {
   /** The number of samples over which {@link #meanMs} is averaged. */
   private static final int MEAN_SAMPLE_COUNT = 8;
 
+  /** A record waits up to one round trip for the next fetch, and one for its acknowledgement. */
+  private static final int ROUND_TRIPS_PER_RECORD = 2;
+
+  /** No distance explains a longer round trip. */
+  private static final long MAX_NETWORK_ROUND_TRIP_MS = 400;
+
   /** The recent time in which some record waited for this broker for longer than it should. */
   @GuardedBy("this")
   private final RecentDuration overdue;
+
+  @GuardedBy("this")
+  private final MinimumLatency minRoundTrip = new MinimumLatency();
 
   private final FollowerReturn followerReturn = new FollowerReturn();
 
@@ -37,6 +46,7 @@ final class BrokerLatency {
   private long lastSampleMs = Long.MIN_VALUE / 2;
 
   private volatile boolean isSlow;
+  private volatile long networkRoundTripMs;
 
   BrokerLatency(long nowMs) {
     overdue = new RecentDuration(nowMs);
@@ -53,6 +63,28 @@ final class BrokerLatency {
   FollowerReturn.Phase updateReturnPhase(long nowMs) {
     return followerReturn.updatePhase(
         !hasRecentSample(nowMs), getOverdueMs(nowMs) <= RECOVERED_OVERDUE_MS, nowMs);
+  }
+
+  /** Adds the time from an append until this broker's acknowledgement. */
+  synchronized void addRoundTrip(long durationMs, long nowMs) {
+    minRoundTrip.addSample(durationMs, nowMs);
+  }
+
+  synchronized boolean hasRoundTrip() {
+    return minRoundTrip.hasSample();
+  }
+
+  synchronized long getMinRoundTripMs() {
+    return minRoundTrip.getMs();
+  }
+
+  void setNetworkRoundTripMs(long roundTripMs) {
+    networkRoundTripMs = Math.min(roundTripMs, MAX_NETWORK_ROUND_TRIP_MS);
+  }
+
+  /** Returns the part of {@code waitMs} that this broker's distance does not explain. */
+  long getExcessMs(long waitMs) {
+    return Math.max(0, waitMs - ROUND_TRIPS_PER_RECORD * networkRoundTripMs);
   }
 
   synchronized double getMeanMs() {

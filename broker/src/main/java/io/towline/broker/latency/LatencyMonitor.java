@@ -6,13 +6,16 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.node.BrokerCondition;
 import io.towline.node.LeadershipLease;
 import io.towline.node.TokenBucket;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
 import java.util.stream.DoubleStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +32,8 @@ public final class LatencyMonitor {
 
   /** A longer gap between two checks means that this process was paused. */
   private static final long MAX_CHECK_GAP_MS = 125;
+
+  private static final long ROUND_TRIP_UPDATE_INTERVAL_MS = 250;
 
   private static final int MIN_OVERDUE_LATENCY_MS = 60;
 
@@ -66,6 +71,7 @@ public final class LatencyMonitor {
 
   private final long minStallMs;
   private final LeadershipLease lease;
+  private final IntFunction<@Nullable String> rackFinder;
   private final BrokerLatency localDisk;
   private final CpuContention cpuContention;
   private final Map<Integer, BrokerLatency> followers = new ConcurrentSkipListMap<>();
@@ -79,6 +85,7 @@ public final class LatencyMonitor {
   private volatile long adaptiveStallMs;
   private volatile long localStallMs = Long.MIN_VALUE;
   private volatile boolean areAllDisksSlow;
+  private long nextRoundTripUpdateMs = Long.MIN_VALUE;
   private long clusterFastMs;
   private long clusterSlowUntilMs = Long.MIN_VALUE;
   private BrokerCondition condition = BrokerCondition.NORMAL;
@@ -89,12 +96,14 @@ public final class LatencyMonitor {
       long minStallMs,
       LeadershipLease lease,
       BooleanSupplier contentionCheck,
+      IntFunction<@Nullable String> rackFinder,
       long nowMs) {
     rejoinTokens =
         new TokenBucket(REJOINS_PER_SECOND, REJOIN_BURST_SECONDS, MILLISECONDS.toNanos(nowMs));
     this.localId = localId;
     this.minStallMs = minStallMs;
     this.lease = lease;
+    this.rackFinder = rackFinder;
     localDisk = new BrokerLatency(nowMs);
     cpuContention = new CpuContention(contentionCheck, nowMs);
     lastCheckMs = nowMs;
@@ -127,6 +136,10 @@ public final class LatencyMonitor {
     }
     cpuContention.addSample(nowMs - lastCheckMs - CHECK_INTERVAL_MS, nowMs);
     lastCheckMs = nowMs;
+    if (nowMs >= nextRoundTripUpdateMs) {
+      nextRoundTripUpdateMs = nowMs + ROUND_TRIP_UPDATE_INTERVAL_MS;
+      updateNetworkRoundTrips(nowMs);
+    }
     compareBrokers(nowMs);
     for (int count = reviews.size(); count > 0; count--) {
       BooleanSupplier review = reviews.remove();
@@ -196,6 +209,28 @@ public final class LatencyMonitor {
       return BrokerCondition.CPU_BOUND;
     }
     return localDisk.isSlow() ? BrokerCondition.SLOW_DISK : BrokerCondition.NORMAL;
+  }
+
+  /**
+   * Estimates the distance of each follower: the shortest round trip of any follower in its rack,
+   * and 0 in this broker's rack. One without a rack has only its own history.
+   */
+  private void updateNetworkRoundTrips(long nowMs) {
+    var rackRoundTripsMs = new HashMap<String, Long>();
+    String localRack = rackFinder.apply(localId);
+    if (localRack != null) {
+      rackRoundTripsMs.put(localRack, 0L);
+    }
+    followers.forEach((brokerId, follower) -> {
+      String rack = rackFinder.apply(brokerId);
+      if (rack != null && follower.hasRoundTrip() && follower.hasRecentSample(nowMs)) {
+        rackRoundTripsMs.merge(rack, follower.getMinRoundTripMs(), Math::min);
+      }
+    });
+    followers.forEach((brokerId, follower) -> {
+      long rackMs = rackRoundTripsMs.getOrDefault(rackFinder.apply(brokerId), Long.MAX_VALUE);
+      follower.setNetworkRoundTripMs(Math.min(rackMs, follower.getMinRoundTripMs()));
+    });
   }
 
   private void compareBrokers(long nowMs) {

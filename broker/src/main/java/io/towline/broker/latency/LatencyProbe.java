@@ -12,6 +12,7 @@ public final class LatencyProbe {
   private final LatencyMonitor monitor;
   private final BrokerLatency broker;
   private long awaitedOffset = IDLE;
+  private boolean isAwaitingRecord;
   private long startMs;
   private long lastLatencyMs;
   private FollowerReturn.Phase returnPhase = FollowerReturn.Phase.COMPLETE;
@@ -30,6 +31,15 @@ public final class LatencyProbe {
     if (!isWaiting()) {
       awaitedOffset = offset;
       startMs = nowMs;
+      isAwaitingRecord = true;
+    }
+  }
+
+  /** Starts to time a follower that has not fetched in this leader epoch. */
+  public void awaitFirstFetch(long nowMs) {
+    if (!isWaiting()) {
+      recordAppend(0, nowMs);
+      isAwaitingRecord = false;
     }
   }
 
@@ -38,7 +48,11 @@ public final class LatencyProbe {
     if (isWaiting() && endOffset > awaitedOffset) {
       lastLatencyMs = getWaitMs(nowMs);
       awaitedOffset = IDLE;
-      broker.addSample(lastLatencyMs, monitor.isOverdue(lastLatencyMs), nowMs);
+      if (isAwaitingRecord) {
+        // lastLatencyMs omits a pause of this process, so it can be less than a round trip.
+        broker.addRoundTrip(nowMs - startMs, nowMs);
+      }
+      broker.addSample(lastLatencyMs, monitor.isOverdue(broker.getExcessMs(lastLatencyMs)), nowMs);
     }
   }
 
@@ -75,7 +89,7 @@ public final class LatencyProbe {
 
   /** Classifies a follower, given the latency of the partition's fastest follower. */
   public Responsiveness getResponsiveness(long fastestLatencyMs, long nowMs) {
-    if (monitor.isStalled(getWaitMs(nowMs), fastestLatencyMs)) {
+    if (monitor.isStalled(broker.getExcessMs(getWaitMs(nowMs)), fastestLatencyMs)) {
       return Responsiveness.SILENT;
     }
     return broker.isSlow() ? Responsiveness.SLOW : Responsiveness.NORMAL;

@@ -5,6 +5,7 @@ import io.towline.metadata.Broker;
 import io.towline.metadata.BrokerIds;
 import io.towline.metadata.Partition;
 import io.towline.node.IncarnationIds;
+import io.towline.node.RackDiversity;
 import io.towline.node.Responsiveness;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
@@ -387,7 +388,7 @@ final class Leadership {
       if (follower.endOffset == FollowerProgress.UNKNOWN
           && isInIsr(follower.brokerId)
           && nowMs - follower.caughtUpMs > FIRST_FETCH_TIMEOUT_MS) {
-        follower.probe.recordAppend(0, nowMs);
+        follower.probe.awaitFirstFetch(nowMs);
       }
     }
     for (int member : isr) {
@@ -440,6 +441,8 @@ final class Leadership {
 
   private boolean isExcludedAs(Responsiveness state, int brokerId, int minIsrSize, long nowMs) {
     return state.isExcludedFrom(
+        broker.getImage(),
+        brokerId,
         isr,
         minIsrSize,
         member ->
@@ -561,8 +564,9 @@ final class Leadership {
     return nowMs - follower.caughtUpMs <= JOIN_WINDOW_MS
         && nowMs >= nextProposalMs
         && isEligible(follower)
-        && !follower.probe.isReturning()
-        && getResponsiveness(follower.brokerId, nowMs) == Responsiveness.NORMAL;
+        && (RackDiversity.addsSecondRack(broker.getImage(), follower.brokerId, isr)
+            || (!follower.probe.isReturning()
+                && getResponsiveness(follower.brokerId, nowMs) == Responsiveness.NORMAL));
   }
 
   private boolean isUnfenced(FollowerProgress follower) {

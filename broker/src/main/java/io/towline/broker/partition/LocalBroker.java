@@ -8,6 +8,7 @@ import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Partition;
 import io.towline.node.IncarnationIds;
 import io.towline.node.LeadershipLease;
+import io.towline.node.RackDiversity;
 import io.towline.protocol.Uuid;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -52,7 +53,14 @@ public final class LocalBroker {
     this.scheduler = scheduler;
     this.maxLagMs = maxLagMs;
     this.checks = checks;
-    latencies = new LatencyMonitor(id, minStallMs, lease, contentionCheck, scheduler.getNowMs());
+    latencies =
+        new LatencyMonitor(
+            id,
+            minStallMs,
+            lease,
+            contentionCheck,
+            brokerId -> RackDiversity.findRack(getImage(), brokerId),
+            scheduler.getNowMs());
     leaderThrottle = new Throttle(scheduler);
     followerThrottle = new Throttle(scheduler);
     moveThrottle = new Throttle(scheduler);

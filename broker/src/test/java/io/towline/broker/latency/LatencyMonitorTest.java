@@ -6,6 +6,7 @@ import io.towline.node.BrokerCondition;
 import io.towline.node.LeadershipLease;
 import io.towline.node.Responsiveness;
 import io.towline.protocol.message.cluster.BrokerHeartbeatResponseBuilder;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -16,9 +17,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Broker 0 leads, and brokers 1 to 3 follow. */
 final class LatencyMonitorTest {
   private boolean isMachineContended;
+  private @Nullable String[] racks = {"a", "a", "a", "a", "a"};
   private final LeadershipLease lease = new LeadershipLease();
   private final LatencyMonitor monitor =
-      new LatencyMonitor(0, 300, lease, () -> isMachineContended, 0);
+      new LatencyMonitor(0, 300, lease, () -> isMachineContended, brokerId -> racks[brokerId], 0);
   private final List<LatencyProbe> probes =
       IntStream.range(0, 4).mapToObj(monitor::createProbe).toList();
   private final long[] appendTimesMs = new long[probes.size()];
@@ -84,6 +86,56 @@ final class LatencyMonitorTest {
     runLoad(30_000, 0, 2, 2, 2, 2);
     returning.recordFetchOutsideIsr(nowMs);
     assertThat(returning.isReturning()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    ",,,, NORMAL",
+    "a, a, a, b, NORMAL",
+    "a, b, b, c, NORMAL",
+    "a, b, c, c, SLOW",
+    "a, b, c, a, SLOW"
+  })
+  void attributesAConstantLatencyToDistanceUnlessItsRackIsFaster(
+      @Nullable String leaderRack,
+      @Nullable String firstRack,
+      @Nullable String secondRack,
+      @Nullable String thirdRack,
+      Responsiveness expected) {
+    racks = new @Nullable String[] {leaderRack, firstRack, secondRack, thirdRack};
+    runLoad(2_000, 0, 2, 2, 2, 100);
+    assertThat(probes.get(3).getResponsiveness(2, nowMs)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"70, 140, NORMAL", "70, 280, SLOW", "70, 10000, SILENT", "250, 500, NORMAL"})
+  void comparesADistantFollowerWithItsOwnHistory(
+      int roundTripMs, int latencyMs, Responsiveness expected) {
+    Arrays.fill(racks, null);
+    runLoad(2_000, 0, 2, 2, 2, roundTripMs);
+    runLoad(2_400, 0, 2, 2, 2, latencyMs);
+    assertThat(probes.get(3).getResponsiveness(2, nowMs)).isEqualTo(expected);
+  }
+
+  @Test
+  void measuresNoRoundTripFromAPauseOrAFirstFetch() {
+    Arrays.fill(racks, null);
+    probes.get(3).awaitFirstFetch(nowMs);
+    probes.get(3).recordProgress(1, nowMs);
+    runLoad(2_000, 0, 2, 2, 2, 100);
+    nowMs += 500;
+    runLoad(5_000, 0, 2, 2, 2, 100);
+    assertThat(probes.get(3).getResponsiveness(2, nowMs)).isEqualTo(Responsiveness.NORMAL);
+  }
+
+  @Test
+  void attributesAPermanentIncreaseToDistanceAfterTwoWindows() {
+    Arrays.fill(racks, null);
+    runLoad(1_000, 0, 2, 2, 2, 2);
+    runLoad(MinimumLatency.WINDOW_MS, 0, 2, 2, 2, 100);
+    assertThat(probes.get(3).getResponsiveness(2, nowMs)).isEqualTo(Responsiveness.SLOW);
+    runLoad(MinimumLatency.WINDOW_MS + 10_000, 0, 2, 2, 2, 100);
+    assertThat(probes.get(3).getResponsiveness(2, nowMs)).isEqualTo(Responsiveness.NORMAL);
   }
 
   private long countRejoins(LatencyProbe probe) {

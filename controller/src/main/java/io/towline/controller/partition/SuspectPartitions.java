@@ -138,7 +138,11 @@ public final class SuspectPartitions {
         && isMinIsrKnown(image, topic, leaderId)
         && isElectable(image, partition, leaderId)
         && state.isExcludedFrom(
-            partition.isr(), rules.getMinIsr(image, topic), suspects::getResponsiveness);
+            image,
+            brokerId,
+            partition.isr(),
+            rules.getMinIsr(image, topic),
+            suspects::getResponsiveness);
   }
 
   /**

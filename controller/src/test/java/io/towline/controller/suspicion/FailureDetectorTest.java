@@ -71,6 +71,32 @@ class FailureDetectorTest {
         .isEqualTo("1 no heartbeat for 600 ms");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "a, a, b, true",
+    "a, , b, true",
+    "a, a, , true",
+    "a, b, c, false",
+    "a, b, b, false",
+    "a, a, a, false"
+  })
+  void keepsASuspectThatIsTheSecondRackOfAnIsr(
+      String firstRack, @Nullable String secondRack, @Nullable String suspectRack, boolean isKept) {
+    startBroker(6, IncarnationIds.generateWithLeases(random), firstRack);
+    startBroker(7, IncarnationIds.generateWithLeases(random), secondRack);
+    startBroker(8, IncarnationIds.generateWithLeases(random), suspectRack);
+    controller.conditions.put(8, BrokerCondition.NORMAL);
+    controller.createTopic("stretched", 8, 6, 7);
+    controller.runFor(1_000, 1, 2, 3, 4, 5, 6, 7, 8);
+    controller.runFor(2 * SILENCE_MS, 1, 2, 3, 4, 5, 6, 7);
+
+    assertThat(controller.getPartition("stretched").leader()).isEqualTo(6);
+    assertThat(controller.getPartition("stretched").isInIsr(8)).isEqualTo(isKept);
+    proposeIsr("stretched", 6, 7);
+    assertThat(proposeIsr("stretched", 6, 7, 8))
+        .isEqualTo(isKept ? ErrorCode.NONE : ErrorCode.INELIGIBLE_REPLICA);
+  }
+
   @Test
   void shrinksNoIsrWhoseMinimumIsOnlyInTheBrokersFiles() {
     controller.commitRecords(

@@ -44,6 +44,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -60,6 +61,9 @@ final class ScriptedCluster {
 
   /** Long enough for any exchange that waits for no timeout. */
   static final int EXCHANGE_MS = 50;
+
+  /** By broker id, the rack that replaces {@code rack-ID} from that broker's next start on. */
+  final Map<Integer, String> racks = new HashMap<>();
 
   final ScriptedController controller = new ScriptedController();
   private final List<ScriptedBroker> brokers;
@@ -111,7 +115,7 @@ final class ScriptedCluster {
         new RegisterBrokerRecordBuilder()
             .setBrokerId(id)
             .setBrokerEpoch(epoch)
-            .setRack("rack-" + id)
+            .setRack(racks.getOrDefault(id, "rack-" + id))
             .setIncarnationId(IncarnationIds.generateWithLeases(new Random(epoch)))
             .setFeatures(PeerCapabilities.listBrokerFeatures())
             .setFenced(false)

@@ -74,6 +74,24 @@ class SlowFollowerTest {
   }
 
   @Test
+  void keepsTheOnlyFollowerInAnotherRackUntilTheMaximumLag() throws IOException {
+    cluster.racks.put(2, "rack-1");
+    second.losePower();
+    cluster.start(2);
+    runLoad(2_000, 1);
+    runLoad(5_000, 100, third);
+    assertThat(cluster.getPartition().isr()).containsExactly(1, 2, 3);
+    third.isIsolated = true;
+    assertWaitsForIsr(1, 2, 3);
+    runLoad(2 * ScriptedCluster.MAX_LAG_MS, 1);
+    assertThat(cluster.getPartition().isr()).containsExactly(1, 2);
+
+    third.isIsolated = false;
+    runLoad(3_000, 100, third);
+    assertThat(cluster.getPartition().isr()).containsExactly(1, 2, 3);
+  }
+
+  @Test
   void keepsTheMinimumIsr() {
     cluster.setTopicConfig("min.insync.replicas", "3");
     third.isIsolated = true;
