@@ -74,7 +74,6 @@ class DeletedBatchConversionTest {
     assertThat(cluster.writeAndCommit(createIdempotentBatch(0, 2, "next"))).isEqualTo(3);
   }
 
-  // Expected to fail: journal/bugs/transactions/T-072-retry-of-deleted-batch.md
   @Test
   void confirmsTheRetryOfADeletedBatchBeforeACompactedGap() throws IOException {
     cluster.writeAndCommit(createIdempotentBatch(0, 0, "unanswered"));
@@ -93,8 +92,7 @@ class DeletedBatchConversionTest {
 
     long offset = cluster.writeAndCommit(createIdempotentBatch(0, 0, "unanswered"));
 
-    assertThat(offset).isIn(0L, 3L);
-    assertThatThrownBy(() -> assertThat(offset).isZero()).isInstanceOf(AssertionError.class);
+    assertThat(offset).isZero();
   }
 
   @Test
@@ -130,6 +128,9 @@ class DeletedBatchConversionTest {
   }
 
   private void startAndElect() throws IOException {
+    // A Towline replica would supply the state.
+    cluster.registerAsStock(2);
+    cluster.registerAsStock(3);
     cluster.start(1);
     cluster.electLeader(1, 1);
     cluster.electLeaderOnceInSync(1);

@@ -126,14 +126,16 @@ record StockPartition(Disk disk, Path directory) {
   /**
    * Saves the producers of the batches below {@code startOffset} that retention has not removed
    * yet. Stock writes no snapshot for a log that DeleteRecords has emptied.
+   *
+   * @param compactedOffset stock has compacted the log below this offset
    */
-  void convertDeletedBatches(long startOffset, Supplier<ConvertedStartState.Builder> builders)
+  void convertDeletedBatches(long startOffset, long compactedOffset, Supplier<ConvertedStartState.Builder> builders)
       throws IOException {
-    // After a gap, the state of a producer may lack its latest batches.
+    // Compaction keeps each producer's last batch, but any other gap may have held it.
     var segments = new ArrayDeque<Segment>();
     long nextOffset = startOffset;
     for (var file : listFiles(".log").headMap(startOffset, false).reversed().entrySet()) {
-      if (readEndOffset(file.getKey(), file.getValue()) < nextOffset) {
+      if (nextOffset > compactedOffset && readEndOffset(file.getKey(), file.getValue()) < nextOffset) {
         break;
       }
       segments.addFirst(new Segment(directory, file.getKey()));
