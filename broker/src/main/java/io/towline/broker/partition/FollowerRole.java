@@ -1,5 +1,6 @@
 package io.towline.broker.partition;
 
+import io.towline.protocol.message.fetch.FetchRequestBuilder;
 import io.towline.metadata.BrokerIds;
 import io.towline.metadata.Partition;
 import io.towline.protocol.ErrorCode;
@@ -28,6 +29,7 @@ final class FollowerRole {
   private long checkedEndOffset = -1;
 
   private @Nullable LastRecordCheck lastRecordCheck;
+  private @Nullable TombstoneScan scan;
   private boolean hasServedConsumer;
   private volatile long lag;
 
@@ -42,6 +44,7 @@ final class FollowerRole {
     leaderId = state.leader();
     lag = 0;
     checkedEndOffset = -1;
+    scan = null;
     lastRecordCheck = null;
     leaderEpoch = state.leaderEpoch();
   }
@@ -58,6 +61,12 @@ final class FollowerRole {
   /** See {@link PartitionReplica#applyFetch}. */
   boolean applyFetch(FetchResponse.Partition response, List<RecordBatch> batches) {
     PartitionLog log = replica.getLog();
+    if (scan != null && response.errorCode() == 0 && !scan.addCopied(batches, response.highWatermark())) {
+      if (truncateLog(log.getEpochs().getLastEpoch(), log.getStartOffset())) {
+        scan = null;
+      }
+      return false;
+    }
     long highWatermark = log.getHighWatermark();
     ProducerStates producers = replica.getReplicaLog().getProducers();
     boolean isUsable =
@@ -81,6 +90,13 @@ final class FollowerRole {
 
   /** Returns {@code endPosition}, or that of a {@link LastRecordCheck} which must precede it. */
   FetchRequest.Partition choosePosition(FetchRequest.Partition endPosition) {
+    PartitionLog log = replica.getLog();
+    if (scan == null && log.getStartOffset() == log.getEndOffset() && log.getPolicy().compacts() && broker.isStockBroker(leaderId) && !isElectable()) {
+      scan = new TombstoneScan(log.getStartOffset());
+    }
+    if (scan != null && !scan.isComplete) {
+      return new FetchRequestBuilder.Partition(endPosition).setFetchOffset(scan.nextOffset).setLastFetchedEpoch(-2).build();
+    }
     // The position has a high watermark if a Towline leader is to make this check.
     boolean needsCheck =
         endPosition.highWatermark() < endPosition.fetchOffset()
@@ -95,7 +111,7 @@ final class FollowerRole {
   }
 
   boolean isCheckingLastRecord() {
-    return lastRecordCheck != null;
+    return lastRecordCheck != null || (scan != null && !scan.isComplete);
   }
 
   /**
@@ -106,6 +122,14 @@ final class FollowerRole {
       FetchRequest.Partition position,
       FetchResponse.Partition response,
       List<RecordBatch> batches) {
+    if (scan != null && !scan.isComplete) {
+      if (response.errorCode() != 0) {
+        scan = null;
+        return applyFetch(response, batches);
+      }
+      scan.addScanned(batches, response.highWatermark());
+      return true;
+    }
     if (lastRecordCheck == null || !lastRecordCheck.getPosition().equals(position)) {
       return false;
     }
