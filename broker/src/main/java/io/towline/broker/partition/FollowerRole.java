@@ -1,6 +1,5 @@
 package io.towline.broker.partition;
 
-import io.towline.protocol.message.fetch.FetchRequestBuilder;
 import io.towline.metadata.BrokerIds;
 import io.towline.metadata.Partition;
 import io.towline.protocol.ErrorCode;
@@ -29,7 +28,6 @@ final class FollowerRole {
   private long checkedEndOffset = -1;
 
   private @Nullable LastRecordCheck lastRecordCheck;
-  private @Nullable TombstoneScan scan;
   private boolean hasServedConsumer;
   private volatile long lag;
 
@@ -44,7 +42,6 @@ final class FollowerRole {
     leaderId = state.leader();
     lag = 0;
     checkedEndOffset = -1;
-    scan = null;
     lastRecordCheck = null;
     leaderEpoch = state.leaderEpoch();
   }
@@ -61,12 +58,6 @@ final class FollowerRole {
   /** See {@link PartitionReplica#applyFetch}. */
   boolean applyFetch(FetchResponse.Partition response, List<RecordBatch> batches) {
     PartitionLog log = replica.getLog();
-    if (scan != null && response.errorCode() == 0 && !scan.addCopied(batches, response.highWatermark())) {
-      if (truncateLog(log.getEpochs().getLastEpoch(), log.getStartOffset())) {
-        scan = null;
-      }
-      return false;
-    }
     long highWatermark = log.getHighWatermark();
     ProducerStates producers = replica.getReplicaLog().getProducers();
     boolean isUsable =
@@ -90,13 +81,6 @@ final class FollowerRole {
 
   /** Returns {@code endPosition}, or that of a {@link LastRecordCheck} which must precede it. */
   FetchRequest.Partition choosePosition(FetchRequest.Partition endPosition) {
-    PartitionLog log = replica.getLog();
-    if (scan == null && log.getStartOffset() == log.getEndOffset() && log.getPolicy().compacts() && broker.isStockBroker(leaderId) && !isElectable()) {
-      scan = new TombstoneScan(log.getStartOffset());
-    }
-    if (scan != null && !scan.isComplete) {
-      return new FetchRequestBuilder.Partition(endPosition).setFetchOffset(scan.nextOffset).setLastFetchedEpoch(-2).build();
-    }
     // The position has a high watermark if a Towline leader is to make this check.
     boolean needsCheck =
         endPosition.highWatermark() < endPosition.fetchOffset()
@@ -111,7 +95,7 @@ final class FollowerRole {
   }
 
   boolean isCheckingLastRecord() {
-    return lastRecordCheck != null || (scan != null && !scan.isComplete);
+    return lastRecordCheck != null;
   }
 
   /**
@@ -122,14 +106,6 @@ final class FollowerRole {
       FetchRequest.Partition position,
       FetchResponse.Partition response,
       List<RecordBatch> batches) {
-    if (scan != null && !scan.isComplete) {
-      if (response.errorCode() != 0) {
-        scan = null;
-        return applyFetch(response, batches);
-      }
-      scan.addScanned(batches, response.highWatermark());
-      return true;
-    }
     if (lastRecordCheck == null || !lastRecordCheck.getPosition().equals(position)) {
       return false;
     }

@@ -3,7 +3,6 @@ package io.towline.simulator.dataplane;
 import static io.towline.simulator.dataplane.Batches.createIdempotentBatch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.protocol.ErrorCode;
 import io.towline.storage.log.PartitionLog;

@@ -4,8 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import io.towline.metadata.ConfigResource;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.metadata.ConfigRecord;
@@ -281,46 +279,6 @@ class KnownStorageBugsTest {
         .filter(RecordBatch::isControl)
         .map(RecordBatch::producerId)
         .toList();
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"none", "crash", "epoch"})
-  void scanKeepsAKeyDeleted(String fault) throws IOException {
-    ScriptedBroker third = cluster.getBroker(3);
-    third.isIsolated = true;
-    cluster.electLeader(1, 1, 2);
-    cluster.setTopicConfig("cleanup.policy", "compact");
-    cluster.setTopicConfig("delete.retention.ms", "600000");
-    String deletedValue = "d".repeat(20_000);
-    writeRecord("deleted", deletedValue);
-    writeRecord("deleted", null);
-    writeRecord("later", "v".repeat(20_000));
-    writeRecord("last", "v");
-    registerFirstAsStock();
-    first.getReplica(0).getLog().setFollowerOffsetsSupplier(() -> FollowerOffsets.NONE);
-    throttleThird();
-    third.isIsolated = false;
-    int seconds = 0;
-    for (; third.readLog().isEmpty() && seconds < 100; seconds++) {
-      cluster.runFor(1_000);
-    }
-    System.out.println("first record after " + seconds + " s");
-    first.compactLog(Duration.ofDays(2));
-    first.compactLog(Duration.ofDays(2).plusSeconds(601));
-    assertThat(first.readLog()).hasSize(2);
-    for (; third.readLog().size() < 2 && seconds < 200; seconds++) {
-      cluster.runFor(1_000);
-    }
-    if (fault.equals("crash")) {
-      third.losePower();
-      cluster.start(3);
-    } else if (fault.equals("epoch")) {
-      cluster.electLeader(2, 1, 2);
-    }
-    cluster.setTopicConfig("follower.replication.throttled.replicas", "");
-    cluster.runFor(5 * ScriptedCluster.MAX_LAG_MS);
-
-    assertThat(third.readLog().stream().map(value -> value.charAt(0))).containsExactly('v', 'v');
   }
 
   private void registerFirstAsStock() {

@@ -228,7 +228,8 @@ public final class StockDirectory {
     if (trustsDerivedFiles && partition.convertProducers(extent)) {
       snapshotCount.increment();
     } else {
-      partition.convertDeletedBatches(extent.startOffset(), compactedOffsets.getOrDefault(name, 0L), stateBuilders);
+      partition.convertDeletedBatches(
+          extent.startOffset(), compactedOffsets.getOrDefault(name, 0L), stateBuilders);
     }
     return new LogCheckpoint(
         identity,

@@ -129,13 +129,15 @@ record StockPartition(Disk disk, Path directory) {
    *
    * @param compactedOffset stock has compacted the log below this offset
    */
-  void convertDeletedBatches(long startOffset, long compactedOffset, Supplier<ConvertedStartState.Builder> builders)
+  void convertDeletedBatches(
+      long startOffset, long compactedOffset, Supplier<ConvertedStartState.Builder> builders)
       throws IOException {
     // Compaction keeps each producer's last batch, but any other gap may have held it.
     var segments = new ArrayDeque<Segment>();
     long nextOffset = startOffset;
     for (var file : listFiles(".log").headMap(startOffset, false).reversed().entrySet()) {
-      if (nextOffset > compactedOffset && readEndOffset(file.getKey(), file.getValue()) < nextOffset) {
+      if (nextOffset > compactedOffset
+          && readEndOffset(file.getKey(), file.getValue()) < nextOffset) {
         break;
       }
       segments.addFirst(new Segment(directory, file.getKey()));
