@@ -4,10 +4,10 @@
 - **Symptom:** After a reassignment of `__consumer_offsets`, the tool failed for cluster defaults, also under stock.
 - **Cause:** The controller stored `towline.fixed.replication.topics`, although only Towline brokers read it.
 - **Fix:** Nothing is stored unless a Towline broker is registered. With both kinds of broker, the controller stores `towline.fixed.TOPIC` for an unused broker id,
-  as in [R-33](../replication/R-033-expandable-topics-key.md), unless a Towline broker runs another build: 0.2.0 reads only the cluster default.
-- **Test:** `ReplicaExpansionTest.storesNoKeyInAClusterOfStockBrokers`, `.storesNoClusterDefaultBesideAStockBroker`, `.storesTheClusterDefaultForABrokerOfAnotherBuild`.
+  as in [R-33](../replication/R-033-expandable-topics-key.md).
+- **Test:** `ReplicaExpansionTest.storesNoKeyInAClusterOfStockBrokers`, `.storesNoClusterDefaultBesideAStockBroker`, `.storesNoClusterDefaultBesideAStockBrokerAndABrokerOfAnotherBuild`.
   On real processes, the tool of 3.9.1 then changed a cluster default on a stock broker, and the topic kept its one replica.
 - **Cost:** No client can remove that key, so such a topic gets more replicas only by a reassignment. If its leader and the active controller later both run 0.2.0, they add replicas.
-- **Open:** A cluster default that was stored before a stock broker joined, or during an upgrade, stays until an operator deletes it. So does `towline.retention.paused`.
+- **Open:** A cluster default that was stored before a stock broker joined stays until an operator deletes it. So does `towline.retention.paused`.
   Moving the first at a stock broker's registration was not tried; it would remove a documented setting, which an operator may have set.
   Expected to fail: `ReplicaExpansionTest.removesTheClusterDefaultWhenAStockBrokerJoins`.

@@ -26,5 +26,5 @@ Tests: `SharedClockTest`, `ClusterClocksTest` and `RetentionTest.compactsNothing
 from an outage. Ignoring forward steps would stop retention on every host that boots with a slow clock.
 
 **Found by the test of this fix:** A leader of release 0.2.0 does not announce the new start offset of an idle partition, so its follower kept
-the expired records. A follower now lists all its partitions every 5 s for a leader of another build, which then reports them
-(`learnsTheStartOffsetOfAnIdlePartitionFromALeaderOfAnotherBuild`).
+the expired records. A follower of 0.3.0 therefore lists all its partitions every 5 s for a leader of another build. That was removed with the
+support for running beside 0.2.0, since stock and later leaders announce the offset.

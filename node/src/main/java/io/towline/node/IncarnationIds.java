@@ -51,14 +51,6 @@ public final class IncarnationIds {
     return IncarnationChecksum.isValid(incarnationId);
   }
 
-  /**
-   * Returns whether a broker with {@code incarnationId} runs release 0.1.0, which treats aborted
-   * records as committed.
-   */
-  public static boolean lacksTransactions(Uuid incarnationId) {
-    return isFromTowline(incarnationId) && !supportsLeases(incarnationId);
-  }
-
   /** Returns false below metadata.version 15, where no controller registers. */
   public static boolean hasOnlyTowlineControllers(Cluster cluster) {
     return cluster.hasOnlyControllersMatching(IncarnationIds::isFromTowline);

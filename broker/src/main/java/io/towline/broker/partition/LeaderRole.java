@@ -91,7 +91,6 @@ public final class LeaderRole {
           : new VerificationGuard(
               leaderEpoch, getLog().getEndOffset(), addsPartition, /* opensTransaction= */ false);
     }
-    leadership.requireTransactionSupport();
     long sizeBytes = getProducers().recountTransactionBytes();
     if (sizeBytes > broker.getMaxTransactionBytes()) {
       // Clients retry this error with the same sequence.

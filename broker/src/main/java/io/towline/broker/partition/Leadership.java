@@ -319,24 +319,6 @@ final class Leadership {
     return -1;
   }
 
-  /**
-   * Throws a retriable {@link ApiException} while a live follower would serve and compact aborted
-   * records wrongly.
-   */
-  void requireTransactionSupport() {
-    for (FollowerProgress follower : followers) {
-      Broker registration = broker.getImage().getBroker(follower.brokerId);
-      if (registration != null
-          && !registration.isFenced()
-          && IncarnationIds.lacksTransactions(registration.incarnationId())) {
-        throw new ApiException(
-            ErrorCode.NOT_ENOUGH_REPLICAS,
-            "Broker %d has a replica and runs Towline 0.1.0, which has no transactions. Upgrade it"
-                .formatted(follower.brokerId));
-      }
-    }
-  }
-
   /** Returns a proposal to add {@code follower}, or null if it may not join now. */
   @Nullable IsrProposal proposeExpansion(
       FollowerProgress follower, long startOffset, long highWatermark, int minIsrSize, long nowMs) {

@@ -49,7 +49,6 @@ final class LeaderFetcher {
   private static final long MAX_THROTTLE_STEP_MS = 1_000;
   private static final long OVERLOAD_BACKOFF_MS = 2;
   private static final int TIMEOUT_MS = 30_000;
-  private static final long RELISTING_INTERVAL_MS = 5_000;
 
   /**
    * One followed partition. It is in the session, waits to be listed in a request, or is delayed.
@@ -105,7 +104,6 @@ final class LeaderFetcher {
 
   private final Backoff reconnectBackoff = new Backoff();
   private long reconnectMs = Long.MIN_VALUE;
-  private long nextRelistingMs = Long.MIN_VALUE;
 
   LeaderFetcher(
       LocalBroker broker,
@@ -187,7 +185,6 @@ final class LeaderFetcher {
       return;
     }
     overloadedStore = null;
-    relistPartitions(nowMs);
     while (!delays.isEmpty() && canResume(delays.element(), nowMs)) {
       Entry entry = delays.remove().entry;
       if (entry.equals(entries.get(entry.replica.getId())) && !delayIfThrottled(entry)) {
@@ -233,19 +230,6 @@ final class LeaderFetcher {
    */
   private boolean canResume(Delay delay, long nowMs) {
     return delay.untilMs <= nowMs && !forgotten.contains(delay.entry.replica.getId());
-  }
-
-  /** Release 0.2.0 reports what retention has deleted from an idle partition only on request. */
-  private void relistPartitions(long nowMs) {
-    if (nowMs < nextRelistingMs) {
-      return;
-    }
-    nextRelistingMs = nowMs + RELISTING_INTERVAL_MS;
-    Broker leader = broker.getImage().getBroker(leaderId);
-    if (leader != null
-        && !IncarnationIds.findBuild(leader.incarnationId()).equals(Optional.of(BuildId.CURRENT))) {
-      listSessionEntries();
-    }
   }
 
   private void listSessionEntries() {

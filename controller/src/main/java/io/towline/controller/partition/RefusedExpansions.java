@@ -1,4 +1,6 @@
 package io.towline.controller.partition;
+import io.towline.node.PeerVersion;
+import io.towline.node.PeerCapabilities;
 
 import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataView;
@@ -43,10 +45,7 @@ public final class RefusedExpansions {
    * Returns whether every controller that can succeed this one is known to run {@link #activate}.
    */
   static boolean isEnforcedByAllControllers(MetadataView image) {
-    return image
-        .cluster()
-        .hasOnlyControllersMatching(
-            id -> IncarnationIds.findBuild(id).equals(Optional.of(BuildId.CURRENT)));
+    return PeerCapabilities.areAllControllersAtLeast(image.cluster(), PeerVersion.RELEASE_0_3);
   }
 
   void recordRefusal(MetadataView image, Uuid topicId, int index, Partition partition) {

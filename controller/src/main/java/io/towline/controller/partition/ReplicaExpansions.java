@@ -119,7 +119,7 @@ public final class ReplicaExpansions {
       return;
     }
     // On a stock broker the cluster default breaks the kafka-configs of Kafka 3.9.
-    if (!IncarnationIds.listStockBrokerIds(image).isEmpty() && !hasBrokerOfOtherBuild(image)) {
+    if (!IncarnationIds.listStockBrokerIds(image).isEmpty()) {
       changes.append(ExpandableTopics.createFixedRecord(topic));
       return;
     }
@@ -135,18 +135,6 @@ public final class ReplicaExpansions {
             "",
             BrokerConfigs.FIXED_REPLICATION_TOPICS,
             topicNames.isEmpty() ? null : String.join(",", topicNames)));
-  }
-
-  /** Returns whether a broker may run 0.2.0, which reads only the cluster default. */
-  private static boolean hasBrokerOfOtherBuild(MetadataView image) {
-    for (Broker broker : image.getBrokers()) {
-      if (!IncarnationIds.findBuild(broker.incarnationId())
-          .orElse(BuildId.CURRENT)
-          .equals(BuildId.CURRENT)) {
-        return true;
-      }
-    }
-    return false;
   }
 
   private static boolean isExpandable(MetadataView image, Topic topic) {

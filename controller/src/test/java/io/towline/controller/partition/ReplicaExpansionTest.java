@@ -130,7 +130,7 @@ class ReplicaExpansionTest {
   }
 
   @Test
-  void storesTheClusterDefaultForABrokerOfAnotherBuild() {
+  void storesNoClusterDefaultBesideAStockBrokerAndABrokerOfAnotherBuild() {
     // The first 24 bits are the build. The last 64 are derived as in IncarnationIds.generate.
     long high = 1L << 40;
     long low = (~high & ~IncarnationChecksum.MASK) | IncarnationChecksum.computeChecksum(high);
@@ -139,8 +139,7 @@ class ReplicaExpansionTest {
 
     reassignPartition(TOPIC, 2);
 
-    assertThat(BrokerConfigs.listFixedReplicationTopics(controller.getImage()))
-        .containsExactly(TOPIC);
+    assertThat(BrokerConfigs.listFixedReplicationTopics(controller.getImage())).isEmpty();
   }
 
   // Expected to fail: journal/bugs/migration/M-019-towline-key-breaks-tool.md

@@ -35,23 +35,6 @@ class RetentionTest {
     assertStartOffsets(1);
   }
 
-  /** Release 0.2.0 reports a start offset only for a partition that a request lists. */
-  @Test
-  void learnsTheStartOffsetOfAnIdlePartitionFromALeaderOfAnotherBuild() {
-    cluster.applyRecord(
-        new RegisterBrokerRecordBuilder()
-            .setBrokerId(1)
-            .setBrokerEpoch(1)
-            .setFenced(false)
-            .build());
-    cluster.runFor(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
-
-    cluster.getBroker(1).getReplica(0).getLog().deletePrefix(1);
-    cluster.runFor(6_000);
-
-    assertStartOffsets(1);
-  }
-
   @Test
   void countsAFollowersStartOffsetOnlyOnceItIsDurable() {
     PartitionReplica leader = cluster.getBroker(1).getReplica(0);
