@@ -15,7 +15,11 @@ missed a stock leader that was deposed before its registration committed.
 
 **Cost:** After a refusal by a 0.2.0 controller, or of the broker's own request, the resend waits for the next commit: up to 500 ms.
 
-**Of the same kind:** An unanswered copy is still judged by the registration. It runs twice only if the network
-[delays it and its connection's close](../../decisions/coordinators/delayed-requests.md) until that unregistered stock process leads a second time.
+**Second fix:** An unanswered copy was still judged by the registration, and ran twice if the network
+[delayed it](../../decisions/coordinators/delayed-requests.md) until that unregistered stock process led a second time. A controller now adds
+`towline.peer.version` to its ApiVersions response on a connection with an epoch fence. Without that, the broker treats the copy as stock's.
+Never resending an unanswered change was rejected, because every change in flight to a paused or cut-off leader would then time out.
 
-**Expected to fail:** `ForwarderTest.doesNotResendWhatASilentUnregisteredStockControllerMayStillReceive`, which shows the resend.
+**Test:** `ForwarderTest.resendsAnUnansweredChangeOnlyIfTheConnectionsPeerIsTowline`.
+
+**Cost:** A 0.3.0 controller confirms nothing. During a rolling upgrade, a change in flight to such a leader that stops responding gets `REQUEST_TIMED_OUT`.

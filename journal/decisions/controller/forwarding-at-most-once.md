@@ -38,8 +38,7 @@ early: no check of the log at seed 9, no wait for a later epoch at seed 0, and N
 
 ## What is left
 
-- A stock broker resends after a lost connection, and no controller can recognize the copy.
-- A controller that was just swapped back counts as enforcing the epoch for an unanswered copy until its new registration commits.
+- A stock broker resends after a lost connection, and no controller can recognize the copy. A Towline controller [keeps both in order](envelope-order.md).
 - Quotas, tokens, features and ACL deletions are compared by record type alone, so an unrelated change of that type prevents a resend.
 
 ## The rules as built
@@ -67,7 +66,7 @@ and 16 bulk ones at a time. If no result comes back, it decides from the committ
 | The first copy | The broker |
 |---|---|
 | Was never written to a connection, or got a `NOT_CONTROLLER` that a Towline controller has marked as final | Resends |
-| Is unanswered by a Towline controller | Resends once a later epoch has committed with no record that the request could have written. The connection's client id names the epoch, and the controller refuses a delayed copy in any other |
+| Is unanswered by a controller that has confirmed its [peer version](peer-version.md) on that connection | Resends once a later epoch has committed with no record that the request could have written. The connection's client id names the epoch, and the controller refuses a delayed copy in any other |
 | Went to a stock controller or an earlier Towline release | Resends once that controller has answered `NOT_CONTROLLER` or refuses connections, and a later record has committed with no such record before it |
 | May have taken effect, or is undecided after 15 s | Answers `REQUEST_TIMED_OUT`, which clients do not resend on. Read the state to learn the outcome |
 | Is unanswered, and has more than 256 KiB or 4 ACL filters, or has lost two connections | Answers `REQUEST_TIMED_OUT`, because the request may be what ended the controller |

@@ -1,4 +1,5 @@
 package io.towline.broker;
+import io.towline.protocol.message.common.ApiVersionsResponse;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -28,8 +29,14 @@ public final class ScriptedLink implements QuorumLink {
   private final List<Runnable> leaderListeners = new ArrayList<>();
   private final List<Sent> requests = new ArrayList<>();
   private QuorumLink.Leader leader = createLeader(1, 1);
+  private Optional<ApiVersionsResponse> handshake = Optional.empty();
   private long nowMs;
   private long timerCount;
+
+  /** Sets the peer's ApiVersions response on every connection. */
+  public void setHandshake(ApiVersionsResponse response) {
+    handshake = Optional.of(response);
+  }
 
   public void electLeader(int nodeId, int epoch) {
     leader = createLeader(nodeId, epoch);
@@ -93,6 +100,11 @@ public final class ScriptedLink implements QuorumLink {
         var response = new CompletableFuture<Response>();
         requests.add(new Sent(request, clientId, response));
         return (CompletableFuture<R>) response;
+      }
+
+      @Override
+      public Optional<ApiVersionsResponse> findHandshake() {
+        return handshake;
       }
 
       @Override

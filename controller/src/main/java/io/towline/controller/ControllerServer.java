@@ -70,6 +70,7 @@ public final class ControllerServer implements AutoCloseable {
   private final ControllerCore core;
   private final ControllerThread thread;
   private final Server server;
+  private final EnvelopeOrder envelopeOrder = new EnvelopeOrder();
   private final ControllerChannel registrationChannel;
   private final @Nullable BrokerExitDetector exitDetector;
   private final LongAdder leaderChangeCount = new LongAdder();
@@ -125,7 +126,9 @@ public final class ControllerServer implements AutoCloseable {
 
     server = network.createServer(NodeSettings.Role.CONTROLLER, authorizer);
     server.serveEnvelopes();
-    raft.registerApis(server);
+    raft.addLeaderListener(
+        () -> envelopeOrder.handleLeaderChange(raft.getStatus().leaderId() == identity.nodeId(), MonotonicClock.getMs()));
+    raft.registerApis(envelopeOrder.wrapRegistry(server));
     core.getHandlers().forEach(this::registerHandler);
     AdminHandlers.create(config, raft, core.getMinIsrChanges(), localAdmin.getLoggers())
         .forEach(this::registerHandler);
@@ -244,7 +247,7 @@ public final class ControllerServer implements AutoCloseable {
 
   private <Q extends Request<R>, R extends Response> void registerHandler(
       RequestHandler<Q, R> handler) {
-    server.register(
+    envelopeOrder.wrapRegistry(server).register(
         handler.getRequestType(),
         exchange -> {
           long nowMs = MonotonicClock.getMs();

@@ -1,4 +1,6 @@
 package io.towline.network;
+import io.towline.protocol.message.common.ApiVersionsResponse;
+import java.util.Optional;
 
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
@@ -28,6 +30,14 @@ public interface RequestSender extends AutoCloseable {
    */
   default boolean isReceivingResponse(int maxAgeMs) {
     return false;
+  }
+
+  /**
+   * Returns the peer's ApiVersions response on the latest connection that has received one. No
+   * request is written before that. For the sender's event loop only.
+   */
+  default Optional<ApiVersionsResponse> findHandshake() {
+    return Optional.empty();
   }
 
   @Override

@@ -1,4 +1,6 @@
 package io.towline.node;
+import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.feature.Feature;
@@ -73,7 +75,7 @@ public final class ApiVersionsHandler {
           } else if (request.clusterId() != null && !isAddressee.test(request)) {
             exchange.sendResponse(createError(ErrorCode.REBOOTSTRAP_REQUIRED));
           } else {
-            exchange.sendResponse(createResponse(apis.get(), exchange.version()));
+            exchange.sendResponse(createResponse(apis.get(), exchange.version(), exchange.clientId()));
           }
         });
   }
@@ -89,7 +91,11 @@ public final class ApiVersionsHandler {
     return new ApiVersionsResponseBuilder().setErrorCode(error.code()).build();
   }
 
-  private ApiVersionsResponse createResponse(Map<ApiKey, VersionRange> apis, short version) {
+  private ApiVersionsResponse createResponse(Map<ApiKey, VersionRange> apis, short version, @Nullable String clientId) {
+    Stream<ApiVersionsResponse.SupportedFeature> features =
+        EpochFence.parseEpoch(clientId) == EpochFence.ANY_EPOCH
+            ? SUPPORTED_FEATURES.stream()
+            : Stream.concat(SUPPORTED_FEATURES.stream(), Stream.of(PeerCapabilities.getHandshakeFeature()));
     Finalized current = getFinalized();
     return new ApiVersionsResponse(
         ErrorCode.NONE.code(),
@@ -99,7 +105,7 @@ public final class ApiVersionsHandler {
                     api.getKey().id(), (short) api.getValue().min(), (short) api.getValue().max()))
             .toList(),
         0,
-        SUPPORTED_FEATURES.stream()
+        features
             .filter(feature -> feature.minVersion() > 0 || version >= FIRST_VERSION_WITH_LEVEL_ZERO)
             .toList(),
         current.epoch(),

@@ -1,4 +1,5 @@
 package io.towline.node;
+import io.towline.protocol.message.common.ApiVersionsResponse;
 
 import io.towline.metadata.Broker;
 import io.towline.metadata.Cluster;
@@ -33,6 +34,21 @@ public final class PeerCapabilities {
   /** Returns the features that a controller with {@code suspicionTimeoutMs} registers. */
   public static List<SupportedFeature> listControllerFeatures(int suspicionTimeoutMs) {
     return appendFeature(LongLeases.listControllerFeatures(suspicionTimeoutMs));
+  }
+
+  /** Returns the feature by which a controller's ApiVersions response confirms its version. */
+  public static ApiVersionsResponse.SupportedFeature getHandshakeFeature() {
+    return new ApiVersionsResponse.SupportedFeature(
+        FEATURE.name(), FEATURE.minSupportedVersion(), FEATURE.maxSupportedVersion());
+  }
+
+  /**
+   * Returns whether {@code handshake} is from a controller of release 0.4.0 or later. Only a
+   * connection with an {@link EpochFence} gets that confirmation.
+   */
+  public static boolean isVersionConfirmed(ApiVersionsResponse handshake) {
+    return handshake.supportedFeatures().stream()
+        .anyMatch(feature -> feature.name().equals(FEATURE.name()));
   }
 
   public static PeerVersion getBrokerVersion(Broker broker) {

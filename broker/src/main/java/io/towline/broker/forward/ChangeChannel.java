@@ -159,8 +159,8 @@ final class ChangeChannel {
         pool.release(lease, true);
         return;
       }
-      var check = new OutcomeCheck(link, queries, commits, lease.leader(), change.content());
-      if (change.isReplicaExpansion() && !check.isFenced()) {
+      var check = new OutcomeCheck(link, queries, commits, lease, change.content());
+      if (change.isReplicaExpansion() && !check.isRegisteredAsTowline()) {
         check.close();
         pool.release(lease, true);
         result.completeExceptionally(

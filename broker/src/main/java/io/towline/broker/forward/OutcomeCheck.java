@@ -1,4 +1,6 @@
 package io.towline.broker.forward;
+import io.towline.node.PeerVersion;
+import io.towline.node.PeerCapabilities;
 
 import io.towline.metadata.MetadataImage;
 import io.towline.network.ConnectionException;
@@ -37,6 +39,7 @@ final class OutcomeCheck {
   private final ControllerChannel queries;
   private final RecentCommits commits;
   private final QuorumLink.Leader target;
+  private final RequestSender sender;
   private final Request<?> change;
   private final RecentCommits.Reader reader;
 
@@ -50,31 +53,37 @@ final class OutcomeCheck {
   private boolean isQueryInFlight;
   private @Nullable QuorumPosition barrier;
 
-  /** Creates the check before {@code change} is sent to {@code target}. */
+  /** Creates the check before {@code change} is sent on {@code lease}. */
   OutcomeCheck(
       QuorumLink link,
       ControllerChannel queries,
       RecentCommits commits,
-      QuorumLink.Leader target,
+      ConnectionPool.Lease lease,
       Request<?> change) {
     this.link = link;
     this.queries = queries;
     this.commits = commits;
-    this.target = target;
+    target = lease.leader();
+    sender = lease.sender();
     this.change = change;
     reader = commits.openReader();
   }
 
   /**
    * Returns whether the target executes the copy only in its epoch. Voter changes bypass the
-   * controller's engine, which enforces that. A refusal that is not final may come from a stock
-   * process that has not registered yet.
+   * controller's engine, which enforces that. After a rollback, the registration is still that of
+   * the Towline process, so the connection's peer must confirm its kind. Without a handshake the
+   * copy is unsent, and the end of the attempt discards it.
    */
   boolean isFenced() {
     return !isRefused
         && !(change instanceof AddRaftVoterRequest || change instanceof RemoveRaftVoterRequest)
-        && enforcesFence(reader.getStartImage())
-        && enforcesFence(commits.getImage());
+        && isRegisteredAsTowline()
+        && sender.findHandshake().map(PeerCapabilities::isVersionConfirmed).orElse(true);
+  }
+
+  boolean isRegisteredAsTowline() {
+    return enforcesFence(reader.getStartImage()) && enforcesFence(commits.getImage());
   }
 
   /** Notes the target's NOT_CONTROLLER, after which it appends nothing more for the copy. */
@@ -108,8 +117,7 @@ final class OutcomeCheck {
   }
 
   private boolean enforcesFence(MetadataImage image) {
-    RegisterControllerRecord registration = image.cluster().controllers().get(target.nodeId());
-    return registration != null && IncarnationIds.enforcesEpochFence(registration.incarnationId());
+    return PeerCapabilities.getControllerVersion(image.cluster(), target.nodeId()).isAtLeast(PeerVersion.RELEASE_0_3);
   }
 
   /**

@@ -1,4 +1,6 @@
 package io.towline.broker.forward;
+import io.towline.protocol.message.common.ApiVersionsResponseBuilder;
+import io.towline.node.PeerCapabilities;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -292,11 +294,12 @@ final class ForwarderTest {
     assertTimedOut(response);
   }
 
-  // Open bug, journal/bugs/other/U-007-resend-after-rollback.md. The final assertion is expected to
-  // fail.
-  @Test
-  void doesNotResendWhatASilentUnregisteredStockControllerMayStillReceive() {
-    // Stock has replaced node 2, whose registration is still that of its Towline process.
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resendsAnUnansweredChangeOnlyIfTheConnectionsPeerIsTowline(boolean isTowline) {
+    // Stock may have replaced node 2, whose registration is that of a Towline process.
+    link.setHandshake(new ApiVersionsResponseBuilder().setSupportedFeatures(
+        isTowline ? List.of(PeerCapabilities.getHandshakeFeature()) : List.of()).build());
     electLeader(2, 2);
     var _ = forwardRequest(DELETION);
     // Neither a response nor the connection's close arrives.
@@ -306,7 +309,7 @@ final class ForwarderTest {
     boolean isResent =
         link.takeRequests(Attempt.VERDICT_TIMEOUT_MS).stream()
             .anyMatch(sent -> sent.request() instanceof EnvelopeRequest);
-    assertThatThrownBy(() -> assertThat(isResent).isFalse()).isInstanceOf(AssertionError.class);
+    assertThat(isResent).isEqualTo(isTowline);
   }
 
   @Test

@@ -1,4 +1,5 @@
 package io.towline.network.transport;
+import io.towline.protocol.message.common.ApiVersionsResponse;
 
 import static java.util.Objects.requireNonNull;
 
@@ -49,6 +50,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private final String host;
   private final int port;
   private final EventLoop eventLoop;
+  private final Consumer<ApiVersionsResponse> handshakeListener;
   private final Consumer<ConnectionException> failureListener;
   private final ClientLogin login;
 
@@ -71,11 +73,13 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       String host,
       int port,
       EventLoop eventLoop,
+      Consumer<ApiVersionsResponse> handshakeListener,
       Consumer<ConnectionException> failureListener) {
     this.client = client;
     this.host = host;
     this.port = port;
     this.eventLoop = eventLoop;
+    this.handshakeListener = handshakeListener;
     this.failureListener = failureListener;
     login = new ClientLogin(this, client.sasl(), this::releaseHeldCalls);
   }
@@ -260,6 +264,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
           Map<ApiKey, VersionRange> ranges = VersionRange.readRanges(response);
           if (response.errorCode() == ErrorCode.NONE.code()) {
             peerVersions = ranges;
+            handshakeListener.accept(response);
             login.authenticate();
           } else if (response.errorCode() == ErrorCode.UNSUPPORTED_VERSION.code()
               && versions.equals(VersionRange.ALL)) {

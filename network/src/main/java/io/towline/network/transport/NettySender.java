@@ -1,4 +1,6 @@
 package io.towline.network.transport;
+import io.towline.protocol.message.common.ApiVersionsResponse;
+import java.util.Optional;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -32,6 +34,7 @@ final class NettySender implements RequestSender {
   private final Consumer<ConnectionException> disconnectListener;
   private @Nullable ClientConnection connection;
   private @Nullable ScheduledFuture<?> timer;
+  private @Nullable ApiVersionsResponse handshake;
   private long timerDeadlineNanos;
   private boolean isClosed;
   private int firstAddressIndex;
@@ -67,6 +70,11 @@ final class NettySender implements RequestSender {
   }
 
   @Override
+  public Optional<ApiVersionsResponse> findHandshake() {
+    return Optional.ofNullable(handshake);
+  }
+
+  @Override
   public void close() {
     if (!eventLoop.inEventLoop()) {
       Futures.tryExecute(eventLoop, this::close);
@@ -98,7 +106,7 @@ final class NettySender implements RequestSender {
       startTimer(call.deadlineNanos());
     }
     if (connection == null) {
-      var created = new ClientConnection(client, host, port, eventLoop, this::handleFailure);
+      var created = new ClientConnection(client, host, port, eventLoop, response -> handshake = response, this::handleFailure);
       connection = created;
       created.submit(call);
       // A loopback connection can fail at once, which must not happen inside the caller's send.

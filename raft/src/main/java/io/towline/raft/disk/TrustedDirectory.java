@@ -1,4 +1,5 @@
 package io.towline.raft.disk;
+import io.towline.raft.core.model.LogMark;
 
 import io.towline.config.ConfigException;
 import io.towline.raft.core.io.DiskTask;
@@ -11,7 +12,7 @@ import io.towline.storage.disk.Disk;
 import java.io.IOException;
 import java.util.List;
 
-/** Records an operator's statement that a stopped voter's directory is no old copy. */
+/** Records an operator's statement that a stopped voter's directory is its latest one. */
 public final class TrustedDirectory {
   private TrustedDirectory() {}
 
@@ -32,6 +33,7 @@ public final class TrustedDirectory {
       }
       new DiskWorker(directory, stored, /* canVote= */ true)
           .execute(List.of(new DiskTask.SetWitnessStatus(Witness.Status.CURRENT)));
+      LogMarkFiles.write(disk, directoryConfig.getPartitionDirectory(), LogMark.TRUSTED_END, stored.log().end());
       return stored;
     }
   }

@@ -1,4 +1,5 @@
 package io.towline.systemtests.fault;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -60,6 +61,7 @@ class ForwardedChangeTest {
       verifyCommittedDeletionIsNotResent(cluster, network, broker);
       if (!controllers.isStock()) {
         verifyDelayedCopyIsRefused(cluster);
+        verifySupersededConnectionIsClosed(cluster.findLeader());
       }
       verifyUndeliveredDeletionIsResent(cluster, network, broker);
     }
@@ -68,6 +70,30 @@ class ForwardedChangeTest {
   /** An Envelope that was sent in one epoch reaches a controller that leads a later one. */
   private static void verifyDelayedCopyIsRefused(Cluster cluster) throws IOException {
     var deletion = new DeleteTopicsRequest(List.of(), List.of(TOPIC), 60_000);
+    String clientId = "towline-broker-101-epoch-" + (cluster.describeQuorum().leaderEpoch() - 1);
+    try (var connection = new WireConnection(cluster.findLeader())) {
+      assertThat(sendEnvelope(connection, clientId, deletion)).isEqualTo(ErrorCode.NOT_CONTROLLER);
+    }
+  }
+
+  /** A stock broker's Envelope arrives after that broker has forwarded on a later connection. */
+  private static void verifySupersededConnectionIsClosed(Node leader) throws IOException {
+    var deletion = new DeleteTopicsRequest(List.of(), List.of(TOPIC), 60_000);
+    var otherChange = new DeleteTopicsRequest(List.of(), List.of("other"), 60_000);
+    try (var first = new WireConnection(leader)) {
+      assertThat(sendEnvelope(first, "102", otherChange)).isEqualTo(ErrorCode.NONE);
+      // Connections are ordered by the millisecond.
+      Waits.sleep(Duration.ofMillis(2));
+      try (var second = new WireConnection(leader)) {
+        assertThat(sendEnvelope(second, "102", otherChange)).isEqualTo(ErrorCode.NONE);
+      }
+      assertThatThrownBy(() -> sendEnvelope(first, "102", deletion)).isInstanceOf(IOException.class);
+    }
+    assertThat(createTopic(leader)).isEqualTo(ErrorCode.TOPIC_ALREADY_EXISTS);
+  }
+
+  private static ErrorCode sendEnvelope(
+      WireConnection connection, String clientId, DeleteTopicsRequest deletion) throws IOException {
     var content = new WireWriter();
     Api.forRequest(deletion).writeRequest(content, (short) 5, 1, "client", deletion);
     EnvelopeRequest envelope =
@@ -76,19 +102,11 @@ class ForwardedChangeTest {
             new Caller(Principal.ANONYMOUS, InetAddress.getLoopbackAddress(), Authorizer.DISABLED));
     var api = Api.forRequest(envelope);
     var frame = new WireWriter();
-    api.writeRequest(
-        frame,
-        (short) 0,
-        1,
-        "towline-broker-101-epoch-" + (cluster.describeQuorum().leaderEpoch() - 1),
-        envelope);
-    try (var connection = new WireConnection(cluster.findLeader())) {
-      connection.writeFrame(frame.toBuffer());
-      var reader = new WireReader(connection.readFrame());
-      api.readResponseHeader(reader, (short) 0);
-      assertThat(api.responseCodec().read(reader, (short) 0).errorCode())
-          .isEqualTo(ErrorCode.NOT_CONTROLLER.code());
-    }
+    api.writeRequest(frame, (short) 0, 1, clientId, envelope);
+    connection.writeFrame(frame.toBuffer());
+    var reader = new WireReader(connection.readFrame());
+    api.readResponseHeader(reader, (short) 0);
+    return ErrorCode.forCode(api.responseCodec().read(reader, (short) 0).errorCode());
   }
 
   /** The response is held while another client creates the topic again. */
