@@ -20,6 +20,11 @@ machine was also loaded by other work (load average 60), so the latencies are on
 `syncfs` also writes other programs' dirty pages on that file system, and reports errors only on
 Linux 5.8 or later. Its descriptor stays open, so that no error is missed.
 
+Linux 5.8 was a wrong guess at the minimum. It reports the errors of file write-back, but still ignores the result of the file system's `sync_fs`, which commits the
+journal and flushes the device ([the kernel's list, December 2020](http://lkml.iu.edu/hypermail/linux/kernel/2012.2/00910.html)).
+[OpenZFS works around that](https://github.com/openzfs/zfs/pull/17420) below 5.17, which is now the documented minimum. No older kernel was run. A node does not check the
+version, because a version does not show what a distribution has backported.
+
 In the same change the write-ahead log is extended ahead of its commits, so that a sync writes no
 inode. The two were not measured separately.
 

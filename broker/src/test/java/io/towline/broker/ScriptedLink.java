@@ -1,5 +1,4 @@
 package io.towline.broker;
-import io.towline.protocol.message.common.ApiVersionsResponse;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +7,7 @@ import io.towline.network.VersionRange;
 import io.towline.node.QuorumLink;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
+import io.towline.protocol.message.common.ApiVersionsResponse;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Comparator;

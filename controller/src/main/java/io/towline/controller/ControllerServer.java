@@ -126,8 +126,9 @@ public final class ControllerServer implements AutoCloseable {
 
     server = network.createServer(NodeSettings.Role.CONTROLLER, authorizer);
     server.serveEnvelopes();
-    raft.addLeaderListener(
-        () -> envelopeOrder.handleLeaderChange(raft.getStatus().leaderId() == identity.nodeId(), MonotonicClock.getMs()));
+    raft.addLeaderListener(() ->
+        envelopeOrder.handleLeaderChange(
+            raft.getStatus().leaderId() == identity.nodeId(), MonotonicClock.getMs()));
     raft.registerApis(envelopeOrder.wrapRegistry(server));
     core.getHandlers().forEach(this::registerHandler);
     AdminHandlers.create(config, raft, core.getMinIsrChanges(), localAdmin.getLoggers())
@@ -247,31 +248,33 @@ public final class ControllerServer implements AutoCloseable {
 
   private <Q extends Request<R>, R extends Response> void registerHandler(
       RequestHandler<Q, R> handler) {
-    envelopeOrder.wrapRegistry(server).register(
-        handler.getRequestType(),
-        exchange -> {
-          long nowMs = MonotonicClock.getMs();
-          RequestContext context = createContext(exchange);
-          R localResponse = handler.answerLocally(exchange.request(), context);
-          if (localResponse != null) {
-            exchange.sendResponse(localResponse);
-            return;
-          }
-          handler.handleArrival(exchange.request(), context, nowMs);
-          EventLoop eventLoop = exchange.eventLoop();
-          var preparation = handler.findPreparation(exchange.request(), context);
-          if (preparation == null) {
-            submitRequest(handler, exchange, context, nowMs);
-            return;
-          }
-          Thread.startVirtualThread(() -> {
-            RequestHandler<Q, R> prepared = preparation.get();
-            // A DNS lookup can outlast the shutdown of eventLoop.
-            Futures.tryExecute(
-                eventLoop,
-                () -> submitRequest(prepared, exchange, context, MonotonicClock.getMs()));
-          });
-        });
+    envelopeOrder
+        .wrapRegistry(server)
+        .register(
+            handler.getRequestType(),
+            exchange -> {
+              long nowMs = MonotonicClock.getMs();
+              RequestContext context = createContext(exchange);
+              R localResponse = handler.answerLocally(exchange.request(), context);
+              if (localResponse != null) {
+                exchange.sendResponse(localResponse);
+                return;
+              }
+              handler.handleArrival(exchange.request(), context, nowMs);
+              EventLoop eventLoop = exchange.eventLoop();
+              var preparation = handler.findPreparation(exchange.request(), context);
+              if (preparation == null) {
+                submitRequest(handler, exchange, context, nowMs);
+                return;
+              }
+              Thread.startVirtualThread(() -> {
+                RequestHandler<Q, R> prepared = preparation.get();
+                // A DNS lookup can outlast the shutdown of eventLoop.
+                Futures.tryExecute(
+                    eventLoop,
+                    () -> submitRequest(prepared, exchange, context, MonotonicClock.getMs()));
+              });
+            });
   }
 
   private <Q extends Request<R>, R extends Response> void submitRequest(

@@ -1,10 +1,10 @@
 package io.towline.controller;
-import io.towline.protocol.Response;
-import io.towline.protocol.Request;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.network.ApiRegistry;
 import io.towline.network.Exchange;
+import io.towline.protocol.Request;
+import io.towline.protocol.Response;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;

@@ -12,6 +12,11 @@ public interface Connection {
 
   boolean isOpen();
 
+  /** Returns whether the peer has completed the authentication that its listener requires. */
+  default boolean isAuthenticated() {
+    return false;
+  }
+
   /** Returns when the connection was accepted, in milliseconds of {@link System#nanoTime}. */
   long getOpenTimeMs();
 

@@ -1,9 +1,9 @@
 package io.towline.network;
-import io.towline.protocol.message.common.ApiVersionsResponse;
-import java.util.Optional;
 
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
+import io.towline.protocol.message.common.ApiVersionsResponse;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**

@@ -1,6 +1,4 @@
 package io.towline.node;
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Stream;
 
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.feature.Feature;
@@ -21,6 +19,8 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Answers ApiVersions with a server's APIs and the cluster's features. */
 public final class ApiVersionsHandler {
@@ -75,7 +75,8 @@ public final class ApiVersionsHandler {
           } else if (request.clusterId() != null && !isAddressee.test(request)) {
             exchange.sendResponse(createError(ErrorCode.REBOOTSTRAP_REQUIRED));
           } else {
-            exchange.sendResponse(createResponse(apis.get(), exchange.version(), exchange.clientId()));
+            exchange.sendResponse(
+                createResponse(apis.get(), exchange.version(), exchange.clientId()));
           }
         });
   }
@@ -91,11 +92,13 @@ public final class ApiVersionsHandler {
     return new ApiVersionsResponseBuilder().setErrorCode(error.code()).build();
   }
 
-  private ApiVersionsResponse createResponse(Map<ApiKey, VersionRange> apis, short version, @Nullable String clientId) {
+  private ApiVersionsResponse createResponse(
+      Map<ApiKey, VersionRange> apis, short version, @Nullable String clientId) {
     Stream<ApiVersionsResponse.SupportedFeature> features =
         EpochFence.parseEpoch(clientId) == EpochFence.ANY_EPOCH
             ? SUPPORTED_FEATURES.stream()
-            : Stream.concat(SUPPORTED_FEATURES.stream(), Stream.of(PeerCapabilities.getHandshakeFeature()));
+            : Stream.concat(
+                SUPPORTED_FEATURES.stream(), Stream.of(PeerCapabilities.getHandshakeFeature()));
     Finalized current = getFinalized();
     return new ApiVersionsResponse(
         ErrorCode.NONE.code(),

@@ -1,10 +1,10 @@
 package io.towline.node;
-import io.towline.protocol.message.common.ApiVersionsResponse;
 
 import io.towline.metadata.Broker;
 import io.towline.metadata.Cluster;
 import io.towline.metadata.feature.Feature;
 import io.towline.protocol.Uuid;
+import io.towline.protocol.message.common.ApiVersionsResponse;
 import io.towline.protocol.metadata.RegisterControllerRecord;
 import io.towline.protocol.metadata.SupportedFeature;
 import java.util.Collection;

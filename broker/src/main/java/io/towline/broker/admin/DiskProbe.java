@@ -35,7 +35,10 @@ import org.slf4j.LoggerFactory;
  * while the broker is idle. A probe changes no state of the broker. Thread-safe.
  */
 public final class DiskProbe {
-  /** An ApiVersions request with this client id gets a response only after a successful probe. */
+  /**
+   * An authenticated ApiVersions request with this client id gets a response only after a
+   * successful probe.
+   */
   public static final String CLIENT_ID = "towline-disk-probe";
 
   private static final Logger LOG = LoggerFactory.getLogger(DiskProbe.class);
@@ -43,7 +46,9 @@ public final class DiskProbe {
   private static final String FILE_NAME = "towline-probe";
   private static final int TIMEOUT_SECONDS = 3;
 
-  /** Requests precede authentication, so those within this interval share one probe. */
+  /**
+   * A listener may require no credentials, so the requests within this interval share one probe.
+   */
   private static final long MIN_INTERVAL_NANOS = SECONDS.toNanos(1);
 
   private final int brokerId;
@@ -89,7 +94,7 @@ public final class DiskProbe {
 
   private <Q extends Request<R>, R extends Response> void handleRequest(
       Exchange<Q, R> exchange, Consumer<Exchange<Q, R>> handler) {
-    if (!CLIENT_ID.equals(exchange.clientId())) {
+    if (!CLIENT_ID.equals(exchange.clientId()) || !exchange.connection().isAuthenticated()) {
       handler.accept(exchange);
       return;
     }

@@ -1,19 +1,17 @@
 package io.towline.broker.forward;
-import io.towline.node.PeerVersion;
-import io.towline.node.PeerCapabilities;
 
 import io.towline.metadata.MetadataImage;
 import io.towline.network.ConnectionException;
 import io.towline.network.Futures;
 import io.towline.network.RequestSender;
 import io.towline.node.ControllerChannel;
-import io.towline.node.IncarnationIds;
+import io.towline.node.PeerCapabilities;
+import io.towline.node.PeerVersion;
 import io.towline.node.QuorumLink;
 import io.towline.protocol.Request;
 import io.towline.protocol.message.common.ApiVersionsRequest;
 import io.towline.protocol.message.quorum.AddRaftVoterRequest;
 import io.towline.protocol.message.quorum.RemoveRaftVoterRequest;
-import io.towline.protocol.metadata.RegisterControllerRecord;
 import io.towline.protocol.record.RecordBatch;
 import java.util.List;
 import java.util.Optional;
@@ -117,7 +115,8 @@ final class OutcomeCheck {
   }
 
   private boolean enforcesFence(MetadataImage image) {
-    return PeerCapabilities.getControllerVersion(image.cluster(), target.nodeId()).isAtLeast(PeerVersion.RELEASE_0_3);
+    return PeerCapabilities.getControllerVersion(image.cluster(), target.nodeId())
+        .isAtLeast(PeerVersion.RELEASE_0_3);
   }
 
   /**

@@ -1,6 +1,4 @@
 package io.towline.broker.forward;
-import io.towline.protocol.message.common.ApiVersionsResponseBuilder;
-import io.towline.node.PeerCapabilities;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -19,6 +17,7 @@ import io.towline.network.ConnectionException;
 import io.towline.network.Envelopes;
 import io.towline.node.EpochFence;
 import io.towline.node.IncarnationIds;
+import io.towline.node.PeerCapabilities;
 import io.towline.node.follower.MetadataUpdate;
 import io.towline.protocol.Api;
 import io.towline.protocol.ErrorCode;
@@ -42,6 +41,7 @@ import io.towline.protocol.message.admin.RenewDelegationTokenRequest;
 import io.towline.protocol.message.admin.UpdateFeaturesRequest;
 import io.towline.protocol.message.cluster.UnregisterBrokerRequest;
 import io.towline.protocol.message.cluster.UnregisterControllerRequest;
+import io.towline.protocol.message.common.ApiVersionsResponseBuilder;
 import io.towline.protocol.message.common.EnvelopeRequest;
 import io.towline.protocol.message.common.EnvelopeResponse;
 import io.towline.protocol.message.quorum.DescribeQuorumRequest;
@@ -298,8 +298,11 @@ final class ForwarderTest {
   @ValueSource(booleans = {false, true})
   void resendsAnUnansweredChangeOnlyIfTheConnectionsPeerIsTowline(boolean isTowline) {
     // Stock may have replaced node 2, whose registration is that of a Towline process.
-    link.setHandshake(new ApiVersionsResponseBuilder().setSupportedFeatures(
-        isTowline ? List.of(PeerCapabilities.getHandshakeFeature()) : List.of()).build());
+    link.setHandshake(
+        new ApiVersionsResponseBuilder()
+            .setSupportedFeatures(
+                isTowline ? List.of(PeerCapabilities.getHandshakeFeature()) : List.of())
+            .build());
     electLeader(2, 2);
     var _ = forwardRequest(DELETION);
     // Neither a response nor the connection's close arrives.

@@ -1,18 +1,15 @@
 package io.towline.controller.partition;
-import io.towline.node.PeerVersion;
-import io.towline.node.PeerCapabilities;
 
 import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataView;
 import io.towline.metadata.Partition;
 import io.towline.metadata.PartitionEntry;
-import io.towline.node.BuildId;
-import io.towline.node.IncarnationIds;
 import io.towline.node.LeaderHandover;
+import io.towline.node.PeerCapabilities;
+import io.towline.node.PeerVersion;
 import io.towline.protocol.Uuid;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Optional;
 
 /**
  * The partition epochs in which a controller may have refused an ISR expansion to a leader that

@@ -1,5 +1,4 @@
 package io.towline.network.transport;
-import io.towline.protocol.message.common.ApiVersionsResponse;
 
 import static java.util.Objects.requireNonNull;
 
@@ -25,6 +24,7 @@ import io.towline.protocol.MemoryMeter;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
 import io.towline.protocol.message.common.ApiVersionsRequest;
+import io.towline.protocol.message.common.ApiVersionsResponse;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Map;

@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Opens outbound TCP connections. Host names are resolved each time, off the event loop. */
 record Dialer(Executor blockingExecutor, Resolver resolver) {
+  /** ECONNREFUSED in a message of Netty, whose remaining text depends on the locale. */
+  private static final String REFUSAL_CODE = "error(-111)";
+
   /** Blocks until it has the addresses of a host name. */
   interface Resolver {
     InetAddress[] resolveHost(String host) throws UnknownHostException;
@@ -102,7 +105,7 @@ record Dialer(Executor blockingExecutor, Resolver resolver) {
     });
   }
 
-  private static ConnectionException classifyFailure(Throwable cause) {
+  static ConnectionException classifyFailure(Throwable cause) {
     // Netty's prefix, such as "finishConnect(..) failed with error(-111): ", repeats the reason.
     String message =
         String.valueOf(cause.getMessage()).replaceFirst("^\\w+\\(\\.\\.\\) failed[^:]*: ", "");
@@ -111,6 +114,9 @@ record Dialer(Executor blockingExecutor, Resolver resolver) {
     }
     // Netty reports most errno values as ConnectException, and only the text tells them apart.
     return new ConnectionException(
-        message.contains("refused") ? Reason.REFUSED : Reason.UNREACHABLE, message);
+        String.valueOf(cause.getMessage()).contains(REFUSAL_CODE)
+            ? Reason.REFUSED
+            : Reason.UNREACHABLE,
+        message);
   }
 }

@@ -1,6 +1,4 @@
 package io.towline.network.transport;
-import io.towline.protocol.message.common.ApiVersionsResponse;
-import java.util.Optional;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -13,6 +11,8 @@ import io.towline.network.RequestSender;
 import io.towline.network.VersionRange;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
+import io.towline.protocol.message.common.ApiVersionsResponse;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -106,7 +106,9 @@ final class NettySender implements RequestSender {
       startTimer(call.deadlineNanos());
     }
     if (connection == null) {
-      var created = new ClientConnection(client, host, port, eventLoop, response -> handshake = response, this::handleFailure);
+      var created =
+          new ClientConnection(
+              client, host, port, eventLoop, response -> handshake = response, this::handleFailure);
       connection = created;
       created.submit(call);
       // A loopback connection can fail at once, which must not happen inside the caller's send.

@@ -230,6 +230,11 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
     return !isInputClosed && channel.isOpen();
   }
 
+  @Override
+  public boolean isAuthenticated() {
+    return identity.isAuthenticated();
+  }
+
   /** Unlike {@link #isOpen}, it is true while the last requests of a closed client are handled. */
   boolean isChannelOpen() {
     return channel.isOpen();

@@ -1,11 +1,11 @@
 package io.towline.raft.disk;
-import io.towline.raft.core.model.LogMark;
 
 import io.towline.config.ConfigException;
 import io.towline.raft.core.io.DiskTask;
 import io.towline.raft.core.io.DiskWorker;
 import io.towline.raft.core.io.StoredState;
 import io.towline.raft.core.io.WitnessCheck;
+import io.towline.raft.core.model.LogMark;
 import io.towline.raft.core.model.RaftConfig;
 import io.towline.raft.core.model.Witness;
 import io.towline.storage.disk.Disk;
@@ -33,7 +33,8 @@ public final class TrustedDirectory {
       }
       new DiskWorker(directory, stored, /* canVote= */ true)
           .execute(List.of(new DiskTask.SetWitnessStatus(Witness.Status.CURRENT)));
-      LogMarkFiles.write(disk, directoryConfig.getPartitionDirectory(), LogMark.TRUSTED_END, stored.log().end());
+      LogMarkFiles.write(
+          disk, directoryConfig.getPartitionDirectory(), LogMark.TRUSTED_END, stored.log().end());
       return stored;
     }
   }

@@ -20,6 +20,7 @@ public final class Main {
   public static final int EXIT_USAGE = 2;
 
   public static void main(String[] arguments) throws Exception {
+    NegativeDnsCache.applySystemProperty();
     // Building the parser takes a quarter of a node's restart, and this form needs none.
     if (arguments.length == 2 && arguments[0].equals("server") && !arguments[1].startsWith("-")) {
       System.exit(runServer(Path.of(arguments[1])));

@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.towline.broker.admin.DiskProbe;
 import io.towline.metadata.Broker;
 import io.towline.network.SecurityProtocol;
+import io.towline.node.PeerCapabilities;
+import io.towline.node.PeerVersion;
 import io.towline.protocol.ApiKey;
 import io.towline.protocol.metadata.RegisteredEndpoint;
 import java.io.IOException;
@@ -23,7 +25,7 @@ import java.util.function.BiPredicate;
 /**
  * Tells a serving broker from its restarted process, which fetches metadata under the same id but
  * opens its listeners only once it is registered and unfenced. A Towline broker also responds only
- * after its {@link DiskProbe}.
+ * after its {@link DiskProbe}, for which a SASL listener requires authentication.
  */
 final class ListenerProbe {
   private static final int TIMEOUT_MS = 3_000;
@@ -33,7 +35,7 @@ final class ListenerProbe {
   /**
    * Returns the ids of those {@code brokers} of which a registered listener responds.
    *
-   * @param authenticatedProbe asks a listener that requests a client certificate
+   * @param authenticatedProbe asks a listener that requires credentials
    */
   static Set<Integer> listListeningIds(
       Collection<Broker> brokers,
@@ -43,7 +45,7 @@ final class ListenerProbe {
       for (Broker broker : brokers) {
         for (RegisteredEndpoint endpoint : broker.endpoints()) {
           executor.execute(() -> {
-            if (isListening(endpoint, authenticatedProbe)) {
+            if (isListening(broker, endpoint, authenticatedProbe)) {
               brokerIds.add(broker.id());
             }
           });
@@ -54,6 +56,7 @@ final class ListenerProbe {
   }
 
   private static boolean isListening(
+      Broker broker,
       RegisteredEndpoint endpoint,
       BiPredicate<RegisteredEndpoint, SecurityProtocol> authenticatedProbe) {
     SecurityProtocol protocol =
@@ -61,6 +64,10 @@ final class ListenerProbe {
             .filter(candidate -> candidate.id() == endpoint.securityProtocol())
             .findFirst()
             .orElse(SecurityProtocol.PLAINTEXT);
+    if (protocol.usesSasl()
+        && PeerCapabilities.getBrokerVersion(broker).isAtLeast(PeerVersion.RELEASE_0_4)) {
+      return authenticatedProbe.test(endpoint, protocol);
+    }
     var tlsClient = new AnonymousTlsClient();
     return respondsAnonymously(endpoint, protocol, tlsClient)
         || (tlsClient.isCertificateRequested() && authenticatedProbe.test(endpoint, protocol));

@@ -104,7 +104,8 @@ public final class QuorumChecker {
         stored.snapshotControlBatches(),
         stored.logControlBatches(),
         stored.committedOffset(),
-        stored.ownAdditionOffset(), stored.isTrusted(),
+        stored.ownAdditionOffset(),
+        stored.isTrusted(),
         stored.committedVoters(),
         stored.generations(),
         witness == null ? null : witness.withStatus(Witness.Status.UNVERIFIED));

@@ -12,7 +12,6 @@ import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchRequestBuilder;
 import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.metadata.ConfigRecord;
-import io.towline.protocol.metadata.RegisterBrokerRecordBuilder;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;

@@ -1,7 +1,7 @@
 package io.towline.systemtests.fault;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.network.Authorizer;
 import io.towline.network.Caller;
@@ -87,7 +87,8 @@ class ForwardedChangeTest {
       try (var second = new WireConnection(leader)) {
         assertThat(sendEnvelope(second, "102", otherChange)).isEqualTo(ErrorCode.NONE);
       }
-      assertThatThrownBy(() -> sendEnvelope(first, "102", deletion)).isInstanceOf(IOException.class);
+      assertThatThrownBy(() -> sendEnvelope(first, "102", deletion))
+          .isInstanceOf(IOException.class);
     }
     assertThat(createTopic(leader)).isEqualTo(ErrorCode.TOPIC_ALREADY_EXISTS);
   }

@@ -1,6 +1,7 @@
 package io.towline.systemtests.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.systemtests.fault.NeedsCompiler;
 import io.towline.testkit.ChildProcess;
@@ -12,8 +13,11 @@ import io.towline.testkit.fault.FaultShim;
 import io.towline.testkit.fault.ProxyNetwork;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.errors.SaslAuthenticationException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -55,7 +59,7 @@ class SafeToStopTest {
   }
 
   @Test
-  void brokerWithTlsListenersCounts() throws Exception {
+  void saslListenerProbesItsDisksOnlyAfterAuthentication() throws Exception {
     try (Cluster cluster =
         new ClusterBuilder(directory)
             .addControllers(1, Distribution.TOWLINE)
@@ -68,6 +72,21 @@ class SafeToStopTest {
           .waitForIsrSize(2);
 
       cluster.waitUntil("exit status 0", () -> runSafeToStop(cluster).exitStatus() == 0);
+
+      // A directory in place of the probe's file makes each probe fail.
+      Node peer = cluster.getNode(102);
+      Files.createDirectory(peer.getDataDirectory().resolve("towline-probe"));
+      cluster.waitUntil("exit status 1", () -> runSafeToStop(cluster).exitStatus() == 1);
+      assertThat(peer.readLog()).contains("The disk probe for safe-to-stop failed");
+
+      // The login follows an ApiVersions request, at which a probe would close the connection.
+      var properties = new HashMap<String, Object>(cluster.buildClientProperties("unknown"));
+      properties.put("bootstrap.servers", peer.getAddress());
+      properties.put("client.id", "towline-disk-probe");
+      try (Admin admin = Admin.create(properties)) {
+        assertThatThrownBy(() -> admin.listTopics().names().get())
+            .hasCauseInstanceOf(SaslAuthenticationException.class);
+      }
     }
   }
 

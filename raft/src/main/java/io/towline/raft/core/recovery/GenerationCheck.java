@@ -1,7 +1,4 @@
 package io.towline.raft.core.recovery;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import io.towline.raft.core.runtime.WarningTimer;
 
 import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.raft.core.io.OutboundRequest;
@@ -10,6 +7,7 @@ import io.towline.raft.core.model.Voter;
 import io.towline.raft.core.model.VoterSet;
 import io.towline.raft.core.model.Witness;
 import io.towline.raft.core.runtime.RequestTracker;
+import io.towline.raft.core.runtime.WarningTimer;
 import io.towline.raft.core.state.Replica;
 import io.towline.raft.core.state.ReplicaContext;
 import io.towline.raft.core.wire.ProbeAnswer;
@@ -17,6 +15,8 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a voter that matches its witness out of elections until a majority, itself included, knows
@@ -54,7 +54,8 @@ final class GenerationCheck {
   /** Returns whether the check has ended. A later answer can still begin a recovery. */
   boolean poll() {
     VoterSet voterSet = context.getVoterSet();
-    boolean mayHaveOldVoters = candidateDeadlinesMs.values().stream().anyMatch(context.clock()::hasExpired);
+    boolean mayHaveOldVoters =
+        candidateDeadlinesMs.values().stream().anyMatch(context.clock()::hasExpired);
     if (replica.getRecoveryPhase().isRecovering()
         || (mayHaveOldVoters && isTrusted)
         || (voterSet.size() > 0 && answeredIds.containsAll(voterSet.listIds()))
