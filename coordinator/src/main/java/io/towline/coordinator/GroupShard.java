@@ -6,7 +6,7 @@ import io.towline.coordinator.consumer.ClassicConversion;
 import io.towline.coordinator.consumer.ConsumerGroup;
 import io.towline.coordinator.consumer.ConsumerGroupLoader;
 import io.towline.coordinator.consumer.ConsumerHeartbeats;
-import io.towline.coordinator.consumer.ExpiredMembers;
+import io.towline.coordinator.consumer.RegainedPartitions;
 import io.towline.coordinator.consumer.HeartbeatOrder;
 import io.towline.coordinator.record.LatestRecords;
 import io.towline.coordinator.record.OffsetKey;
@@ -62,7 +62,7 @@ public final class GroupShard implements Shard {
   private final CommittedOffsets offsets;
   private final OffsetTopics offsetTopics;
   private final HeartbeatOrder heartbeatOrder;
-  private final ExpiredMembers expiredMembers = new ExpiredMembers();
+  private final RegainedPartitions regainedPartitions = new RegainedPartitions();
   private final Timers.Timer expiryTimer;
 
   GroupShard(ShardContext context, MetadataCatchUp.OffsetQuery offsetQuery, LatestRecords records) {
@@ -172,10 +172,10 @@ public final class GroupShard implements Shard {
           ConsumerHeartbeats.estimateJoinBytes(request, client));
     }
     Group group = groups.get(request.groupId());
-    expiredMembers.recordIfExpired(group, request);
+    regainedPartitions.recordIfExpired(group, request);
     ConsumerGroup consumer = getOrCreateConsumerGroup(group, request);
     ConsumerGroupHeartbeatResponse response = ConsumerHeartbeats.handle(consumer, request, client);
-    expiredMembers.markIfRejoined(consumer, request);
+    regainedPartitions.markIfRejoined(consumer, request);
     return response;
   }
 
@@ -258,8 +258,9 @@ public final class GroupShard implements Shard {
    */
   public List<ErrorCode> commitInTransaction(
       OffsetCommitRequest request, TransactionalWriter writer) {
-    expiredMembers.validateTransaction(
-        groups.get(request.groupId()), request.memberId(), writer.producerId());
+    if (groups.get(request.groupId()) instanceof ConsumerGroup consumer) {
+      regainedPartitions.validateTransaction(consumer, request, writer.producerId());
+    }
     admitCommit(request, (short) GROUP_NOT_FOUND_COMMIT_VERSION, true);
     return offsets.commitInTransaction(request, writer);
   }
@@ -271,7 +272,7 @@ public final class GroupShard implements Shard {
   public void endTransaction(long producerId, boolean isCommit, ShardHost.ProducerAppend append) {
     context.getHost().appendForProducer(RecordBatch.HEADER_BYTES, append);
     offsets.endTransaction(producerId, isCommit);
-    expiredMembers.endTransaction(producerId);
+    regainedPartitions.endTransaction(producerId);
   }
 
   /** Checks the sender of {@code request}, reserves its memory, and creates a missing group. */
@@ -320,14 +321,13 @@ public final class GroupShard implements Shard {
 
   /** Returns offsets. Each requested topic must have its name. */
   public List<OffsetFetchResponse.Topic> fetchOffsets(
-      OffsetFetchRequest.Group request, boolean requiresStable) {
+      OffsetFetchRequest.Group request, boolean requiresStable, Client client) {
     Group group = groups.get(request.groupId());
     if (group != null) {
       group.validateFetch(request);
     }
-    // Consumers require stable offsets, whereas monitoring tools do not.
-    if (group instanceof ConsumerGroup consumer && requiresStable && request.memberEpoch() < 0) {
-      ExpiredMembers.clearMarks(consumer);
+    if (group instanceof ConsumerGroup consumer) {
+      regainedPartitions.recordFetch(consumer, request, client);
     }
     return offsets.fetch(
         request.groupId(),

@@ -1,5 +1,6 @@
 package io.towline.coordinator;
 
+import io.towline.coordinator.shard.Client;
 import static io.towline.coordinator.CoordinatorHarness.GROUP;
 import static io.towline.coordinator.CoordinatorHarness.PARTITION_COUNT;
 import static io.towline.coordinator.CoordinatorHarness.TOPIC;
@@ -170,15 +171,25 @@ class ConsumerGroupTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"false, false, STALE_MEMBER_EPOCH", "true, false, NONE", "false, true, NONE"})
+  @CsvSource({
+    "true, client, 0, NONE",
+    "true, client, 1, STALE_MEMBER_EPOCH",
+    "false, client, 0, NONE",
+    "false, client, 1, STALE_MEMBER_EPOCH",
+    "false, monitor, 0, STALE_MEMBER_EPOCH"
+  })
   void refusesOneTransactionOfAnExpiredMemberUnlessItHasFetchedOffsets(
-      boolean hasMemberId, boolean requiresStable, ErrorCode expectedError) {
+      boolean hasMemberId, String clientId, int fetchedPartition, ErrorCode expectedError) {
     Member member = rejoinAfterExpiry();
+    var topics = List.of(new OffsetFetchRequest.Topic(TOPIC, Uuid.ZERO, new int[] {fetchedPartition}));
     var request =
         hasMemberId
-            ? new OffsetFetchRequest.Group(GROUP, member.id, member.epoch, null)
-            : new OffsetFetchRequest.Group(GROUP, null, -1, null);
-    assertThat(harness.run(shard -> shard.fetchOffsets(request, requiresStable))).isCompleted();
+            ? new OffsetFetchRequest.Group(GROUP, member.id, member.epoch, topics)
+            : new OffsetFetchRequest.Group(GROUP, null, -1, topics);
+    var client = new Client(clientId, "/127.0.0.1", (short) 9, _ -> true);
+    assertThat(harness.run(shard -> shard.fetchOffsets(request, true, client))).isCompleted();
+    harness.advance(1);
+    harness.failOver();
 
     assertThat(member.commitInTransaction(TOPIC, 0)).isEqualTo(expectedError);
     // The producer's retry after a lost response.
@@ -200,18 +211,51 @@ class ConsumerGroupTest {
         .hasMessageContaining("but was: GROUP_ID_NOT_FOUND");
   }
 
-  // Expected to fail: journal/bugs/transactions/T-084-commit-of-regained-partition.md
   @Test
   void refusesATransactionalCommitOfAnExpiredMemberAfterAFailover() {
     Member member = rejoinAfterExpiry();
     harness.failOver();
 
-    assertThatCommitIsWronglyAccepted(member.commitInTransaction(TOPIC, 0));
+    assertThat(member.commitInTransaction(TOPIC, 0)).isEqualTo(ErrorCode.STALE_MEMBER_EPOCH);
+  }
+
+  @Test
+  void refusesTheFirstTransactionOfEachRegainedPartition() {
+    Member member = rejoinAfterExpiry();
+    assertThat(member.commitInTransaction(TOPIC, 0)).isEqualTo(ErrorCode.STALE_MEMBER_EPOCH);
+    harness.writeMarker(1, false);
+
+    assertThat(member.commitInTransaction(TOPIC, 1)).isEqualTo(ErrorCode.STALE_MEMBER_EPOCH);
+  }
+
+  @Test
+  void keepsTheAssignmentEpochOfARegainedPartitionAcrossAFailover() {
+    Member member = rejoinAfterExpiry();
+    int assignmentEpoch = member.epoch;
+    new Member("second").sendHeartbeat();
+    assertThat(member.sendHeartbeat().sendHeartbeat().epoch).isGreaterThan(assignmentEpoch);
+    harness.failOver();
+
+    assertThat(getError(harness.commit(member.id, assignmentEpoch, 0, 5))).isEqualTo(ErrorCode.NONE);
+    assertThat(getError(harness.commit(member.id, assignmentEpoch - 1, 0, 5))).isEqualTo(ErrorCode.STALE_MEMBER_EPOCH);
   }
 
   // Expected to fail: journal/bugs/transactions/T-084-commit-of-regained-partition.md
   @Test
-  void refusesATransactionalCommitOfAPartitionThatWasReleasedAndRegained() {
+  void refusesATransactionalCommitOfAnExpiredMemberThatRejoinsAtAnotherCoordinator() {
+    Member member = expireMember();
+    harness.failOver();
+    assertThat(member.sendHeartbeat().getPartitions()).contains(0);
+
+    ErrorCode error = member.commitInTransaction(TOPIC, 0);
+
+    assertThatThrownBy(() -> assertThat(error).isEqualTo(ErrorCode.STALE_MEMBER_EPOCH))
+        .hasMessageContaining("but was: NONE");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesATransactionalCommitOfAPartitionThatWasReleasedAndRegained(boolean failsOver) {
     Member first = new Member("first").sendHeartbeat();
     Member second = new Member("second").sendHeartbeat();
     first.sendHeartbeat().sendHeartbeat();
@@ -219,9 +263,13 @@ class ConsumerGroupTest {
     assertThat(harness.commit(second.id, second.epoch, 5, 5)).isCompleted();
     second.epoch = -1;
     second.sendHeartbeat();
+    if (failsOver) {
+      harness.failOver();
+    }
     assertThat(first.sendHeartbeat().getPartitions()).contains(5);
 
-    assertThatCommitIsWronglyAccepted(first.commitInTransaction(TOPIC, 5));
+    assertThat(first.commitInTransaction(TOPIC, 0)).isEqualTo(ErrorCode.NONE);
+    assertThat(first.commitInTransaction(TOPIC, 5)).isEqualTo(ErrorCode.STALE_MEMBER_EPOCH);
   }
 
   @Test
@@ -340,18 +388,19 @@ class ConsumerGroupTest {
     assertThat(member.sendHeartbeat().getPartitions()).isEmpty();
   }
 
-  private static void assertThatCommitIsWronglyAccepted(ErrorCode error) {
-    assertThatThrownBy(() -> assertThat(error).isEqualTo(ErrorCode.STALE_MEMBER_EPOCH))
-        .hasMessageContaining("but was: NONE");
+  private Member rejoinAfterExpiry() {
+    Member member = expireMember();
+    assertThat(member.sendHeartbeat().getPartitions()).hasSize(PARTITION_COUNT);
+    return member;
   }
 
-  private Member rejoinAfterExpiry() {
+  /** Returns a member whose next heartbeat is its rejoin. */
+  private Member expireMember() {
     Member member = new Member("member").sendHeartbeat();
     harness.advance(45_000);
     assertThat(getError(member.send())).isEqualTo(ErrorCode.UNKNOWN_MEMBER_ID);
     member.epoch = 0;
     member.owned = List.of();
-    assertThat(member.sendHeartbeat().getPartitions()).hasSize(PARTITION_COUNT);
     return member;
   }
 

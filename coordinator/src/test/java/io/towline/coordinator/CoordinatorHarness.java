@@ -201,7 +201,7 @@ final class CoordinatorHarness implements CoordinatorEnvironment, CoordinatorLog
         shard ->
             CompletableFuture.completedFuture(
                 shard
-                    .fetchOffsets(request, false)
+                    .fetchOffsets(request, false, createClient(9))
                     .getFirst()
                     .partitions()
                     .getFirst()

@@ -1,5 +1,6 @@
 package io.towline.broker.group;
 
+import io.towline.coordinator.shard.Client;
 import static io.towline.broker.coordinator.Responses.respond;
 
 import io.towline.broker.coordinator.Responses;
@@ -108,7 +109,8 @@ record OffsetHandlers(GroupRequests requests, Supplier<MetadataImage> images) {
             group.memberId(),
             group.memberEpoch(),
             group.topics() == null ? null : allowed);
-    Predicate<String> isVisible = GroupRequests.describeClient(exchange).mayDescribeTopic();
+    Client client = GroupRequests.describeClient(exchange);
+    Predicate<String> isVisible = client.mayDescribeTopic();
     return requests.run(
         exchange,
         AclOperation.DESCRIBE,
@@ -117,7 +119,7 @@ record OffsetHandlers(GroupRequests requests, Supplier<MetadataImage> images) {
             new OffsetFetchResponse.Group(
                 group.groupId(),
                 Stream.concat(
-                        shard.fetchOffsets(filtered, requiresStable).stream()
+                        shard.fetchOffsets(filtered, requiresStable, client).stream()
                             .filter(
                                 topic -> group.topics() != null || isVisible.test(topic.name())),
                         refusedTopics.stream())

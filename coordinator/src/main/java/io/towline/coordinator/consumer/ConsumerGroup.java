@@ -167,7 +167,6 @@ public final class ConsumerGroup implements Group {
       if (request.memberEpoch() != member.assignment.getEpoch()) {
         throw createStaleEpochError(member);
       }
-      member.mayHaveStaleRecords = false;
     }
   }
 
@@ -267,6 +266,10 @@ public final class ConsumerGroup implements Group {
       member.assignment.markOutdated();
     }
     boolean hasChanged = member.assignment.reconcile(targetEpoch, member.target, owned);
+    if (member.isClassic()) {
+      // It takes a new generation on the application's thread.
+      member.assignment.clearRegained(member.assignment.getAssigned());
+    }
     if (hasChanged) {
       writer.saveAssignment(member);
       hasUncheckedChange = true;

@@ -34,9 +34,6 @@ final class ConsumerMember implements MemberIndex.Member {
   /** Whether this load has served a ConsumerGroupHeartbeat of the member. */
   boolean hasSentHeartbeat;
 
-  /** True from a rejoin after its removal until it fetches offsets or a transaction is refused. */
-  boolean mayHaveStaleRecords;
-
   /** The latest heartbeat that this load has served was sent after this time. */
   long minSendTimeMs = Long.MIN_VALUE;
 

@@ -1,5 +1,6 @@
 package io.towline.coordinator.consumer;
 
+import java.util.HashSet;
 import io.towline.coordinator.record.CurrentAssignmentValue;
 import java.util.Arrays;
 import java.util.List;
@@ -20,6 +21,12 @@ final class MemberAssignment {
   private static final byte REVOKING = 1;
   private static final byte AWAITING_RELEASE = 2;
 
+  /**
+   * Added to the stored assignment epoch of a regained partition. Stock takes the sum for a future
+   * epoch, and so admits that partition's commits only at the member's current epoch.
+   */
+  private static final int REGAINED_FLAG = 1 << 30;
+
   /** The partitions that any member of the group holds or has not yet confirmed giving up. */
   private final Set<PartitionKey> heldInGroup;
 
@@ -27,6 +34,13 @@ final class MemberAssignment {
   private final SortedMap<PartitionKey, Integer> assigned = new TreeMap<>();
 
   private final SortedMap<PartitionKey, Integer> revoking = new TreeMap<>();
+
+  /** The held partitions that are marked for {@link RegainedPartitions}. */
+  private final Set<PartitionKey> regained = new HashSet<>();
+
+  /** Whether the member may have held a partition that it no longer holds. */
+  private boolean mayHaveLostPartitions;
+
   private int epoch;
   private int previousEpoch;
   private boolean isAwaitingRelease;
@@ -39,6 +53,7 @@ final class MemberAssignment {
     epoch = stored.memberEpoch();
     previousEpoch = stored.previousMemberEpoch();
     isAwaitingRelease = stored.state() != STABLE;
+    mayHaveLostPartitions = previousEpoch > 0;
     restorePartitions(stored.assignedPartitions(), assigned);
     restorePartitions(stored.partitionsPendingRevocation(), revoking);
   }
@@ -55,6 +70,23 @@ final class MemberAssignment {
 
   Set<PartitionKey> getAssigned() {
     return assigned.keySet();
+  }
+
+  Set<PartitionKey> getRegained() {
+    return regained;
+  }
+
+  /** Marks the current and future partitions of a member that has rejoined after its removal. */
+  void markAllRegained() {
+    mayHaveLostPartitions = true;
+    regained.addAll(assigned.keySet());
+    // A stored previous epoch of 0 would denote a first join.
+    previousEpoch = epoch;
+  }
+
+  /** Returns whether any of {@code partitions} was marked. */
+  boolean clearRegained(Set<PartitionKey> partitions) {
+    return regained.removeAll(partitions);
   }
 
   boolean isRevoking() {
@@ -118,6 +150,9 @@ final class MemberAssignment {
     for (PartitionKey partition : target) {
       if (heldInGroup.add(partition)) {
         assigned.put(partition, epoch);
+        if (mayHaveLostPartitions) {
+ regained.add(partition);
+ }
         hasChanged = true;
       }
     }
@@ -161,6 +196,8 @@ final class MemberAssignment {
   private boolean releaseRevoked() {
     boolean wasRevoking = isRevoking();
     revoking.keySet().forEach(heldInGroup::remove);
+    revoking.keySet().forEach(regained::remove);
+    mayHaveLostPartitions |= wasRevoking;
     revoking.clear();
     return wasRevoking;
   }
@@ -170,22 +207,29 @@ final class MemberAssignment {
     for (CurrentAssignmentValue.Topic topic : topics) {
       int[] storedEpochs = topic.assignmentEpochs();
       for (int index = 0; index < topic.partitions().length; index++) {
-        epochs.put(
-            new PartitionKey(topic.topicId(), topic.partitions()[index]),
-            storedEpochs == null ? epoch : storedEpochs[index]);
+        var partition = new PartitionKey(topic.topicId(), topic.partitions()[index]);
+        int storedEpoch = storedEpochs == null ? epoch : storedEpochs[index];
+        epochs.put(partition, storedEpoch % REGAINED_FLAG);
+        if (storedEpoch >= REGAINED_FLAG) {
+          regained.add(partition);
+        }
       }
     }
     heldInGroup.addAll(epochs.keySet());
   }
 
-  private static List<CurrentAssignmentValue.Topic> toTopics(Map<PartitionKey, Integer> epochs) {
+  private int encodeEpoch(PartitionKey partition, Map<PartitionKey, Integer> epochs) {
+    return epochs.getOrDefault(partition, 0) + (regained.contains(partition) ? REGAINED_FLAG : 0);
+  }
+
+  private List<CurrentAssignmentValue.Topic> toTopics(Map<PartitionKey, Integer> epochs) {
     return PartitionKey.groupByTopic(epochs.keySet()).stream()
         .map(topic ->
             new CurrentAssignmentValue.Topic(
                 topic.topicId(),
                 topic.partitions(),
                 Arrays.stream(topic.partitions())
-                    .map(index -> epochs.getOrDefault(new PartitionKey(topic.topicId(), index), 0))
+                    .map(index -> encodeEpoch(new PartitionKey(topic.topicId(), index), epochs))
                     .toArray()))
         .toList();
   }
