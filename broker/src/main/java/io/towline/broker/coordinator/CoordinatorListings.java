@@ -57,13 +57,24 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
   /** Followed by the hash of the id of the client whose listing the selectors serve. */
   private static final String CLIENT_PREFIX = PARTITION_PREFIX + "client-";
 
-  // The flags of ListingHistory.mayBeOmitted.
+  // The other fields of ListingHistory.Query.
+  private static final String BROKER_PREFIX = PARTITION_PREFIX + "broker-";
+  private static final String PREVIOUS_AGE_PREFIX = PARTITION_PREFIX + "previous-age-";
+  private static final String MOVE_ENDED_SELECTOR = PARTITION_PREFIX + "move-ended";
   private static final String RETURNED_SELECTOR = PARTITION_PREFIX + "returned";
   private static final String CURRENT_BROKERS_SELECTOR = PARTITION_PREFIX + "current-brokers";
 
-  private static final int CLIENT_HASH_BOUND = 1_000_000_000;
+  private static final int NUMBER_BOUND = 1_000_000_000;
   private static final int BARRIER_TIMEOUT_MS = 1_000;
   private static final int PEER_TIMEOUT_MS = 2 * LeadershipConfirmer.TIMEOUT_MS;
+
+  /**
+   * A client's request to this broker.
+   *
+   * @param previousTimeMs the previous listing with that client id, or {@code Long.MIN_VALUE}
+   * @param brokerListTimeMs a time after which the client probably read its broker list
+   */
+  private record ClientListing(int clientHash, long timeMs, long previousTimeMs, long brokerListTimeMs) {}
 
   private final Coordinator<S> coordinator;
   private final LocalBroker broker;
@@ -187,17 +198,18 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
     var barrier = new CompletableFuture<Boolean>();
     Futures.handleResult(metadataBarrier.get(), (_, _) -> barrier.complete(true));
     scheduler.schedule(() -> barrier.complete(false), BARRIER_TIMEOUT_MS);
-    int clientHash = Math.floorMod(Objects.hashCode(exchange.clientId()), CLIENT_HASH_BOUND);
-    int connectionId = System.identityHashCode(exchange.connection());
+    int clientHash = Math.floorMod(Objects.hashCode(exchange.clientId()), NUMBER_BOUND);
+    long timeMs = scheduler.getNowMs();
     // These clients read the broker list when they connect or list, and ask all brokers at once.
     long brokerListTimeMs =
         RequestOrigins.isJavaOrLibrdkafka(exchange.connection())
             ? exchange.connection().getOpenTimeMs()
             : Long.MIN_VALUE;
     return barrier.thenComposeAsync(
-        _ ->
-            Responses.mapAll(
-                    List.copyOf(planListing(clientHash, connectionId).entrySet()),
+        _ -> {
+            var listing = new ClientListing(clientHash, timeMs, history.getListingTimeMs(clientHash), brokerListTimeMs);
+            return Responses.mapAll(
+                    List.copyOf(planListing(clientHash).entrySet()),
                     entry -> {
                       if (entry.getKey() == broker.getId()) {
                         return coordinator.collectAll(entry.getValue(), query);
@@ -205,7 +217,7 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
                       Supplier<List<String>> selectors =
                           () ->
                               createSelectors(
-                                  entry.getKey(), entry.getValue(), clientHash, brokerListTimeMs);
+                                  entry.getKey(), entry.getValue(), listing);
                       Supplier<CompletableFuture<List<T>>> peerQuery =
                           () ->
                               querySuccessor(
@@ -220,7 +232,8 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
                               .thenComposeAsync(_ -> peerQuery.get(), scheduler)
                           : repeatQueryUnlessEmpty(peerQuery);
                     })
-                .thenApply(shares -> shares.stream().flatMap(List::stream).toList()),
+                .thenApply(shares -> shares.stream().flatMap(List::stream).toList());
+},
         scheduler);
   }
 
@@ -262,43 +275,35 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
    */
   public <T> CompletableFuture<List<T>> listOmitted(
       List<Integer> indexes, List<String> states, Function<S, List<T>> query) {
-    int clientHash = parseNumbers(states, CLIENT_PREFIX).stream().findFirst().orElse(0);
+    var peerQuery = new ListingHistory.Query(
+        parseNumber(states, BROKER_PREFIX), parseNumber(states, CLIENT_PREFIX), parseNumber(states, PREVIOUS_AGE_PREFIX),
+        states.contains(RETURNED_SELECTOR), states.contains(CURRENT_BROKERS_SELECTOR), states.contains(MOVE_ENDED_SELECTOR));
     return CompletableFuture.completedFuture(indexes)
         .thenComposeAsync(
             requested -> {
-              Map<Boolean, List<Integer>> indexesByOmission =
-                  requested.stream()
-                      .collect(
-                          Collectors.partitioningBy(
-                              index -> mayBeOmitted(clientHash, index, states)));
+              List<Integer> omittedIndexes = history.selectOmitted(peerQuery, requested.stream().filter(this::hasMoved).toList(), scheduler.getNowMs());
+              var otherIndexes = new ArrayList<>(requested);
+              otherIndexes.removeAll(omittedIndexes);
               // Reading the others confirms that they have no later coordinator that omitted them.
               return coordinator
-                  .collectAll(requireNonNull(indexesByOmission.get(true)), query)
-                  .thenCombine(
-                      coordinator.collectAll(
-                          requireNonNull(indexesByOmission.get(false)), _ -> List.of()),
-                      (omitted, _) -> omitted);
+                  .collectAll(omittedIndexes, query)
+                  .thenCombine(coordinator.collectAll(otherIndexes, _ -> List.of()), (omitted, _) -> omitted);
             },
             scheduler);
   }
 
-  private boolean mayBeOmitted(int clientHash, int index, List<String> states) {
+  /** Returns 0 for a selector that release 0.3.0 does not send. */
+  private static int parseNumber(List<String> states, String prefix) {
+    return parseNumbers(states, prefix).stream().findFirst().orElse(0);
+  }
+
+  private boolean hasMoved(int index) {
     Topic topic = broker.getImage().getTopic(coordinator.getTopicName());
-    boolean hasMoved =
-        topic != null
-            && index < topic.partitionCount()
-            && topic.requirePartition(index).leaderEpoch() > 0;
-    return hasMoved
-        && history.mayBeOmitted(
-            clientHash,
-            index,
-            states.contains(RETURNED_SELECTOR),
-            states.contains(CURRENT_BROKERS_SELECTOR),
-            scheduler.getNowMs());
+    return topic != null && index < topic.partitionCount() && topic.requirePartition(index).leaderEpoch() > 0;
   }
 
   /** Records a client's listing, and returns the indexes of its partitions by their leader. */
-  private Map<Integer, List<Integer>> planListing(int clientHash, int connectionId) {
+  private Map<Integer, List<Integer>> planListing(int clientHash) {
     var ledIndexes = new BitSet();
     Map<Integer, List<Integer>> indexesByLeader = new TreeMap<>();
     Topic topic = broker.getImage().getTopic(coordinator.getTopicName());
@@ -320,7 +325,7 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
       }
     }
     history.recordListing(
-        clientHash, connectionId, ledIndexes, partitionCount, scheduler.getNowMs());
+        clientHash, ledIndexes, partitionCount, scheduler.getNowMs());
     return indexesByLeader;
   }
 
@@ -329,20 +334,26 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
    * partitions.
    */
   private List<String> createSelectors(
-      int successorId, List<Integer> indexes, int clientHash, long brokerListTimeMs) {
+      int successorId, List<Integer> indexes, ClientListing listing) {
     Broker successor = broker.getImage().getBroker(successorId);
     if (successor == null || IncarnationIds.findBuild(successor.incarnationId()).isEmpty()) {
       return List.of();
     }
-    var selectors = new ArrayList<>(List.of(CLIENT_PREFIX + clientHash));
+    long nowMs = scheduler.getNowMs();
+    long previousAgeMs = nowMs - Math.max(listing.previousTimeMs, nowMs - NUMBER_BOUND + 1);
+    var selectors = new ArrayList<>(List.of(CLIENT_PREFIX + listing.clientHash, BROKER_PREFIX + (broker.getId() % NUMBER_BOUND), PREVIOUS_AGE_PREFIX + previousAgeMs));
     indexes.forEach(index -> selectors.add(PARTITION_PREFIX + index));
     long unfencingTimeMs = unfencingTimesMs.getOrDefault(successorId, Long.MIN_VALUE);
-    if (unfencingTimeMs > scheduler.getNowMs() - OVERLAP_MS) {
+    if (unfencingTimeMs > nowMs - OVERLAP_MS) {
       selectors.add(RETURNED_SELECTOR);
     }
-    if (brokerListTimeMs > unfencingTimeMs
-        && !history.isClientIdShared(clientHash, scheduler.getNowMs())) {
+    // A first request without a sign of a current broker list gets a duplicate, the lesser error.
+    if (listing.brokerListTimeMs > unfencingTimeMs || listing.previousTimeMs > Long.MIN_VALUE) {
       selectors.add(CURRENT_BROKERS_SELECTOR);
+    }
+    long maxMoveTimeMs = listing.timeMs - ListingHistory.MAX_SKEW_MS;
+    if (indexes.stream().allMatch(index -> resignationTimesMs.getOrDefault(index, history.getServingStartMs()) < maxMoveTimeMs)) {
+      selectors.add(MOVE_ENDED_SELECTOR);
     }
     return selectors;
   }

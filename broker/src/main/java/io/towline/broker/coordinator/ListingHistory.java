@@ -1,5 +1,8 @@
 package io.towline.broker.coordinator;
 
+import java.util.Set;
+import java.util.List;
+import java.util.HashSet;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
@@ -23,14 +26,23 @@ final class ListingHistory {
    * The latest listing with a client id.
    *
    * @param omissionTimesMs by partition index, also of earlier listings
-   * @param otherConnectionTimeMs the latest listing on another connection than {@code connectionId}
+   * @param pairedBrokerIds the former coordinators that have matched a request with this listing
    */
-  private record Listing(
-      long timeMs, long[] omissionTimesMs, int connectionId, long otherConnectionTimeMs) {
+  private record Listing(long timeMs, long[] omissionTimesMs, Set<Integer> pairedBrokerIds) {
     long getOmissionTimeMs(int index) {
       return index < omissionTimesMs.length ? omissionTimesMs[index] : timeMs;
     }
   }
+
+  /**
+   * What a former coordinator knows of the client's request that it serves.
+   *
+   * @param previousAgeMs the time since its previous listing with the client id
+   * @param hasReturned whether it has seen this broker unfenced within the overlap period
+   * @param mayKnowBroker whether a paired listing shows that the client knows this broker
+   * @param hasMoveEnded whether it resigned over {@link #MAX_SKEW_MS} before the request
+   */
+  record Query(int brokerId, int clientHash, long previousAgeMs, boolean hasReturned, boolean mayKnowBroker, boolean hasMoveEnded) {}
 
   /** By the hash of the client id, the oldest first. */
   private final LinkedHashMap<Integer, Listing> listings = new LinkedHashMap<>();
@@ -44,12 +56,16 @@ final class ListingHistory {
     servingStartMs = nowMs;
   }
 
+  long getServingStartMs() {
+    return servingStartMs;
+  }
+
   boolean hasRecentlyStarted(long nowMs) {
     return servingStartMs > nowMs - OVERLAP_MS;
   }
 
   void recordListing(
-      int clientHash, int connectionId, BitSet ledIndexes, int partitionCount, long nowMs) {
+      int clientHash, BitSet ledIndexes, int partitionCount, long nowMs) {
     if (partitionCount == 0) {
       return;
     }
@@ -60,45 +76,41 @@ final class ListingHistory {
         .forEach(index ->
             omissionTimesMs[index] =
                 previous == null ? Long.MIN_VALUE : previous.getOmissionTimeMs(index));
-    long otherConnectionTimeMs = Long.MIN_VALUE;
-    if (previous != null) {
-      otherConnectionTimeMs =
-          previous.connectionId == connectionId ? previous.otherConnectionTimeMs : previous.timeMs;
-    }
-    listings.putLast(
-        clientHash, new Listing(nowMs, omissionTimesMs, connectionId, otherConnectionTimeMs));
+    listings.putLast(clientHash, new Listing(nowMs, omissionTimesMs, new HashSet<>()));
     if (listings.size() > MAX_CLIENT_COUNT) {
       unknownUntilMs =
           Math.max(unknownUntilMs, requireNonNull(listings.pollFirstEntry()).getValue().timeMs);
     }
   }
 
-  /**
-   * Returns whether several clients may be listing with the client id. A successor's recent listing
-   * then does not show that each of them knows that successor.
-   */
-  boolean isClientIdShared(int clientHash, long nowMs) {
+  /** Returns {@code Long.MIN_VALUE} if no listing with the client id is known. */
+  long getListingTimeMs(int clientHash) {
     Listing listing = listings.get(clientHash);
-    return listing != null && listing.otherConnectionTimeMs > nowMs - 2 * MAX_SKEW_MS;
+    return listing == null ? Long.MIN_VALUE : listing.timeMs;
   }
 
   /**
-   * Returns whether a running listing with the client id may lack partition {@code index} from this
-   * broker. A later listing does not show that an earlier one has ended, since they can overlap.
+   * Returns those of {@code indexes} that the client's listing may lack from this broker.
    *
-   * @param hasReturned whether the asking broker has seen this one unfenced within the overlap
-   *     period
-   * @param hasCurrentBrokers whether the client has shown signs of a broker list from after that
+   * <p>A listing asks each broker once. So this broker's latest response with all of {@code indexes}
+   * is paired with one request to each former coordinator, unless the client has skipped this broker since.
    */
-  boolean mayBeOmitted(
-      int clientHash, int index, boolean hasReturned, boolean hasCurrentBrokers, long nowMs) {
-    Listing listing = listings.get(clientHash);
-    long omissionTimeMs = listing == null ? Long.MIN_VALUE : listing.getOmissionTimeMs(index);
-    if (Math.max(unknownUntilMs, omissionTimeMs) > nowMs - OVERLAP_MS) {
-      return true;
-    }
+  List<Integer> selectOmitted(Query query, List<Integer> indexes, long nowMs) {
+    Listing listing = listings.get(query.clientHash);
+    boolean isPaired = listing != null
+        && listing.timeMs >= nowMs - query.previousAgeMs - MAX_SKEW_MS
+        && indexes.stream().allMatch(index -> listing.getOmissionTimeMs(index) < listing.timeMs)
+        && listing.pairedBrokerIds.add(query.brokerId);
     // The client's cached metadata may lack this broker, or it may have asked the previous process.
-    boolean hasAsked = hasCurrentBrokers && listing != null && listing.timeMs > nowMs - MAX_SKEW_MS;
-    return (hasReturned || hasRecentlyStarted(nowMs)) && !hasAsked;
+    if ((query.hasReturned || hasRecentlyStarted(nowMs)) && !(isPaired && query.mayKnowBroker)) {
+      return indexes;
+    }
+    // An earlier request may have waited at the former coordinator while later listings began.
+    if (isPaired && query.hasMoveEnded) {
+      return List.of();
+    }
+    return indexes.stream()
+        .filter(index -> Math.max(unknownUntilMs, listing == null ? Long.MIN_VALUE : listing.getOmissionTimeMs(index)) > nowMs - OVERLAP_MS)
+        .toList();
   }
 }
