@@ -6,7 +6,6 @@ The `leads-*.md` files have the verdicts on the other suspicions, and [changed-t
 |---|---|---|
 | U-13 | A live quorum leader was replaced once at 1.2 million partitions | [Not reproduced](../checks/leads-quorum.md); it loses nothing |
 | C-2 | The "Nul character" failure, and one failure of `./build verify` on 2 cores | [No cause found](../bugs/testing/C-002-nul-character.md) |
-| T-84 | The refusal may guard only the first producer of a consumer that has several | By reading; not run |
 | U-7 | Under stock 4.0.2 controllers and faults, DeleteTopics of an existing topic once got UNKNOWN_TOPIC_OR_PARTITION | Not traced; it may be a resend |
 | D-48 | In random swaps with 0.2.0, leaders forgot deleted open transactions and refused their retries | Resembles the known issue; not traced |
 | T-72 | `DeletedProducers` may use 64 MB for each conversion thread outside the memory budget | By reading; not run |

@@ -29,5 +29,11 @@
   to an OffsetFetch or OffsetCommit on its connection. That refused the delayed commits of both real versions.
 - **Why it was undone:** in an independent test of groups, one ordinary restart of the coordinator made an `OffsetManager` lose its rewind silently (3 of 3). It had fetched and committed on the connection
   to the former coordinator, and sent the rewind on the older connection of its consumer. That takes only plain use, whereas the delayed commit needs a network delay and two moves.
-- **Untried:** refusing only on a connection that was open during an earlier leadership of the same broker. A move there and back would still drop a rewind.
+- **No fix exists in the broker.** Take a connection C to broker 1, a move of the coordinator to broker 2, a confirmed commit of 2500 there, and a move back. A commit of 2000 then arrives on C, which stays open.
+  In one execution an `OffsetManager` has just sent it as a rewind, and ignores an error or an EOF. In the other, `Broker.CommitOffset` sent it before the first move and timed out.
+  From version 2 an OffsetCommit has no timestamp or sequence number, Sarama counts correlation ids for each broker separately, and the protocol has no request that a client must answer.
+  So all brokers can receive the same bytes at the same times, while the first execution needs 2000 and the second 2500.
+  This also rules out refusing only on a connection that was open during an earlier leadership of the same broker, since C is such a connection.
+  `DelayedRequestTest.clientsThatCommitOnceRewindAfterAMoveAndAfterAnotherClientsCommit` requires that rewind.
+  Applying the commit makes a consumer repeat records, whereas dropping a rewind makes it skip them, so the commit is applied.
 - **Expected to fail:** `KnownCoordinatorBugsTest.discardsAHeldCommitWhoseFinIsLate`.

@@ -1,5 +1,6 @@
 package io.towline.systemtests.group;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -423,6 +424,22 @@ class DelayedRequestTest {
     return connection;
   }
 
+  /** Repeats the commit while the broker has not loaded the partition after a move. */
+  private void assertCommitClosesConnection(WireConnection connection, Client client, long offset) {
+    var isClosed = new AtomicBoolean();
+    cluster.waitUntil("the coordinator's verdict", () -> {
+      try {
+        var response = connection.send(createPlainCommit(offset), client.commitVersion);
+        short errorCode = response.topics().getFirst().partitions().getFirst().errorCode();
+        return !ErrorCode.forCode(errorCode).isRetriable();
+      } catch (IOException e) {
+        isClosed.set(true);
+        return true;
+      }
+    });
+    assertThat(isClosed).isTrue();
+  }
+
   /** Returns a connection from before the commit of offset 10 and two moves of the coordinator. */
   private WireConnection connectBeforeMoves(Client client) throws Exception {
     WireConnection connection = connectClient(client);
@@ -444,14 +461,12 @@ class DelayedRequestTest {
     for (Client client : List.of(new Client("", 0, 7), new Client("unknown", 3, 8))) {
       try (var beforeMoves = connectBeforeMoves(client);
           var beforeCommit = connectClient(client)) {
-        assertThatThrownBy(() -> beforeMoves.send(createPlainCommit(3), client.commitVersion))
-            .isInstanceOf(IOException.class);
+        assertCommitClosesConnection(beforeMoves, client, 3);
         assertThat(group.readCommittedOffsets()).as("%s", client).isEqualTo(Map.of(0, 10L));
 
         openConnection();
         commitOffset(10);
-        assertThatThrownBy(() -> beforeCommit.send(createPlainCommit(4), client.commitVersion))
-            .isInstanceOf(IOException.class);
+        assertCommitClosesConnection(beforeCommit, client, 4);
         assertThat(group.readCommittedOffsets()).as("%s", client).isEqualTo(Map.of(0, 10L));
       }
     }
