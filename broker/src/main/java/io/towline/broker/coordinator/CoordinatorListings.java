@@ -1,5 +1,6 @@
 package io.towline.broker.coordinator;
 
+import java.util.stream.IntStream;
 import static io.towline.broker.coordinator.ListingHistory.OVERLAP_MS;
 import static java.util.Objects.requireNonNull;
 
@@ -75,6 +76,8 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
    * @param brokerListTimeMs a time after which the client probably read its broker list
    */
   private record ClientListing(int clientHash, long timeMs, long previousTimeMs, long brokerListTimeMs) {}
+
+  private record Plan(Map<Integer, List<Integer>> indexesByLeader, Runnable pairingCallback) {}
 
   private final Coordinator<S> coordinator;
   private final LocalBroker broker;
@@ -205,35 +208,34 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
         RequestOrigins.isJavaOrLibrdkafka(exchange.connection())
             ? exchange.connection().getOpenTimeMs()
             : Long.MIN_VALUE;
+    int connectionId = System.identityHashCode(exchange.connection());
     return barrier.thenComposeAsync(
         _ -> {
-            var listing = new ClientListing(clientHash, timeMs, history.getListingTimeMs(clientHash), brokerListTimeMs);
-            return Responses.mapAll(
-                    List.copyOf(planListing(clientHash).entrySet()),
+          var listing = new ClientListing(clientHash, timeMs, history.getListingTimeMs(clientHash), brokerListTimeMs);
+          Plan plan = planListing(clientHash, connectionId);
+          var leaders = List.copyOf(plan.indexesByLeader.entrySet());
+          return Responses.mapAll(
+                    leaders,
                     entry -> {
                       if (entry.getKey() == broker.getId()) {
                         return coordinator.collectAll(entry.getValue(), query);
                       }
-                      Supplier<List<String>> selectors =
-                          () ->
-                              createSelectors(
-                                  entry.getKey(), entry.getValue(), listing);
+                      Supplier<List<String>> selectors = () -> createSelectors(entry.getKey(), entry.getValue(), listing);
                       Supplier<CompletableFuture<List<T>>> peerQuery =
-                          () ->
-                              querySuccessor(
-                                      entry.getKey(),
-                                      peerRequest.apply(selectors.get()),
-                                      peerErrorCode)
+                          () -> querySuccessor(entry.getKey(), peerRequest.apply(selectors.get()), peerErrorCode)
                                   .thenApply(peerEntries)
-                                  .thenApply(entries ->
-                                      filterEntries(entries, entryKey, entry.getValue()));
+                                  .thenApply(entries -> filterEntries(entries, entryKey, entry.getValue()));
                       return selectors.get().isEmpty()
-                          ? requireLoaded(entry.getKey(), entry.getValue())
-                              .thenComposeAsync(_ -> peerQuery.get(), scheduler)
+                          ? requireLoaded(entry.getKey(), entry.getValue()).thenComposeAsync(_ -> peerQuery.get(), scheduler)
                           : repeatQueryUnlessEmpty(peerQuery);
                     })
-                .thenApply(shares -> shares.stream().flatMap(List::stream).toList());
-},
+                .thenApply(shares -> {
+                  if (IntStream.range(0, shares.size()).allMatch(index -> leaders.get(index).getKey() == broker.getId() || shares.get(index).isEmpty())) {
+                    plan.pairingCallback.run();
+                  }
+                  return shares.stream().flatMap(List::stream).toList();
+                });
+        },
         scheduler);
   }
 
@@ -303,7 +305,7 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
   }
 
   /** Records a client's listing, and returns the indexes of its partitions by their leader. */
-  private Map<Integer, List<Integer>> planListing(int clientHash) {
+  private Plan planListing(int clientHash, int connectionId) {
     var ledIndexes = new BitSet();
     Map<Integer, List<Integer>> indexesByLeader = new TreeMap<>();
     Topic topic = broker.getImage().getTopic(coordinator.getTopicName());
@@ -324,9 +326,7 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
         indexesByLeader.computeIfAbsent(partition.leader(), _ -> new ArrayList<>()).add(index);
       }
     }
-    history.recordListing(
-        clientHash, ledIndexes, partitionCount, scheduler.getNowMs());
-    return indexesByLeader;
+    return new Plan(indexesByLeader, history.recordListing(clientHash, connectionId, ledIndexes, partitionCount, scheduler.getNowMs()));
   }
 
   /**
@@ -347,6 +347,9 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
     if (unfencingTimeMs > nowMs - OVERLAP_MS) {
       selectors.add(RETURNED_SELECTOR);
     }
+    if (history.isPairingAmbiguous(listing.clientHash, nowMs)) {
+ return selectors;
+ }
     // A first request without a sign of a current broker list gets a duplicate, the lesser error.
     if (listing.brokerListTimeMs > unfencingTimeMs || listing.previousTimeMs > Long.MIN_VALUE) {
       selectors.add(CURRENT_BROKERS_SELECTOR);

@@ -1,5 +1,6 @@
 package io.towline.broker.coordinator;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.Set;
 import java.util.List;
 import java.util.HashSet;
@@ -27,8 +28,10 @@ final class ListingHistory {
    *
    * @param omissionTimesMs by partition index, also of earlier listings
    * @param pairedBrokerIds the former coordinators that have matched a request with this listing
+   * @param otherConnectionTimeMs the latest listing on another connection than {@code connectionId}
+   * @param unpairedCount the listings since the id was last idle for the overlap period that are running, failed or got entries of a successor
    */
-  private record Listing(long timeMs, long[] omissionTimesMs, Set<Integer> pairedBrokerIds) {
+  private record Listing(long timeMs, long[] omissionTimesMs, Set<Integer> pairedBrokerIds, int connectionId, long otherConnectionTimeMs, AtomicInteger unpairedCount) {
     long getOmissionTimeMs(int index) {
       return index < omissionTimesMs.length ? omissionTimesMs[index] : timeMs;
     }
@@ -64,10 +67,11 @@ final class ListingHistory {
     return servingStartMs > nowMs - OVERLAP_MS;
   }
 
-  void recordListing(
-      int clientHash, BitSet ledIndexes, int partitionCount, long nowMs) {
+  /** Returns a callback to run if the listing ends without entries of a successor. */
+  Runnable recordListing(
+      int clientHash, int connectionId, BitSet ledIndexes, int partitionCount, long nowMs) {
     if (partitionCount == 0) {
-      return;
+      return () -> {};
     }
     Listing previous = listings.get(clientHash);
     var omissionTimesMs = new long[partitionCount];
@@ -76,11 +80,25 @@ final class ListingHistory {
         .forEach(index ->
             omissionTimesMs[index] =
                 previous == null ? Long.MIN_VALUE : previous.getOmissionTimeMs(index));
-    listings.putLast(clientHash, new Listing(nowMs, omissionTimesMs, new HashSet<>()));
+    long otherConnectionTimeMs = Long.MIN_VALUE;
+    var unpairedCount = new AtomicInteger();
+    if (previous != null && previous.timeMs > nowMs - OVERLAP_MS) {
+      otherConnectionTimeMs = previous.connectionId == connectionId ? previous.otherConnectionTimeMs : previous.timeMs;
+      unpairedCount = previous.unpairedCount;
+    }
+    unpairedCount.incrementAndGet();
+    listings.putLast(clientHash, new Listing(nowMs, omissionTimesMs, new HashSet<>(), connectionId, otherConnectionTimeMs, unpairedCount));
     if (listings.size() > MAX_CLIENT_COUNT) {
       unknownUntilMs =
           Math.max(unknownUntilMs, requireNonNull(listings.pollFirstEntry()).getValue().timeMs);
     }
+    return unpairedCount::decrementAndGet;
+  }
+
+  /** Returns whether a successor's unpaired listing may be that of another client with the id. */
+  boolean isPairingAmbiguous(int clientHash, long nowMs) {
+    Listing listing = listings.get(clientHash);
+    return listing != null && listing.otherConnectionTimeMs > nowMs - OVERLAP_MS && listing.unpairedCount.get() > 1;
   }
 
   /** Returns {@code Long.MIN_VALUE} if no listing with the client id is known. */

@@ -20,7 +20,7 @@ class ListingHistoryTest {
   @BeforeEach
   void recordListingBeforeMove() {
     history.recordServingStart(0);
-    history.recordListing(CLIENT_HASH, new BitSet(), 1, NOW_MS - 20_000);
+    history.recordListing(CLIENT_HASH, 1, new BitSet(), 1, NOW_MS - 20_000);
   }
 
   @Test
@@ -30,6 +30,16 @@ class ListingHistoryTest {
     assertThat(selectOmitted(1)).isEmpty();
     assertThat(selectOmitted(2)).isEmpty();
     assertThat(selectOmitted(1)).containsExactly(0);
+  }
+
+  @Test
+  void distrustsPairingWhileAnotherConnectionHasAnUnpairedListing() {
+    history.recordListing(CLIENT_HASH, 1, new BitSet(), 1, NOW_MS).run();
+    history.recordListing(CLIENT_HASH, 2, new BitSet(), 1, NOW_MS);
+    assertThat(history.isPairingAmbiguous(CLIENT_HASH, NOW_MS)).isFalse();
+
+    history.recordListing(CLIENT_HASH, 1, new BitSet(), 1, NOW_MS);
+    assertThat(history.isPairingAmbiguous(CLIENT_HASH, NOW_MS)).isTrue();
   }
 
   @Test
@@ -72,7 +82,7 @@ class ListingHistoryTest {
   private void recordListingAsLeader(long timeMs) {
     var ledIndexes = new BitSet();
     ledIndexes.set(0);
-    history.recordListing(CLIENT_HASH, ledIndexes, 1, timeMs);
+    history.recordListing(CLIENT_HASH, 1, ledIndexes, 1, timeMs);
   }
 
   private List<Integer> selectOmitted(int brokerId) {
