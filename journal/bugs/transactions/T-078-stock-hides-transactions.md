@@ -5,4 +5,5 @@
 - **Cause:** stock filters the former coordinator's query by the brokers' principal, and does not say that it did. Groups need only Describe on the cluster, which brokers must have anyway.
 - **Why it is open:** a filtered answer equals a complete one. No fix was built. The former coordinator could fail every listing for 60 s after each move to a stock broker, which is a client's whole timeout.
   Doing so only if the probe's key is denied would miss ACLs on other ids.
+- **Attempt:** with stock's rule, a former coordinator sends no such query. But real clients then [missed entries at moves](../../decisions/coordinators/listing-pairs.md) without any ACL.
 - **Expected to fail:** `KnownStockListingBugsTest`.
