@@ -1,6 +1,5 @@
 package io.towline.coordinator;
 
-import io.towline.coordinator.shard.Client;
 import static io.towline.coordinator.CoordinatorHarness.GROUP;
 import static io.towline.coordinator.CoordinatorHarness.PARTITION_COUNT;
 import static io.towline.coordinator.CoordinatorHarness.TOPIC;
@@ -9,6 +8,7 @@ import static io.towline.coordinator.CoordinatorHarness.getError;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.towline.coordinator.shard.Client;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.group.ConsumerGroupDescribeResponse;
@@ -181,7 +181,8 @@ class ConsumerGroupTest {
   void refusesOneTransactionOfAnExpiredMemberUnlessItHasFetchedOffsets(
       boolean hasMemberId, String clientId, int fetchedPartition, ErrorCode expectedError) {
     Member member = rejoinAfterExpiry();
-    var topics = List.of(new OffsetFetchRequest.Topic(TOPIC, Uuid.ZERO, new int[] {fetchedPartition}));
+    var topics =
+        List.of(new OffsetFetchRequest.Topic(TOPIC, Uuid.ZERO, new int[] {fetchedPartition}));
     var request =
         hasMemberId
             ? new OffsetFetchRequest.Group(GROUP, member.id, member.epoch, topics)
@@ -236,8 +237,10 @@ class ConsumerGroupTest {
     assertThat(member.sendHeartbeat().sendHeartbeat().epoch).isGreaterThan(assignmentEpoch);
     harness.failOver();
 
-    assertThat(getError(harness.commit(member.id, assignmentEpoch, 0, 5))).isEqualTo(ErrorCode.NONE);
-    assertThat(getError(harness.commit(member.id, assignmentEpoch - 1, 0, 5))).isEqualTo(ErrorCode.STALE_MEMBER_EPOCH);
+    assertThat(getError(harness.commit(member.id, assignmentEpoch, 0, 5)))
+        .isEqualTo(ErrorCode.NONE);
+    assertThat(getError(harness.commit(member.id, assignmentEpoch - 1, 0, 5)))
+        .isEqualTo(ErrorCode.STALE_MEMBER_EPOCH);
   }
 
   // Expected to fail: journal/bugs/transactions/T-084-commit-of-regained-partition.md

@@ -104,7 +104,8 @@ class TransactionalOffsetsTest {
             -1,
             List.of(new OffsetFetchRequest.Topic(TOPIC, Uuid.ZERO, new int[] {0})));
     return harness
-        .run(shard -> shard.fetchOffsets(request, requiresStable, CoordinatorHarness.createClient(9)))
+        .run(shard ->
+            shard.fetchOffsets(request, requiresStable, CoordinatorHarness.createClient(9)))
         .resultNow()
         .getFirst()
         .partitions()

@@ -1,6 +1,5 @@
 package io.towline.broker.coordinator;
 
-import java.util.stream.IntStream;
 import static io.towline.broker.coordinator.ListingHistory.OVERLAP_MS;
 import static java.util.Objects.requireNonNull;
 
@@ -38,7 +37,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
-import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Collects this broker's share of a listing of groups or transactional ids.
@@ -75,7 +74,8 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
    * @param previousTimeMs the previous listing with that client id, or {@code Long.MIN_VALUE}
    * @param brokerListTimeMs a time after which the client probably read its broker list
    */
-  private record ClientListing(int clientHash, long timeMs, long previousTimeMs, long brokerListTimeMs) {}
+  private record ClientListing(
+      int clientHash, long timeMs, long previousTimeMs, long brokerListTimeMs) {}
 
   private record Plan(Map<Integer, List<Integer>> indexesByLeader, Runnable pairingCallback) {}
 
@@ -211,30 +211,42 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
     int connectionId = System.identityHashCode(exchange.connection());
     return barrier.thenComposeAsync(
         _ -> {
-          var listing = new ClientListing(clientHash, timeMs, history.getListingTimeMs(clientHash), brokerListTimeMs);
+          var listing =
+              new ClientListing(
+                  clientHash, timeMs, history.getListingTimeMs(clientHash), brokerListTimeMs);
           Plan plan = planListing(clientHash, connectionId);
           var leaders = List.copyOf(plan.indexesByLeader.entrySet());
           return Responses.mapAll(
-                    leaders,
-                    entry -> {
-                      if (entry.getKey() == broker.getId()) {
-                        return coordinator.collectAll(entry.getValue(), query);
-                      }
-                      Supplier<List<String>> selectors = () -> createSelectors(entry.getKey(), entry.getValue(), listing);
-                      Supplier<CompletableFuture<List<T>>> peerQuery =
-                          () -> querySuccessor(entry.getKey(), peerRequest.apply(selectors.get()), peerErrorCode)
-                                  .thenApply(peerEntries)
-                                  .thenApply(entries -> filterEntries(entries, entryKey, entry.getValue()));
-                      return selectors.get().isEmpty()
-                          ? requireLoaded(entry.getKey(), entry.getValue()).thenComposeAsync(_ -> peerQuery.get(), scheduler)
-                          : repeatQueryUnlessEmpty(peerQuery);
-                    })
-                .thenApply(shares -> {
-                  if (IntStream.range(0, shares.size()).allMatch(index -> leaders.get(index).getKey() == broker.getId() || shares.get(index).isEmpty())) {
-                    plan.pairingCallback.run();
-                  }
-                  return shares.stream().flatMap(List::stream).toList();
-                });
+                  leaders,
+                  entry -> {
+                    if (entry.getKey() == broker.getId()) {
+                      return coordinator.collectAll(entry.getValue(), query);
+                    }
+                    Supplier<List<String>> selectors =
+                        () -> createSelectors(entry.getKey(), entry.getValue(), listing);
+                    Supplier<CompletableFuture<List<T>>> peerQuery =
+                        () ->
+                            querySuccessor(
+                                    entry.getKey(),
+                                    peerRequest.apply(selectors.get()),
+                                    peerErrorCode)
+                                .thenApply(peerEntries)
+                                .thenApply(
+                                    entries -> filterEntries(entries, entryKey, entry.getValue()));
+                    return selectors.get().isEmpty()
+                        ? requireLoaded(entry.getKey(), entry.getValue())
+                            .thenComposeAsync(_ -> peerQuery.get(), scheduler)
+                        : repeatQueryUnlessEmpty(peerQuery);
+                  })
+              .thenApply(shares -> {
+                if (IntStream.range(0, shares.size())
+                    .allMatch(index ->
+                        leaders.get(index).getKey() == broker.getId()
+                            || shares.get(index).isEmpty())) {
+                  plan.pairingCallback.run();
+                }
+                return shares.stream().flatMap(List::stream).toList();
+              });
         },
         scheduler);
   }
@@ -277,19 +289,30 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
    */
   public <T> CompletableFuture<List<T>> listOmitted(
       List<Integer> indexes, List<String> states, Function<S, List<T>> query) {
-    var peerQuery = new ListingHistory.Query(
-        parseNumber(states, BROKER_PREFIX), parseNumber(states, CLIENT_PREFIX), parseNumber(states, PREVIOUS_AGE_PREFIX),
-        states.contains(RETURNED_SELECTOR), states.contains(CURRENT_BROKERS_SELECTOR), states.contains(MOVE_ENDED_SELECTOR));
+    var peerQuery =
+        new ListingHistory.Query(
+            parseNumber(states, BROKER_PREFIX),
+            parseNumber(states, CLIENT_PREFIX),
+            parseNumber(states, PREVIOUS_AGE_PREFIX),
+            states.contains(RETURNED_SELECTOR),
+            states.contains(CURRENT_BROKERS_SELECTOR),
+            states.contains(MOVE_ENDED_SELECTOR));
     return CompletableFuture.completedFuture(indexes)
         .thenComposeAsync(
             requested -> {
-              List<Integer> omittedIndexes = history.selectOmitted(peerQuery, requested.stream().filter(this::hasMoved).toList(), scheduler.getNowMs());
+              List<Integer> omittedIndexes =
+                  history.selectOmitted(
+                      peerQuery,
+                      requested.stream().filter(this::hasMoved).toList(),
+                      scheduler.getNowMs());
               var otherIndexes = new ArrayList<>(requested);
               otherIndexes.removeAll(omittedIndexes);
               // Reading the others confirms that they have no later coordinator that omitted them.
               return coordinator
                   .collectAll(omittedIndexes, query)
-                  .thenCombine(coordinator.collectAll(otherIndexes, _ -> List.of()), (omitted, _) -> omitted);
+                  .thenCombine(
+                      coordinator.collectAll(otherIndexes, _ -> List.of()),
+                      (omitted, _) -> omitted);
             },
             scheduler);
   }
@@ -301,7 +324,9 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
 
   private boolean hasMoved(int index) {
     Topic topic = broker.getImage().getTopic(coordinator.getTopicName());
-    return topic != null && index < topic.partitionCount() && topic.requirePartition(index).leaderEpoch() > 0;
+    return topic != null
+        && index < topic.partitionCount()
+        && topic.requirePartition(index).leaderEpoch() > 0;
   }
 
   /** Records a client's listing, and returns the indexes of its partitions by their leader. */
@@ -326,7 +351,10 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
         indexesByLeader.computeIfAbsent(partition.leader(), _ -> new ArrayList<>()).add(index);
       }
     }
-    return new Plan(indexesByLeader, history.recordListing(clientHash, connectionId, ledIndexes, partitionCount, scheduler.getNowMs()));
+    return new Plan(
+        indexesByLeader,
+        history.recordListing(
+            clientHash, connectionId, ledIndexes, partitionCount, scheduler.getNowMs()));
   }
 
   /**
@@ -341,21 +369,28 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
     }
     long nowMs = scheduler.getNowMs();
     long previousAgeMs = nowMs - Math.max(listing.previousTimeMs, nowMs - NUMBER_BOUND + 1);
-    var selectors = new ArrayList<>(List.of(CLIENT_PREFIX + listing.clientHash, BROKER_PREFIX + (broker.getId() % NUMBER_BOUND), PREVIOUS_AGE_PREFIX + previousAgeMs));
+    var selectors =
+        new ArrayList<>(
+            List.of(
+                CLIENT_PREFIX + listing.clientHash,
+                BROKER_PREFIX + (broker.getId() % NUMBER_BOUND),
+                PREVIOUS_AGE_PREFIX + previousAgeMs));
     indexes.forEach(index -> selectors.add(PARTITION_PREFIX + index));
     long unfencingTimeMs = unfencingTimesMs.getOrDefault(successorId, Long.MIN_VALUE);
     if (unfencingTimeMs > nowMs - OVERLAP_MS) {
       selectors.add(RETURNED_SELECTOR);
     }
     if (history.isPairingAmbiguous(listing.clientHash, nowMs)) {
- return selectors;
- }
+      return selectors;
+    }
     // A first request without a sign of a current broker list gets a duplicate, the lesser error.
     if (listing.brokerListTimeMs > unfencingTimeMs || listing.previousTimeMs > Long.MIN_VALUE) {
       selectors.add(CURRENT_BROKERS_SELECTOR);
     }
     long maxMoveTimeMs = listing.timeMs - ListingHistory.MAX_SKEW_MS;
-    if (indexes.stream().allMatch(index -> resignationTimesMs.getOrDefault(index, history.getServingStartMs()) < maxMoveTimeMs)) {
+    if (indexes.stream()
+        .allMatch(index ->
+            resignationTimesMs.getOrDefault(index, history.getServingStartMs()) < maxMoveTimeMs)) {
       selectors.add(MOVE_ENDED_SELECTOR);
     }
     return selectors;

@@ -1,14 +1,14 @@
 package io.towline.broker.coordinator;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.Set;
-import java.util.List;
-import java.util.HashSet;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Which partitions this broker has omitted from each client's recent listings, because it did not
@@ -29,9 +29,16 @@ final class ListingHistory {
    * @param omissionTimesMs by partition index, also of earlier listings
    * @param pairedBrokerIds the former coordinators that have matched a request with this listing
    * @param otherConnectionTimeMs the latest listing on another connection than {@code connectionId}
-   * @param unpairedCount the listings since the id was last idle for the overlap period that are running, failed or got entries of a successor
+   * @param unpairedCount the listings since the id was last idle for the overlap period that are
+   *     running, failed or got entries of a successor
    */
-  private record Listing(long timeMs, long[] omissionTimesMs, Set<Integer> pairedBrokerIds, int connectionId, long otherConnectionTimeMs, AtomicInteger unpairedCount) {
+  private record Listing(
+      long timeMs,
+      long[] omissionTimesMs,
+      Set<Integer> pairedBrokerIds,
+      int connectionId,
+      long otherConnectionTimeMs,
+      AtomicInteger unpairedCount) {
     long getOmissionTimeMs(int index) {
       return index < omissionTimesMs.length ? omissionTimesMs[index] : timeMs;
     }
@@ -45,7 +52,13 @@ final class ListingHistory {
    * @param mayKnowBroker whether a paired listing shows that the client knows this broker
    * @param hasMoveEnded whether it resigned over {@link #MAX_SKEW_MS} before the request
    */
-  record Query(int brokerId, int clientHash, long previousAgeMs, boolean hasReturned, boolean mayKnowBroker, boolean hasMoveEnded) {}
+  record Query(
+      int brokerId,
+      int clientHash,
+      long previousAgeMs,
+      boolean hasReturned,
+      boolean mayKnowBroker,
+      boolean hasMoveEnded) {}
 
   /** By the hash of the client id, the oldest first. */
   private final LinkedHashMap<Integer, Listing> listings = new LinkedHashMap<>();
@@ -83,11 +96,20 @@ final class ListingHistory {
     long otherConnectionTimeMs = Long.MIN_VALUE;
     var unpairedCount = new AtomicInteger();
     if (previous != null && previous.timeMs > nowMs - OVERLAP_MS) {
-      otherConnectionTimeMs = previous.connectionId == connectionId ? previous.otherConnectionTimeMs : previous.timeMs;
+      otherConnectionTimeMs =
+          previous.connectionId == connectionId ? previous.otherConnectionTimeMs : previous.timeMs;
       unpairedCount = previous.unpairedCount;
     }
     unpairedCount.incrementAndGet();
-    listings.putLast(clientHash, new Listing(nowMs, omissionTimesMs, new HashSet<>(), connectionId, otherConnectionTimeMs, unpairedCount));
+    listings.putLast(
+        clientHash,
+        new Listing(
+            nowMs,
+            omissionTimesMs,
+            new HashSet<>(),
+            connectionId,
+            otherConnectionTimeMs,
+            unpairedCount));
     if (listings.size() > MAX_CLIENT_COUNT) {
       unknownUntilMs =
           Math.max(unknownUntilMs, requireNonNull(listings.pollFirstEntry()).getValue().timeMs);
@@ -98,7 +120,9 @@ final class ListingHistory {
   /** Returns whether a successor's unpaired listing may be that of another client with the id. */
   boolean isPairingAmbiguous(int clientHash, long nowMs) {
     Listing listing = listings.get(clientHash);
-    return listing != null && listing.otherConnectionTimeMs > nowMs - OVERLAP_MS && listing.unpairedCount.get() > 1;
+    return listing != null
+        && listing.otherConnectionTimeMs > nowMs - OVERLAP_MS
+        && listing.unpairedCount.get() > 1;
   }
 
   /** Returns {@code Long.MIN_VALUE} if no listing with the client id is known. */
@@ -110,15 +134,17 @@ final class ListingHistory {
   /**
    * Returns those of {@code indexes} that the client's listing may lack from this broker.
    *
-   * <p>A listing asks each broker once. So this broker's latest response with all of {@code indexes}
-   * is paired with one request to each former coordinator, unless the client has skipped this broker since.
+   * <p>A listing asks each broker once. So this broker's latest response with all of {@code
+   * indexes} is paired with one request to each former coordinator, unless the client has skipped
+   * this broker since.
    */
   List<Integer> selectOmitted(Query query, List<Integer> indexes, long nowMs) {
     Listing listing = listings.get(query.clientHash);
-    boolean isPaired = listing != null
-        && listing.timeMs >= nowMs - query.previousAgeMs - MAX_SKEW_MS
-        && indexes.stream().allMatch(index -> listing.getOmissionTimeMs(index) < listing.timeMs)
-        && listing.pairedBrokerIds.add(query.brokerId);
+    boolean isPaired =
+        listing != null
+            && listing.timeMs >= nowMs - query.previousAgeMs - MAX_SKEW_MS
+            && indexes.stream().allMatch(index -> listing.getOmissionTimeMs(index) < listing.timeMs)
+            && listing.pairedBrokerIds.add(query.brokerId);
     // The client's cached metadata may lack this broker, or it may have asked the previous process.
     if ((query.hasReturned || hasRecentlyStarted(nowMs)) && !(isPaired && query.mayKnowBroker)) {
       return indexes;
@@ -128,7 +154,11 @@ final class ListingHistory {
       return List.of();
     }
     return indexes.stream()
-        .filter(index -> Math.max(unknownUntilMs, listing == null ? Long.MIN_VALUE : listing.getOmissionTimeMs(index)) > nowMs - OVERLAP_MS)
+        .filter(index ->
+            Math.max(
+                    unknownUntilMs,
+                    listing == null ? Long.MIN_VALUE : listing.getOmissionTimeMs(index))
+                > nowMs - OVERLAP_MS)
         .toList();
   }
 }

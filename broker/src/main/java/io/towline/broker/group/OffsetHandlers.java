@@ -1,9 +1,9 @@
 package io.towline.broker.group;
 
-import io.towline.coordinator.shard.Client;
 import static io.towline.broker.coordinator.Responses.respond;
 
 import io.towline.broker.coordinator.Responses;
+import io.towline.coordinator.shard.Client;
 import io.towline.metadata.MetadataImage;
 import io.towline.network.ApiRegistry;
 import io.towline.network.Exchange;

@@ -20,7 +20,7 @@ class ListingHistoryTest {
   @BeforeEach
   void recordListingBeforeMove() {
     history.recordServingStart(0);
-    history.recordListing(CLIENT_HASH, 1, new BitSet(), 1, NOW_MS - 20_000);
+    history.recordListing(CLIENT_HASH, 1, new BitSet(), 1, NOW_MS - 20_000).run();
   }
 
   @Test
@@ -65,7 +65,8 @@ class ListingHistoryTest {
 
     List<Integer> supplied = selectOmitted(1);
 
-    assertThatThrownBy(() -> assertThat(supplied).containsExactly(0)).isInstanceOf(AssertionError.class);
+    assertThatThrownBy(() -> assertThat(supplied).containsExactly(0))
+        .isInstanceOf(AssertionError.class);
   }
 
   // Expected to fail: journal/bugs/transactions/T-022-inexact-listings.md
@@ -86,7 +87,14 @@ class ListingHistoryTest {
   }
 
   private List<Integer> selectOmitted(int brokerId) {
-    var query = new ListingHistory.Query(brokerId, CLIENT_HASH, /* previousAgeMs= */ 1_000, /* hasReturned= */ true, mayKnowBroker, hasMoveEnded);
+    var query =
+        new ListingHistory.Query(
+            brokerId,
+            CLIENT_HASH,
+            /* previousAgeMs= */ 1_000,
+            /* hasReturned= */ true,
+            mayKnowBroker,
+            hasMoveEnded);
     return history.selectOmitted(query, List.of(0), NOW_MS);
   }
 }

@@ -1,8 +1,8 @@
 package io.towline.coordinator.consumer;
 
-import java.util.HashSet;
 import io.towline.coordinator.record.CurrentAssignmentValue;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -151,8 +151,8 @@ final class MemberAssignment {
       if (heldInGroup.add(partition)) {
         assigned.put(partition, epoch);
         if (mayHaveLostPartitions) {
- regained.add(partition);
- }
+          regained.add(partition);
+        }
         hasChanged = true;
       }
     }

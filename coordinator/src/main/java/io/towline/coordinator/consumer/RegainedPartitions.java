@@ -1,7 +1,7 @@
 package io.towline.coordinator.consumer;
 
-import io.towline.coordinator.shard.Group;
 import io.towline.coordinator.shard.Client;
+import io.towline.coordinator.shard.Group;
 import io.towline.metadata.Topic;
 import io.towline.protocol.message.group.ConsumerGroupHeartbeatRequest;
 import io.towline.protocol.message.group.OffsetCommitRequest;
@@ -20,15 +20,16 @@ import org.jspecify.annotations.Nullable;
  * which another member can have processed meanwhile. A KIP-848 client loses and regains partitions
  * on a background thread, so its epoch does not show this.
  *
- * <p>{@link MemberAssignment} marks the partitions that a member may have regained. A mark ends when
- * the member fetches that partition's offset. It also ends with one refused transaction, because an
- * application that sets its own positions never fetches.
+ * <p>{@link MemberAssignment} marks the partitions that a member may have regained. A mark ends
+ * when the member fetches that partition's offset. It also ends with one refused transaction,
+ * because an application that sets its own positions never fetches.
  */
 public final class RegainedPartitions {
   /** A client rejoins directly after its refused heartbeat. */
   private static final int MAX_EXPIRED_COUNT = 1_024;
 
-  private record Refusal(ConsumerGroup group, ConsumerMember member, Set<PartitionKey> partitions) {}
+  private record Refusal(
+      ConsumerGroup group, ConsumerMember member, Set<PartitionKey> partitions) {}
 
   /**
    * Of the group id and member id of expired members, whose rejoin looks like a first join. A
@@ -42,7 +43,8 @@ public final class RegainedPartitions {
   /** Remembers the sender of {@code request} if it has an epoch but is not in {@code group}. */
   public void recordIfExpired(@Nullable Group group, ConsumerGroupHeartbeatRequest request) {
     if (request.memberEpoch() > ConsumerGroupHeartbeatRequest.JOIN_EPOCH
-        && !(group instanceof ConsumerGroup consumer && consumer.members.find(request.memberId(), null) != null)) {
+        && !(group instanceof ConsumerGroup consumer
+            && consumer.members.find(request.memberId(), null) != null)) {
       expiredHashes.addAndMoveToLast(computeHash(request));
       if (expiredHashes.size() > MAX_EXPIRED_COUNT) {
         expiredHashes.removeFirstInt();
@@ -60,7 +62,8 @@ public final class RegainedPartitions {
   }
 
   /** Refuses the offsets of a marked partition, and all later offsets of that transaction. */
-  public void validateTransaction(ConsumerGroup group, OffsetCommitRequest request, long producerId) {
+  public void validateTransaction(
+      ConsumerGroup group, OffsetCommitRequest request, long producerId) {
     ConsumerMember member = group.members.find(request.memberId(), null);
     if (member == null) {
       return;
@@ -92,22 +95,33 @@ public final class RegainedPartitions {
   public void recordFetch(ConsumerGroup group, OffsetFetchRequest.Group request, Client client) {
     for (ConsumerMember member : findSenders(group, request, client)) {
       if (!member.assignment.getRegained().isEmpty()) {
-        clearMarks(group, member, request.topics() == null ? member.assignment.getAssigned() : resolvePartitions(group, request.topics()));
+        clearMarks(
+            group,
+            member,
+            request.topics() == null
+                ? member.assignment.getAssigned()
+                : resolvePartitions(group, request.topics()));
       }
     }
   }
 
   /** A member that omits its id is known by its client id and host, and names its partitions. */
-  private static List<ConsumerMember> findSenders(ConsumerGroup group, OffsetFetchRequest.Group request, Client client) {
+  private static List<ConsumerMember> findSenders(
+      ConsumerGroup group, OffsetFetchRequest.Group request, Client client) {
     if (request.memberId() != null) {
       return List.of(group.members.require(request.memberId(), null));
     }
-    return request.topics() == null ? List.of() : group.members.getAll().stream()
-        .filter(member -> member.description.clientId().equals(client.clientId()) && member.description.clientHost().equals(client.host()))
-        .toList();
+    return request.topics() == null
+        ? List.of()
+        : group.members.getAll().stream()
+            .filter(member ->
+                member.description.clientId().equals(client.clientId())
+                    && member.description.clientHost().equals(client.host()))
+            .toList();
   }
 
-  private static Set<PartitionKey> resolvePartitions(ConsumerGroup group, List<OffsetFetchRequest.Topic> topics) {
+  private static Set<PartitionKey> resolvePartitions(
+      ConsumerGroup group, List<OffsetFetchRequest.Topic> topics) {
     var partitions = new HashSet<PartitionKey>();
     for (OffsetFetchRequest.Topic requested : topics) {
       Topic topic = group.context.getMetadata().getTopic(requested.name());
@@ -120,7 +134,8 @@ public final class RegainedPartitions {
     return partitions;
   }
 
-  private static void clearMarks(ConsumerGroup group, ConsumerMember member, Set<PartitionKey> partitions) {
+  private static void clearMarks(
+      ConsumerGroup group, ConsumerMember member, Set<PartitionKey> partitions) {
     if (member.assignment.clearRegained(partitions)) {
       // A read-only shard serves fetches too.
       group.context.runWhenWritable(() -> {

@@ -1,6 +1,5 @@
 package io.towline.systemtests.group;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -47,6 +46,7 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.zip.CRC32C;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -427,16 +427,18 @@ class DelayedRequestTest {
   /** Repeats the commit while the broker has not loaded the partition after a move. */
   private void assertCommitClosesConnection(WireConnection connection, Client client, long offset) {
     var isClosed = new AtomicBoolean();
-    cluster.waitUntil("the coordinator's verdict", () -> {
-      try {
-        var response = connection.send(createPlainCommit(offset), client.commitVersion);
-        short errorCode = response.topics().getFirst().partitions().getFirst().errorCode();
-        return !ErrorCode.forCode(errorCode).isRetriable();
-      } catch (IOException e) {
-        isClosed.set(true);
-        return true;
-      }
-    });
+    cluster.waitUntil(
+        "the coordinator's verdict",
+        () -> {
+          try {
+            var response = connection.send(createPlainCommit(offset), client.commitVersion);
+            short errorCode = response.topics().getFirst().partitions().getFirst().errorCode();
+            return !ErrorCode.forCode(errorCode).isRetriable();
+          } catch (IOException e) {
+            isClosed.set(true);
+            return true;
+          }
+        });
     assertThat(isClosed).isTrue();
   }
 
