@@ -25,5 +25,11 @@ before its tombstone, so equal copies have missed none. In the simulator both te
 each copy, a copy of 10 s had not ended after 500 s. And a follower that crashed after the last gap of its first copy kept the deleted key, since nothing stored says that a copy is
 unconfirmed. A fix needs that stored state, and a second pass that removes records in place instead of restarting.
 
+**A second attempt that failed (1221f504):** The follower read the leader's log once *before* the copy, with fetch offsets below the high watermark, and remembered each tombstone. One that this scan misses has already lost its value,
+and one that is written later is covered by the time limit. A copy that lacked a remembered tombstone and any later record of its key restarted instead of applying its last response, so there was no race with the ISR.
+In the simulator that kept the key deleted without a further fault. With a crash of the follower or an election between the gap and the copy's end, the key returned in both cases. The first record arrived after 40 s instead of under 5 s,
+because every throttled copy takes twice as long, and the keys need unbounded memory. Restarting at the gap itself needs no stored state, but a tombstone also disappears when a later value supersedes it,
+so by reading, the copy of a busy topic would never end. A complete fix needs the scan's keys on disk until the copy ends, and a leader of any later epoch to verify them against.
+
 **Found by the test of this fix:** With `delete.retention.ms=0`, even a small copy restarted 100 times a second. A copy now has at least 1
 s. If stock runs both of its passes within that second, a tombstone can still be missed.

@@ -1,4 +1,4 @@
-# M-30: a new copy of a log that stock compacted refuses an old retry (open)
+# M-30: a new copy of a log that stock compacted refuses an old retry (partly open)
 
 **Found by:** one fault run of a mixed cluster, in which such a replica led and a producer's retries were stored twice. The cause below
 reproduces in the simulator; that run's logs were not available to confirm it.
@@ -16,3 +16,6 @@ the client write the later batches again.
 **Of the same kind:** [M-33](M-033-retry-after-copy-from-stock.md), for deleted records.
 
 **Test:** `KnownStorageBugsTest.newCopyOfALogThatStockHasCompactedConfirmsARetry`.
+
+**Narrowed:** The copy now merges the [state of the other Towline replicas](../../decisions/replication/incomplete-producer-state.md), and confirms the retry (`ProducerStateTransferTest`).
+What is open above needs a partition in whose ISR no Towline replica has seen the batch.

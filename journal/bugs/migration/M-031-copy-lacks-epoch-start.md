@@ -27,17 +27,16 @@ check by sending its high watermark, and only if its last record is above it. Th
 A stock leader has no such check, which real stock 4.4.0 showed with a Towline follower. That follower now makes it itself, under the same conditions: it first fetches its own
 last offset (`LastRecordCheck`, `StockLeaderEpochsTest.detectsADivergenceInsideAGapOfAStockLeader`). That costs one more round trip, and the same new copy.
 
-A leader or follower of an earlier release, and a stock follower of a stock leader, still have no check. No node of this release is the follower there, except under a leader of an earlier release,
-which only a rolling upgrade has. Extending the check to that leader was not built.
+A leader or follower of a release before 0.3.0, and a stock follower of a stock leader, still have no check. No node of this release is the follower there, except under such a leader,
+from which no rolling upgrade is supported. So none can make the check.
 That is open: `StockLeaderEpochsTest.detectsADivergenceInsideAGapWithoutTheCheckOfTheLastRecord` is expected to fail.
 
 **Found by an independent test of that check:** it needs record bytes, which a throttled stock leader withholds. An empty response counted as a failure, so the partition backed off and missed
 the periods below the rate. On real stock 4.4.0, 20 complete replicas took 32 to 56 s to rejoin the ISR, and 0.6 s before the check existed. The partition now stays in the fetch session
-(`StockLeaderEpochsTest.repeatsTheCheckWithoutABackoffWhileAStockLeaderIsThrottled`), and two runs took 20 and 22 s. The check is kept, since a diverged replica in the ISR is worse. Two cases are open:
+(`StockLeaderEpochsTest.repeatsTheCheckWithoutABackoffWhileAStockLeaderIsThrottled`), and two runs took 20 and 22 s. The check is kept, since a diverged replica in the ISR is worse.
 
-| Case | Expected to fail in `StockLeaderEpochsTest` |
-|---|---|
-| The remaining delay | `needsNoThrottledRecordsIfItHasTheWholeLogOfAStockLeader` |
-| A throttled response whose high watermark is at most the checked offset equals that of a log which ends there, so the check passes. Shown only in the simulator | `detectsADivergenceOfAThrottledStockLeaderWithAnOutdatedHighWatermark` |
+A throttled response whose high watermark is at most the checked offset equals that of a log which ends there, so the check passed. Now no empty response passes it. After the first, the follower fetches beyond
+every offset, which stock answers with the end of the epoch, throttled or not. If that covers the checked record, the follower waits for records
+(`StockLeaderEpochsTest.detectsADivergenceOfAThrottledStockLeaderWithAnOutdatedHighWatermark`). A fetch with replica id -2 could not do that: stock limits it to the high watermark.
 
-Left to try for both: a fetch with replica id -2, which stock does not throttle, but which needs `Read` on the topic.
+The delay remains open: `StockLeaderEpochsTest.needsNoThrottledRecordsIfItHasTheWholeLogOfAStockLeader` is expected to fail. Left to try: a fetch with replica id -3, which needs `Read` on the topic.

@@ -20,3 +20,6 @@ kafkajs and kafka-python reuse the refused sequence, which caused [M-35](M-035-r
   sees the same log and request as if the first attempt had never arrived. The same holds if the stock leader is itself such a copy, or beyond the memory of expired producers.
   `KnownStorageBugsTest.newCopyOfALogThatStockHasTrimmedConfirmsARetry`.
 - After any error, the Java client writes its later unanswered batches again in a new epoch, although they may be stored too. [M-30](M-030-new-copy-refuses-retry.md) shows why no answer is right.
+
+**Narrowed:** The copy now merges the [state of the other Towline replicas](../../decisions/replication/incomplete-producer-state.md), and confirms the retry (`ProducerStateTransferTest`).
+What is open above needs a partition in whose ISR no Towline replica has seen the batch.

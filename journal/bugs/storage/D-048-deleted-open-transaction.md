@@ -15,6 +15,7 @@
   A start state now uses row -8, which 0.2.0 ignores, so that release forgets the transaction as before (`.sendsTheTransactionInARowThatEarlierReleasesIgnore`).
 - **Third fix:** `towline-converted-start-state` had no transactions. It now has those that are open at the start offset, unless a batch after their first is missing,
   which could be the marker (`.keepsTheTransactionOfAConvertedStartStateUnlessItsMarkerMayBeMissing`). Without that batch, or the transaction's own, the conversion cannot know, and forgets it.
-- **Open:** those cases, and a copy from a 0.2.0 leader, or from stock without `Read`. No fix is exact: their fetch responses report a last stable offset at the start offset, but no producer, so the copy cannot tell which marker ends the transaction.
+- **Fourth fix:** each of those replicas, and one that has lost its state files, merges the [state of the other Towline replicas](../../decisions/replication/incomplete-producer-state.md) (`ProducerStateTransferTest.keepsADeletedTransactionOpenUntilItsMarker`).
+- **Open:** those cases and a copy from stock without `Read`, if no Towline member of the ISR has the transaction. No fix is exact: their fetch responses report a last stable offset at the start offset, but no producer, so the copy cannot tell which marker ends the transaction.
   A replica that has forgotten the transaction but not its producer also refuses the retry of its deleted batch with `OUT_OF_ORDER_SEQUENCE_NUMBER`.
   Expected to fail: `.keepsTheTransactionAfterACopyWithoutProducerState`.

@@ -12,9 +12,9 @@
 - **Without a description,** as without `Read` on the topic, both symptoms remained. The follower's batches above its high watermark may or may not be the leader's, which is also all that a description says.
   It now keeps their positions as described ones, and the leader's replace them (`.storesNoRetryOfItsOwnUnverifiableBatchWithoutADescription`).
   Batches that the follower never copied are [M-33](../migration/M-033-retry-after-copy-from-stock.md).
-- **Open,** from an independent test of that fix: the follower's last batch, of producer Q, was never replicated. Stock stored P's sequence 1 at that offset, and deleted it.
-  In both cases below, the client gets an error and nothing is stored. No fix was built, because the follower gets the same responses in a history that needs the opposite answer.
-  - Q's retry gets `UNKNOWN_SERVER_ERROR`. That is a regression: it was stored before. But stock may as well have stored Q's batch there, and then the retry was a silent duplicate, so the fix stays.
-    A description without Q proves nothing, since stock forgets the producers of deleted records when it restarts. Expected to fail: `.storesTheRetryOfItsUnreplicatedBatchThatStockDidNotStore`.
-  - Without a description, P's sequence 2 gets `OUT_OF_ORDER_SEQUENCE_NUMBER`, as before. Stock may as well have stored another producer's batch, with sequence 1 still in flight. Accepting sequence 2 would then reorder P's records.
-    Left to try: deferring that batch once, as for an unknown producer, which needs a saved flag in each entry. Expected to fail: `.acceptsTheSuccessorOfADeletedBatchThatReplacedItsUnreplicatedOne`.
+- **A third independent test:** the follower's last batch, of producer Q, was never replicated. Stock stored P's sequence 1 at that offset, and deleted it.
+  - Without a description, P's sequence 2 got `OUT_OF_ORDER_SEQUENCE_NUMBER`. Every kept entry now has a described position, and a batch beyond one is deferred once, as for an unknown producer
+    (`.acceptsTheSuccessorOfADeletedBatchThatReplacedItsUnreplicatedOne`).
+  - Q's retry got `UNKNOWN_SERVER_ERROR`. The [state of the other Towline replicas](../../decisions/replication/incomplete-producer-state.md) now replaces the described positions (`.replacesItsUnverifiableBatchesByThoseOfATowlinePeer`).
+- **Open, without a fix:** with only stock peers, Q's retry still gets that error, and nothing is stored. Stock may as well have stored Q's batch there, and storing the retry would then be a silent duplicate.
+  A description without Q proves nothing, since stock forgets the producers of deleted records when it restarts. Expected to fail: `.storesTheRetryOfItsUnreplicatedBatchThatStockDidNotStore`.

@@ -1,4 +1,4 @@
-# D-56: a replica whose directory was removed forgot the producers of deleted records (partly open)
+# D-56: a replica whose directory was removed forgot the producers of deleted records
 
 - **Found by:** an independent test of storage.
 - **Symptom:** after DeleteRecords, a stopped follower's partition directory was removed. Once it led, it knew no sequence or epoch of the deleted records, and stored a retry again.
@@ -14,5 +14,6 @@
   It costs a second write of that state for each deletion that empties a log.
 - **Third fix:** a log with records that has lost only its two state files requests the leader's state too, and replays its records on it before it fetches any (`.requestsTheDeletedProducersAfterTheLossOfItsStateFiles`).
   It costs one more fetch for a log without either file, and a second read of the log if the leader has producers of deleted records. It restores no deleted open transaction.
-- **Open:** such a log leads first, or its leader starts earlier and so has no state for its start offset. A sole replica has no other copy of that state.
-  Refusing leadership without a state would also stop every log that has no producers, or is from an earlier release. Expected to fail: `.confirmsARetryIfItLeadsDirectlyAfterTheLossOfItsStateFiles`.
+- **Fourth fix:** such a log could still lead first, or follow a leader that starts earlier. It now merges the [state of the other Towline replicas](../../decisions/replication/incomplete-producer-state.md) in either role, which replaces the replay
+  (`.confirmsARetryIfItLeadsDirectlyAfterTheLossOfItsStateFiles`).
+- **Limit:** without another member of the ISR, no other copy of that state is available.

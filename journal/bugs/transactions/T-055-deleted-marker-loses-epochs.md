@@ -13,5 +13,8 @@
   It is kept, because a cut-off coordinator sees the same silence. Expected to fail: `TransactionCoordinatorTest.retriesAMarkerInAQuorumOutageWithAnAbsentFollower`.
   Two ways to retry without the confirmation were examined and not built, because each admits a wrong outcome again. A leader whose epoch is unchanged since the coordinator's last confirmation has seen any successor's marker,
   but forgets it when that producer's state expires or is evicted. A marker of `transaction.version` 2 is fenced by its producer epoch, but not by stock 4.0, and a cut-off coordinator cannot tell from its image what the leader runs now.
-- **Open:** such a replica still accepts the retry of a deposed stock or 0.2.0 coordinator, and a marker whose coordinator stalled between its commit, load or confirmation and the send.
+- **Second fix:** a copy from stock takes the coordinator epochs from DescribeProducers, and merges the [state of the other Towline replicas](../../decisions/replication/incomplete-producer-state.md) (`ProducerStateTransferTest.fencesADeposedCoordinator`).
+- **Open, without a fix:** no Towline member of the ISR has seen the marker, and stock denies DescribeProducers or has itself forgotten the producer. The copy then accepts the retry of a deposed stock coordinator,
+  and a marker whose coordinator stalled before the send, as a stock replica does. It sees the same log and request as for that producer's first marker, which it must accept.
+  A marker has no transactional id, so the metadata does not show its coordinator's epoch either.
   Expected to fail: `KnownCompatibilityBugsTest.fencesADeposedCoordinatorAfterACopyWithoutProducerState`.

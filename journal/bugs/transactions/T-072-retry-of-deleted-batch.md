@@ -16,7 +16,9 @@ An independent test of the fix of [T-56](T-056-first-batch-without-fingerprint.m
   and saves their producers in `towline-converted-start-state`.
 - **Test:** `DeletedBatchConversionTest`. The case was rebuilt on real processes, and passes.
 - **Cost:** a new file, and a read of those segments. An emptied follower still replaces that state with its leader's, which can have earlier producers.
-- **Still open:** a restart of stock deletes the snapshots up to the start offset, so no file has a producer whose segments are gone. After a crash a snapshot can remain. It has no fingerprint,
+- **Second fix:** the replay omitted the segments before a gap. It now continues across gaps below stock's cleaner checkpoint, since compaction keeps each producer's last batch
+  (`.confirmsTheRetryOfADeletedBatchBeforeACompactedGap`). Such a log also merges the [state of the other Towline replicas](../../decisions/replication/incomplete-producer-state.md).
+- **Still open, without such a replica:** a restart of stock deletes the snapshots up to the start offset, so no file has a producer whose segments are gone. After a crash a snapshot can remain. It has no fingerprint,
   so using it would acknowledge other records as a retry in the cases of [T-56](T-056-first-batch-without-fingerprint.md), which is worse than a duplicate. That was not built.
 
 ## The retry of a client that may be kafkajs
@@ -29,6 +31,3 @@ An independent test of the fix of [T-56](T-056-first-batch-without-fingerprint.m
 - **Test of the undo:** `RestartedSequenceTest.refusesEqualRecordsOfKafkajsWithTheSequenceOfADeletedBatch`. On real processes, that send gets UNKNOWN_SERVER_ERROR again in 3 of 3 runs.
 - **Still open:** kafkajs renews the timestamps of a retry, so its request equals that new send, and no answer is right for both. The refusal is visible, and the loss was not.
   Sarama keeps the timestamps, but so does a kafkajs application that sets them.
-- **Also open, found by an independent test of that fix:** the replay omits the segments before a gap, also before one that compaction left, so their retries are stored again after a crash and a swap.
-  No fix has been tried. Left to try: continue across the gaps that the conversion has filled as compacted.
-  `DeletedBatchConversionTest.confirmsTheRetryOfADeletedBatchBeforeACompactedGap` is expected to fail.
