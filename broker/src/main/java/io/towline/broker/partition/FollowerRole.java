@@ -56,14 +56,14 @@ final class FollowerRole {
   }
 
   /** See {@link PartitionReplica#applyFetch}. */
-  boolean applyFetch(FetchResponse.Partition response, List<RecordBatch> batches) {
+  FetchOutcome applyFetch(FetchResponse.Partition response, List<RecordBatch> batches) {
     PartitionLog log = replica.getLog();
     long highWatermark = log.getHighWatermark();
     ProducerStates producers = replica.getReplicaLog().getProducers();
-    boolean isUsable =
+    FetchOutcome outcome =
         replica.getReplicaLog().applyFetch(response, batches, leaderId, leaderEpoch, broker);
     matchesLeader =
-        isUsable
+        outcome instanceof FetchOutcome.Applied
             && response.errorCode() == ErrorCode.NONE.code()
             && response.divergingEpoch().endOffset() < 0;
     if (!producers.equals(replica.getReplicaLog().getProducers())) {
@@ -76,7 +76,7 @@ final class FollowerRole {
     if (hasServedConsumer && log.getHighWatermark() != highWatermark) {
       replica.notifyWatchers(ReplicaWatcher.Change.COMMITTED);
     }
-    return isUsable;
+    return outcome;
   }
 
   /** Returns {@code endPosition}, or that of a {@link LastRecordCheck} which must precede it. */
@@ -139,11 +139,12 @@ final class FollowerRole {
   /** Returns false if the truncation must wait for a stray or a read. */
   private boolean truncateLog(int lastEpoch, long endOffset) {
     return applyFetch(
-        new FetchResponseBuilder.Partition()
-            .setHighWatermark(-1)
-            .setDivergingEpoch(new FetchResponse.DivergingEpoch(lastEpoch, endOffset))
-            .build(),
-        List.of());
+            new FetchResponseBuilder.Partition()
+                .setHighWatermark(-1)
+                .setDivergingEpoch(new FetchResponse.DivergingEpoch(lastEpoch, endOffset))
+                .build(),
+            List.of())
+        instanceof FetchOutcome.Applied;
   }
 
   /**

@@ -505,19 +505,23 @@ public final class PartitionReplica {
    * Applies the leader's answer to a fetch at {@code position}, unless the role has changed since.
    *
    * @param batches the complete batches of {@code response}, with verified checksums
-   * @return false if the answer made no progress possible, so that the follower should back off
    */
-  public synchronized boolean applyFetch(
+  public synchronized FetchOutcome applyFetch(
       FetchRequest.Partition position,
       FetchResponse.Partition response,
       List<RecordBatch> batches) {
     if (!isFollowing(position.currentLeaderEpoch())) {
-      return false;
+      return new FetchOutcome.Unapplied("the leader epoch has changed since the request");
     }
-    return follower.isCheckingLastRecord()
-        ? follower.applyLastRecordCheck(position, response, batches)
-        : position.fetchOffset() == getLog().getEndOffset()
-            && follower.applyFetch(response, batches);
+    if (follower.isCheckingLastRecord()) {
+      return FetchOutcome.of(
+          follower.applyLastRecordCheck(position, response, batches),
+          "the check of the last record is incomplete after error "
+              + ErrorCode.forCode(response.errorCode()));
+    }
+    return position.fetchOffset() == getLog().getEndOffset()
+        ? follower.applyFetch(response, batches)
+        : new FetchOutcome.Unapplied("the log has changed since the request");
   }
 
   /**

@@ -324,8 +324,8 @@ public final class ReplicaLog {
             : Long.MAX_VALUE);
   }
 
-  /** Applies a leader's answer to a fetch at the log end, and returns whether it was usable. */
-  boolean applyFetch(
+  /** Applies a leader's answer to a fetch at the log end. */
+  FetchOutcome applyFetch(
       FetchResponse.Partition response,
       List<RecordBatch> batches,
       int leaderId,
@@ -334,24 +334,33 @@ public final class ReplicaLog {
     if (mayHaveLostPrefix(response, leaderEpoch)
         && !saveCommittedRecords(
             log.getStartOffset(), "its leader starts later, but cleanup.policy deletes nothing")) {
-      return false;
+      return new FetchOutcome.Unapplied(
+          "the records below its start offset are being saved as a stray");
     }
     if (response.errorCode() == ErrorCode.OFFSET_OUT_OF_RANGE.code()) {
-      return restartAtLeaderStart(
-          response.logStartOffset(), batches, leaderEpoch, broker.isStockBroker(leaderId));
+      return FetchOutcome.of(
+          restartAtLeaderStart(
+              response.logStartOffset(), batches, leaderEpoch, broker.isStockBroker(leaderId)),
+          "its OFFSET_OUT_OF_RANGE has no start offset above the log end");
     }
     if (response.errorCode() != ErrorCode.NONE.code()) {
-      return false;
+      return FetchOutcome.ofError(response.errorCode());
     }
     if (response.divergingEpoch().endOffset() >= 0) {
       // The response's high watermark describes the leader's records, not the diverged ones here.
-      return truncate(response.divergingEpoch(), broker);
+      return FetchOutcome.of(
+          truncate(response.divergingEpoch(), broker), "a truncation waits for the disk");
     }
     if (isUnverifiable(response.logStartOffset(), leaderEpoch)) {
       startStateEpoch = leaderEpoch;
-      return false;
+      return new FetchOutcome.Unapplied("the log cannot be compared, and needs its producer state");
     }
     matchedEpoch = leaderEpoch;
+    updateCopy(leaderId, leaderEpoch, broker);
+    return appendBatches(response, batches, leaderId, leaderEpoch, broker);
+  }
+
+  private void updateCopy(int leaderId, int leaderEpoch, LocalBroker broker) {
     long nowMs = broker.getScheduler().getNowMs();
     if (log.getStartOffset() == log.getEndOffset()) {
       logCopy.start(leaderEpoch, nowMs);
@@ -364,15 +373,23 @@ public final class ReplicaLog {
           leaderId,
           log.getPolicy().deleteRetentionMs());
     }
+  }
+
+  private FetchOutcome appendBatches(
+      FetchResponse.Partition response,
+      List<RecordBatch> batches,
+      int leaderId,
+      int leaderEpoch,
+      LocalBroker broker) {
     long wallClockMs = broker.getScheduler().getWallClockMs();
     for (RecordBatch batch : batches) {
       if (batch.leaderEpoch() > leaderEpoch) {
         // The leader read these after a later election; the log before them may have changed.
-        return false;
+        return new FetchOutcome.Unapplied("a batch is from a later leader epoch");
       }
       if (batch.leaderEpoch() < log.getEpochs().getLastEpoch()) {
         // No checksum covers the epoch, so the leader cannot see that its disk has changed it.
-        return false;
+        return new FetchOutcome.Unapplied("the leader epoch of a batch decreases");
       }
       if (batch.baseOffset() < log.getEndOffset() && log.getStartOffset() == log.getEndOffset()) {
         // The leader's log starts inside this batch.
@@ -380,7 +397,7 @@ public final class ReplicaLog {
       }
       boolean overlaps = batch.baseOffset() < log.getEndOffset();
       if (overlaps && (logCopy.hasStartedIn(leaderEpoch) || !endsWithEpochStart())) {
-        return false;
+        return new FetchOutcome.Unapplied("a batch overlaps the log");
       }
       if (!discardedLogs.isEmpty()) {
         keepDiscardedLogs(former -> former.mayHaveOnlyCopy(batch, log.getEndOffset()));
@@ -389,7 +406,7 @@ public final class ReplicaLog {
           || (LogCopy.hasGap(log.getEndOffset(), batch)
               && !logCopy.allowsGap(log.getEndOffset(), leaderEpoch, response.highWatermark()))) {
         if (!saveLogBeforeNewCopy(batch, leaderEpoch)) {
-          return false;
+          return new FetchOutcome.Unapplied("the log is being saved as a stray before a new copy");
         }
         LOG.info(
             "Copying {} again: its leader has compacted records after offset {}, which may have included tombstones",
@@ -399,7 +416,7 @@ public final class ReplicaLog {
           discarded = new DiscardedState(producers, log.getRevision());
         }
         restartWithProducers(response.logStartOffset());
-        return true;
+        return FetchOutcome.APPLIED;
       }
       restoreProducers(batch.baseOffset());
       if (log.getStartOffset() == log.getEndOffset()) {
@@ -414,6 +431,11 @@ public final class ReplicaLog {
       }
       append(batch, response.highWatermark(), wallClockMs);
     }
+    applyLeaderOffsets(response, leaderEpoch);
+    return FetchOutcome.APPLIED;
+  }
+
+  private void applyLeaderOffsets(FetchResponse.Partition response, int leaderEpoch) {
     logCopy.recordProgress(log.getEndOffset(), response.highWatermark());
     long highWatermark = Math.min(response.highWatermark(), log.getEndOffset());
     if (highWatermark > log.getHighWatermark()) {
@@ -426,7 +448,6 @@ public final class ReplicaLog {
     if (strayCopy != null && !strayCopy.includesOffset(Long.MAX_VALUE)) {
       replaceStrayCopy(null);
     }
-    return true;
   }
 
   /**

@@ -1,10 +1,12 @@
 package io.towline.broker.replication;
 
+import io.towline.broker.fetch.Fetches;
 import io.towline.broker.partition.DeadlineTimer;
-import io.towline.broker.partition.DescribedProducers;
+import io.towline.broker.partition.FetchOutcome;
 import io.towline.broker.partition.LocalBroker;
 import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.PartitionReplica;
+import io.towline.broker.replication.stock.StockLookups;
 import io.towline.config.concurrent.Scheduler;
 import io.towline.metadata.Broker;
 import io.towline.network.Futures;
@@ -16,7 +18,6 @@ import io.towline.protocol.Uuid;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchRequestBuilder;
 import io.towline.protocol.message.fetch.FetchResponse;
-import io.towline.protocol.message.fetch.FetchResponseBuilder;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.store.LogStore;
@@ -89,12 +90,6 @@ final class LeaderFetcher {
   private boolean isInFlight;
   private boolean isInterrupted;
   private int unsyncedCount;
-
-  /** The partitions of the current response that lack the leader's start offset. */
-  private @Nullable StartOffsetLookup lookup;
-
-  /** The partitions of the current response that may lack the start of an epoch. */
-  private final EpochStartLookup epochLookup = new EpochStartLookup();
 
   /** A store that was overloaded after an append from the last response. */
   private @Nullable LogStore overloadedStore;
@@ -321,6 +316,7 @@ final class LeaderFetcher {
       handleFailure(String.valueOf(failure));
       return;
     }
+    StockLookups lookups = broker.isStockBroker(leaderId) ? new StockLookups(broker) : null;
     if (response.errorCode() != ErrorCode.NONE.code()) {
       boolean wasIncremental = sessionEpoch != 0;
       resetSession();
@@ -332,7 +328,9 @@ final class LeaderFetcher {
       response
           .responses()
           .forEach(topic ->
-              topic.partitions().forEach(partition -> applyPartition(topic.topicId(), partition)));
+              topic
+                  .partitions()
+                  .forEach(partition -> applyPartition(topic.topicId(), partition, lookups)));
       broker.getFollowerReads().recordResponse(leaderId, scheduler.getNowMs() + limits.maxWaitMs());
       sessionId = response.sessionId();
       sessionEpoch = sessionEpoch == Integer.MAX_VALUE ? 1 : sessionEpoch + 1;
@@ -340,65 +338,29 @@ final class LeaderFetcher {
         resetSession();
       }
     }
-    if (lookup != null || !epochLookup.isEmpty()) {
+    if (lookups != null && !lookups.isEmpty()) {
+      if (sender == null) {
+        handleFailure("the connection is closed");
+        return;
+      }
       isInFlight = true;
       isInterrupted = true;
-      sendLookups(Objects.requireNonNull(sender));
-    }
-    sendFetch();
-  }
-
-  private void sendLookups(RequestSender connection) {
-    StartOffsetLookup started = lookup;
-    lookup = null;
-    if (started != null) {
-      started.sendRequest(connection, broker.getId(), TIMEOUT_MS, () -> sendLookups(connection));
-    } else {
-      epochLookup.sendRequests(
-          connection,
-          broker.getId(),
+      lookups.sendRequests(
+          sender,
           TIMEOUT_MS,
           () -> {
             isInFlight = false;
             sendFetch();
           });
     }
+    sendFetch();
   }
 
-  private void applyPartition(Uuid topicId, FetchResponse.Partition response) {
+  /** {@code lookups} is null unless the leader is stock. */
+  private void applyPartition(
+      Uuid topicId, FetchResponse.Partition response, @Nullable StockLookups lookups) {
     Entry entry = entries.get(new PartitionId(topicId, response.partitionIndex()));
     if (entry == null || entry.position == null) {
-      return;
-    }
-    if (response.errorCode() == ErrorCode.OFFSET_OUT_OF_RANGE.code()
-        && response.logStartOffset() < 0
-        && sender != null
-        && broker.isStockBroker(leaderId)) {
-      lookup = Objects.requireNonNullElseGet(lookup, StartOffsetLookup::new);
-      lookup.addPartition(
-          entry.replica.getTopic(),
-          entry.replica.getId(),
-          entry.position.currentLeaderEpoch(),
-          (startOffset, producers) ->
-              applyBatches(
-                  entry,
-                  new FetchResponseBuilder.Partition()
-                      .setErrorCode(response.errorCode())
-                      .setLogStartOffset(startOffset)
-                      .build(),
-                  RecordBatch.split(
-                      DescribedProducers.encodeState(
-                              producers, startOffset, scheduler.getWallClockMs())
-                          .toBuffer()),
-                  /* byteCount= */ 0));
-    } else {
-      applyResponse(entry, response);
-    }
-  }
-
-  private void applyResponse(Entry entry, FetchResponse.Partition response) {
-    FetchRequest.Partition position = entry.position;
-    if (position == null) {
       return;
     }
     List<RecordBatch> batches;
@@ -409,25 +371,21 @@ final class LeaderFetcher {
       return;
     }
     int byteCount = Objects.requireNonNullElse(response.records(), Records.EMPTY).sizeBytes();
-    EpochStartSearch search =
-        broker.isStockBroker(leaderId) ? new EpochStartSearch(position, batches) : null;
-    if (search == null || search.isComplete()) {
+    if (lookups == null) {
       applyBatches(entry, response, batches, byteCount);
-    } else if (sender != null) {
-      epochLookup.addPartition(
-          entry.replica.getTopic(),
-          position,
-          search,
-          () -> {
-            if (search.isComplete()) {
-              applyBatches(entry, response, search.getBatches(), byteCount);
-            } else if (entry.position != null) {
-              handlePartitionFailure(entry, "it did not report where an epoch starts");
-            }
-          });
-    } else {
-      handlePartitionFailure(entry, "the connection is closed");
+      return;
     }
+    lookups.completeResponse(
+        entry.replica,
+        entry.position,
+        response,
+        batches,
+        (completed, allBatches) -> applyBatches(entry, completed, allBatches, byteCount),
+        problem -> {
+          if (entry.position != null) {
+            handlePartitionFailure(entry, problem);
+          }
+        });
   }
 
   private void applyBatches(
@@ -436,13 +394,9 @@ final class LeaderFetcher {
       return;
     }
     try {
-      if (entry.replica.applyFetch(entry.position, response, batches)) {
-        recordProgress(entry, entry.position, byteCount);
-      } else {
-        handlePartitionFailure(
-            entry,
-            "its response with error %s does not fit the log"
-                .formatted(ErrorCode.forCode(response.errorCode())));
+      switch (entry.replica.applyFetch(entry.position, response, batches)) {
+        case FetchOutcome.Applied _ -> recordProgress(entry, entry.position, byteCount);
+        case FetchOutcome.Unapplied outcome -> handlePartitionFailure(entry, outcome.reason());
       }
     } catch (MalformedInputException e) {
       handlePartitionFailure(entry, e.toString());

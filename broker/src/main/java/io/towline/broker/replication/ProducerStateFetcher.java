@@ -1,5 +1,6 @@
 package io.towline.broker.replication;
 
+import io.towline.broker.fetch.Fetches;
 import io.towline.broker.partition.LocalBroker;
 import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.ProducerStateTransfer;

@@ -1,4 +1,4 @@
-package io.towline.broker.replication;
+package io.towline.broker.replication.stock;
 
 import io.towline.broker.partition.PartitionId;
 import io.towline.network.Futures;
@@ -44,6 +44,10 @@ final class StartOffsetLookup {
 
   void addPartition(String topic, PartitionId id, int leaderEpoch, Callback callback) {
     queries.put(new Key(topic, id.index()), new Query(id, leaderEpoch, callback));
+  }
+
+  boolean isEmpty() {
+    return queries.isEmpty();
   }
 
   /**

@@ -1,4 +1,4 @@
-package io.towline.broker.replication;
+package io.towline.broker.fetch;
 
 import io.towline.broker.partition.PartitionId;
 import io.towline.network.VersionRange;
@@ -13,14 +13,15 @@ import java.util.Objects;
 import java.util.Optional;
 
 /** Builds the Fetch requests of a broker for single partitions, and reads responses. */
-final class Fetches {
+public final class Fetches {
   /** Earlier versions lack topic ids. */
-  static final VersionRange VERSIONS = VersionRange.atLeast(13);
+  public static final VersionRange VERSIONS = VersionRange.atLeast(13);
 
   private Fetches() {}
 
   /** Creates a request without a session, for a reader with the negative {@code readerId}. */
-  static FetchRequest createRequest(int readerId, PartitionId id, FetchRequest.Partition position) {
+  public static FetchRequest createRequest(
+      int readerId, PartitionId id, FetchRequest.Partition position) {
     return new FetchRequestBuilder()
         .setReplicaId(readerId)
         .setReplicaState(new FetchRequest.ReplicaState(readerId, -1))
@@ -28,7 +29,7 @@ final class Fetches {
         .build();
   }
 
-  static Optional<FetchResponse.Partition> findPartition(FetchResponse response) {
+  public static Optional<FetchResponse.Partition> findPartition(FetchResponse response) {
     return response.responses().stream().flatMap(topic -> topic.partitions().stream()).findFirst();
   }
 
@@ -37,7 +38,7 @@ final class Fetches {
    *
    * @throws MalformedInputException if one is invalid
    */
-  static List<RecordBatch> readBatches(FetchResponse.Partition result) {
+  public static List<RecordBatch> readBatches(FetchResponse.Partition result) {
     List<RecordBatch> batches =
         RecordBatch.split(Objects.requireNonNullElse(result.records(), Records.EMPTY).toBuffer());
     batches.forEach(RecordBatch::ensureValid);

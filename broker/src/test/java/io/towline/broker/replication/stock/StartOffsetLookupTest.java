@@ -1,4 +1,4 @@
-package io.towline.broker.replication;
+package io.towline.broker.replication.stock;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

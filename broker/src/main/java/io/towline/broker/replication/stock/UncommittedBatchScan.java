@@ -1,5 +1,6 @@
-package io.towline.broker.replication;
+package io.towline.broker.replication.stock;
 
+import io.towline.broker.fetch.Fetches;
 import io.towline.broker.partition.PartitionId;
 import io.towline.network.Futures;
 import io.towline.network.RequestSender;

@@ -1,4 +1,4 @@
-package io.towline.broker.replication;
+package io.towline.broker.replication.stock;
 
 import io.towline.network.Futures;
 import io.towline.network.RequestSender;

@@ -1,4 +1,4 @@
-package io.towline.broker.replication;
+package io.towline.broker.replication.stock;
 
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.record.RecordBatch;
