@@ -1,39 +1,33 @@
 package io.towline.network.sasl;
 
-import java.util.Arrays;
+import io.towline.config.Config;
+import io.towline.config.ConfigException;
+import java.util.Map;
+import java.util.function.Supplier;
 
-/** The supported SASL mechanisms. */
-public enum SaslMechanism {
-  PLAIN("PLAIN", "plain.PlainLoginModule"),
-  SCRAM_SHA_256("SCRAM-SHA-256", "scram.ScramLoginModule"),
-  SCRAM_SHA_512("SCRAM-SHA-512", "scram.ScramLoginModule");
+/** Both sides of one SASL mechanism. {@link SaslMechanisms} has the only instance of each. */
+public interface SaslMechanism {
+  /** Authenticates the clients of one listener. Thread-safe. */
+  interface Authenticator {
+    /** Returns whether the credentials are known yet. */
+    boolean isReady();
 
-  private final String saslName;
-  private final String loginModule;
-
-  SaslMechanism(String saslName, String loginModule) {
-    this.saslName = saslName;
-    this.loginModule = "org.apache.kafka.common.security." + loginModule;
+    SaslServerExchange startExchange();
   }
 
   /** The name in SaslHandshake and in configuration. */
-  public String saslName() {
-    return saslName;
-  }
+  String saslName();
 
   /** The class name under which a JAAS configuration holds this mechanism's options. */
-  String loginModule() {
-    return loginModule;
-  }
+  String loginModule();
 
-  /** Returns the mechanism, or throws {@link IllegalArgumentException}. */
-  public static SaslMechanism parse(String name) {
-    return Arrays.stream(values())
-        .filter(mechanism -> mechanism.saslName.equals(name))
-        .findFirst()
-        .orElseThrow(() ->
-            new IllegalArgumentException(
-                "%s is not supported; expected PLAIN, SCRAM-SHA-256 or SCRAM-SHA-512"
-                    .formatted(name)));
-  }
+  /** Reads the keys of {@code listenerName}, or throws {@link ConfigException}. */
+  Authenticator createAuthenticator(
+      Config config, String listenerName, CredentialStore credentials);
+
+  /**
+   * Returns a factory of exchanges that log in with {@code jaasOptions}, or throws {@link
+   * ConfigException}.
+   */
+  Supplier<SaslClientExchange> createLogin(Config config, Map<String, String> jaasOptions);
 }

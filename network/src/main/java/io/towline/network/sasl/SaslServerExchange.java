@@ -1,6 +1,7 @@
 package io.towline.network.sasl;
 
 import io.towline.protocol.Principal;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The server's side of one authentication. */
@@ -13,6 +14,10 @@ public interface SaslServerExchange {
    */
   record Step(byte[] challenge, @Nullable Principal principal, long expiryTimeMs) {}
 
-  /** Evaluates the client's next token, or throws {@link SaslFailure}. */
-  Step evaluate(byte[] token);
+  /**
+   * Evaluates the client's next token without blocking. The result may complete on any thread, and
+   * the connection handles nothing until then. A refusal is a {@link SaslFailure}, thrown or in the
+   * result.
+   */
+  CompletableFuture<Step> evaluate(byte[] token);
 }

@@ -10,19 +10,19 @@ public final class SaslSettings {
               "sasl.enabled.mechanisms",
               "GSSAPI",
               "The mechanisms of SASL listeners, from PLAIN, SCRAM-SHA-256 and SCRAM-SHA-512. A SASL listener needs this key.")
-          .map(names -> names.stream().map(SaslMechanism::parse).toList());
+          .map(names -> names.stream().map(SaslMechanisms::parse).toList());
   public static final Setting<SaslMechanism> CONTROLLER_MECHANISM =
       Setting.defineString(
               "sasl.mechanism.controller.protocol",
               "GSSAPI",
               "The mechanism for connections to controllers. A SASL controller listener needs this key.")
-          .map(SaslMechanism::parse);
+          .map(SaslMechanisms::parse);
   public static final Setting<SaslMechanism> INTER_BROKER_MECHANISM =
       Setting.defineString(
               "sasl.mechanism.inter.broker.protocol",
               "GSSAPI",
               "The mechanism for connections to brokers. A SASL inter-broker listener needs this key.")
-          .map(SaslMechanism::parse);
+          .map(SaslMechanisms::parse);
   public static final Setting<String> JAAS_CONFIG =
       Setting.definePassword(
           "sasl.jaas.config",

@@ -21,10 +21,6 @@ public record Scram(int hashBits) {
   private static final int NONCE_BYTES = 18;
   private static final SecureRandom RANDOM = new SecureRandom();
 
-  static Scram forMechanism(SaslMechanism mechanism) {
-    return new Scram(mechanism == SaslMechanism.SCRAM_SHA_256 ? 256 : 512);
-  }
-
   static String createNonce() {
     byte[] bytes = new byte[NONCE_BYTES];
     RANDOM.nextBytes(bytes);

@@ -21,9 +21,9 @@ final class ScramClient implements SaslClientExchange {
   private final String firstMessage;
   private byte @Nullable [] expectedSignature;
 
-  ScramClient(SaslMechanism mechanism, String userName, String password, boolean isToken) {
+  ScramClient(ScramMechanism mechanism, String userName, String password, boolean isToken) {
     this.password = password;
-    scram = Scram.forMechanism(mechanism);
+    scram = mechanism.scram();
     firstMessage =
         "n=%s,r=%s%s"
             .formatted(

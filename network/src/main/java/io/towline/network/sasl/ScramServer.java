@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.towline.protocol.Principal;
 import java.security.MessageDigest;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +19,7 @@ final class ScramServer implements SaslServerExchange {
           "(?<withoutProof>c=(?<binding>[^,]+),r=(?<nonce>[^,]+)(?:,.*)?),p=(?<proof>[^,]+)");
   private static final int MAX_MESSAGE_BYTES = 8192;
 
-  private final SaslMechanism mechanism;
+  private final ScramMechanism mechanism;
   private final Scram scram;
   private final CredentialStore credentials;
   private @Nullable Challenge challenge;
@@ -29,19 +30,20 @@ final class ScramServer implements SaslServerExchange {
 
   private record Login(Principal principal, CredentialStore.ScramKeys keys, long expiryTimeMs) {}
 
-  ScramServer(SaslMechanism mechanism, CredentialStore credentials) {
+  ScramServer(ScramMechanism mechanism, CredentialStore credentials) {
     this.mechanism = mechanism;
     this.credentials = credentials;
-    scram = Scram.forMechanism(mechanism);
+    scram = mechanism.scram();
   }
 
   @Override
-  public Step evaluate(byte[] token) {
+  public CompletableFuture<Step> evaluate(byte[] token) {
     if (token.length > MAX_MESSAGE_BYTES) {
       throw new SaslFailure(
           "a SCRAM message has %d bytes, above %d".formatted(token.length, MAX_MESSAGE_BYTES));
     }
-    return challenge == null ? evaluateFirst(token) : evaluateFinal(challenge, token);
+    return CompletableFuture.completedFuture(
+        challenge == null ? evaluateFirst(token) : evaluateFinal(challenge, token));
   }
 
   private Step evaluateFirst(byte[] token) {

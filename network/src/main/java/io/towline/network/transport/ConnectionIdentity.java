@@ -8,6 +8,7 @@ import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.towline.network.ApiRegistry;
 import io.towline.network.Caller;
 import io.towline.network.Exchange;
+import io.towline.network.Futures;
 import io.towline.network.SecurityProtocol;
 import io.towline.network.sasl.SaslFailure;
 import io.towline.network.sasl.SaslMechanism;
@@ -24,6 +25,8 @@ import io.towline.protocol.message.common.SaslHandshakeResponse;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
@@ -125,14 +128,14 @@ final class ConnectionIdentity {
     if (!expectsUnframedTokens) {
       return false;
     }
-    try {
-      byte[] token = new byte[frame.limit()];
-      frame.get(0, token);
-      byte[] challenge = evaluateToken(requireNonNull(sasl), token).authBytes();
-      connection.writeFrame(writer -> writer.writeRaw(challenge, 0, challenge.length));
-    } catch (SaslFailure e) {
-      rejectAfterDelay(e.getMessage(), () -> {});
-    }
+    byte[] token = new byte[frame.limit()];
+    frame.get(0, token);
+    evaluateToken(
+        token,
+        response ->
+            connection.writeFrame(
+                writer -> writer.writeRaw(response.authBytes(), 0, response.authBytes().length)),
+        () -> {});
     return true;
   }
 
@@ -153,7 +156,7 @@ final class ConnectionIdentity {
       return;
     }
     SaslMechanism requested = config.findMechanism(exchange.request().mechanism()).orElse(null);
-    if (requested == null || sasl != null || (mechanism != null && mechanism != requested)) {
+    if (requested == null || sasl != null || (mechanism != null && !mechanism.equals(requested))) {
       ErrorCode error =
           requested == null ? ErrorCode.UNSUPPORTED_SASL_MECHANISM : ErrorCode.ILLEGAL_SASL_STATE;
       rejectAfterDelay(
@@ -182,22 +185,39 @@ final class ConnectionIdentity {
           createError(ErrorCode.ILLEGAL_SASL_STATE, "No SASL exchange is in progress"));
       return;
     }
-    try {
-      exchange.sendResponse(evaluateToken(sasl, exchange.request().authBytes()));
-    } catch (SaslFailure e) {
-      // The reason stays in the log, since it would tell a client which users exist.
-      rejectAfterDelay(
-          e.getMessage(),
-          () ->
-              exchange.sendResponse(
-                  createError(
-                      ErrorCode.SASL_AUTHENTICATION_FAILED,
-                      "Authentication failed: invalid credentials")));
-    }
+    // The reason stays in the log, since it would tell a client which users exist.
+    evaluateToken(
+        exchange.request().authBytes(),
+        exchange::sendResponse,
+        () ->
+            exchange.sendResponse(
+                createError(
+                    ErrorCode.SASL_AUTHENTICATION_FAILED,
+                    "Authentication failed: invalid credentials")));
   }
 
-  private SaslAuthenticateResponse evaluateToken(SaslServerExchange exchange, byte[] token) {
-    SaslServerExchange.Step step = exchange.evaluate(token);
+  private void evaluateToken(
+      byte[] token, Consumer<SaslAuthenticateResponse> responder, Runnable refusal) {
+    connection.pauseUntil(
+        CompletableFuture.completedFuture(token).thenCompose(requireNonNull(sasl)::evaluate),
+        (step, failure) -> {
+          if (failure != null) {
+            Throwable cause = Futures.unwrapFailure(failure);
+            // The message of another exception may contain the token.
+            rejectAfterDelay(
+                cause instanceof SaslFailure e ? e.getMessage() : cause.getClass().getName(),
+                refusal);
+            return;
+          }
+          try {
+            responder.accept(applyStep(requireNonNull(step)));
+          } catch (SaslFailure e) {
+            rejectAfterDelay(e.getMessage(), refusal);
+          }
+        });
+  }
+
+  private SaslAuthenticateResponse applyStep(SaslServerExchange.Step step) {
     Principal principal = step.principal();
     long lifetimeMs = 0;
     if (principal != null) {

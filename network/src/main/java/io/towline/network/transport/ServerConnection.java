@@ -37,7 +37,9 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -301,6 +303,26 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
     channel.close();
   }
 
+  /**
+   * Handles no further frame until {@code result} is complete and {@code handler} has run on the
+   * event loop.
+   */
+  <T> void pauseUntil(
+      CompletableFuture<T> result, BiConsumer<@Nullable T, @Nullable Throwable> handler) {
+    pauseCount++;
+    Futures.handleResult(
+        result,
+        (value, failure) ->
+            execute(() -> {
+              try {
+                handler.accept(value, failure);
+                resume();
+              } catch (RuntimeException e) {
+                fail(e);
+              }
+            }));
+  }
+
   /** Handles no further request; after {@code delayMs}, runs {@code lastReply} and closes. */
   void closeAfter(long delayMs, Runnable lastReply) {
     pauseCount++;
@@ -314,8 +336,10 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
 
   /** Writes a frame that answers no exchange. It is valid only while none is unanswered. */
   void writeFrame(Consumer<WireWriter> content) {
-    responses.writeFrame(content);
-    requestFlush();
+    if (channel.isOpen()) {
+      responses.writeFrame(content);
+      requestFlush();
+    }
   }
 
   /** Runs {@code task} once all responses so far are written, or the connection has closed. */

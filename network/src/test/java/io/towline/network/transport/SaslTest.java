@@ -10,9 +10,12 @@ import io.towline.network.Authorizer;
 import io.towline.network.ConnectionException.Reason;
 import io.towline.network.RequestSender;
 import io.towline.network.sasl.CredentialStore;
+import io.towline.network.sasl.SaslFailure;
 import io.towline.network.sasl.SaslMechanism;
+import io.towline.network.sasl.SaslServerExchange;
 import io.towline.protocol.ApiKey;
 import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Principal;
 import io.towline.protocol.message.client.DescribeClusterRequest;
 import io.towline.protocol.message.client.DescribeClusterRequestBuilder;
 import io.towline.protocol.message.common.SaslAuthenticateRequest;
@@ -154,6 +157,39 @@ final class SaslTest {
       client.write(ByteBuffer.allocate(Integer.BYTES).putInt(token.length).array(), token);
       assertThat(client.readFrame().remaining()).isZero();
       assertThat(client.send(DESCRIBE, 0).clusterId()).isEqualTo("User:alice");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, true", "0, false", "1, true", "1, false"})
+  void handlesAPipelinedRequestOnlyAfterAnAsynchronousLogin(int handshakeVersion, boolean isValid)
+      throws Exception {
+    try (var node =
+            startNode(Map.of("sasl.enabled.mechanisms", "PLAIN," + DeferredMechanism.NAME));
+        var client = new RawClient(node.port)) {
+      client.send(new SaslHandshakeRequest(DeferredMechanism.NAME), handshakeVersion);
+      client.write(
+          handshakeVersion == 0
+              ? ByteBuffer.allocate(20).putInt(16).array()
+              : RawClient.encode(createToken("bob", "token"), 2, 0),
+          RawClient.encode(DESCRIBE, 0, 1));
+      var evaluation = DeferredMechanism.EVALUATIONS.take();
+      assertThat(TestNode.getPrincipal(node.createSender())).isEqualTo("User:node");
+
+      if (isValid) {
+        evaluation.complete(
+            new SaslServerExchange.Step(
+                new byte[0], Principal.ofUser("bob", false), Long.MAX_VALUE));
+        client.readFrame();
+        assertThat(UTF_8.decode(client.readFrame()).toString()).contains("User:bob");
+      } else {
+        evaluation.completeExceptionally(new SaslFailure("the token has expired"));
+        if (handshakeVersion > 0) {
+          client.readFrame();
+        }
+        assertThat(client.isClosedByServer()).isTrue();
+        assertThat(node.network.getStatus().failedAuthenticationCount()).isEqualTo(1);
+      }
     }
   }
 

@@ -6,6 +6,7 @@ import io.towline.metadata.MetadataImage;
 import io.towline.network.Authorizer;
 import io.towline.network.sasl.CredentialStore;
 import io.towline.network.sasl.SaslMechanism;
+import io.towline.network.sasl.SaslMechanisms;
 import io.towline.node.follower.MetadataListener;
 import io.towline.node.follower.MetadataUpdate;
 import io.towline.protocol.metadata.DelegationTokenRecord;
@@ -58,7 +59,7 @@ public final class ClusterSecurity implements MetadataListener, CredentialStore 
   public Optional<ScramKeys> findScramKeys(String userName, SaslMechanism mechanism) {
     return Optional.ofNullable(
             credentials.getScramCredential(
-                userName, mechanism == SaslMechanism.SCRAM_SHA_256 ? SHA_256_CODE : SHA_512_CODE))
+                userName, mechanism == SaslMechanisms.SCRAM_SHA_256 ? SHA_256_CODE : SHA_512_CODE))
         .map(record ->
             new ScramKeys(
                 record.salt(), record.storedKey(), record.serverKey(), record.iterations()));

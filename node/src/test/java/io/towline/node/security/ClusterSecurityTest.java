@@ -6,7 +6,7 @@ import io.towline.config.Config;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.MetadataImageBuilder;
 import io.towline.network.Authorizer;
-import io.towline.network.sasl.SaslMechanism;
+import io.towline.network.sasl.SaslMechanisms;
 import io.towline.node.follower.MetadataUpdate;
 import io.towline.protocol.Principal;
 import io.towline.protocol.metadata.UserScramCredentialRecordBuilder;
@@ -31,11 +31,11 @@ class ClusterSecurityTest {
         new UserScramCredentialRecordBuilder().setName("admin").setMechanism((byte) 1).build());
 
     security.handleUpdate(new MetadataUpdate(builder.build(), 0, /* isCaughtUp= */ false));
-    assertThat(security.findScramKeys("admin", SaslMechanism.SCRAM_SHA_256)).isEmpty();
+    assertThat(security.findScramKeys("admin", SaslMechanisms.SCRAM_SHA_256)).isEmpty();
     assertThat(security.isLoaded()).isFalse();
 
     security.handleUpdate(new MetadataUpdate(builder.build(), 0, /* isCaughtUp= */ true));
-    assertThat(security.findScramKeys("admin", SaslMechanism.SCRAM_SHA_256)).isPresent();
+    assertThat(security.findScramKeys("admin", SaslMechanisms.SCRAM_SHA_256)).isPresent();
     assertThat(security.isLoaded()).isTrue();
   }
 
