@@ -9,7 +9,7 @@ import io.towline.metadata.MetadataImageBuilder;
 import io.towline.metadata.MetadataView;
 import io.towline.metadata.config.EffectiveConfigs;
 import io.towline.metadata.config.TopicConfigs;
-import io.towline.metadata.feature.BootstrapRecords;
+import io.towline.metadata.log.BootstrapRecords;
 import io.towline.protocol.metadata.AbortTransactionRecord;
 import io.towline.protocol.metadata.BeginTransactionRecord;
 import io.towline.protocol.metadata.ConfigRecord;

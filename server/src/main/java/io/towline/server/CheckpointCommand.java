@@ -13,8 +13,9 @@ import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Topic;
 import io.towline.metadata.config.EffectiveConfigs;
 import io.towline.protocol.Uuid;
-import io.towline.server.cli.Main;
+import io.towline.server.exit.Failures;
 import io.towline.server.inspect.StoredMetadata;
+import io.towline.server.setup.NodeDirectories;
 import io.towline.storage.MetaProperties;
 import io.towline.storage.disk.LocalDisk;
 import io.towline.storage.log.PartitionLog;
@@ -65,7 +66,7 @@ public final class CheckpointCommand implements Callable<Integer> {
                 identities,
                 ResourceBudget.createForProcess(),
                 () -> new DeletedProducers(System.currentTimeMillis()),
-                (path, error) -> failures.add(path + ": " + Main.describeFailure(error)));
+                (path, error) -> failures.add(path + ": " + Failures.describeFailure(error)));
         removeDuplicateLogs(stores);
         try {
           mergeSegments(config, stores.values());

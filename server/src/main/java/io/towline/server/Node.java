@@ -20,6 +20,8 @@ import io.towline.raft.driver.RaftDriver;
 import io.towline.server.inspect.ConversionCheck;
 import io.towline.server.inspect.StoredTlsSettings;
 import io.towline.server.logging.LogbackLevels;
+import io.towline.server.setup.NodeDirectories;
+import io.towline.server.setup.SettingCatalog;
 import io.towline.server.status.NodeComponents;
 import io.towline.storage.MetaProperties;
 import io.towline.storage.disk.LocalDisk;

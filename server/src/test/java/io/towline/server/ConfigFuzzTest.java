@@ -10,6 +10,7 @@ import io.towline.config.ConfigFile;
 import io.towline.network.Listeners;
 import io.towline.network.sasl.CredentialStore;
 import io.towline.network.sasl.SaslServerConfig;
+import io.towline.server.setup.SettingCatalog;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

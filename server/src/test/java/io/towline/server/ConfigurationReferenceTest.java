@@ -3,6 +3,7 @@ package io.towline.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.config.Setting;
+import io.towline.server.setup.SettingCatalog;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks the classes and libraries that the distribution ships. */
 @Tag("smoke")
@@ -69,9 +70,25 @@ class ArchitectureTest {
         .check(shippedClasses);
   }
 
-  @Test
-  void hasNoCycleBetweenStoragePackages() {
-    slices().matching("io.towline.storage.(*)..").should().beFreeOfCycles().check(shippedClasses);
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "config",
+        "storage",
+        "network",
+        "network.transport",
+        "metadata",
+        "raft",
+        "node",
+        "controller",
+        "server"
+      })
+  void hasNoCycleBetweenSubpackages(String parent) {
+    slices()
+        .matching("io.towline." + parent + ".(*)..")
+        .should()
+        .beFreeOfCycles()
+        .check(shippedClasses);
   }
 
   @Test

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.MetadataImageBuilder;
-import io.towline.metadata.feature.BootstrapRecords;
 import io.towline.metadata.feature.MetadataVersion;
 import io.towline.protocol.WireWriter;
 import io.towline.protocol.metadata.MetadataRecord;

@@ -25,6 +25,16 @@ import io.towline.network.sasl.CredentialStore;
 import io.towline.network.sasl.SaslClientConfig;
 import io.towline.network.tls.TlsContext;
 import io.towline.network.tls.TlsSettings;
+import io.towline.network.transport.channel.SocketOptions;
+import io.towline.network.transport.client.Dialer;
+import io.towline.network.transport.client.NettyClient;
+import io.towline.network.transport.memory.ConnectionSlots;
+import io.towline.network.transport.memory.TrafficMemory;
+import io.towline.network.transport.server.ConnectionLimits;
+import io.towline.network.transport.server.NettyServer;
+import io.towline.network.transport.server.NetworkCounters;
+import io.towline.network.transport.server.ServerResources;
+import io.towline.network.transport.server.Traffic;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -133,7 +143,9 @@ public final class NettyNetwork implements Network {
 
   @Override
   public Server createServer(Role role, Authorizer authorizer) {
-    var server = new NettyServer(this, config, role, authorizer);
+    var shared =
+        new ServerResources(traffic, options, counters, blockingExecutor, security::getInbound);
+    var server = new NettyServer(this, shared, config, role, authorizer);
     servers.add(server);
     return server;
   }
@@ -220,24 +232,8 @@ public final class NettyNetwork implements Network {
     blockingExecutor.shutdownNow();
   }
 
-  SocketOptions getOptions() {
-    return options;
-  }
-
-  Traffic getTraffic() {
-    return traffic;
-  }
-
-  NetworkCounters getCounters() {
-    return counters;
-  }
-
   Executor blockingExecutor() {
     return blockingExecutor;
-  }
-
-  ListenerSecurity getSecurity(String listenerName) {
-    return security.getInbound(listenerName);
   }
 
   /** Reads the latest configuration under the lock, since the executor's tasks run in any order. */

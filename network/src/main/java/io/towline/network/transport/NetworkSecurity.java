@@ -17,6 +17,7 @@ import io.towline.network.sasl.SaslMechanism;
 import io.towline.network.sasl.SaslServerConfig;
 import io.towline.network.sasl.SaslSettings;
 import io.towline.network.tls.TlsContext;
+import io.towline.network.transport.server.ListenerSecurity;
 import java.time.Instant;
 import java.util.EnumMap;
 import java.util.EnumSet;

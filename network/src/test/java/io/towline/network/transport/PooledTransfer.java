@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.towline.config.resource.MemoryOwner;
 import io.towline.config.resource.MemoryPool;
 import io.towline.network.Exchange;
+import io.towline.network.transport.memory.ConnectionMemory;
+import io.towline.network.transport.memory.ResponseBuffers;
 import io.towline.protocol.Records;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchRequestBuilder;

@@ -7,6 +7,8 @@ import io.towline.network.ConnectionException;
 import io.towline.network.ConnectionException.Reason;
 import io.towline.network.RequestSender;
 import io.towline.network.VersionRange;
+import io.towline.network.transport.client.Dialer;
+import io.towline.network.transport.client.NettyClient;
 import io.towline.protocol.message.client.MetadataRequestBuilder;
 import io.towline.protocol.message.data.ProduceRequest;
 import io.towline.protocol.message.data.ProduceRequestBuilder;

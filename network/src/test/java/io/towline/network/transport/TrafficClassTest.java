@@ -6,6 +6,7 @@ import io.towline.config.resource.MemoryOwner;
 import io.towline.config.resource.MemoryPool;
 import io.towline.config.resource.ResourceBudget;
 import io.towline.network.sasl.CredentialStore;
+import io.towline.network.transport.memory.ConnectionSlots;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.client.MetadataRequest;
 import io.towline.protocol.message.client.MetadataRequestBuilder;

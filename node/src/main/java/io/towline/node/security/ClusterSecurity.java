@@ -59,7 +59,8 @@ public final class ClusterSecurity implements MetadataListener, CredentialStore 
   public Optional<ScramKeys> findScramKeys(String userName, SaslMechanism mechanism) {
     return Optional.ofNullable(
             credentials.getScramCredential(
-                userName, mechanism == SaslMechanisms.SCRAM_SHA_256 ? SHA_256_CODE : SHA_512_CODE))
+                userName,
+                mechanism.equals(SaslMechanisms.SCRAM_SHA_256) ? SHA_256_CODE : SHA_512_CODE))
         .map(record ->
             new ScramKeys(
                 record.salt(), record.storedKey(), record.serverKey(), record.iterations()));

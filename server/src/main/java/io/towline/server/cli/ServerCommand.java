@@ -4,6 +4,7 @@ import io.towline.config.Config;
 import io.towline.config.ConfigException;
 import io.towline.config.ConfigFile;
 import io.towline.server.Node;
+import io.towline.server.exit.Failures;
 import io.towline.server.logging.LogConfigurator;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -83,7 +84,7 @@ final class ServerCommand implements Callable<Integer> {
     }
     // The controllers are stopping too, so a controlled shutdown could not finish.
     LogConfigurator.flushAndStop();
-    Runtime.getRuntime().halt(Main.EXIT_FAILURE);
+    Runtime.getRuntime().halt(Failures.EXIT_FAILURE);
   }
 
   /** A node with partial state must not answer, and shutdown hooks would act on that state. */
@@ -98,7 +99,7 @@ final class ServerCommand implements Callable<Integer> {
       }
       LogConfigurator.flushAndStop();
     } finally {
-      Runtime.getRuntime().halt(isConfigError ? Main.EXIT_USAGE : EXIT_INTERNAL_ERROR);
+      Runtime.getRuntime().halt(isConfigError ? Failures.EXIT_USAGE : EXIT_INTERNAL_ERROR);
     }
   }
 }

@@ -3,11 +3,13 @@ package io.towline.server.cli;
 import io.towline.node.BuildId;
 import io.towline.server.CheckpointCommand;
 import io.towline.server.demo.DemoCommand;
+import io.towline.server.exit.Failures;
 import io.towline.server.format.FormatCommand;
 import io.towline.server.format.RandomUuidCommand;
 import io.towline.server.inspect.PreflightCommand;
 import io.towline.server.inspect.StatusCommand;
 import io.towline.server.local.UpCommand;
+import io.towline.server.training.CommandRunner;
 import io.towline.server.training.TrainCommand;
 import java.io.PrintWriter;
 import java.util.List;
@@ -26,7 +28,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
     usageHelpWidth = 100,
     versionProvider = TowlineCommand.class,
     footer = {"", "Example:", "  towline up"})
-final class TowlineCommand implements CommandLine.IVersionProvider {
+final class TowlineCommand implements CommandLine.IVersionProvider, CommandRunner {
   private static final List<Class<?>> SUBCOMMANDS =
       List.of(
           UpCommand.class,
@@ -60,6 +62,11 @@ final class TowlineCommand implements CommandLine.IVersionProvider {
   }
 
   @Override
+  public int runCommand(String... arguments) {
+    return Main.runCommand(arguments);
+  }
+
+  @Override
   public String[] getVersion() {
     return new String[] {
       "towline %s (build %s)"
@@ -82,6 +89,6 @@ final class TowlineCommand implements CommandLine.IVersionProvider {
     CommandLine.Help help = command.getHelp();
     output.print(help.fullSynopsis() + help.commandList() + help.footer());
     output.flush();
-    return Main.EXIT_USAGE;
+    return Failures.EXIT_USAGE;
   }
 }

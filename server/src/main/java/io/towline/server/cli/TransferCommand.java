@@ -14,6 +14,7 @@ import io.towline.server.client.QuorumClient.Description;
 import io.towline.server.client.QuorumClient.Leader;
 import io.towline.server.client.RequestException;
 import io.towline.server.client.Retry;
+import io.towline.server.exit.CommandException;
 import io.towline.server.inspect.ImageReader;
 import io.towline.server.inspect.QuorumOptions;
 import io.towline.server.status.ClusterStatus;

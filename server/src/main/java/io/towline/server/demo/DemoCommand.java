@@ -1,12 +1,12 @@
 package io.towline.server.demo;
 
 import io.towline.protocol.Uuid;
-import io.towline.server.cli.CommandException;
-import io.towline.server.cli.Main;
 import io.towline.server.client.BrokerClient;
 import io.towline.server.client.QuorumClient;
 import io.towline.server.client.Retry;
 import io.towline.server.client.ToolClient;
+import io.towline.server.exit.CommandException;
+import io.towline.server.exit.Failures;
 import io.towline.server.local.ClusterLayout;
 import io.towline.server.local.LocalCluster;
 import io.towline.server.local.TemporaryLayout;
@@ -68,7 +68,7 @@ public final class DemoCommand implements Callable<Integer> {
     } finally {
       keepsFiles = !isSuccess && !cluster.isClosed();
     }
-    return isSuccess ? 0 : Main.EXIT_FAILURE;
+    return isSuccess ? 0 : Failures.EXIT_FAILURE;
   }
 
   private EventTally streamThroughFailures(ClusterLayout layout, LocalCluster cluster)

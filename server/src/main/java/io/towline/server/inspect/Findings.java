@@ -3,8 +3,8 @@ package io.towline.server.inspect;
 import io.towline.config.ConfigException;
 import io.towline.metadata.ReplayException;
 import io.towline.protocol.MalformedInputException;
-import io.towline.server.cli.CommandException;
-import io.towline.server.cli.Main;
+import io.towline.server.exit.CommandException;
+import io.towline.server.exit.Failures;
 import java.io.IOException;
 
 /** Prints the results of {@code towline preflight} as they arrive, and counts the failures. */
@@ -27,7 +27,7 @@ final class Findings {
     } catch (ConfigException | CommandException | ReplayException | MalformedInputException e) {
       reportFailure(String.valueOf(e.getMessage()));
     } catch (IOException e) {
-      reportFailure(Main.describeFailure(e));
+      reportFailure(Failures.describeFailure(e));
     }
     return failureCount == previousCount;
   }
@@ -49,7 +49,7 @@ final class Findings {
   /** Prints the totals and returns the exit status. */
   int printSummary() {
     System.out.printf("%n%d failures, %d warnings%n", failureCount, warningCount);
-    return failureCount == 0 ? 0 : Main.EXIT_FAILURE;
+    return failureCount == 0 ? 0 : Failures.EXIT_FAILURE;
   }
 
   private void printLine(String level, String text) {

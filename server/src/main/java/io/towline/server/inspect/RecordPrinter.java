@@ -12,7 +12,7 @@ import io.towline.protocol.metadata.UserScramCredentialRecord;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.raft.LogPosition;
 import io.towline.raft.RaftListener;
-import io.towline.server.SettingCatalog;
+import io.towline.server.setup.SettingCatalog;
 import io.towline.server.status.Json;
 import java.io.IOException;
 import java.io.PrintWriter;

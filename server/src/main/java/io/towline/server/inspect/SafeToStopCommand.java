@@ -4,11 +4,11 @@ import io.towline.config.ConfigException;
 import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataImage;
 import io.towline.protocol.message.quorum.DescribeQuorumResponse.ReplicaState;
-import io.towline.server.cli.Main;
 import io.towline.server.client.QuorumClient;
 import io.towline.server.client.QuorumClient.Description;
 import io.towline.server.client.RequestException;
 import io.towline.server.client.Retry;
+import io.towline.server.exit.Failures;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -75,7 +75,7 @@ public final class SafeToStopCommand implements Callable<Integer> {
         dependentPartitions = checkPartitions(quorum, start, image);
       } catch (RequestException e) {
         System.out.printf("Not safe to stop node %d. %s%n", nodeId, e.getMessage());
-        return Main.EXIT_FAILURE;
+        return Failures.EXIT_FAILURE;
       }
       if (!dependentPartitions.isEmpty()) {
         System.out.printf(

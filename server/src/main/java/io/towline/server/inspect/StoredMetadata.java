@@ -15,7 +15,7 @@ import io.towline.raft.LogPosition;
 import io.towline.raft.core.model.LogView;
 import io.towline.raft.disk.MetadataPaths;
 import io.towline.raft.disk.SnapshotReader;
-import io.towline.server.cli.CommandException;
+import io.towline.server.exit.CommandException;
 import io.towline.server.status.Json;
 import io.towline.storage.disk.LocalDisk;
 import io.towline.storage.log.Log;

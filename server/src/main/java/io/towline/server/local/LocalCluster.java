@@ -2,10 +2,10 @@ package io.towline.server.local;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.protocol.Uuid;
-import io.towline.server.cli.CommandException;
 import io.towline.server.client.BrokerClient;
 import io.towline.server.client.RequestException;
 import io.towline.server.client.Retry;
+import io.towline.server.exit.CommandException;
 import io.towline.storage.witness.MemoryWitnesses;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,6 +1,6 @@
 package io.towline.server.local;
 
-import io.towline.server.cli.CommandException;
+import io.towline.server.exit.CommandException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.BindException;

@@ -5,8 +5,8 @@ import io.towline.config.ConfigException;
 import io.towline.config.ConfigFile;
 import io.towline.config.Setting;
 import io.towline.protocol.Uuid;
-import io.towline.server.cli.Main;
 import io.towline.server.client.ToolClient;
+import io.towline.server.exit.Failures;
 import io.towline.storage.disk.LocalDisk;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -95,7 +95,7 @@ public final class UpCommand implements Callable<Integer> {
         cluster.start(clusterId, overrides);
         printAddresses(layout, cluster);
         waitUntilNodesExit(layout, cluster);
-        return cluster.isClosed() ? 0 : Main.EXIT_FAILURE;
+        return cluster.isClosed() ? 0 : Failures.EXIT_FAILURE;
       }
     }
   }

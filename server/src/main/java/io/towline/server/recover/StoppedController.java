@@ -8,7 +8,7 @@ import io.towline.network.Listeners;
 import io.towline.raft.core.model.RaftConfig;
 import io.towline.raft.disk.DirectoryConfig;
 import io.towline.raft.driver.RaftConfigs;
-import io.towline.server.WitnessDirectories;
+import io.towline.server.setup.WitnessDirectories;
 import io.towline.storage.MetaProperties;
 import io.towline.storage.disk.LocalDisk;
 import java.io.Closeable;

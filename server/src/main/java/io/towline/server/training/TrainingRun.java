@@ -14,7 +14,6 @@ import io.towline.protocol.message.topic.AlterPartitionReassignmentsRequestBuild
 import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordBatchBuilder;
 import io.towline.server.Node;
-import io.towline.server.cli.Main;
 import io.towline.server.client.BrokerClient;
 import io.towline.server.client.QuorumClient;
 import io.towline.server.client.Retry;
@@ -59,11 +58,13 @@ final class TrainingRun implements AutoCloseable {
           "2");
 
   private final ClusterLayout layout;
+  private final CommandRunner commandRunner;
   private final NavigableMap<Integer, Node> nodes = new TreeMap<>();
   private final BrokerClient brokers;
   private final QuorumClient quorum;
 
-  TrainingRun(ClusterLayout layout) {
+  TrainingRun(ClusterLayout layout, CommandRunner commandRunner) {
+    this.commandRunner = commandRunner;
     this.layout = layout;
     brokers = new BrokerClient(layout.getAddresses(layout.getBrokerIds()));
     quorum =
@@ -98,7 +99,7 @@ final class TrainingRun implements AutoCloseable {
   private void runCommand(String... words) throws IOException {
     var arguments = new ArrayList<>(List.of(words));
     arguments.add("--config=" + layout.getConfigFile(layout.getControllerIds().getFirst()));
-    int exitStatus = Main.runCommand(arguments.toArray(String[]::new));
+    int exitStatus = commandRunner.runCommand(arguments.toArray(String[]::new));
     if (exitStatus != 0) {
       throw new IOException("towline %s exited with status %d".formatted(arguments, exitStatus));
     }

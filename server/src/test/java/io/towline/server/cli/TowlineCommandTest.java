@@ -2,6 +2,7 @@ package io.towline.server.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.towline.server.exit.Failures;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
@@ -50,7 +51,7 @@ class TowlineCommandTest {
 
   @Test
   void usageErrorShowsCauseAndExampleWithoutOptionList() {
-    assertThat(runCommand(Main.EXIT_USAGE, "server", "--config", "node.properties"))
+    assertThat(runCommand(Failures.EXIT_USAGE, "server", "--config", "node.properties"))
         .startsWith("towline: Unknown option: '--config'")
         .contains("towline server /etc/kafka/controller.properties")
         .doesNotContain("Show this help");
@@ -58,15 +59,15 @@ class TowlineCommandTest {
 
   @Test
   void usageErrorNamesPossibleSubcommands() {
-    assertThat(runCommand(Main.EXIT_USAGE, "stats")).contains("Did you mean: towline status");
-    assertThat(runCommand(Main.EXIT_USAGE, "quorum")).contains("transfer", "recover");
-    assertThat(runCommand(Main.EXIT_USAGE)).contains("preflight");
+    assertThat(runCommand(Failures.EXIT_USAGE, "stats")).contains("Did you mean: towline status");
+    assertThat(runCommand(Failures.EXIT_USAGE, "quorum")).contains("transfer", "recover");
+    assertThat(runCommand(Failures.EXIT_USAGE)).contains("preflight");
   }
 
   @Test
   void logDumpReportsMissingPath(@TempDir Path directory) {
     String path = directory.resolve("missing").toString();
-    assertThat(runCommand(Main.EXIT_USAGE, "log", "dump", path))
+    assertThat(runCommand(Failures.EXIT_USAGE, "log", "dump", path))
         .contains(path + ": no such file or directory");
   }
 

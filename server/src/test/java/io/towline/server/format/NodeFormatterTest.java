@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.config.Config;
-import io.towline.metadata.feature.BootstrapRecords;
 import io.towline.metadata.feature.MetadataVersion;
+import io.towline.metadata.log.BootstrapRecords;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.metadata.FeatureLevelRecord;
 import io.towline.raft.disk.BootstrapSnapshot;

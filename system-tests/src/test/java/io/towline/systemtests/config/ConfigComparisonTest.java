@@ -17,7 +17,7 @@ import io.towline.protocol.ApiException;
 import io.towline.protocol.metadata.FeatureLevelRecord;
 import io.towline.protocol.metadata.RegisterBrokerRecordBuilder;
 import io.towline.protocol.metadata.SupportedFeature;
-import io.towline.server.SettingCatalog;
+import io.towline.server.setup.SettingCatalog;
 import io.towline.testkit.Distribution;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,8 +1,0 @@
-package io.towline.network.transport;
-
-import io.towline.network.sasl.SaslServerConfig;
-import io.towline.network.tls.TlsContext;
-import org.jspecify.annotations.Nullable;
-
-/** The TLS and SASL state of one listener name. A part is null if the protocol does not use it. */
-record ListenerSecurity(@Nullable TlsContext tls, @Nullable SaslServerConfig sasl) {}

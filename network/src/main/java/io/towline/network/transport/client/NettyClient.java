@@ -1,0 +1,38 @@
+package io.towline.network.transport.client;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.towline.network.Client;
+import io.towline.network.ConnectionException;
+import io.towline.network.RequestSender;
+import io.towline.network.sasl.SaslClientConfig;
+import io.towline.network.tls.TlsContext;
+import io.towline.network.transport.channel.SocketOptions;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** What the senders of one client id share. */
+public record NettyClient(
+    String clientId,
+    AtomicInteger nextCorrelationId,
+    EventLoopGroup eventLoops,
+    Dialer dialer,
+    SocketOptions options,
+    @Nullable TlsContext tls,
+    @Nullable SaslClientConfig sasl)
+    implements Client {
+  @Override
+  public RequestSender createSender(
+      String host,
+      int port,
+      EventLoop eventLoop,
+      Consumer<ConnectionException> disconnectListener) {
+    return new NettySender(this, host, port, eventLoop, disconnectListener);
+  }
+
+  @Override
+  public RequestSender createSender(String host, int port) {
+    return createSender(host, port, eventLoops.next(), _ -> {});
+  }
+}

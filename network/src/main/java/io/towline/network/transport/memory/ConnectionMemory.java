@@ -1,0 +1,242 @@
+package io.towline.network.transport.memory;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.towline.network.MemoryLimitException;
+import io.towline.network.RequestMemory;
+import io.towline.protocol.MemoryMeter;
+import java.nio.ByteBuffer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one connection holds of its class's {@link TrafficMemory}: frames and unsent responses,
+ * which closing it frees, and the memory of handlers, which it does not. Thread-safe.
+ */
+public final class ConnectionMemory implements MemoryMeter {
+  /** Holdings are rounded down to this, so that a small request touches no shared counter. */
+  private static final long GRANULE_BYTES = 2048;
+
+  private final Consumer<MemoryLimitException> evictionHandler;
+  private volatile TrafficMemory traffic;
+
+  @GuardedBy("this")
+  private long reclaimableBytes;
+
+  @GuardedBy("this")
+  private long handlerBytes;
+
+  @GuardedBy("this")
+  private long chargedBytes;
+
+  @GuardedBy("this")
+  private long chargedHandlerBytes;
+
+  @GuardedBy("this")
+  private boolean isClosed;
+
+  // TrafficMemory reads these two without this object's lock.
+  private volatile long chargedReclaimableBytes;
+  private volatile long progressNanos;
+
+  /** Guarded by the lock of {@link #traffic}. */
+  long evictedBytes;
+
+  /** The part that one request holds until it is answered. */
+  public final class Reservation implements RequestMemory {
+    @GuardedBy("ConnectionMemory.this")
+    private long sizeBytes;
+
+    @GuardedBy("ConnectionMemory.this")
+    private boolean isReleased;
+
+    @GuardedBy("ConnectionMemory.this")
+    private @Nullable Runnable cancellation;
+
+    /** Belongs to the handler until it answers, so {@link #close} must not release it. */
+    private @Nullable ResponseBuffers buffers;
+
+    private Reservation(long sizeBytes) {
+      this.sizeBytes = sizeBytes;
+    }
+
+    @Override
+    public void reserve(long addedBytes) {
+      synchronized (ConnectionMemory.this) {
+        if (isClosed || isReleased) {
+          throw new MemoryLimitException("the connection has closed");
+        }
+        resize(addedBytes);
+      }
+    }
+
+    @Override
+    public void release(long releasedBytes) {
+      synchronized (ConnectionMemory.this) {
+        resize(-Math.min(releasedBytes, sizeBytes));
+      }
+    }
+
+    @Override
+    public ByteBuffer allocateResponseBuffer(int capacity) {
+      reserve(capacity);
+      if (buffers == null) {
+        buffers = new ResponseBuffers();
+      }
+      return buffers.allocateBuffer(capacity);
+    }
+
+    @Override
+    public long getLimitBytes() {
+      return traffic.getPool().getLimitBytes();
+    }
+
+    @Override
+    public int getResponseAllowanceBytes() {
+      return traffic.getResponseAllowanceBytes();
+    }
+
+    @Override
+    public void setCancellation(Runnable action) {
+      synchronized (ConnectionMemory.this) {
+        if (cancellation == null) {
+          update(sizeBytes, -sizeBytes);
+        }
+        cancellation = action;
+      }
+    }
+
+    public @Nullable ResponseBuffers findBuffers() {
+      return buffers;
+    }
+
+    /** Call it only after the handler has answered. */
+    public void releaseBuffers() {
+      if (buffers != null) {
+        buffers.release();
+        buffers = null;
+      }
+    }
+
+    public void cancel() {
+      Runnable action;
+      synchronized (ConnectionMemory.this) {
+        action = cancellation;
+      }
+      if (action != null) {
+        action.run();
+      }
+    }
+
+    /** Releases all but {@code retainedBytes}, which pass to the connection. */
+    public void close(long retainedBytes) {
+      synchronized (ConnectionMemory.this) {
+        isReleased = true;
+        long reclaimable = cancellation == null ? 0 : sizeBytes;
+        update(retainedBytes - reclaimable, reclaimable - sizeBytes);
+        sizeBytes = 0;
+        cancellation = null;
+        if (chargedBytes > 0) {
+          progressNanos = traffic.getNowNanos();
+        }
+      }
+    }
+
+    @GuardedBy("ConnectionMemory.this")
+    private void resize(long deltaBytes) {
+      update(cancellation == null ? 0 : deltaBytes, cancellation == null ? deltaBytes : 0);
+      sizeBytes += deltaBytes;
+    }
+  }
+
+  /** {@code evictionHandler} closes the connection later. It runs on any thread, under a lock. */
+  public ConnectionMemory(TrafficMemory traffic, Consumer<MemoryLimitException> evictionHandler) {
+    this.traffic = traffic;
+    this.evictionHandler = evictionHandler;
+    traffic.addAccount(this);
+  }
+
+  @Override
+  public synchronized void reserve(long sizeBytes) {
+    update(sizeBytes, 0);
+  }
+
+  public synchronized void release(long sizeBytes) {
+    update(-sizeBytes, 0);
+  }
+
+  /** Hands {@code frameBytes}, which the connection holds, to a new request. */
+  public synchronized Reservation openReservation(long frameBytes) {
+    update(-frameBytes, frameBytes);
+    return new Reservation(frameBytes);
+  }
+
+  public boolean isBacklogged() {
+    return traffic.isBacklogged();
+  }
+
+  /**
+   * Moves the connection and all that it holds to another class, or throws as a reservation does.
+   */
+  public synchronized void moveTo(TrafficMemory target) {
+    if (!isClosed) {
+      target.reserve(this, chargedBytes, chargedBytes);
+      traffic.removeAccount(this);
+      traffic.getPool().release(chargedBytes);
+      traffic.addHandlerBytes(-chargedHandlerBytes);
+      traffic = target;
+      target.addHandlerBytes(chargedHandlerBytes);
+      target.addAccount(this);
+    }
+  }
+
+  /** Refuses handlers further memory. Their reservations count until they are closed. */
+  public synchronized void close() {
+    isClosed = true;
+    traffic.removeAccount(this);
+  }
+
+  public synchronized boolean isCharged() {
+    return chargedBytes > 0;
+  }
+
+  long getReclaimableBytes() {
+    return chargedReclaimableBytes;
+  }
+
+  /** Returns when the connection last held nothing or had a request answered. */
+  long getProgressNanos() {
+    return progressNanos;
+  }
+
+  public void evict(MemoryLimitException reason) {
+    evictionHandler.accept(reason);
+  }
+
+  /** Changes nothing if it throws {@link MemoryLimitException}, which only growth can cause. */
+  @GuardedBy("this")
+  private void update(long reclaimableDelta, long handlerDelta) {
+    long totalBytes = roundDown(reclaimableBytes + handlerBytes + reclaimableDelta + handlerDelta);
+    if (totalBytes > chargedBytes) {
+      traffic.reserve(this, totalBytes - chargedBytes, totalBytes);
+      if (chargedBytes == 0) {
+        progressNanos = traffic.getNowNanos();
+      }
+    } else if (totalBytes < chargedBytes) {
+      traffic.getPool().release(chargedBytes - totalBytes);
+    }
+    reclaimableBytes += reclaimableDelta;
+    handlerBytes += handlerDelta;
+    if (totalBytes > 0 || chargedBytes > 0) {
+      chargedBytes = totalBytes;
+      chargedReclaimableBytes = roundDown(reclaimableBytes);
+      if (chargedHandlerBytes != roundDown(handlerBytes)) {
+        traffic.addHandlerBytes(roundDown(handlerBytes) - chargedHandlerBytes);
+        chargedHandlerBytes = roundDown(handlerBytes);
+      }
+    }
+  }
+
+  private static long roundDown(long sizeBytes) {
+    return sizeBytes & -GRANULE_BYTES;
+  }
+}

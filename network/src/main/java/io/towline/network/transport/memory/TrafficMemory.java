@@ -1,0 +1,177 @@
+package io.towline.network.transport.memory;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.towline.config.resource.MemoryPool;
+import io.towline.network.MemoryLimitException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+
+/**
+ * The memory that the connections of one traffic class share. When it is full, it closes the
+ * connections with the greatest product of held bytes and time without progress. Thread-safe. See
+ * journal/decisions/platform/memory-accounting.md.
+ */
+public final class TrafficMemory {
+  /** A connection that holds at most this much may use the last sixteenth of the pool. */
+  private static final int SMALL_HOLDING_BYTES = 64 << 10;
+
+  /** A connection that holds more than two default batches may not use the last eighth. */
+  private static final int ORDINARY_HOLDING_BYTES = 2 << 20;
+
+  /** Before this time without progress, a connection is closed only for one that holds less. */
+  private static final long MIN_STALL_NANOS = MILLISECONDS.toNanos(100);
+
+  private record Candidate(ConnectionMemory account, long sizeBytes, long stallNanos) {
+    boolean isStalled() {
+      return stallNanos >= MIN_STALL_NANOS;
+    }
+
+    double getScore() {
+      return (double) sizeBytes * (stallNanos + MIN_STALL_NANOS);
+    }
+  }
+
+  private final String limitName;
+  private final MemoryPool pool;
+  private final LongSupplier clockNanos;
+
+  /** Concurrent, so that accepting a connection never waits for a scan. */
+  private final Set<ConnectionMemory> accounts = ConcurrentHashMap.newKeySet();
+
+  /** The part of the pool that handlers hold. */
+  private final AtomicLong handlerBytes = new AtomicLong();
+
+  /** The bytes of evicted connections that their event loops have yet to close. */
+  @GuardedBy("this")
+  private long evictedBytes;
+
+  /** {@code limitName} names the limit in messages. */
+  public TrafficMemory(String limitName, MemoryPool pool, LongSupplier clockNanos) {
+    this.limitName = limitName;
+    this.pool = pool;
+    this.clockNanos = clockNanos;
+  }
+
+  public MemoryPool getPool() {
+    return pool;
+  }
+
+  long getNowNanos() {
+    return clockNanos.getAsLong();
+  }
+
+  void addAccount(ConnectionMemory account) {
+    accounts.add(account);
+  }
+
+  synchronized void removeAccount(ConnectionMemory account) {
+    accounts.remove(account);
+    evictedBytes -= account.evictedBytes;
+    account.evictedBytes = 0;
+  }
+
+  void addHandlerBytes(long deltaBytes) {
+    handlerBytes.addAndGet(deltaBytes);
+  }
+
+  /** Whether unanswered requests hold so much that each connection gets one at a time. */
+  boolean isBacklogged() {
+    return handlerBytes.get() > pool.getLimitBytes() / 2;
+  }
+
+  /** Responses shrink while the first half fills, which leaves the second half for requests. */
+  int getResponseAllowanceBytes() {
+    long limitBytes = pool.getLimitBytes();
+    return Math.clamp(
+        Math.max((limitBytes / 2 - pool.getUsedBytes()) / 4, limitBytes / 512),
+        1,
+        Integer.MAX_VALUE);
+  }
+
+  /**
+   * Takes {@code sizeBytes} for {@code requester}, which then holds {@code holdingBytes}.
+   *
+   * @throws MemoryLimitException if closing stalled and larger connections would not free enough
+   */
+  void reserve(ConnectionMemory requester, long sizeBytes, long holdingBytes) {
+    long limitBytes = pool.getLimitBytes();
+    long ceilingBytes = limitBytes;
+    if (holdingBytes > SMALL_HOLDING_BYTES) {
+      ceilingBytes -= holdingBytes > ORDINARY_HOLDING_BYTES ? limitBytes / 8 : limitBytes / 16;
+    }
+    boolean isGranted =
+        (pool.getUsedBytes() + sizeBytes <= ceilingBytes && pool.tryReserve(sizeBytes))
+            || (holdingBytes <= ceilingBytes
+                && reserveByEviction(requester, sizeBytes, holdingBytes, ceilingBytes));
+    if (!isGranted) {
+      throw new MemoryLimitException(
+          "no memory for %d bytes, with %d in use of %s=%d"
+              .formatted(holdingBytes, pool.getUsedBytes(), limitName, limitBytes));
+    }
+  }
+
+  /** Evicted bytes count as free before they are, up to a quarter of the limit. */
+  private synchronized boolean reserveByEviction(
+      ConnectionMemory requester, long sizeBytes, long holdingBytes, long ceilingBytes) {
+    long limitBytes = pool.getLimitBytes();
+    long missingBytes = pool.getUsedBytes() - evictedBytes + sizeBytes - ceilingBytes;
+    if (missingBytes > 0) {
+      List<Candidate> candidates = findCandidates(requester, holdingBytes);
+      if (candidates.stream().mapToLong(Candidate::sizeBytes).sum() < missingBytes) {
+        return false;
+      }
+      candidates.sort(Comparator.comparingDouble(Candidate::getScore).reversed());
+      // Freeing a further sixteenth saves the next reservations a scan of all accounts.
+      for (Candidate candidate : candidates) {
+        if (missingBytes <= (candidate.isStalled() ? -limitBytes / 16 : 0)) {
+          break;
+        }
+        evict(candidate);
+        missingBytes -= candidate.sizeBytes;
+      }
+    }
+    if (sizeBytes - pool.getFreeBytes() > limitBytes / 4) {
+      return false;
+    }
+    pool.forceReserve(sizeBytes);
+    return true;
+  }
+
+  private List<Candidate> findCandidates(ConnectionMemory requester, long holdingBytes) {
+    long nowNanos = getNowNanos();
+    var candidates = new ArrayList<Candidate>();
+    for (ConnectionMemory account : accounts) {
+      long sizeBytes = account.getReclaimableBytes();
+      if (sizeBytes > 0 && !account.equals(requester)) {
+        var candidate = new Candidate(account, sizeBytes, nowNanos - account.getProgressNanos());
+        if (candidate.isStalled() || sizeBytes > holdingBytes) {
+          candidates.add(candidate);
+        }
+      }
+    }
+    return candidates;
+  }
+
+  @GuardedBy("this")
+  private void evict(Candidate candidate) {
+    accounts.remove(candidate.account);
+    candidate.account.evictedBytes = candidate.sizeBytes;
+    evictedBytes += candidate.sizeBytes;
+    candidate.account.evict(
+        new MemoryLimitException(
+            "it has held %d bytes for %d ms, and %s=%d is reached"
+                .formatted(
+                    candidate.sizeBytes,
+                    NANOSECONDS.toMillis(candidate.stallNanos),
+                    limitName,
+                    pool.getLimitBytes())));
+  }
+}

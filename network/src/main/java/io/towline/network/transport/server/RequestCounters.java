@@ -1,0 +1,55 @@
+package io.towline.network.transport.server;
+
+import io.towline.config.metrics.DurationRecorder;
+import io.towline.network.RequestStatus;
+import io.towline.protocol.Api;
+import io.towline.protocol.ApiKey;
+import io.towline.protocol.ErrorCode;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+
+/** The counters behind a {@link RequestStatus}. Thread-safe. */
+final class RequestCounters {
+  private final ApiKey api;
+  private final boolean isFromFollower;
+  private final LongAdder[] countsByVersion;
+  private final Map<ErrorCode, Long> errorCounts = new ConcurrentHashMap<>();
+  private final DurationRecorder durations = new DurationRecorder();
+
+  RequestCounters(ApiKey api, boolean isFromFollower) {
+    this.api = api;
+    this.isFromFollower = isFromFollower;
+    countsByVersion = new LongAdder[Api.forKey(api).maxVersion() + 1];
+    Arrays.setAll(countsByVersion, _ -> new LongAdder());
+  }
+
+  void recordRequest(short version) {
+    // ApiVersions is also answered in a version that this node does not know.
+    countsByVersion[Math.clamp(version, 0, countsByVersion.length - 1)].increment();
+  }
+
+  void recordErrors(Map<ErrorCode, Long> counts) {
+    if (!counts.isEmpty()) {
+      counts.forEach((error, count) -> errorCounts.merge(error, count, Long::sum));
+    }
+  }
+
+  void recordDuration(long nanos) {
+    durations.recordNanos(nanos);
+  }
+
+  RequestStatus getStatus() {
+    var counts = new HashMap<Integer, Long>();
+    for (int version = 0; version < countsByVersion.length; version++) {
+      long count = countsByVersion[version].sum();
+      if (count > 0) {
+        counts.put(version, count);
+      }
+    }
+    return new RequestStatus(
+        api, isFromFollower, counts, Map.copyOf(errorCounts), durations.getCounts());
+  }
+}

@@ -1,8 +1,0 @@
-package io.towline.server.cli;
-
-/** A failure that the user can correct. Its message is shown without a stack trace. */
-public final class CommandException extends RuntimeException {
-  public CommandException(String message) {
-    super(message);
-  }
-}
