@@ -134,7 +134,7 @@ time at which it was written. [docs/](../docs) describes today's product.
 
 ## Bugs
 
-Each bug has one file, whose name starts with its id. [docs/known-issues.md](../docs/known-issues.md) lists the open ones.
+Each bug has one file, whose name starts with its id.
 
 | Ids | Directory |
 |---|---|
