@@ -53,24 +53,6 @@ def check_replaced_and_restored_of_three():
         return verify_commit(cluster, second_id)
 
 
-@register_case
-def check_evicted_producer_retry():
-    """After its state is evicted, a producer's retry with new timestamps is stored twice. CONTROL=1 has 1,000 other producers, not 200,000."""
-    with Cluster(broker_count=1, heap="256m") as cluster:
-        cluster.create_topic(1, "orders", [[1]])
-        producer = {"producer_id": cluster.create_producer_id(1), "producer_epoch": 0, "sequence": 0}
-        first_offset = cluster.commit_batch(1, "orders", ["record"], **producer)
-        with socket.create_connection((HOST, cluster.nodes[1].client_port), 30) as connection, connection.makefile("rb") as stream:
-            for first_id in range(1000, 2000 if IS_CONTROL else 201_000, 200):
-                batches = [encode_batch(["x"], producer_id, 0, 0) for producer_id in range(first_id, first_id + 200)]
-                header = struct.pack(">hhihhhiih6siii", 0, 3, 1, -1, -1, -1, 10000, 1, 6, b"orders", 1, 0, len(batches[0]))
-                connection.sendall(b"".join(struct.pack(">i", len(header + batch)) + header + batch for batch in batches))
-                for _ in batches:
-                    stream.read(struct.unpack(">i", stream.read(4))[0])
-        error_code, offset = cluster.produce_batch(1, "orders", ["record"], **producer)
-        return error_code == 0 and offset != first_offset, f"the batch has offset {first_offset}; its retry has error_code={error_code} and offset {offset}"
-
-
 def raise_timeout(*_):
     raise RuntimeError(f"The case exceeded CASE_TIMEOUT_SECONDS={CASE_TIMEOUT_SECONDS}")
 

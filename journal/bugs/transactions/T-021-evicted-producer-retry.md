@@ -1,4 +1,4 @@
-# T-21: an evicted producer's retry is stored twice (open)
+# T-21: an evicted producer's retry is stored twice (narrowed)
 
 - **Found by** an independent test of suspected limits, after 200,000 other producers on a heap of 256 MiB.
 - **Cause.** A partition keeps only the id range and the latest timestamp of its evicted producers. A retry with new timestamps, as kafkajs
@@ -9,4 +9,9 @@
 - **What failed.** Commit 02215ae2 kept Bloom filters of the evicted last batches in a quarter of the producer state, and refused a match. It ended the duplicate for kafkajs.
   But filters had to shrink when other partitions needed the memory, and then matched everything. In an independent test without any fault, new Sarama producers failed every send
   until the filters expired, so it was undone. Ignoring a saturated filter would only raise the number of producers at which the bug shows, and still refuse some valid batches.
-- **Test.** `KnownBugsTest`, case `evicted-producer-retry`.
+- **Narrowed.** `EvictedPositions` keeps the exact id, epoch and next sequence of the latest evicted producers in a quarter of the partition's share, at 16 bytes each.
+  A batch before that position gets UNKNOWN_SERVER_ERROR, whatever its timestamp. There are no false matches, so new producers are never refused. On a heap of 256 MiB,
+  one partition now covers about 400,000 producers instead of 120,000, by calculation; the case with 200,000 passes.
+- **Not built: refusing new producers** retriably until the oldest has been idle for 15 minutes. kafkajs has lost records after such refusals in [T-2](T-002-expired-producer-refused.md) and
+  [T-3](T-003-partial-refusal.md), so it would replace a duplicate after two faults with a loss after one. One application that leaks producers would also stop all new ones, which `ManyProducersTest` forbids.
+- **Tests.** `ProducerStateTest.storesNoRenewedRetryOfARecentlyEvictedProducer`. Expected to fail: `.storesNoRenewedRetryOfAProducerWhosePositionIsEvicted`.

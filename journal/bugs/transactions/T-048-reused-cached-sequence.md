@@ -38,3 +38,12 @@
 - **Large invalid batches:** an independent check with single requests found that an invalid batch was still confirmed if it and the stored one exceeded 1 MiB decompressed and had the same base timestamp and record count.
   `BatchFingerprints` omits such records, and those of a batch with a delete horizon. The leader now also compares the records, and decompresses no more than the stored batch's size.
   Tests: `RestartedSequenceTest.refusesLargeInvalidRecordsWithTheSequenceOfAFailedBatch` and `.refusesInvalidRecordsWithTheSequenceOfABatchThatHasADeleteHorizon`. On real processes, all four codecs showed the bug before and not afterwards.
+
+## Checksums on every replica
+
+[One rule](../../decisions/replication/retry-classification.md) replaces the timestamp rules and the leader's checksums above, and closes their four expected failures (`RetryComparisonTest`).
+The guess that followers would have to decompress every batch was wrong: they need only the cached batches that they delete or compact.
+
+**Still open, as on stock:** a leader without the batch or its checksum confirms other records, unless they are kafkajs's, or franz-go's or kafka-python's with a later timestamp.
+0.3.0 also refused an unrecognized client's later timestamp there, and with it valid retries. Both send the same request to the same state, so no answer is right for both.
+Sarama's records that differ only in headers also equal its retry. Expected to fail: `RetryComparisonTest.confirmsARenewedRetryByItsSequencesWithoutAChecksum`.

@@ -36,3 +36,12 @@
 An independent check of producers read that only the first partition's batch header identified franz-go. Up to 1.21.7, that client sends null records for a batch that has just failed,
 so with a custom client id it passed for an unknown client in that request. The first partition that has a batch now decides.
 `ProducerRecognitionTest` shows it with such a request on real processes; the client's race itself was not reproduced.
+
+## Checksums on every replica
+
+[One rule](../../decisions/replication/retry-classification.md) removes the third row of the table above: franz-go's true retry of a cached first batch is confirmed. Another first batch of any client is refused,
+if this replica has deleted or compacted the stored one (`RestartedSequenceTest.refusesAnotherFirstBatchOfAProducerThatStockHasServed`). That closes both expected failures of `KnownConversionBugsTest`.
+With neither a checksum nor a fingerprint, a restart with old event times within the cached batches is now confirmed, as on stock.
+
+**Still open:** unrecognized franz-go restarts after more than five batches, with old event times and a first batch that is identical or has no fingerprint. That request equals a conforming
+producer's late retry, which stock's error would make it store twice. Only further recognition of the client could tell them apart.

@@ -5,7 +5,7 @@ An independent test of the fix of [T-56](T-056-first-batch-without-fingerprint.m
 | Trigger | Symptom | Cause | Expected to fail |
 |---|---|---|---|
 | Retention removes a batch's segment, and the broker is swapped after a crash, or after a restart of stock with an emptied log | Every client's retry is stored again | See below | `KnownConversionBugsTest.storesARetryOnceAfterASwapWithoutItsSegmentOrASnapshot` |
-| kafkajs, or Sarama that passes for it, retries a deleted or compacted batch | UNKNOWN_SERVER_ERROR, and the application's resend is stored twice | See below | `KnownCompatibilityBugsTest.confirmsTheRetryOfADeletedBatchOfAClientThatMayBeKafkajs` |
+| kafkajs, or Sarama that passes for it, retries a deleted or compacted batch | UNKNOWN_SERVER_ERROR, and the application's resend is stored twice | See below | `RetryComparisonTest.storesOtherRecordsOfKafkajsAfterARefusalOfTheirSequence` |
 
 ## The swap of a log that DeleteRecords has emptied
 
@@ -31,3 +31,12 @@ An independent test of the fix of [T-56](T-056-first-batch-without-fingerprint.m
 - **Test of the undo:** `RestartedSequenceTest.refusesEqualRecordsOfKafkajsWithTheSequenceOfADeletedBatch`. On real processes, that send gets UNKNOWN_SERVER_ERROR again in 3 of 3 runs.
 - **Still open:** kafkajs renews the timestamps of a retry, so its request equals that new send, and no answer is right for both. The refusal is visible, and the loss was not.
   Sarama keeps the timestamps, but so does a kafkajs application that sets them.
+
+## Checksums on every replica
+
+[One rule](../../decisions/replication/retry-classification.md) repeats the undone attempt, deliberately: a batch with the checksum of the deleted one is confirmed for kafkajs too
+(`RetryComparisonTest.confirmsTheRetryOfADeletedBatchOfAClientThatMayBeKafkajs`). A new send of equal records after a failed one is then confirmed at the deleted offset,
+as on stock and as it always was while the batch was readable. The refusal gave every true retry an error to spare that send.
+
+**Still open:** without a checksum, that client's retry still gets UNKNOWN_SERVER_ERROR. kafkajs reuses the sequence after every failed send, so a confirmation would lose any other records.
+Expected to fail: `RetryComparisonTest.storesOtherRecordsOfKafkajsAfterARefusalOfTheirSequence`.

@@ -1,4 +1,4 @@
-# T-73: transactional franz-go gets a fatal sequence error after an abort (open)
+# T-73: transactional franz-go gets a fatal sequence error after an abort (narrowed)
 
 - **Found by:** an independent check of producers, five times in two runs with random faults. No record was lost.
 - **Symptom:** franz-go 1.22.5, limited to the protocol versions of Kafka 3.6, gets a fatal OUT_OF_ORDER_SEQUENCE_NUMBER in the transaction after an abort.
@@ -12,7 +12,9 @@
   | NOT_LEADER_OR_FOLLOWER | The fatal error | The next transaction commits without its record |
   | REQUEST_TIMED_OUT, or unchanged | The next transaction commits | The same |
 
-- **Not fixed:** confirming the batch is stock's loss, and appending it would admit a delayed copy of the aborted batch into the next transaction.
-- **Left to try:** REQUEST_TIMED_OUT for a batch that the former leader has appended, after which franz-go retries until it knows the outcome. That was not built: it changes the answer in every move of a leader,
-  and there was no time to test it with the other clients.
-- **Expected to fail:** `KnownCompatibilityBugsTest.acceptsTheTransactionOfFranzGoAfterAnAbortWithARefusedStoredBatch`.
+- **No fix at the new leader:** confirming the batch is stock's loss, and appending it would admit a delayed copy of the aborted batch into the next transaction.
+- **Fix:** a deposed leader answers franz-go's transactional batch with REQUEST_TIMED_OUT if it has appended it, so that the client retries until it knows the outcome.
+  Other clients keep NOT_LEADER_OR_FOLLOWER, whose leader hint saves them a backoff in every failover. The real client was run only in the trace above, and not against this change.
+- **Test:** `RetryComparisonTest.makesFranzGoRetryATransactionalBatchThatTheNextLeaderMayHave`.
+- **Open:** franz-go that is [not recognized](T-056-first-batch-without-fingerprint.md), and a stock leader.
+  Expected to fail: `KnownCompatibilityBugsTest.acceptsTheTransactionOfFranzGoAfterAnAbortWithARefusedStoredBatch`.

@@ -172,6 +172,12 @@ public final class RequestOrigins {
     };
   }
 
+  public static boolean isKafkaPython(Exchange<?, ?> exchange) {
+    Handshake handshake = exchange.connection().attributes().attr(HANDSHAKE).get();
+    return hasKafkaPythonClientId(exchange)
+        || (handshake != null && handshake.software == Software.KAFKA_PYTHON);
+  }
+
   private static boolean hasKafkaPythonClientId(Exchange<?, ?> exchange) {
     return Objects.requireNonNullElse(exchange.clientId(), "").startsWith("kafka-python-");
   }

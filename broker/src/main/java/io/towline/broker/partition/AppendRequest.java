@@ -1,5 +1,6 @@
 package io.towline.broker.partition;
 
+import io.towline.broker.client.ClientProfile;
 import io.towline.protocol.ErrorCode;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -10,11 +11,6 @@ import java.util.function.Consumer;
  * @param waitsForReplicas whether the batch must be on the disks of all in-sync replicas, and not
  *     only on the leader's
  * @param callback runs on {@code executor}, in the order of the appends
- * @param isKafkajs whether the batch may be from kafkajs, which can lose records in any retry
- * @param isSarama whether the client is recognized as Sarama, which renews a retry's timestamps
- * @param isFranzGo whether the client is recognized as franz-go, which keeps a retry's timestamps
- * @param mayReuseSequences whether the client may send other records with a stored batch's
- *     sequences
  * @param comparison the result for the stored batch that has this batch's sequence
  */
 public record AppendRequest(
@@ -23,11 +19,8 @@ public record AppendRequest(
     int timeoutMs,
     Executor executor,
     Consumer<ErrorCode> callback,
-    boolean isKafkajs,
-    boolean isSarama,
-    boolean isFranzGo,
-    boolean mayReuseSequences,
-    ReusedSequences.Comparison comparison) {
+    ClientProfile client,
+    BatchComparison comparison) {
   public AppendRequest(
       int expectedLeaderEpoch,
       boolean waitsForReplicas,
@@ -40,10 +33,7 @@ public record AppendRequest(
         timeoutMs,
         executor,
         callback,
-        /* isKafkajs= */ false,
-        /* isSarama= */ false,
-        /* isFranzGo= */ false,
-        /* mayReuseSequences= */ false,
-        ReusedSequences.Comparison.NONE);
+        ClientProfile.DEFAULT,
+        BatchComparison.NONE);
   }
 }

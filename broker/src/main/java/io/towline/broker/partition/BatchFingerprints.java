@@ -6,8 +6,9 @@ import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
 /**
- * A checksum that tells a batch's retry from other records. It covers the base timestamp, the
- * record count and the decompressed records, because a broker can change the compression.
+ * A checksum that tells the retry of a batch that is no longer cached from other records. It covers
+ * the base timestamp, the record count and the decompressed records, because a broker can change
+ * the compression.
  */
 final class BatchFingerprints {
   static final long UNKNOWN = 0;
@@ -19,7 +20,7 @@ final class BatchFingerprints {
 
   /** Returns {@link #UNKNOWN} if compaction has changed {@code batch}. */
   static long computeFingerprint(RecordBatch batch) {
-    if (batch.hasDeleteHorizon() || batch.recordCount() != batch.lastOffsetDelta() + 1) {
+    if (batch.hasDeleteHorizon() || !BatchComparison.hasAllRecords(batch)) {
       return UNKNOWN;
     }
     ByteBuffer bytes = batch.toBuffer();

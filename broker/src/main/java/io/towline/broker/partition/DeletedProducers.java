@@ -1,6 +1,8 @@
 package io.towline.broker.partition;
 
+import io.towline.protocol.MalformedInputException;
 import io.towline.protocol.record.RecordBatch;
+import io.towline.protocol.record.RecordChecksum;
 import io.towline.storage.log.ConvertedStartState;
 
 /**
@@ -26,6 +28,7 @@ public final class DeletedProducers implements ConvertedStartState.Builder {
     // Only committed records are deleted.
     states.add(batch, batch.endOffset(), wallClockMs);
     states.getTransactions().deletePrefix(batch.endOffset());
+    tryAddChecksum(batch);
   }
 
   @Override
@@ -36,5 +39,18 @@ public final class DeletedProducers implements ConvertedStartState.Builder {
     // The copy keeps the coordinator epochs of the markers, but not their offsets.
     return ProducerSnapshots.encodeStartState(
         states.copyBefore(Long.MAX_VALUE, ProducerSnapshots.createStartStatePool()), startOffset);
+  }
+
+  /** Returns false if the records of {@code batch} cannot identify a retry. */
+  private boolean tryAddChecksum(RecordBatch batch) {
+    if (batch.baseSequence() < 0 || !BatchComparison.hasAllRecords(batch)) {
+      return false;
+    }
+    try {
+      states.addChecksum(batch, RecordChecksum.computeChecksum(batch, batch.recordCount()));
+      return true;
+    } catch (MalformedInputException _) {
+      return false;
+    }
   }
 }

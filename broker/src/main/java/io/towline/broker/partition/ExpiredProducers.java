@@ -116,10 +116,14 @@ final class ExpiredProducers {
   }
 
   private boolean precedesDescribed(long producerId, short epoch, int sequence) {
-    long position = positions.get(producerId);
+    return isDescribed(producerId)
+        && precedesPosition(epoch, sequence, positions.get(producerId) & ~DESCRIBED_FLAG);
+  }
+
+  static boolean precedesPosition(short epoch, int sequence, long position) {
     int nextSequence = (int) position;
     int distance = (nextSequence - sequence) & Integer.MAX_VALUE;
-    return position == (DESCRIBED_FLAG | packPosition(epoch, nextSequence))
+    return position == packPosition(epoch, nextSequence)
         && distance > 0
         && distance <= ProducerEntry.MAX_WRITTEN_COUNT;
   }
@@ -154,7 +158,7 @@ final class ExpiredProducers {
     }
   }
 
-  private static long packPosition(short epoch, int sequence) {
+  static long packPosition(short epoch, int sequence) {
     return (long) epoch << Integer.SIZE | Integer.toUnsignedLong(sequence);
   }
 }

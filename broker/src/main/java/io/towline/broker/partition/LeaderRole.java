@@ -118,14 +118,20 @@ public final class LeaderRole {
     // The group coordinator resends no batch, and starts each at sequence 0, as stock does.
     if (!batch.isTransactional() || !replica.getTopic().equals(TopicNames.CONSUMER_OFFSETS)) {
       producers.requireKnownSequences(batch, getLog(), broker.getDiskExecutor());
-      result = producers.validateBatch(batch, request);
+      RetryClassifier.Decision decision = classifyBatch(batch, request);
+      if (decision instanceof RetryClassifier.Reject(ErrorCode error, String message)) {
+        throw new ApiException(error, message);
+      }
+      result = decision instanceof RetryClassifier.Duplicate(AppendResult stored) ? stored : null;
     }
     if (result == null) {
       validateTransaction(batch, guard);
       if (producers.lacksPredecessor(batch)) {
-        // On a re-created topic, kafkajs has no earlier batch in flight unless its sends overlap.
+        // On a re-created topic, that client has no earlier batch in flight unless sends overlap.
         long causeTimeMs =
-            leaderEpoch == 0 && request.isKafkajs() ? Long.MIN_VALUE : electionTimeMs;
+            leaderEpoch == 0 && request.client().losesRecordsInRetries()
+                ? Long.MIN_VALUE
+                : electionTimeMs;
         broker
             .getDeferredBatches()
             .requireResolvedPredecessors(
@@ -143,12 +149,25 @@ public final class LeaderRole {
 
   /** See {@link PartitionReplica#confirmRetry}. */
   @Nullable AppendResult confirmRetry(RecordBatch received, AppendRequest request) {
-    AppendResult result = getProducers().findDuplicate(received, request);
-    if (result != null) {
-      requireMinIsr(request);
-      acknowledgeAtLogEnd(request, broker.getScheduler().getNowMs());
+    if (received.baseSequence() < 0
+        || received.isControl()
+        || !(classifyBatch(received, request)
+            instanceof RetryClassifier.Duplicate(AppendResult stored))) {
+      return null;
     }
-    return result;
+    requireMinIsr(request);
+    acknowledgeAtLogEnd(request, broker.getScheduler().getNowMs());
+    return stored;
+  }
+
+  private RetryClassifier.Decision classifyBatch(RecordBatch batch, AppendRequest request) {
+    RetryClassifier.Decision decision =
+        new RetryClassifier(getProducers(), batch, request.client(), request.comparison())
+            .classifyBatch();
+    if (decision instanceof RetryClassifier.CompareStored(long offset)) {
+      throw new BatchComparison.RequiredException(offset);
+    }
+    return decision;
   }
 
   /** See {@link PartitionReplica#appendMarker}. */
@@ -373,7 +392,7 @@ public final class LeaderRole {
     if (startOffset < 0 || startOffset > highWatermark) {
       throw new ApiException(ErrorCode.OFFSET_OUT_OF_RANGE);
     }
-    replica.getReplicaLog().advanceStartOffset(startOffset);
+    replica.getReplicaLog().advanceStartOffset(startOffset, broker.getDiskExecutor());
     replica.notifyWatchers(ReplicaWatcher.Change.STATE);
     return startOffset;
   }

@@ -7,6 +7,8 @@ import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.batch.EmptyBatches;
 import io.towline.storage.batch.SequenceRun;
 import io.towline.storage.stock.StockProducers;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +52,9 @@ final class ProducerEntry {
   private long maxTimestamp = Long.MIN_VALUE;
   private long[] batches = EmptyArrays.LONGS;
 
+  /** Pairs of a cached batch's base offset and its checksum, from {@link BatchChecksummer}. */
+  private long[] checksums = EmptyArrays.LONGS;
+
   // The latest marker, of any producer epoch. A truncation keeps its epochs, which remain valid
   // fences.
   private int coordinatorEpoch = -1;
@@ -57,6 +62,9 @@ final class ProducerEntry {
 
   /** Whether that marker is known to have ended a transaction of an earlier producer epoch. */
   private boolean isMarkerOfEarlierEpoch;
+
+  /** What remains of a cached batch after its deletion or compaction. */
+  record BatchSummary(int recordCount, long maxTimestamp, long checksum) {}
 
   ProducerEntry(short epoch) {
     this.epoch = epoch;
@@ -166,7 +174,7 @@ final class ProducerEntry {
   }
 
   int estimateBytes() {
-    return FIXED_BYTES + batches.length * Long.BYTES;
+    return FIXED_BYTES + (batches.length + checksums.length) * Long.BYTES;
   }
 
   /**
@@ -184,6 +192,7 @@ final class ProducerEntry {
     copy.maxTimestamp = maxTimestamp;
     copy.firstBatchFingerprint = firstBatchFingerprint;
     copy.batches = batches.clone();
+    copy.checksums = checksums;
     copy.truncate(endOffset);
     return copy;
   }
@@ -239,7 +248,7 @@ final class ProducerEntry {
             && batch.producerEpoch() == epoch
             && batch.baseSequence() == getBaseSequence(index)
         ? batches[index + OFFSET]
-        : ReusedSequences.NO_OFFSET;
+        : BatchComparison.NO_OFFSET;
   }
 
   /** Returns whether {@code batch} starts before all sequences that are known to be written. */
@@ -277,6 +286,13 @@ final class ProducerEntry {
     later.updateTimeMs = Math.max(updateTimeMs, other.updateTimeMs);
     if (epoch == other.epoch && earlier.hasBatchFrom(0)) {
       later.prependBatches(earlier);
+      var joinedChecksums = new LongArrayList(later.checksums);
+      for (int pairIndex = 0; pairIndex < earlier.checksums.length; pairIndex += 2) {
+        if (later.findSummary(earlier.checksums[pairIndex]) == null) {
+          joinedChecksums.addElements(joinedChecksums.size(), earlier.checksums, pairIndex, 2);
+        }
+      }
+      later.setChecksums(joinedChecksums.toLongArray());
       later.addEarlierSequences(earlier);
     }
     return later;
@@ -333,7 +349,7 @@ final class ProducerEntry {
     } else if (batch.baseSequence() != nextSequence) {
       // The truncation of a reused sequence restores the earlier batches. A gap can be
       // compaction's.
-      if (findLastBatchOffset(batch) == ReusedSequences.NO_OFFSET) {
+      if (findLastBatchOffset(batch) == BatchComparison.NO_OFFSET) {
         batches = EmptyArrays.LONGS;
       }
       writtenCount = 0;
@@ -354,6 +370,7 @@ final class ProducerEntry {
     batches[index] = packSequences(batch);
     batches[index + OFFSET] = batch.baseOffset();
     batches[index + TIMESTAMP] = batch.maxTimestamp();
+    removeUnusedChecksums();
     long earlierCount =
         Math.clamp(EmptyBatches.getPrecedingSequenceCount(batch), writtenCount, MAX_WRITTEN_COUNT);
     writtenCount = (int) Math.min(MAX_WRITTEN_COUNT, earlierCount + batch.lastOffsetDelta() + 1);
@@ -387,33 +404,98 @@ final class ProducerEntry {
       nextSequence = getBaseSequence(length);
       batches = Arrays.copyOf(batches, length);
     }
+    removeUnusedChecksums();
     return length > 0 || writtenCount == 0;
   }
 
-  /** Whether {@code batch} cannot be one that was written, whatever its sequences are. */
+  /**
+   * Whether {@code batch} cannot be an unchanged copy of a written one, by its timestamp or
+   * fingerprint.
+   */
   boolean hasNewRecords(RecordBatch batch) {
     return batch.baseTimestamp() > maxTimestamp
         || (batch.baseSequence() == 0 && !BatchFingerprints.mayMatch(firstBatchFingerprint, batch));
   }
 
-  /** Whether {@code batch} restarts at sequence 0, and is not a retry of {@code stored}. */
-  boolean restartsSequences(RecordBatch batch, AppendResult stored, AppendRequest request) {
-    if (batch.baseSequence() != 0) {
-      return false;
+  /**
+   * Whether the uncached {@code batch} may restart at sequence 0, if its client retries only its
+   * last five batches. No later sequence has a fingerprint, so a wrong confirmation loses those
+   * too.
+   */
+  boolean mayBeRestart(RecordBatch batch) {
+    return batch.baseSequence() == 0
+        && (batches.length >= MIN_BATCH_COUNT * STRIDE
+            || firstBatchFingerprint == BatchFingerprints.UNKNOWN);
+  }
+
+  long[] getChecksums() {
+    return checksums;
+  }
+
+  void setChecksums(long[] values) {
+    checksums = values;
+    removeUnusedChecksums();
+  }
+
+  void collectOffsetsWithoutChecksum(long startOffset, long endOffset, LongList offsets) {
+    for (int index = OFFSET; index < batches.length; index += STRIDE) {
+      long offset = batches[index];
+      if (offset >= startOffset && offset < endOffset && findSummary(offset) == null) {
+        offsets.add(offset);
+      }
     }
-    if (stored.equals(AppendResult.FORGOTTEN)) {
-      // No later sequence has a fingerprint, so a wrong confirmation loses those batches too.
-      // franz-go's in-flight limit spans its connections, so a full cache has any batch it retries.
-      return request.isFranzGo()
-          && (batches.length >= MIN_BATCH_COUNT * STRIDE
-              || firstBatchFingerprint == BatchFingerprints.UNKNOWN);
+  }
+
+  /** Does nothing if {@code stored} has left the cache since it was read. */
+  void addChecksum(RecordBatch stored, long checksum) {
+    int index = findBatchAt(stored.baseOffset());
+    if (index >= 0
+        && stored.producerEpoch() == epoch
+        && batches[index] == packSequences(stored)
+        && batches[index + TIMESTAMP] == stored.maxTimestamp()
+        && findSummary(stored.baseOffset()) == null) {
+      checksums = Arrays.copyOf(checksums, checksums.length + 2);
+      checksums[checksums.length - 2] = stored.baseOffset();
+      checksums[checksums.length - 1] = checksum;
     }
-    // kafkajs and Sarama renew the timestamps of a retry, which changes its fingerprint. So does a
-    // stock leader's recompression with LogAppendTime.
-    return !request.isKafkajs()
-        && !request.isSarama()
-        && (!batch.isLogAppendTime() || batch.baseTimestamp() > stored.maxTimestamp())
-        && !BatchFingerprints.mayMatch(firstBatchFingerprint, batch);
+  }
+
+  /** Returns null unless the batch at {@code offset} is cached with a checksum. */
+  @Nullable BatchSummary findSummary(long offset) {
+    int index = findBatchAt(offset);
+    for (int pairIndex = 0; index >= 0 && pairIndex < checksums.length; pairIndex += 2) {
+      if (checksums[pairIndex] == offset) {
+        return new BatchSummary(
+            (getEndSequence(index) - getBaseSequence(index)) & Integer.MAX_VALUE,
+            batches[index + TIMESTAMP],
+            checksums[pairIndex + 1]);
+      }
+    }
+    return null;
+  }
+
+  /** Replaces the array, which copies of this entry share. */
+  private void removeUnusedChecksums() {
+    if (checksums.length == 0) {
+      return;
+    }
+    var kept = new LongArrayList(checksums.length);
+    for (int pairIndex = 0; pairIndex < checksums.length; pairIndex += 2) {
+      if (findBatchAt(checksums[pairIndex]) >= 0) {
+        kept.addElements(kept.size(), checksums, pairIndex, 2);
+      }
+    }
+    checksums = kept.isEmpty() ? EmptyArrays.LONGS : kept.toLongArray();
+  }
+
+  /** Returns the index of the cached batch with the base offset {@code offset}, or -1. */
+  private int findBatchAt(long offset) {
+    for (int index = 0; index < batches.length; index += STRIDE) {
+      if (batches[index + OFFSET] == offset) {
+        return index;
+      }
+    }
+    return -1;
   }
 
   private static long packSequences(RecordBatch batch) {

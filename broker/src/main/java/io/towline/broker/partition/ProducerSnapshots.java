@@ -8,6 +8,7 @@ import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordBatchBuilder;
 import io.towline.protocol.record.RecordCursor;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongIterator;
 import it.unimi.dsi.fastutil.longs.LongIterators;
 import java.nio.ByteBuffer;
@@ -53,6 +54,12 @@ final class ProducerSnapshots {
   /** The row of the {@link MissingBatches}. A state without it counts as complete. */
   private static final long MISSING_ROW_ID = -9;
 
+  /** A row with the {@link ProducerEntry#getChecksums} of the next entry. */
+  private static final long CHECKSUMS_ROW_ID = -10;
+
+  /** The row of the {@link EvictedPositions}. */
+  private static final long EVICTED_POSITIONS_ROW_ID = -11;
+
   /** Release 0.1.0 reads a row's values in groups of this size. */
   private static final int VALUE_GROUP_SIZE = 3;
 
@@ -71,10 +78,14 @@ final class ProducerSnapshots {
     LongIterator markers = null;
     long maxTimestamp = Long.MIN_VALUE;
     long fingerprint = BatchFingerprints.UNKNOWN;
+    long[] checksums = LongArrays.EMPTY_ARRAY;
     for (var reader = new WireReader(bytes); reader.remaining() > 0; ) {
       long id = reader.readLong();
       if (id >= 0) {
-        states.putEntry(id, ProducerEntry.read(reader, maxTimestamp, fingerprint));
+        ProducerEntry entry = ProducerEntry.read(reader, maxTimestamp, fingerprint);
+        entry.setChecksums(checksums);
+        states.putEntry(id, entry);
+        checksums = LongArrays.EMPTY_ARRAY;
         fingerprint = BatchFingerprints.UNKNOWN;
         maxTimestamp = Long.MIN_VALUE;
         continue;
@@ -87,6 +98,10 @@ final class ProducerSnapshots {
       } else if (id == TIMESTAMP_ROW_ID) {
         fingerprint = values[0];
         maxTimestamp = values[2];
+      } else if (id == EVICTED_POSITIONS_ROW_ID) {
+        states.addEvictedPositions(values);
+      } else if (id == CHECKSUMS_ROW_ID) {
+        checksums = values;
       } else if (id == EXPIRED_ROW_ID) {
         states.addExpired(values);
       } else if (id == COORDINATOR_EPOCHS_ROW_ID) {
@@ -205,6 +220,7 @@ final class ProducerSnapshots {
           evicted.minId(),
           evicted.maxId(),
           evicted.maxTimestamp());
+      writeRow(writer, EVICTED_POSITIONS_ROW_ID, 0, states.encodeEvictedPositions());
     }
     MissingBatches missing = states.getMissing();
     if (missing.endOffset() > 0) {
@@ -219,6 +235,9 @@ final class ProducerSnapshots {
       if (fingerprint != BatchFingerprints.UNKNOWN
           || entry.getMaxTimestamp() > entry.findMaxCachedTimestamp()) {
         writeRow(writer, TIMESTAMP_ROW_ID, 0, fingerprint, 0, entry.getMaxTimestamp());
+      }
+      if (entry.getChecksums().length > 0) {
+        writeRow(writer, CHECKSUMS_ROW_ID, 0, entry.getChecksums());
       }
       writer.writeLong(producerId);
       entry.write(writer);

@@ -11,6 +11,7 @@ import io.towline.storage.batch.SequenceRun;
 import io.towline.storage.log.PartitionLog;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * pool. {@link ProducerMemory} releases the bytes of an instance that is dropped. Not thread-safe.
  */
 final class ProducerStates {
+  /** The positions of evicted producers take at most a quarter of the memory. */
+  private static final int POSITION_MEMORY_DIVISOR = 4;
+
   /** In the order of their last writes. */
   private final Long2ObjectLinkedOpenHashMap<ProducerEntry> entries =
       new Long2ObjectLinkedOpenHashMap<>(0);
@@ -32,6 +36,7 @@ final class ProducerStates {
   private final ExpiredProducers expired = new ExpiredProducers();
   private EvictedProducers evicted = EvictedProducers.NONE;
   private MissingBatches missing = MissingBatches.NONE;
+  private final EvictedPositions evictedPositions = new EvictedPositions();
   private PartitionTransactions transactions = new PartitionTransactions();
 
   /** The largest marker offset among the entries that were evicted or have expired. */
@@ -55,6 +60,7 @@ final class ProducerStates {
     var copy = new ProducerStates(targetPool);
     copy.evicted = evicted;
     copy.missing = missing.limitTo(endOffset);
+    copy.addEvictedPositions(encodeEvictedPositions());
     copy.transactions.addOpen(transactions.listOpenAt(endOffset));
     copy.recountTransactionBytes();
     forEachEntry((entry, producerId) -> {
@@ -119,6 +125,9 @@ final class ProducerStates {
       }
     }
     addEvicted(other.evicted);
+    if (evictedPositions.estimateBytes() == 0) {
+      evictedPositions.addValues(other.encodeEvictedPositions());
+    }
     recountTransactionBytes();
     recountBytes();
   }
@@ -189,6 +198,21 @@ final class ProducerStates {
     evicted = evicted.merge(added);
   }
 
+  boolean precedesEvictedPosition(RecordBatch batch) {
+    return evicted.mayInclude(batch.producerId()) && evictedPositions.mayBeRetry(batch);
+  }
+
+  long[] encodeEvictedPositions() {
+    return evictedPositions.encodeValues();
+  }
+
+  void addEvictedPositions(long[] values) {
+    long previousBytes = evictedPositions.estimateBytes();
+    evictedPositions.addValues(values);
+    evictedPositions.evictDownTo(pool.getLimitBytes() / POSITION_MEMORY_DIVISOR);
+    reserveBytes(evictedPositions.estimateBytes() - previousBytes);
+  }
+
   /** Returns the part of {@link #getSizeBytes} that the expired producers take. */
   long getExpiredBytes() {
     return expired.estimateBytes();
@@ -208,8 +232,7 @@ final class ProducerStates {
   long evictExpiredDownTo(long maxBytes) {
     long previousBytes = getExpiredBytes();
     expired.evictDownTo(maxBytes);
-    sizeBytes -= previousBytes - getExpiredBytes();
-    pool.release(previousBytes - getExpiredBytes());
+    releaseBytes(previousBytes - getExpiredBytes());
     return getExpiredBytes();
   }
 
@@ -231,6 +254,9 @@ final class ProducerStates {
    */
   long evictDownTo(long maxBytes) {
     evictExpiredDownTo(getExpiredBytes() - (sizeBytes - maxBytes));
+    if (sizeBytes > maxBytes) {
+      evictPositionsDownTo(maxBytes / POSITION_MEMORY_DIVISOR);
+    }
     var iterator = entries.long2ObjectEntrySet().iterator();
     for (int count = entries.size(); count > 1 && sizeBytes > maxBytes; count--) {
       var candidate = iterator.next();
@@ -243,127 +269,36 @@ final class ProducerStates {
       addEvicted(
           new EvictedProducers(
               producerId, producerId, entry.getMaxTimestamp(), entry.getUpdateTimeMs()));
-      sizeBytes -= entry.estimateBytes();
-      pool.release(entry.estimateBytes());
+      long previousBytes = entry.estimateBytes() + evictedPositions.estimateBytes();
+      evictedPositions.addProducer(producerId, entry);
+      evictedPositions.evictDownTo(maxBytes / POSITION_MEMORY_DIVISOR);
+      releaseBytes(previousBytes - evictedPositions.estimateBytes());
     }
     // Removal through an iterator never shrinks the table. The slack avoids a rehash per review.
     entries.trim(entries.size() + entries.size() / 4);
     return sizeBytes;
   }
 
-  /** Returns the earlier outcome of {@code received}, as its client sent it, or null. */
-  @Nullable AppendResult findDuplicate(RecordBatch received, AppendRequest request) {
-    ProducerEntry entry = entries.get(received.producerId());
-    if (entry == null
-        || entry.getEpoch() != received.producerEpoch()
-        || received.baseSequence() < 0
-        || received.isControl()
-        || entry.hasNewRecords(received)
-        || hasNewRecords(received, request)) {
-      return null;
-    }
-    AppendResult stored = findRetriedBatch(entry, received);
-    return stored == null || entry.restartsSequences(received, stored, request) ? null : stored;
+  ExpiredProducers getExpired() {
+    return expired;
   }
 
-  /**
-   * A producer retries no batch after the end of its transaction, but librdkafka can reuse its
-   * sequences for the next one.
-   */
-  private @Nullable AppendResult findRetriedBatch(ProducerEntry entry, RecordBatch batch) {
-    AppendResult stored = entry.findDuplicate(batch);
-    if (stored == null || stored.equals(AppendResult.FORGOTTEN) || !batch.isTransactional()) {
-      return stored;
-    }
-    PartitionTransactions.Open open = transactions.findOpen(batch.producerId());
-    return open != null && stored.baseOffset() >= open.firstOffset() ? stored : null;
+  /** Returns the sorted base offsets of such cached batches, in the given range. */
+  long[] listOffsetsWithoutChecksum(long startOffset, long endOffset) {
+    var offsets = new LongArrayList();
+    forEachEntry(
+        (entry, _) -> entry.collectOffsetsWithoutChecksum(startOffset, endOffset, offsets));
+    return offsets.longStream().sorted().toArray();
   }
 
-  /**
-   * Checks the epoch and the sequence of a data batch.
-   *
-   * @return the earlier outcome if the batch is a retry, or null if it is to be appended
-   * @throws ApiException if the batch is fenced, out of order, or may be a forgotten producer's
-   *     retry
-   */
-  @Nullable AppendResult validateBatch(RecordBatch batch, AppendRequest request) {
-    if (batch.producerId() < 0) {
-      return null;
+  /** Keeps the {@code checksum} of {@code stored} for as long as that batch is cached. */
+  void addChecksum(RecordBatch stored, long checksum) {
+    ProducerEntry entry = entries.get(stored.producerId());
+    if (entry != null) {
+      int previousBytes = entry.estimateBytes();
+      entry.addChecksum(stored, checksum);
+      reserveBytes(entry.estimateBytes() - previousBytes);
     }
-    ProducerEntry entry = entries.get(batch.producerId());
-    requireCurrentEpoch(entry, batch.producerId(), batch.producerEpoch());
-    requireCurrentEpoch(
-        expired.getDescribedEpoch(batch.producerId()), batch.producerId(), batch.producerEpoch());
-    if (batch.baseSequence() == RecordBatch.NO_SEQUENCE) {
-      // A coordinator's batch, which is never resent.
-      return null;
-    }
-    boolean hasNewRecords = hasNewRecords(batch, request);
-    if (entry == null || expired.supersedesEntry(batch, entry)) {
-      if (!hasNewRecords && !expired.isNextBatch(batch)) {
-        if (expired.mayBeRetry(batch)) {
-          throw ReusedSequences.createUnknownBatchRefusal(batch);
-        }
-        evicted.requireNewBatch(batch);
-      }
-      return null;
-    }
-    int expectedSequence;
-    if (batch.producerEpoch() > entry.getEpoch()) {
-      expectedSequence = 0;
-    } else {
-      // After this append, the stored batch's retry gets the next sequence and is stored again. An
-      // open transaction must fail instead.
-      if (hasNewRecords
-          && request.isKafkajs()
-          && transactions.findOpen(batch.producerId()) == null
-          && entry.findLastBatchOffset(batch) != ReusedSequences.NO_OFFSET) {
-        return null;
-      }
-      expectedSequence = entry.getNextSequence();
-      AppendResult duplicate = hasNewRecords ? null : findRetriedBatch(entry, batch);
-      if (duplicate != null && !entry.restartsSequences(batch, duplicate, request)) {
-        return duplicate;
-      }
-    }
-    if (batch.baseSequence() != expectedSequence && !entry.followsOriginals(batch)) {
-      throw new ApiException(
-          ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER,
-          "Producer %d sent sequence %d, expected %d"
-              .formatted(batch.producerId(), batch.baseSequence(), expectedSequence));
-    }
-    return null;
-  }
-
-  /** Returns the result of the comparison in {@code request}, which must still apply. */
-  private boolean hasNewRecords(RecordBatch batch, AppendRequest request) {
-    long offset =
-        request.mayReuseSequences()
-            ? findComparedOffset(batch, request.isKafkajs())
-            : ReusedSequences.NO_OFFSET;
-    if (offset == ReusedSequences.NO_OFFSET) {
-      return false;
-    }
-    if (offset != request.comparison().offset()) {
-      throw new ReusedSequences.StaleComparisonException();
-    }
-    return request.comparison().hasNewRecords();
-  }
-
-  /** See {@link ReusedSequences#findComparedOffset}. */
-  long findComparedOffset(RecordBatch batch, boolean isKafkajs) {
-    ProducerEntry entry = entries.get(batch.producerId());
-    if (entry == null || expired.supersedesEntry(batch.producerId(), entry)) {
-      return expired.mayBeRetry(batch) ? ReusedSequences.UNKNOWN_OFFSET : ReusedSequences.NO_OFFSET;
-    }
-    long offset = isKafkajs ? entry.findLastBatchOffset(batch) : ReusedSequences.NO_OFFSET;
-    if (offset != ReusedSequences.NO_OFFSET || batch.producerEpoch() != entry.getEpoch()) {
-      return offset;
-    }
-    AppendResult stored = findRetriedBatch(entry, batch);
-    return stored == null || stored.equals(AppendResult.FORGOTTEN)
-        ? ReusedSequences.NO_OFFSET
-        : stored.baseOffset();
   }
 
   /**
@@ -469,6 +404,9 @@ final class ProducerStates {
       // The entries of those batches would have expired too.
       missing = MissingBatches.NONE;
     }
+    if (evicted.updateTimeMs() < wallClockMs) {
+      evictPositionsDownTo(0);
+    }
     int previousCount = entries.size();
     for (var iterator = entries.long2ObjectEntrySet().iterator(); iterator.hasNext(); ) {
       var entry = iterator.next();
@@ -517,18 +455,16 @@ final class ProducerStates {
 
   private static void requireCurrentEpoch(
       @Nullable ProducerEntry entry, long producerId, short epoch) {
-    if (entry != null) {
-      requireCurrentEpoch(entry.getEpoch(), producerId, epoch);
+    if (entry != null && epoch < entry.getEpoch()) {
+      throw new ApiException(
+          ErrorCode.INVALID_PRODUCER_EPOCH,
+          describeStaleEpoch(producerId, epoch, entry.getEpoch()));
     }
   }
 
-  private static void requireCurrentEpoch(short latestEpoch, long producerId, short epoch) {
-    if (epoch < latestEpoch) {
-      throw new ApiException(
-          ErrorCode.INVALID_PRODUCER_EPOCH,
-          "Producer %d has epoch %d, below its latest epoch %d"
-              .formatted(producerId, epoch, latestEpoch));
-    }
+  static String describeStaleEpoch(long producerId, short epoch, int latestEpoch) {
+    return "Producer %d has epoch %d, below its latest epoch %d"
+        .formatted(producerId, epoch, latestEpoch);
   }
 
   /** Returns false if the producer has an open transaction, so that its entry must stay. */
@@ -544,7 +480,21 @@ final class ProducerStates {
     reserveBytes(
         entries.values().stream().mapToLong(ProducerEntry::estimateBytes).sum()
             + getExpiredBytes()
+            + evictedPositions.estimateBytes()
             - sizeBytes);
+  }
+
+  private void evictPositionsDownTo(long maxBytes) {
+    long previousBytes = evictedPositions.estimateBytes();
+    evictedPositions.evictDownTo(maxBytes);
+    releaseBytes(previousBytes - evictedPositions.estimateBytes());
+  }
+
+  private void releaseBytes(long removedBytes) {
+    if (removedBytes != 0) {
+      sizeBytes -= removedBytes;
+      pool.release(removedBytes);
+    }
   }
 
   /** A follower and a recovery cannot refuse a batch, so a full pool causes an eviction instead. */

@@ -2,8 +2,7 @@ package io.towline.broker.partition;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.protocol.record.RecordBatch;
-import io.towline.protocol.record.RecordDigests;
-import java.util.Arrays;
+import io.towline.protocol.record.RecordChecksum;
 import java.util.LinkedHashMap;
 
 /**
@@ -15,13 +14,6 @@ public final class RefusedRetries {
   /** Beyond this count the oldest refusal is forgotten, which costs its producer another one. */
   private static final int MAX_COUNT = 10_000;
 
-  enum Attempt {
-    FIRST,
-    /** It has the first attempt's first key and value, and a later timestamp. */
-    RENEWED_RETRY,
-    OTHER
-  }
-
   /** Any append of the producer changes {@code storedOffset}, or precedes a new leader epoch. */
   private record Key(
       PartitionId partitionId,
@@ -31,15 +23,7 @@ public final class RefusedRetries {
       int baseSequence,
       long storedOffset) {}
 
-  private static final class Refusal {
-    final long baseTimestamp;
-    final byte[] firstRecordDigest;
-
-    Refusal(RecordBatch batch) {
-      baseTimestamp = batch.baseTimestamp();
-      firstRecordDigest = RecordDigests.computeDigest(batch, 1, /* includesHeaders= */ false);
-    }
-  }
+  private record Refusal(long baseTimestamp, long firstRecordChecksum) {}
 
   @GuardedBy("this")
   private final LinkedHashMap<Key, Refusal> refusals = new LinkedHashMap<>();
@@ -49,23 +33,11 @@ public final class RefusedRetries {
    * earlier timestamp. The first batch with that sequence is recorded as refused.
    */
   boolean supersedesRefusal(PartitionReplica replica, long storedOffset, RecordBatch batch) {
-    var candidate = new Refusal(batch);
+    var candidate = new Refusal(batch.baseTimestamp(), RecordChecksum.computeChecksum(batch, 1));
     Refusal first = recordRefusal(createKey(replica, storedOffset, batch), candidate);
     return first.baseTimestamp <= candidate.baseTimestamp
-        && !Arrays.equals(first.firstRecordDigest, candidate.firstRecordDigest);
-  }
-
-  /** Compares {@code batch} with the first one that had its sequence, which it records. */
-  Attempt classifyAttempt(PartitionReplica replica, long storedOffset, RecordBatch batch) {
-    var candidate = new Refusal(batch);
-    Refusal first = recordRefusal(createKey(replica, storedOffset, batch), candidate);
-    if (first == candidate) {
-      return Attempt.FIRST;
-    }
-    return first.baseTimestamp < candidate.baseTimestamp
-            && Arrays.equals(first.firstRecordDigest, candidate.firstRecordDigest)
-        ? Attempt.RENEWED_RETRY
-        : Attempt.OTHER;
+        && !RecordChecksum.areEqual(
+            first.firstRecordChecksum, candidate.firstRecordChecksum, /* includesHeaders= */ false);
   }
 
   private static Key createKey(PartitionReplica replica, long storedOffset, RecordBatch batch) {

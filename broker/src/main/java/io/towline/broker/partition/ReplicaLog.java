@@ -42,6 +42,7 @@ public final class ReplicaLog {
   private final PartitionLog log;
   private final MemoryPool producerPool;
   private ProducerStates producers;
+  private volatile @Nullable BatchChecksummer checksummer;
   private @Nullable TransactionRebuild rebuild;
   private @Nullable StrayCopy strayCopy;
   private @Nullable DiscardedState discarded;
@@ -223,9 +224,15 @@ public final class ReplicaLog {
         producers.getTransactions().advanceFirstUnstableOffset(log.getHighWatermark()));
   }
 
+  BatchChecksummer getChecksummer() {
+    return Objects.requireNonNull(checksummer, "The log is not attached to a replica");
+  }
+
   void attach(PartitionReplica lock, Runnable durabilityListener) {
     log.setDurabilityListener(durabilityListener);
+    checksummer = new BatchChecksummer(this, lock);
     log.setSequenceRunSupplier(() -> {
+      getChecksummer().prepareCompaction();
       synchronized (lock) {
         return producers.getSequenceRuns();
       }
@@ -285,8 +292,17 @@ public final class ReplicaLog {
     log.getRecoveryFiles().markStateOutdated();
   }
 
-  void advanceStartOffset(long offset) {
+  /** Saves the state of the deleted records again, after it has changed. */
+  void saveStartState() {
+    byte[] startState = encodeStateBefore(log.getStartOffset());
+    synchronized (log) {
+      log.getStartState().saveState(log.getStartOffset(), startState);
+    }
+  }
+
+  void advanceStartOffset(long offset, Executor diskExecutor) {
     if (offset > log.getStartOffset()) {
+      getChecksummer().prepareDeletion(offset, diskExecutor);
       deletePrefix(offset, encodeStateBefore(offset));
     }
   }
@@ -431,17 +447,18 @@ public final class ReplicaLog {
       }
       append(batch, response.highWatermark(), wallClockMs);
     }
-    applyLeaderOffsets(response, leaderEpoch);
+    applyLeaderOffsets(response, leaderEpoch, broker.getDiskExecutor());
     return FetchOutcome.APPLIED;
   }
 
-  private void applyLeaderOffsets(FetchResponse.Partition response, int leaderEpoch) {
+  private void applyLeaderOffsets(
+      FetchResponse.Partition response, int leaderEpoch, Executor diskExecutor) {
     logCopy.recordProgress(log.getEndOffset(), response.highWatermark());
     long highWatermark = Math.min(response.highWatermark(), log.getEndOffset());
     if (highWatermark > log.getHighWatermark()) {
       log.setHighWatermark(highWatermark);
     }
-    advanceStartOffset(Math.min(response.logStartOffset(), log.getHighWatermark()));
+    advanceStartOffset(Math.min(response.logStartOffset(), log.getHighWatermark()), diskExecutor);
     if (!discardedLogs.isEmpty()) {
       resolveDiscardedLogs(leaderEpoch, log.getEndOffset() >= response.highWatermark());
     }

@@ -10,7 +10,6 @@ import io.towline.protocol.message.data.ProduceResponse;
 import io.towline.protocol.record.Compression;
 import io.towline.protocol.record.DecompressionLimitException;
 import io.towline.protocol.record.RecordBatch;
-import io.towline.protocol.record.RecordChecksum;
 import io.towline.protocol.record.RecordCursor;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -67,15 +66,9 @@ final class BatchValidator {
   /**
    * Returns the batch as the log is to store it, or throws {@link ApiException}. If {@code budget}
    * throws {@link ValidationBudget.InlineLimitException}, {@code batch} is unchanged.
-   *
-   * @param checksum receives the records, unless it is null
    */
   static RecordBatch validate(
-      RecordBatch batch,
-      TopicPolicy policy,
-      long wallClockMs,
-      ValidationBudget budget,
-      @Nullable RecordChecksum checksum) {
+      RecordBatch batch, TopicPolicy policy, long wallClockMs, ValidationBudget budget) {
     checkSize(batch, policy, budget);
     if (!batch.isValid()) {
       throw new ApiException(
@@ -83,7 +76,7 @@ final class BatchValidator {
     }
     checkHeader(batch);
     try {
-      ScanResult scan = scanBatch(batch, policy, wallClockMs, budget, checksum);
+      ScanResult scan = scanBatch(batch, policy, wallClockMs, budget);
       long maxTimestamp = scan.maxTimestamp();
       RecordBatch stored = batch;
       if (policy.compression() != null && policy.compression() != batch.compression()) {
@@ -111,13 +104,9 @@ final class BatchValidator {
   }
 
   private static ScanResult scanBatch(
-      RecordBatch batch,
-      TopicPolicy policy,
-      long wallClockMs,
-      ValidationBudget budget,
-      @Nullable RecordChecksum checksum) {
+      RecordBatch batch, TopicPolicy policy, long wallClockMs, ValidationBudget budget) {
     if (batch.compression() == Compression.NONE) {
-      return checkRecords(batch.openCursor(), policy, wallClockMs, budget, checksum);
+      return checkRecords(batch.openCursor(), policy, wallClockMs, budget);
     }
     int batchLimitBytes = budget.getBatchLimitBytes(policy.maxDecompressedBytes());
     int scanLimitBytes = budget.startDecompression(batch.sizeBytes(), batchLimitBytes);
@@ -126,9 +115,7 @@ final class BatchValidator {
     try {
       ScanResult scan =
           batch.scanRecords(
-              scanLimitBytes,
-              budget,
-              cursor -> checkRecords(cursor, policy, wallClockMs, budget, checksum));
+              scanLimitBytes, budget, cursor -> checkRecords(cursor, policy, wallClockMs, budget));
       decompressedBytes = scan.decompressedBytes();
       return scan;
     } catch (InvalidRecordsException e) {
@@ -192,14 +179,8 @@ final class BatchValidator {
   }
 
   private static ScanResult checkRecords(
-      RecordCursor cursor,
-      TopicPolicy policy,
-      long wallClockMs,
-      ValidationBudget budget,
-      @Nullable RecordChecksum checksum) {
-    if (checksum != null) {
-      cursor.setChecksum(checksum);
-    }
+      RecordCursor cursor, TopicPolicy policy, long wallClockMs, ValidationBudget budget) {
+
     long maxTimestamp = NO_TIMESTAMP;
     List<ProduceResponse.RecordError> recordErrors = new ArrayList<>(0);
     ErrorCode error = ErrorCode.INVALID_RECORD;

@@ -4,13 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import io.towline.broker.partition.AppendRequest;
 import io.towline.broker.partition.AppendResult;
-import io.towline.broker.partition.AppendedChecksums;
+import io.towline.broker.partition.BatchComparison;
 import io.towline.broker.partition.LeaderHint;
 import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.RefusedRetries;
 import io.towline.broker.partition.Replicas;
-import io.towline.broker.partition.ReusedSequences;
 import io.towline.broker.partition.SequenceGaps;
 import io.towline.broker.partition.TopicPolicy;
 import io.towline.broker.partition.TrafficCounters;
@@ -30,7 +29,6 @@ import io.towline.protocol.acl.ResourceType;
 import io.towline.protocol.message.data.ProduceRequest;
 import io.towline.protocol.message.data.ProduceResponse;
 import io.towline.protocol.record.RecordBatch;
-import io.towline.protocol.record.RecordChecksum;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -55,7 +53,6 @@ public final class ProduceHandler {
 
   private final DiskBacklogs backlogs = new DiskBacklogs();
   private final RefusedRetries refusedRetries = new RefusedRetries();
-  private final AppendedChecksums appendedChecksums = new AppendedChecksums();
   private final SequenceGaps sequenceGaps = new SequenceGaps();
   private final TrafficCounters traffic;
   private volatile @Nullable DeletedTopicCheck deletedTopicCheck;
@@ -150,7 +147,7 @@ public final class ProduceHandler {
         }
       }
       checkBacklogs();
-      appends.forEach(Append::startOnceCompared);
+      appends.forEach(Append::start);
       countDown();
     }
 
@@ -222,11 +219,10 @@ public final class ProduceHandler {
       private int targetEpoch = -1;
       private @Nullable RecordBatch received;
       private @Nullable RecordBatch validBatch;
-      private @Nullable RecordChecksum checksum;
       private @Nullable ApiException validationFailure;
       private @Nullable TransactionWatch watch;
       private boolean usesLogAppendTime;
-      private ReusedSequences.Comparison comparison = ReusedSequences.Comparison.NONE;
+      private BatchComparison comparison = BatchComparison.NONE;
 
       Append(
           @Nullable Topic topic,
@@ -259,72 +255,46 @@ public final class ProduceHandler {
           TopicPolicy policy = target.getPolicy();
           usesLogAppendTime = policy.usesLogAppendTime();
           logStartOffset = target.getLog().getStartOffset();
-          checksum =
-              producer.mayReuseSequences() && received.producerId() >= 0
-                  ? new RecordChecksum()
-                  : null;
-          validBatch =
-              BatchValidator.validate(received, policy, clock.getWallClockMs(), budget, checksum);
+          validBatch = BatchValidator.validate(received, policy, clock.getWallClockMs(), budget);
         } catch (ApiException e) {
           validationFailure = e;
         }
       }
 
-      /**
-       * Confirming other records as a retry would lose them, and refusing them can stop kafkajs.
-       */
-      void startOnceCompared() {
-        PartitionReplica replica = target;
-        ApiException invalidity = validationFailure;
-        // An invalid batch can be confirmed as a retry too.
-        RecordBatch batch = invalidity == null ? validBatch : received;
-        if (!producer.mayReuseSequences()
-            || (invalidity != null && invalidity.error().isRetriable())
-            || replica == null
-            || batch == null) {
-          start();
+      /** Starts again once the batch has been compared with the one at {@code offset}. */
+      private void restartOnceCompared(PartitionReplica replica, RecordBatch batch, long offset) {
+        BatchComparison identical = BatchComparison.tryCompareBytes(replica, offset, batch);
+        if (identical != null) {
+          comparison = identical;
+          executor.execute(() -> restart(replica));
           return;
         }
-        long offset = ReusedSequences.findComparedOffset(replica, batch, producer.isKafkajs());
-        if (offset == ReusedSequences.NO_OFFSET) {
-          start();
-          return;
-        }
-        AppendRequest appendRequest = createRequest(batch);
         replicas
             .getBroker()
             .getDiskExecutor()
             .execute(() -> {
               try {
                 comparison =
-                    new ReusedSequences.Comparison(
+                    BatchComparison.compareRecords(
+                        replica,
                         offset,
-                        invalidity != null
-                            ? ReusedSequences.differsFromStoredBatch(
-                                replica, offset, batch, appendRequest)
-                            : ReusedSequences.hasNewRecords(
-                                replica,
-                                offset,
-                                batch,
-                                requireNonNull(checksum),
-                                appendRequest,
-                                producer.version(),
-                                appendedChecksums,
-                                refusedRetries));
-              } catch (ApiException e) {
-                executor.execute(() -> refuse(e));
-                return;
+                        batch,
+                        /* isValid= */ validationFailure == null,
+                        producer.client(),
+                        refusedRetries);
               } catch (IOException | MalformedInputException _) {
                 validationFailure = new ApiException(ErrorCode.KAFKA_STORAGE_ERROR);
               }
-              // After a new election, the comparison may describe another log.
-              executor.execute(() -> {
-                if (replica.getLeaderEpoch() != targetEpoch) {
-                  validationFailure = new ApiException(ErrorCode.NOT_LEADER_OR_FOLLOWER);
-                }
-                start();
-              });
+              executor.execute(() -> restart(replica));
             });
+      }
+
+      private void restart(PartitionReplica replica) {
+        // After a new election, the comparison may describe another log.
+        if (replica.getLeaderEpoch() != targetEpoch) {
+          validationFailure = new ApiException(ErrorCode.NOT_LEADER_OR_FOLLOWER);
+        }
+        start();
       }
 
       private void start() {
@@ -344,7 +314,7 @@ public final class ProduceHandler {
                     batch,
                     requireNonNull(request.transactionalId()),
                     producer.version(),
-                    producer.isKafkajs(),
+                    producer.client().losesRecordsInRetries(),
                     requireNonNull(watch),
                     executor,
                     guard -> append(replica, batch, guard),
@@ -363,7 +333,9 @@ public final class ProduceHandler {
               .getBroker()
               .getDeferredBatches()
               .recordRefusal(index, received, clock.getNowMs());
-          if (producer.isLibrdkafka() && target != null && refusal.error().isRetriable()) {
+          if (producer.client().raisesEpochAfterGap()
+              && target != null
+              && refusal.error().isRetriable()) {
             sequenceGaps.recordRetriableRefusal(target, received);
           }
         }
@@ -395,19 +367,13 @@ public final class ProduceHandler {
       private void append(
           PartitionReplica replica, RecordBatch batch, @Nullable VerificationGuard guard) {
         try {
-          AppendResult result = replica.append(batch, createRequest(batch), guard);
-          // A confirmed retry has the compared offset, or none.
-          if (checksum != null
-              && result.baseOffset() >= 0
-              && result.baseOffset() != comparison.offset()) {
-            appendedChecksums.recordAppend(
-                replica.getId(), targetEpoch, batch, result.baseOffset(), checksum.getValue());
-          }
-          setResult(result);
-        } catch (ReusedSequences.StaleComparisonException _) {
-          startOnceCompared();
+          setResult(replica.append(batch, createRequest(batch), guard));
+        } catch (BatchComparison.RequiredException e) {
+          restartOnceCompared(replica, batch, e.getOffset());
         } catch (ApiException e) {
-          throw producer.isLibrdkafka() ? sequenceGaps.deferOrRefuse(replica, batch, e) : e;
+          throw producer.client().raisesEpochAfterGap()
+              ? sequenceGaps.deferOrRefuse(replica, batch, e)
+              : e;
         }
       }
 
@@ -419,11 +385,16 @@ public final class ProduceHandler {
             || received.producerId() < 0) {
           return false;
         }
-        AppendResult result = target.confirmRetry(received, createRequest(received));
-        if (result != null) {
-          setResult(result);
+        try {
+          AppendResult result = target.confirmRetry(received, createRequest(received));
+          if (result != null) {
+            setResult(result);
+          }
+          return result != null;
+        } catch (BatchComparison.RequiredException e) {
+          restartOnceCompared(target, received, e.getOffset());
+          return true;
         }
-        return result != null;
       }
 
       /**
@@ -439,10 +410,7 @@ public final class ProduceHandler {
             request.acks() == 0 ? Integer.MAX_VALUE : request.timeoutMs(),
             executor,
             error -> completeOnceChecked(error, batchRecordCount, batchBytes),
-            producer.isKafkajs(),
-            producer.isSarama(),
-            producer.isFranzGo(),
-            producer.mayReuseSequences(),
+            producer.client(),
             comparison);
       }
 
@@ -487,7 +455,13 @@ public final class ProduceHandler {
 
       private void complete(ErrorCode error, int batchRecordCount, int batchBytes) {
         if (error != ErrorCode.NONE) {
-          fail(new ApiException(error));
+          // The successor may have the batch. A client that assumes otherwise reuses its sequence
+          // after an abort, whereas after a timeout it retries until it knows the outcome.
+          boolean isAmbiguous =
+              error == ErrorCode.NOT_LEADER_OR_FOLLOWER
+                  && requireNonNull(received).isTransactional()
+                  && producer.client().assumesRedirectedBatchIsUnstored();
+          fail(new ApiException(isAmbiguous ? ErrorCode.REQUEST_TIMED_OUT : error));
           return;
         }
         traffic.recordProduce(requireNonNull(target), batchRecordCount, batchBytes);

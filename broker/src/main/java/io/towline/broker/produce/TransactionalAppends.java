@@ -32,9 +32,9 @@ final class TransactionalAppends {
   private static final long MAX_RETRY_MS = 100;
 
   /** kafkajs can lose records in its own retry, so its batches wait for a coordinator's move. */
-  private static final int KAFKAJS_MAX_RETRY_MS = 10_000;
+  private static final int EXTENDED_MAX_RETRY_MS = 10_000;
 
-  private static final int KAFKAJS_RETRY_BACKOFF_MS = 20;
+  private static final int EXTENDED_RETRY_BACKOFF_MS = 20;
 
   private static final long RETRY_BACKOFF_MS = 2;
 
@@ -49,7 +49,7 @@ final class TransactionalAppends {
       RecordBatch batch,
       String transactionalId,
       short version,
-      boolean isKafkajs,
+      boolean losesRecordsInRetries,
       TransactionWatch watch,
       Executor executor,
       Consumer<@Nullable VerificationGuard> appender,
@@ -105,7 +105,8 @@ final class TransactionalAppends {
   }
 
   private long computeDeadlineMs(Submission submission) {
-    return scheduler.getNowMs() + (submission.isKafkajs ? KAFKAJS_MAX_RETRY_MS : MAX_RETRY_MS);
+    return scheduler.getNowMs()
+        + (submission.losesRecordsInRetries ? EXTENDED_MAX_RETRY_MS : MAX_RETRY_MS);
   }
 
   private void attemptAppend(Submission submission, long deadlineMs) {
@@ -169,13 +170,13 @@ final class TransactionalAppends {
       // kafkajs can lose records in a retry, so its batch also waits for a coordinator's move.
       boolean isRetried =
           e.error() == ErrorCode.CONCURRENT_TRANSACTIONS
-              || (submission.isKafkajs
+              || (submission.losesRecordsInRetries
                   && verificationError != ErrorCode.NONE
                   && failure.error().isRetriable());
       if (isRetried && scheduler.getNowMs() < deadlineMs && !submission.mayHaveEnded()) {
         scheduler.schedule(
             () -> submission.executor.execute(() -> attemptAppend(submission, deadlineMs)),
-            submission.isKafkajs ? KAFKAJS_RETRY_BACKOFF_MS : RETRY_BACKOFF_MS);
+            submission.losesRecordsInRetries ? EXTENDED_RETRY_BACKOFF_MS : RETRY_BACKOFF_MS);
         return;
       }
     }

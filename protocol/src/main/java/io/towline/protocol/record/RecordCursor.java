@@ -65,7 +65,7 @@ public final class RecordCursor {
   }
 
   /** Adds the following records to {@code checksum}. */
-  public void setChecksum(RecordChecksum checksum) {
+  void setChecksum(RecordChecksum checksum) {
     contentChecksum = checksum.keysAndValues;
     headerChecksum = checksum.headers;
   }

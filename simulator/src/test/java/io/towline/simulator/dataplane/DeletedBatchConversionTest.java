@@ -46,7 +46,6 @@ class DeletedBatchConversionTest {
 
   @Test
   void doesNotConfirmOtherRecordsWithTheFirstSequence() throws IOException {
-    broker.mayClientReuseSequences = true;
     cluster.writeAndCommit(createIdempotentBatch(0, 0, "old"));
     stopWithStartOffset(1);
     convertAndElect();

@@ -3,14 +3,13 @@ package io.towline.simulator.dataplane;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.towline.broker.client.ClientProfile;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.record.RecordBatchBuilder;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Open bugs. The final assertion of each test is the correct behavior, and is expected to fail. */
 class KnownCompatibilityBugsTest {
@@ -22,7 +21,7 @@ class KnownCompatibilityBugsTest {
   // journal/bugs/transactions/T-053-duplicate-in-committed-transaction.md
   @Test
   void storesARetryOfKafkajsOnceAfterAConcurrentSendHasTakenItsSequence() throws IOException {
-    first.isClientKafkajs = true;
+    first.client = ClientProfile.KAFKAJS;
     cluster.writeAndCommit(Batches.createIdempotentBatch(0, 0, "unanswered"));
     cluster.writeAndCommit(Batches.createIdempotentBatch(0, 0, "concurrent"));
     cluster.writeAndCommit(Batches.createIdempotentBatch(0, 1, "unanswered"));
@@ -32,27 +31,10 @@ class KnownCompatibilityBugsTest {
         .isInstanceOf(AssertionError.class);
   }
 
-  // journal/bugs/transactions/T-048-reused-cached-sequence.md
-  @Test
-  void refusesOtherRecordsWithTheSequenceAndTimestampOfADeletedBatch() {
-    first.mayClientReuseSequences = true;
-    cluster.writeAndCommit(Batches.createIdempotentBatch(0, 0, "first"));
-    cluster.writeAndCommit(Batches.createIdempotentBatch(0, 1, "failed"));
-    cluster.electLeader(1, 1, 2, 3);
-    first.getReplica(0).deleteRecords(2);
-    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
-    ErrorCode error =
-        cluster.awaitError(first.produce(-1, Batches.createIdempotentBatch(0, 1, "new")));
-    assertThat(first.getReplica(0).getLog().getEndOffset()).isEqualTo(2);
-
-    assertThatThrownBy(() -> assertThat(error).isNotEqualTo(ErrorCode.NONE))
-        .isInstanceOf(AssertionError.class);
-  }
-
   // journal/bugs/transactions/T-051-aborted-write-joins-next-transaction.md
   @Test
   void refusesABatchThatKafkajsSendsAfterItsAbort() {
-    first.isClientKafkajs = true;
+    first.client = ClientProfile.KAFKAJS;
     var transactions = new ScriptedTransactions(cluster);
     transactions.abortTransaction(1, 0);
     // The next transaction has the same epoch, and has added the partition.
@@ -90,65 +72,9 @@ class KnownCompatibilityBugsTest {
         .isInstanceOf(AssertionError.class);
   }
 
-  // journal/bugs/transactions/T-048-reused-cached-sequence.md
-  @Test
-  void confirmsTheRenewedRetryOfADeletedBatchOfAnUnrecognizedClient() {
-    first.mayClientReuseSequences = true;
-    cluster.writeAndCommit(Batches.createIdempotentBatch(0, 0, "first"));
-    cluster.writeAndCommit(Batches.createIdempotentBatch(0, 1, "unanswered"));
-    first.getReplica(0).deleteRecords(2);
-    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
-    ByteBuffer retry = createSecondBatch(1, "unanswered");
-    ErrorCode error = cluster.awaitError(first.produce(-1, retry));
-    assertThat(first.getReplica(0).getLog().getEndOffset()).isEqualTo(2);
-
-    assertThatThrownBy(() -> assertThat(error).isEqualTo(ErrorCode.NONE))
-        .isInstanceOf(AssertionError.class);
-  }
-
-  // journal/bugs/transactions/T-048-reused-cached-sequence.md
-  @Test
-  void refusesResentRecordsWithTheSequenceOfAnEarlierDeletedBatch() {
-    first.produceVersion = 9;
-    first.mayClientReuseSequences = true;
-    cluster.writeAndCommit(Batches.createIdempotentBatch(0, 0, "first"));
-    cluster.writeAndCommit(Batches.createIdempotentBatch(0, 1, "failed"));
-    cluster.writeAndCommit(Batches.createIdempotentBatch(0, 2, "also failed"));
-    cluster.electLeader(1, 1, 2, 3);
-    first.getReplica(0).deleteRecords(3);
-    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
-    assertThat(cluster.awaitError(first.produce(-1, createSecondBatch(1, "new"))))
-        .isNotEqualTo(ErrorCode.NONE);
-    ErrorCode error = cluster.awaitError(first.produce(-1, createSecondBatch(2, "new")));
-    assertThat(first.getReplica(0).getLog().getEndOffset()).isEqualTo(3);
-
-    assertThatThrownBy(() -> assertThat(error).isNotEqualTo(ErrorCode.NONE))
-        .isInstanceOf(AssertionError.class);
-  }
-
-  // journal/bugs/transactions/T-048-reused-cached-sequence.md
-  @ParameterizedTest
-  @ValueSource(ints = {10, 12})
-  void confirmsTheRenewedRetryOfAnEarlierDeletedBatchFromProduceVersion10(int version) {
-    first.produceVersion = version;
-    first.mayClientReuseSequences = true;
-    for (int sequence = 0; sequence < 3; sequence++) {
-      cluster.writeAndCommit(Batches.createIdempotentBatch(0, sequence, "unanswered"));
-    }
-    first.getReplica(0).deleteRecords(3);
-    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
-    cluster.awaitError(first.produce(-1, createSecondBatch(1, "unanswered")));
-    ErrorCode error = cluster.awaitError(first.produce(-1, createSecondBatch(2, "unanswered")));
-    assertThat(first.getReplica(0).getLog().getEndOffset()).isEqualTo(3);
-
-    assertThatThrownBy(() -> assertThat(error).isEqualTo(ErrorCode.NONE))
-        .isInstanceOf(AssertionError.class);
-  }
-
   // journal/bugs/transactions/T-056-first-batch-without-fingerprint.md
   @Test
   void refusesOtherRecordsAfterAnEqualFirstBatchOfAnUnrecognizedClient() {
-    first.mayClientReuseSequences = true;
     for (int sequence = 0; sequence < 10; sequence++) {
       cluster.writeAndCommit(Batches.createIdempotentBatch(0, sequence, "old"));
     }
@@ -162,25 +88,9 @@ class KnownCompatibilityBugsTest {
         .isInstanceOf(AssertionError.class);
   }
 
-  // journal/bugs/transactions/T-072-retry-of-deleted-batch.md
-  @Test
-  void confirmsTheRetryOfADeletedBatchOfAClientThatMayBeKafkajs() {
-    first.isClientKafkajs = true;
-    cluster.writeAndCommit(Batches.createIdempotentBatch(0, 0, "first"));
-    cluster.writeAndCommit(Batches.createIdempotentBatch(0, 1, "unanswered"));
-    first.getReplica(0).deleteRecords(2);
-    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
-    ErrorCode error =
-        cluster.awaitError(first.produce(-1, Batches.createIdempotentBatch(0, 1, "unanswered")));
-
-    assertThatThrownBy(() -> assertThat(error).isEqualTo(ErrorCode.NONE))
-        .isInstanceOf(AssertionError.class);
-  }
-
   // journal/bugs/transactions/T-057-librdkafka-sequence-gap.md
   @Test
   void defersABatchOfAnUnrecognizedLibrdkafkaAfterAGap() {
-    first.mayClientReuseSequences = true;
     cluster.writeAndCommit(Batches.createIdempotentBatch(0, 0, "first"));
     assertThat(cluster.awaitError(cluster.getBroker(2).produce(-1, createSecondBatch(0, "second"))))
         .isEqualTo(ErrorCode.NOT_LEADER_OR_FOLLOWER);
@@ -194,7 +104,7 @@ class KnownCompatibilityBugsTest {
   // journal/bugs/transactions/T-057-librdkafka-sequence-gap.md
   @Test
   void refusesABatchOfLibrdkafkaAtOnceAfterAPermanentGap() {
-    first.isClientLibrdkafka = true;
+    first.client = ClientProfile.LIBRDKAFKA;
     cluster.writeAndCommit(Batches.createIdempotentBatch(0, 0, "first"));
     // Sequence 1 uses up its retries. A deferral of sequence 2 can exceed message.timeout.ms.
     assertThat(cluster.awaitError(cluster.getBroker(2).produce(-1, createSecondBatch(0, "failed"))))
@@ -226,15 +136,13 @@ class KnownCompatibilityBugsTest {
   @Test
   void acceptsTheTransactionOfFranzGoAfterAnAbortWithARefusedStoredBatch() throws IOException {
     ScriptedBroker second = cluster.getBroker(2);
-    first.isClientFranzGo = true;
-    second.isClientFranzGo = true;
     var transactions = new ScriptedTransactions(cluster);
     transactions.writeRecord(1, 0, 0, "answered");
     cluster.getBroker(3).isIsolated = true;
     var pending = first.produce(0, -1, ScriptedTransactions.createBatch(1, 0, 1, "refused"), 9);
     cluster.runFor(ScriptedCluster.EXCHANGE_MS);
     cluster.electLeader(2, 1, 2);
-    // After this error, franz-go drops the batch at an abort and reuses its sequence.
+    // After this error, unrecognized franz-go drops the batch at an abort and reuses its sequence.
     assertThat(cluster.awaitError(pending)).isEqualTo(ErrorCode.NOT_LEADER_OR_FOLLOWER);
     assertThat(second.readLog()).contains("refused");
     transactions.abortTransaction(1, 0);

@@ -3,7 +3,6 @@ package io.towline.simulator.dataplane;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.towline.protocol.ErrorCode;
 import io.towline.storage.log.PartitionLog;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
@@ -15,40 +14,6 @@ class KnownConversionBugsTest {
   private final PartitionLog log = first.getReplica(0).getLog();
 
   KnownConversionBugsTest() throws IOException {}
-
-  // journal/bugs/transactions/T-056-first-batch-without-fingerprint.md
-  @Test
-  void refusesAnotherFirstBatchOfAnUnrecognizedProducerThatStockHasServed() throws IOException {
-    first.mayClientReuseSequences = true;
-    cluster.writeAndCommit(Batches.createIdempotentBatch(0, 0, "old"));
-    StockFiles.stopAsStock(first);
-    convertAndElect();
-    first.getReplica(0).deleteRecords(1);
-    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
-    ErrorCode error =
-        cluster.awaitError(first.produce(-1, Batches.createIdempotentBatch(0, 0, "new")));
-    assertThat(first.getReplica(0).getLog().getEndOffset()).isOne();
-
-    assertThatThrownBy(() -> assertThat(error).isNotEqualTo(ErrorCode.NONE))
-        .isInstanceOf(AssertionError.class);
-  }
-
-  // journal/bugs/transactions/T-056-first-batch-without-fingerprint.md
-  @Test
-  void confirmsTheRetryOfADeletedFirstBatchThatStockHasStored() throws IOException {
-    first.isClientFranzGo = true;
-    cluster.writeAndCommit(Batches.createIdempotentBatch(0, 0, "unanswered"));
-    StockFiles.stopAsStock(first);
-    convertAndElect();
-    first.getReplica(0).deleteRecords(1);
-    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
-    ErrorCode error =
-        cluster.awaitError(first.produce(-1, Batches.createIdempotentBatch(0, 0, "unanswered")));
-    assertThat(first.getReplica(0).getLog().getEndOffset()).isOne();
-
-    assertThatThrownBy(() -> assertThat(error).isEqualTo(ErrorCode.NONE))
-        .isInstanceOf(AssertionError.class);
-  }
 
   // journal/bugs/transactions/T-072-retry-of-deleted-batch.md
   @Test

@@ -57,6 +57,34 @@ class ProducerStateTest {
     cluster.writeAndCommit(createBatch(PRODUCER_COUNT, 0, 0));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"leader", "follower", "replay", "snapshot", "new replica"})
+  void storesNoRenewedRetryOfARecentlyEvictedProducer(String stateSource) throws IOException {
+    writeWithManyProducers();
+    if (stateSource.equals("snapshot") || stateSource.equals("new replica")) {
+      deleteRecords(PRODUCER_COUNT);
+    }
+    ScriptedBroker leader = electFrom(stateSource);
+    int producerId = PRODUCER_COUNT - 2 * leader.getReplica(0).describeProducers().size();
+
+    assertThat(cluster.awaitError(leader.produce(-1, createBatch(producerId, 0, PRODUCER_COUNT))))
+        .isEqualTo(ErrorCode.UNKNOWN_SERVER_ERROR);
+    assertThat(cluster.awaitError(leader.produce(-1, createBatch(producerId, 1, PRODUCER_COUNT))))
+        .isEqualTo(ErrorCode.NOT_ENOUGH_REPLICAS);
+    assertThat(cluster.writeAndCommit(createBatch(producerId, 1, PRODUCER_COUNT)))
+        .isEqualTo(PRODUCER_COUNT);
+  }
+
+  // Expected to fail: journal/bugs/transactions/T-021-evicted-producer-retry.md
+  @Test
+  void storesNoRenewedRetryOfAProducerWhosePositionIsEvicted() {
+    writeWithManyProducers();
+    ErrorCode error = cluster.awaitError(first.produce(-1, createBatch(0, 0, PRODUCER_COUNT)));
+
+    assertThatThrownBy(() -> assertThat(error).isNotEqualTo(ErrorCode.NONE))
+        .isInstanceOf(AssertionError.class);
+  }
+
   @Test
   void evictionCoversATimestampThatTheSavedBatchesNoLongerShow() throws IOException {
     int lateTimestamp = 2 * PRODUCER_COUNT;

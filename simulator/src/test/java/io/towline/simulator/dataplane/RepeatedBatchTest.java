@@ -94,7 +94,6 @@ class RepeatedBatchTest {
   @ValueSource(ints = {4, 20})
   void storesOtherRecordsWithTheNextSequenceOfTheStockLeader(int timestampOffsetMs)
       throws IOException {
-    second.mayClientReuseSequences = true;
     copyFromStock(createBatch(3, 3, "other"));
     cluster.electLeaderOnceInSync(2);
 

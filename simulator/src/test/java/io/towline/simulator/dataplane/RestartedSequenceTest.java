@@ -3,6 +3,7 @@ package io.towline.simulator.dataplane;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.towline.broker.client.ClientProfile;
 import io.towline.broker.partition.PartitionReplica;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.data.DescribeProducersResponse;
@@ -97,10 +98,9 @@ class RestartedSequenceTest {
     cluster.electLeaderOnceInSync(3);
     assertThat(produce(createKeyedBatch(0, "old"))).isEqualTo(ErrorCode.DUPLICATE_SEQUENCE_NUMBER);
 
-    third.mayClientReuseSequences = true;
     assertThat(produce(createKeyedBatch(0, "old"))).isEqualTo(ErrorCode.DUPLICATE_SEQUENCE_NUMBER);
 
-    third.isClientFranzGo = true;
+    third.client = ClientProfile.FRANZ_GO;
     assertThat(produce(createKeyedBatch(0, "new")))
         .isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
     assertThat(produce(createBatch(0, 0, "no key"))).isEqualTo(ErrorCode.INVALID_RECORD);
@@ -110,7 +110,6 @@ class RestartedSequenceTest {
   @Test
   void refusesAnotherFirstBatchOfAProducerThatStockHasServed() throws IOException {
     ScriptedBroker first = cluster.getBroker(1);
-    first.mayClientReuseSequences = true;
     cluster.writeAndCommit(createBatch(0, 0, "old"));
     assertThat(produce(createBatch(0, 0, "new"))).isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
     convertLeaderFromStock();
@@ -118,8 +117,12 @@ class RestartedSequenceTest {
     assertThat(cluster.writeAndCommit(createBatch(0, 0, "old"))).isZero();
 
     deleteRecords(1);
-    first.isClientFranzGo = true;
-    assertThat(produce(createBatch(0, 0, "new"))).isEqualTo(ErrorCode.UNKNOWN_SERVER_ERROR);
+    for (ClientProfile client : List.of(ClientProfile.DEFAULT, ClientProfile.FRANZ_GO)) {
+      first.client = client;
+      assertThat(produce(createBatch(0, 0, "new")))
+          .isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
+      assertThat(cluster.writeAndCommit(createBatch(0, 0, "old"))).isZero();
+    }
     assertThat(produce(createBatch(0, 0, "next")))
         .isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
     cluster.setTopicConfig("max.message.bytes", "1");
@@ -132,8 +135,6 @@ class RestartedSequenceTest {
   @ValueSource(strings = {"1000", "1"})
   void confirmsTheRetryOfADeletedFirstBatchWithoutAFingerprint(String maxMessageBytes)
       throws IOException {
-    ScriptedBroker first = cluster.getBroker(1);
-    first.mayClientReuseSequences = true;
     cluster.writeAndCommit(createBatch(0, 0, "unanswered"));
     convertLeaderFromStock();
     deleteRecords(1);
@@ -145,10 +146,9 @@ class RestartedSequenceTest {
   /** After a confirmation, other records at the following sequences would be confirmed too. */
   @Test
   void refusesARestartOfFranzGoWithAnEqualFirstBatch() {
-    cluster.getBroker(1).mayClientReuseSequences = true;
     writeBatches();
     assertThat(produce(createBatch(0, 0, "old"))).isEqualTo(ErrorCode.DUPLICATE_SEQUENCE_NUMBER);
-    cluster.getBroker(1).isClientFranzGo = true;
+    cluster.getBroker(1).client = ClientProfile.FRANZ_GO;
     assertThat(produce(createBatch(0, 0, "old"))).isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
   }
 
@@ -156,7 +156,7 @@ class RestartedSequenceTest {
   @CsvSource({"true, 9", "false, 10", "false, 12"})
   void refusesResentRecordsWithTheSequenceOfAnEarlierDeletedBatch(boolean isFranzGo, int version) {
     writeAndDeleteThreeBatches(version);
-    cluster.getBroker(1).isClientFranzGo = isFranzGo;
+    cluster.getBroker(1).client = isFranzGo ? ClientProfile.FRANZ_GO : ClientProfile.DEFAULT;
     for (int timestampOffsetMs = 1; timestampOffsetMs <= 2; timestampOffsetMs++) {
       assertThat(produce(createBatch(1, timestampOffsetMs, "new")))
           .isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
@@ -165,7 +165,7 @@ class RestartedSequenceTest {
 
   @Test
   void confirmsTheRetryOfKafkajsWithItsNewTimestamp() {
-    cluster.getBroker(1).isClientKafkajs = true;
+    cluster.getBroker(1).client = ClientProfile.KAFKAJS;
     cluster.writeAndCommit(createBatch(0, 0, "old"));
     assertThat(cluster.writeAndCommit(createBatch(0, 1, "old"))).isZero();
   }
@@ -173,7 +173,7 @@ class RestartedSequenceTest {
   @ParameterizedTest
   @ValueSource(strings = {"producer", "gzip"})
   void confirmsTheRetryOfSaramaWithItsNewTimestamp(String codec) {
-    cluster.getBroker(1).isClientSarama = true;
+    cluster.getBroker(1).client = ClientProfile.SARAMA;
     cluster.setTopicConfig("compression.type", codec);
     cluster.writeAndCommit(createBatch(0, 0, "old").putInt(RecordBatch.LEADER_EPOCH_INDEX, 0));
     ByteBuffer retry = createBatch(0, 1, "old").putInt(RecordBatch.LEADER_EPOCH_INDEX, 0);
@@ -193,7 +193,7 @@ class RestartedSequenceTest {
     cluster.writeAndCommit(createBatch(0, 0, "first"));
     cluster.writeAndCommit(createBatch(1, 1, "unanswered"));
     cluster.electLeader(2, 1, 2, 3);
-    cluster.getBroker(2).isClientKafkajs = true;
+    cluster.getBroker(2).client = ClientProfile.KAFKAJS;
     assertThat(cluster.writeAndCommit(createBatch(1, 2, "other"))).isEqualTo(2);
     assertThat(cluster.writeAndCommit(createBatch(1, 3, "other"))).as("its retry").isEqualTo(2);
     assertThat(produce(createBatch(1, 1, "delayed or new")))
@@ -208,7 +208,7 @@ class RestartedSequenceTest {
   void keepsTheSequenceOfKafkajsAfterTheTruncationOfItsReuse(boolean sendsRetry)
       throws IOException {
     ScriptedBroker first = cluster.getBroker(1);
-    first.isClientKafkajs = true;
+    first.client = ClientProfile.KAFKAJS;
     cluster.writeAndCommit(createBatch(0, 0, "first"));
     cluster.writeAndCommit(createBatch(1, 1, "unanswered"));
     cluster.runFor(ScriptedCluster.EXCHANGE_MS);
@@ -231,7 +231,7 @@ class RestartedSequenceTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void refusesOtherRecordsOfSaramaWithACachedSequence(int sequence) {
-    cluster.getBroker(1).isClientSarama = true;
+    cluster.getBroker(1).client = ClientProfile.SARAMA;
     cluster.writeAndCommit(createBatch(0, 0, "old"));
     cluster.writeAndCommit(createBatch(1, 0, "old"));
     assertThat(produce(createBatch(sequence, 1, "new")))
@@ -243,11 +243,10 @@ class RestartedSequenceTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void refusesOtherRecordsWithTheSequenceOfAFailedBatch(boolean isDeleted) {
-    cluster.getBroker(1).mayClientReuseSequences = true;
     cluster.writeAndCommit(createBatch(0, 0, "first"));
     cluster.writeAndCommit(createBatch(1, 1, "failed"));
     if (isDeleted) {
-      deleteRecordsAndChecksums(2);
+      deleteRecordsAndReelect(2);
     }
     assertThat(produce(createBatch(1, 2, "new"))).isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
     assertThat(cluster.writeAndCommit(createBatch(1, 1, "failed"))).isOne();
@@ -255,7 +254,6 @@ class RestartedSequenceTest {
 
   @Test
   void confirmsNoInvalidRecordsWithTheSequenceOfAFailedBatch() {
-    cluster.getBroker(1).mayClientReuseSequences = true;
     cluster.writeAndCommit(createBatch(0, 0, "first"));
     cluster.writeAndCommit(createBatch(1, 0, "failed"));
     cluster.setTopicConfig("max.message.bytes", "1");
@@ -274,7 +272,6 @@ class RestartedSequenceTest {
   })
   void refusesLargeInvalidRecordsWithTheSequenceOfAFailedBatch(
       Compression compression, String topicCodec) {
-    cluster.getBroker(1).mayClientReuseSequences = true;
     Function<String, ByteBuffer> batches =
         suffix ->
             RecordBatch.wrap(createBatch(1, 0, "v".repeat(1 << 20) + suffix))
@@ -299,7 +296,6 @@ class RestartedSequenceTest {
   /** Stock's compaction adds a delete horizon to a batch with a tombstone. */
   @Test
   void refusesInvalidRecordsWithTheSequenceOfABatchThatHasADeleteHorizon() {
-    cluster.getBroker(1).mayClientReuseSequences = true;
     short deleteHorizonFlag = 0x40;
     RecordBatch stored =
         RecordBatch.wrap(
@@ -316,30 +312,25 @@ class RestartedSequenceTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void confirmsTheRetryOfADeletedBatchOnceItsClientHasRenewedTheTimestamp(boolean hasChecksums) {
+  void confirmsTheRetryOfADeletedBatchWithARenewedTimestamp(boolean keepsLeaderEpoch) {
     writeThreeBatches(/* produceVersion= */ 9);
-    if (hasChecksums) {
+    if (keepsLeaderEpoch) {
       deleteRecords(3);
     } else {
-      deleteRecordsAndChecksums(3);
+      deleteRecordsAndReelect(3);
     }
-    assertThat(produce(createBatch(1, 1, "old"))).isEqualTo(ErrorCode.NOT_ENOUGH_REPLICAS);
+    assertThat(cluster.writeAndCommit(createBatch(1, 1, "old"))).isOne();
     assertThat(cluster.writeAndCommit(createBatch(1, 2, "old"))).isOne();
     assertThat(cluster.writeAndCommit(createBatch(3, 3, "next"))).isEqualTo(3);
   }
 
   /** franz-go fails all of its batches in flight, and reuses the sequence of the first. */
   @ParameterizedTest
-  @CsvSource({
-    "9, NOT_ENOUGH_REPLICAS, 1, new",
-    "9, NOT_ENOUGH_REPLICAS, 2, next",
-    "12, OUT_OF_ORDER_SEQUENCE_NUMBER, 1, new",
-    "12, OUT_OF_ORDER_SEQUENCE_NUMBER, 2, next"
-  })
+  @CsvSource({"9, 1, new", "9, 2, next", "12, 1, new", "12, 2, next"})
   void refusesOtherRecordsWithTheSequenceOfAnEarlierDeletedBatch(
-      int version, ErrorCode expectedFirstError, long secondTimestampOffsetMs, String secondValue) {
+      int version, long secondTimestampOffsetMs, String secondValue) {
     writeAndDeleteThreeBatches(version);
-    assertThat(produce(createBatch(1, 1, "new"))).isEqualTo(expectedFirstError);
+    assertThat(produce(createBatch(1, 1, "new"))).isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
     assertThat(produce(createBatch(1, secondTimestampOffsetMs, secondValue)))
         .isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
   }
@@ -356,13 +347,12 @@ class RestartedSequenceTest {
 
   @Test
   void confirmsTheRetryOfSaramaWithOtherHeaders() {
-    cluster.getBroker(1).mayClientReuseSequences = true;
     cluster.writeAndCommit(createBatch(0, 0, "first"));
     cluster.writeAndCommit(createBatch(1, 0, "old"));
     assertThat(produce(addHeader(createBatch(1, 1, "old"))))
         .isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
 
-    cluster.getBroker(1).isClientSarama = true;
+    cluster.getBroker(1).client = ClientProfile.SARAMA;
     assertThat(cluster.writeAndCommit(addHeader(createBatch(1, 1, "old")))).isOne();
     assertThat(produce(addHeader(createBatch(1, 1, "new"))))
         .isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
@@ -370,7 +360,7 @@ class RestartedSequenceTest {
 
   @Test
   void confirmsTheRetryOfADeletedBatchOfSarama() {
-    cluster.getBroker(1).isClientSarama = true;
+    cluster.getBroker(1).client = ClientProfile.SARAMA;
     cluster.writeAndCommit(createBatch(0, 0, "unanswered"));
     deleteRecords(1);
     assertThat(cluster.writeAndCommit(createBatch(0, 1, "unanswered"))).isZero();
@@ -380,8 +370,7 @@ class RestartedSequenceTest {
   @CsvSource({"false, 0", "false, 1", "false, 4", "true, 0", "true, 1", "true, 4"})
   void refusesOtherRecordsWithTheSequenceAndTimestampOfADeletedBatch(
       boolean isSarama, int sequence) {
-    cluster.getBroker(1).mayClientReuseSequences = true;
-    cluster.getBroker(1).isClientSarama = isSarama;
+    cluster.getBroker(1).client = isSarama ? ClientProfile.SARAMA : ClientProfile.DEFAULT;
     for (int index = 0; index < 5; index++) {
       cluster.writeAndCommit(createBatch(index, 0, "old" + index));
     }
@@ -397,7 +386,6 @@ class RestartedSequenceTest {
   @ParameterizedTest
   @EnumSource(Compression.class)
   void comparesADeletedBatchInAnyCompression(Compression compression) {
-    cluster.getBroker(1).mayClientReuseSequences = true;
     String prefix = "v".repeat(300_000);
     Function<String, ByteBuffer> batches =
         value ->
@@ -414,31 +402,18 @@ class RestartedSequenceTest {
 
   @Test
   void ignoresOnlyTheHeadersOfSaramaInADeletedBatch() {
-    cluster.getBroker(1).mayClientReuseSequences = true;
     cluster.writeAndCommit(createBatch(0, 0, "first"));
     cluster.writeAndCommit(createBatch(1, 0, "old"));
     deleteRecords(2);
     assertThat(produce(addHeader(createBatch(1, 0, "old"))))
         .isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
-    cluster.getBroker(1).isClientSarama = true;
+    cluster.getBroker(1).client = ClientProfile.SARAMA;
     assertThat(cluster.writeAndCommit(addHeader(createBatch(1, 1, "old")))).isOne();
-  }
-
-  /** A new send of the same record equals a retry, and would not be readable at that offset. */
-  @Test
-  void refusesEqualRecordsOfKafkajsWithTheSequenceOfADeletedBatch() {
-    cluster.getBroker(1).isClientKafkajs = true;
-    cluster.writeAndCommit(createBatch(0, 0, "first"));
-    cluster.writeAndCommit(createBatch(1, 1, "same"));
-    deleteRecords(2);
-    assertThat(produce(createBatch(1, 2, "same"))).isEqualTo(ErrorCode.UNKNOWN_SERVER_ERROR);
-    assertThat(cluster.writeAndCommit(createBatch(1, 3, "next"))).isEqualTo(2);
   }
 
   @Test
   void ignoresTheChecksumOfATruncatedBatch() {
     ScriptedBroker first = cluster.getBroker(1);
-    first.mayClientReuseSequences = true;
     cluster.writeAndCommit(createBatch(0, 0, "first"));
     cluster.runFor(ScriptedCluster.EXCHANGE_MS);
     first.isIsolated = true;
@@ -450,22 +425,6 @@ class RestartedSequenceTest {
     cluster.electLeaderOnceInSync(1);
     deleteRecords(2);
     assertThat(cluster.writeAndCommit(createBatch(1, 0, "unanswered"))).isOne();
-  }
-
-  @Test
-  void storesOtherRecordsOfKafkajsAfterARefusalOfTheirSequence() {
-    cluster.getBroker(1).isClientKafkajs = true;
-    cluster.writeAndCommit(createBatch(0, 0, "unanswered"));
-    deleteRecords(1);
-    assertThat(produce(createBatch(0, 2, "unanswered"))).isEqualTo(ErrorCode.UNKNOWN_SERVER_ERROR);
-    assertThat(produce(createBatch(0, 3, "unanswered"))).isEqualTo(ErrorCode.UNKNOWN_SERVER_ERROR);
-    assertThat(produce(createBatch(0, 1, "delayed"))).isEqualTo(ErrorCode.UNKNOWN_SERVER_ERROR);
-    assertThat(cluster.writeAndCommit(createBatch(0, 4, "other"))).isOne();
-
-    deleteRecords(2);
-    assertThat(produce(createBatch(0, 5, "other")))
-        .as("its retry")
-        .isEqualTo(ErrorCode.UNKNOWN_SERVER_ERROR);
   }
 
   @ParameterizedTest
@@ -483,8 +442,7 @@ class RestartedSequenceTest {
     third.setStockDescription(described);
     third.isIsolated = false;
     cluster.electLeaderOnceInSync(3);
-    third.isClientKafkajs = isKafkajs;
-    third.mayClientReuseSequences = true;
+    third.client = isKafkajs ? ClientProfile.KAFKAJS : ClientProfile.DEFAULT;
 
     assertThat(produce(createBatch(0, 0, "unanswered"))).isEqualTo(ErrorCode.UNKNOWN_SERVER_ERROR);
     assertThat(produce(createBatch(0, 0, "unanswered"))).isEqualTo(ErrorCode.UNKNOWN_SERVER_ERROR);
@@ -495,20 +453,21 @@ class RestartedSequenceTest {
   }
 
   @Test
-  void refusesTheSequenceOfADeletedBatchOfKafkajs() {
-    cluster.getBroker(1).isClientKafkajs = true;
+  void storesOtherRecordsOfKafkajsWithTheSequenceOfADeletedBatch() {
+    cluster.getBroker(1).client = ClientProfile.KAFKAJS;
     cluster.writeAndCommit(createBatch(0, 0, "first"));
     cluster.writeAndCommit(createBatch(1, 1, "unanswered"));
     cluster.getBroker(1).getReplica(0).deleteRecords(2);
     cluster.runFor(ScriptedCluster.EXCHANGE_MS);
-    assertThat(produce(createBatch(1, 2, "other"))).isEqualTo(ErrorCode.UNKNOWN_SERVER_ERROR);
+    assertThat(produce(createBatch(1, 0, "delayed"))).isEqualTo(ErrorCode.UNKNOWN_SERVER_ERROR);
+    assertThat(cluster.writeAndCommit(createBatch(1, 2, "other"))).isEqualTo(2);
   }
 
   @ParameterizedTest
   @EnumSource(Compression.class)
   void comparesLargeBatchesOfKafkajs(Compression compression) {
     cluster.setTopicConfig("max.message.bytes", "10000000");
-    cluster.getBroker(1).isClientKafkajs = true;
+    cluster.getBroker(1).client = ClientProfile.KAFKAJS;
     String prefix = "v".repeat(compression == Compression.NONE ? 20_000 : 5 << 20);
     IntFunction<ByteBuffer> batches =
         index ->
@@ -523,7 +482,7 @@ class RestartedSequenceTest {
   /** Sarama can pass for kafkajs, and rebuilds its batches for a retry. */
   @Test
   void refusesARetryWithFurtherRecords() {
-    cluster.getBroker(1).isClientKafkajs = true;
+    cluster.getBroker(1).client = ClientProfile.KAFKAJS;
     cluster.writeAndCommit(createBatch(0, 0, "unanswered"));
     ByteBuffer retry =
         new RecordBatchBuilder()
@@ -551,12 +510,11 @@ class RestartedSequenceTest {
 
   private void writeAndDeleteThreeBatches(int produceVersion) {
     writeThreeBatches(produceVersion);
-    deleteRecordsAndChecksums(3);
+    deleteRecordsAndReelect(3);
   }
 
   private void writeThreeBatches(int produceVersion) {
     cluster.getBroker(1).produceVersion = produceVersion;
-    cluster.getBroker(1).mayClientReuseSequences = true;
     for (int sequence = 0; sequence < 3; sequence++) {
       cluster.writeAndCommit(createBatch(sequence, 0, "old"));
     }
@@ -585,8 +543,7 @@ class RestartedSequenceTest {
     cluster.runFor(ScriptedCluster.EXCHANGE_MS);
   }
 
-  /** A leader keeps the checksums of its appends only within its leader epoch. */
-  private void deleteRecordsAndChecksums(long offset) {
+  private void deleteRecordsAndReelect(long offset) {
     deleteRecords(offset);
     cluster.electLeader(1, 1, 2, 3);
   }

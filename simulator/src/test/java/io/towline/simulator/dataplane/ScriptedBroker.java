@@ -3,6 +3,7 @@ package io.towline.simulator.dataplane;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.towline.broker.client.ClientProfile;
 import io.towline.broker.directory.DataDirectory;
 import io.towline.broker.directory.LogDirectories;
 import io.towline.broker.fetch.ConsumerConfirmations;
@@ -83,11 +84,7 @@ final class ScriptedBroker {
   boolean isDiskStalled;
   boolean isIsolated;
   boolean isMetadataDelayed;
-  boolean isClientKafkajs;
-  boolean isClientSarama;
-  boolean isClientFranzGo;
-  boolean isClientLibrdkafka;
-  boolean mayClientReuseSequences;
+  ClientProfile client = ClientProfile.DEFAULT;
   int produceVersion = 12;
   int followerFetchCount;
   LongSupplier controllerClockMs = () -> Long.MAX_VALUE;
@@ -281,11 +278,7 @@ final class ScriptedBroker {
                 response ->
                     result.complete(
                         response.responses().getFirst().partitionResponses().getFirst()),
-                isClientKafkajs,
-                isClientSarama,
-                isClientFranzGo,
-                isClientLibrdkafka,
-                isClientKafkajs || isClientSarama || isClientFranzGo || mayClientReuseSequences));
+                client));
     return result;
   }
 

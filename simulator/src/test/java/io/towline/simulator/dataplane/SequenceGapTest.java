@@ -3,6 +3,7 @@ package io.towline.simulator.dataplane;
 import static io.towline.simulator.dataplane.Batches.createIdempotentBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.towline.broker.client.ClientProfile;
 import io.towline.protocol.ErrorCode;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -14,7 +15,7 @@ class SequenceGapTest {
   private final ScriptedBroker first = cluster.getBroker(1);
 
   SequenceGapTest() throws IOException {
-    first.isClientLibrdkafka = true;
+    first.client = ClientProfile.LIBRDKAFKA;
     cluster.writeAndCommit(createIdempotentBatch(0, 0, "v0"));
   }
 

@@ -6,20 +6,17 @@ import static io.towline.simulator.dataplane.ScriptedTransactions.createMarker;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.towline.node.IncarnationIds;
+import io.towline.broker.client.ClientProfile;
 import io.towline.protocol.ErrorCode;
-import io.towline.protocol.Uuid;
 import io.towline.protocol.message.data.DescribeProducersResponse;
 import io.towline.protocol.message.data.ListOffsetsRequest;
 import io.towline.protocol.message.data.ListOffsetsResponse;
 import io.towline.protocol.message.fetch.FetchResponse.AbortedTransaction;
-import io.towline.protocol.metadata.RegisterBrokerRecordBuilder;
 import io.towline.protocol.record.RecordBatchBuilder;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Random;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -97,7 +94,7 @@ class TransactionalAppendTest {
 
   @Test
   void storesTheRepetitionOfAnAbortedBatchOfKafkajsButNoDelayedRetry() {
-    leader.isClientKafkajs = true;
+    leader.client = ClientProfile.KAFKAJS;
     transactions.setVerificationResult(ErrorCode.NONE);
     cluster.writeAndCommit(createCurrentBatch());
     cluster.runFor(10);
@@ -125,7 +122,7 @@ class TransactionalAppendTest {
   @CsvSource({"other, OUT_OF_ORDER_SEQUENCE_NUMBER", "unanswered, NONE"})
   void comparesABatchOfKafkajsWithOneThatAwaitedVerification(
       String value, ErrorCode expectedError) {
-    leader.isClientKafkajs = true;
+    leader.client = ClientProfile.KAFKAJS;
     delayVerifications();
     var unanswered = leader.produce(0, -1, createBatch(1, 0, 0, "unanswered"), 7);
     var result = leader.produce(0, -1, createBatch(1, 0, 0, value), 7);
@@ -141,7 +138,7 @@ class TransactionalAppendTest {
   /** If another batch took its sequence, the retry would get the next one and be stored again. */
   @Test
   void keepsTheSequenceOfAnUnansweredBatchOfKafkajsUntilItsTransactionEnds() {
-    leader.isClientKafkajs = true;
+    leader.client = ClientProfile.KAFKAJS;
     long offset = transactions.writeRecord(1, 0, 0, "unanswered");
     assertThat(cluster.awaitError(leader.produce(0, -1, createBatch(1, 0, 0, "concurrent"), 7)))
         .isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
@@ -155,7 +152,7 @@ class TransactionalAppendTest {
 
   @Test
   void repeatsTheVerificationForKafkajsWhileTheCoordinatorMoves() {
-    leader.isClientKafkajs = true;
+    leader.client = ClientProfile.KAFKAJS;
     transactions.setVerificationResult(ErrorCode.NOT_COORDINATOR);
     var result = leader.produce(0, -1, createBatch(1, 0, 0, "a"), 7);
     cluster.runFor(1_000);
@@ -167,7 +164,7 @@ class TransactionalAppendTest {
   @ParameterizedTest
   @CsvSource({"NONE", "NOT_COORDINATOR", "CONCURRENT_TRANSACTIONS"})
   void addsNoWaitingBatchOfAnAbortedTransactionToTheNextOne(ErrorCode verificationError) {
-    leader.isClientKafkajs = true;
+    leader.client = ClientProfile.KAFKAJS;
     delayVerifications();
     var aborted = leader.produce(0, -1, createBatch(1, 0, 0, "aborted"), 7);
     var abortedRetry = leader.produce(0, -1, createBatch(1, 0, 0, "aborted"), 7);
@@ -186,7 +183,7 @@ class TransactionalAppendTest {
 
   @Test
   void repeatsNoVerificationOfABatchThatArrivedAfterItsMarker() {
-    leader.isClientKafkajs = true;
+    leader.client = ClientProfile.KAFKAJS;
     transactions.abortTransaction(1, 0);
     delayVerifications();
     var aborted = leader.produce(0, -1, createBatch(1, 0, 0, "aborted"), 7);
@@ -308,24 +305,6 @@ class TransactionalAppendTest {
     transactions.setVerificationResult(ErrorCode.NONE);
     assertThat(cluster.awaitError(leader.produce(-1, createBatch(1, 0, 1, "b"))))
         .isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
-  }
-
-  @Test
-  void opensNoTransactionWhileAFollowerRunsTheFirstRelease() {
-    Uuid current = IncarnationIds.generateWithLeases(new Random(1));
-    // That release chose the highest 24 of the low bits at random.
-    var released = new Uuid(current.high(), current.low() ^ Long.MIN_VALUE);
-    cluster.getBroker(3).losePower();
-    cluster.applyRecord(
-        new RegisterBrokerRecordBuilder()
-            .setBrokerId(3)
-            .setBrokerEpoch(100)
-            .setIncarnationId(released)
-            .setFenced(false)
-            .build());
-    transactions.setVerificationResult(ErrorCode.NONE);
-    assertThat(cluster.awaitResponse(leader.produce(-1, createBatch(1, 0, 0, "a"))).errorMessage())
-        .contains("Broker 3", "0.1.0");
   }
 
   private void delayVerifications() {

@@ -3,6 +3,7 @@ package io.towline.simulator.dataplane;
 import static io.towline.simulator.dataplane.Batches.createIdempotentBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.towline.broker.client.ClientProfile;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.record.RecordBatchBuilder;
 import java.io.IOException;
@@ -45,7 +46,7 @@ class UnknownProducerTest {
 
   @Test
   void acceptsAnySequenceOfKafkajsOnANewTopic() {
-    cluster.getBroker(1).isClientKafkajs = true;
+    cluster.getBroker(1).client = ClientProfile.KAFKAJS;
     assertThat(produce(1, 40)).isEqualTo(ErrorCode.NONE);
   }
 

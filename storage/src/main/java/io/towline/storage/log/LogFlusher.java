@@ -96,6 +96,7 @@ final class LogFlusher {
     log.beforeWrite(removes);
     log.writer.deleteObsoleteFiles();
     for (Segment segment : changes.expired) {
+      log.deletedBatchReaders.forEach(reader -> reader.tryKeepFile(segment));
       Path deleted = log.writer.renameToDeleted(segment);
       if (deleted != null) {
         log.removeExpiredFile(deleted);

@@ -20,7 +20,7 @@ final class SegmentReads {
   private static final int SEEK_WINDOW_BYTES = 16 << 10;
 
   /** What a read of {@code offset} needs from inside the log's monitor. */
-  private record Plan(
+  record Plan(
       Segment segment,
       Boundary floor,
       int limit,

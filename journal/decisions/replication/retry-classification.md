@@ -1,0 +1,53 @@
+# Telling a retry from other records
+
+## Problem
+
+kafkajs, kafka-python, Sarama and franz-go can send other records with a stored batch's sequences, which stock confirms and drops
+([T-1](../../bugs/transactions/T-001-reused-sequences.md), [T-48](../../bugs/transactions/T-048-reused-cached-sequence.md)). The guards of 0.3.0 took a later
+timestamp for other records, with exceptions by client name and Produce version. So a valid retry with a renewed timestamp got OUT_OF_ORDER_SEQUENCE_NUMBER if it was a
+producer's first batch, or if its batch was deleted. Stock 4.4.0 confirmed both.
+
+## Rule
+
+A batch with the producer id, epoch and sequences of a cached batch is its retry, unless their records are known to differ. `RetryClassifier` applies that to every client.
+
+Timestamps remain where no records can be compared:
+
+- **Outside the cache,** stock refuses every batch. Towline confirms one only if it can be an unchanged copy. Dropping that condition would lose a restarted producer's records
+  where stock does not. Refusing all of sequence 0 there would duplicate a conforming producer's late retry (`LateRetryTest`). So `BatchFingerprints` stays.
+- **Without a checksum,** a later timestamp marks other records of franz-go and kafka-python, whose retries keep theirs.
+- **kafkajs** cannot recover from a sequence error, so its other records are stored. Their timestamp tells them from a delayed request.
+
+## When the checksum is computed
+
+For a batch of 150 records and 16.6 KB, the checksum took this CPU time in µs. These are the ranges of three rounds of 10,000 after a warm-up, on a busy machine.
+
+| None | LZ4 | Snappy | Zstandard | gzip |
+|---|---|---|---|---|
+| 5.7 to 7.9 | 7.5 to 10.2 | 16.7 to 22.1 | 24.6 to 31.1 | 33.4 to 40.9 |
+
+| Option | Result |
+|---|---|
+| In the leader's validation, for some clients (0.3.0) | Lost at each election, and beyond 10,000 producers |
+| At each append, on every replica | Not built: by those times, 0.3 to 2.5 cores for each GB/s of records on each replica. Followers otherwise decompress only a producer's first batch |
+| Before the start offset advances | Not built: a follower's fetch or DeleteRecords would wait for up to five random reads for each idle producer |
+| **When a cached batch is deleted or compacted** | Chosen. Appends and replication compute nothing, because an active producer's batches leave the cache first |
+
+`BatchChecksummer` locates the batches under the replica's lock, and reads them on a disk thread after their deletion. If a flush removes their segment first,
+`DeletedBatchReader` keeps a descriptor, so the order of file operations is unchanged. A comparison waits for those reads. A compaction reads the cached batches before its pass.
+A checksum takes 16 bytes, in row -10 of the producer state, which 0.3.0 ignores. The start state carries it to new replicas.
+
+A replica has no checksum if it copied the batch after its compaction, if stock or 0.3.0 deleted the batch, or if it crashed before a checkpoint saved the checksum.
+The same holds beyond 16 deletions that wait for the disk, or 64 segments that are removed before their read.
+
+The comparison now runs only when the classifier asks for it. That removes a lock acquisition and a CRC32C of all records from each append of other clients than Java and librdkafka.
+Those two now pay one comparison for each retry, without a disk thread if the stored batch is in memory and identical.
+
+## Evicted producers
+
+See [T-21](../../bugs/transactions/T-021-evicted-producer-retry.md).
+
+## Check
+
+A proxy dropped the first response to each of three batches, with and without DeleteRecords before the retry, under both timestamp types. Java, librdkafka 2.14,
+kafka-python 2.3.0 and kafkajs 2.2.4 each got the original offsets, and nothing was stored twice. Sarama and franz-go were not run.

@@ -1,0 +1,259 @@
+package io.towline.simulator.dataplane;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.towline.broker.client.ClientProfile;
+import io.towline.broker.partition.PartitionReplica;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.record.RecordBatchBuilder;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A cached batch's sequences and records identify its retry, whatever the client and timestamp. */
+class RetryComparisonTest {
+  private static final int BATCH_COUNT = 3;
+
+  private final ScriptedCluster cluster = ScriptedCluster.createWithTopic(1);
+  private final ScriptedBroker first = cluster.getBroker(1);
+
+  RetryComparisonTest() throws IOException {}
+
+  @ParameterizedTest
+  @ValueSource(strings = {"CreateTime", "LogAppendTime"})
+  void comparesWithTheLog(String timestampType) {
+    cluster.setTopicConfig("message.timestamp.type", timestampType);
+    writeBatches();
+    assertRetriesAreIdentified(first);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"follower", "restarted follower", "new replica"})
+  void comparesWithADeletedBatchOnEveryReplica(String replica) throws IOException {
+    writeBatches();
+    first.getReplica(0).deleteRecords(BATCH_COUNT);
+    cluster.runFor(ScriptedCluster.FETCH_TIMEOUT_MS);
+    if (!replica.equals("follower")) {
+      cluster.getBroker(2).losePower();
+      cluster.restartSecondBroker(/* erasesDisk= */ replica.equals("new replica"));
+      cluster.runFor(ScriptedCluster.FETCH_TIMEOUT_MS);
+    }
+    cluster.electLeader(2, 1, 2, 3);
+    assertRetriesAreIdentified(cluster.getBroker(2));
+  }
+
+  @Test
+  void readsDeletedBatchesAfterTheRemovalOfTheirSegment() throws IOException {
+    writeBatches();
+    PartitionReplica leader = first.getReplica(0);
+    // The second checkpoint evicts the idle log.
+    leader.getStore().checkpoint();
+    leader.getStore().checkpoint();
+    assertThat(leader.getLog().readCached(0, Long.MAX_VALUE, 1, true)).isNull();
+    leader.deleteRecords(BATCH_COUNT);
+    leader.getLog().flushSegments();
+    assertThat(first.disk.exists(leader.getLog().getDirectory().resolve("0".repeat(20) + ".log")))
+        .isFalse();
+    assertRetriesAreIdentified(first);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void comparesWithACompactedBatch(int brokerId) throws IOException {
+    cluster.setTopicConfig("cleanup.policy", "compact");
+    writeBatches();
+    compactLog(cluster.getBroker(brokerId));
+    cluster.electLeader(brokerId, 1, 2, 3);
+    assertRetriesAreIdentified(cluster.getBroker(brokerId));
+  }
+
+  @Test
+  void confirmsARenewedRetryByItsSequencesWithoutAChecksum() throws IOException {
+    electCopyOfCompactedLog();
+    assertThat(cluster.writeAndCommit(createBatch(0, 1, "old"))).isZero();
+    assertThat(cluster.writeAndCommit(createBatch(2, 1, "old"))).isEqualTo(2);
+    ErrorCode error = produce(createBatch(2, 1, "new"));
+
+    // Expected to fail: journal/bugs/transactions/T-048-reused-cached-sequence.md
+    assertThatThrownBy(() -> assertThat(error).isNotEqualTo(ErrorCode.NONE))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"FRANZ_GO", "KAFKA_PYTHON"})
+  void refusesALaterTimestampWithoutAChecksumIfTheClientKeepsTimestamps(ClientProfile client)
+      throws IOException {
+    electCopyOfCompactedLog().client = client;
+    assertThat(produce(createBatch(2, 1, "new"))).isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
+    assertThat(cluster.writeAndCommit(createBatch(0, 0, "old"))).isZero();
+  }
+
+  @Test
+  void storesOtherRecordsOfKafkajsAfterARefusalOfTheirSequence() throws IOException {
+    electCopyOfCompactedLog().client = ClientProfile.KAFKAJS;
+    ErrorCode error = produce(createBatch(2, 2, "old"));
+    assertThat(error).isEqualTo(ErrorCode.UNKNOWN_SERVER_ERROR);
+    assertThat(produce(createBatch(2, 3, "old"))).isEqualTo(ErrorCode.UNKNOWN_SERVER_ERROR);
+    assertThat(produce(createBatch(2, 1, "delayed"))).isEqualTo(ErrorCode.UNKNOWN_SERVER_ERROR);
+    assertThat(cluster.writeAndCommit(createBatch(2, 4, "other"))).isEqualTo(BATCH_COUNT + 1);
+
+    // Expected to fail: journal/bugs/transactions/T-072-retry-of-deleted-batch.md
+    assertThatThrownBy(() -> assertThat(error).isEqualTo(ErrorCode.NONE))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  @Test
+  void makesFranzGoRetryATransactionalBatchThatTheNextLeaderMayHave() {
+    ScriptedBroker second = cluster.getBroker(2);
+    first.client = ClientProfile.FRANZ_GO;
+    second.client = ClientProfile.FRANZ_GO;
+    var transactions = new ScriptedTransactions(cluster);
+    transactions.writeRecord(1, 0, 0, "answered");
+    cluster.getBroker(3).isIsolated = true;
+    var pending = first.produce(0, -1, ScriptedTransactions.createBatch(1, 0, 1, "stored"), 9);
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+    cluster.electLeader(2, 1, 2);
+    assertThat(cluster.awaitError(pending)).isEqualTo(ErrorCode.REQUEST_TIMED_OUT);
+    var retry = second.produce(0, -1, ScriptedTransactions.createBatch(1, 0, 1, "stored"), 9);
+    assertThat(cluster.awaitResponse(retry).baseOffset()).isOne();
+    transactions.abortTransaction(1, 0);
+    transactions.setVerificationResult(ErrorCode.NONE);
+    var next = second.produce(0, -1, ScriptedTransactions.createBatch(1, 0, 2, "next"), 9);
+    assertThat(cluster.awaitError(next)).isEqualTo(ErrorCode.NONE);
+  }
+
+  @Test
+  void refusesOtherRecordsWithTheSequenceAndTimestampOfADeletedBatch() {
+    cluster.writeAndCommit(createBatch(0, 0, "first"));
+    cluster.writeAndCommit(createBatch(1, 0, "failed"));
+    cluster.electLeader(1, 1, 2, 3);
+    first.getReplica(0).deleteRecords(2);
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+    ErrorCode error = cluster.awaitError(first.produce(-1, createBatch(1, 0, "new")));
+    assertThat(first.getReplica(0).getLog().getEndOffset()).isEqualTo(2);
+
+    assertThat(error).isNotEqualTo(ErrorCode.NONE);
+  }
+
+  @Test
+  void confirmsTheRenewedRetryOfADeletedBatchOfAnUnrecognizedClient() {
+    cluster.writeAndCommit(createBatch(0, 0, "first"));
+    cluster.writeAndCommit(createBatch(1, 0, "unanswered"));
+    first.getReplica(0).deleteRecords(2);
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+    ByteBuffer retry = createBatch(1, 1, "unanswered");
+    ErrorCode error = cluster.awaitError(first.produce(-1, retry));
+    assertThat(first.getReplica(0).getLog().getEndOffset()).isEqualTo(2);
+
+    assertThat(error).isEqualTo(ErrorCode.NONE);
+  }
+
+  @Test
+  void refusesResentRecordsWithTheSequenceOfAnEarlierDeletedBatch() {
+    first.produceVersion = 9;
+    cluster.writeAndCommit(createBatch(0, 0, "first"));
+    cluster.writeAndCommit(createBatch(1, 0, "failed"));
+    cluster.writeAndCommit(createBatch(2, 0, "also failed"));
+    cluster.electLeader(1, 1, 2, 3);
+    first.getReplica(0).deleteRecords(3);
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+    assertThat(cluster.awaitError(first.produce(-1, createBatch(1, 1, "new"))))
+        .isNotEqualTo(ErrorCode.NONE);
+    ErrorCode error = cluster.awaitError(first.produce(-1, createBatch(1, 2, "new")));
+    assertThat(first.getReplica(0).getLog().getEndOffset()).isEqualTo(3);
+
+    assertThat(error).isNotEqualTo(ErrorCode.NONE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {10, 12})
+  void confirmsTheRenewedRetryOfAnEarlierDeletedBatchFromProduceVersion10(int version) {
+    first.produceVersion = version;
+    for (int sequence = 0; sequence < 3; sequence++) {
+      cluster.writeAndCommit(createBatch(sequence, 0, "unanswered"));
+    }
+    first.getReplica(0).deleteRecords(3);
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+    cluster.awaitError(first.produce(-1, createBatch(1, 1, "unanswered")));
+    ErrorCode error = cluster.awaitError(first.produce(-1, createBatch(1, 2, "unanswered")));
+    assertThat(first.getReplica(0).getLog().getEndOffset()).isEqualTo(3);
+
+    assertThat(error).isEqualTo(ErrorCode.NONE);
+  }
+
+  @Test
+  void confirmsTheRetryOfADeletedBatchOfAClientThatMayBeKafkajs() {
+    first.client = ClientProfile.KAFKAJS;
+    cluster.writeAndCommit(createBatch(0, 0, "first"));
+    cluster.writeAndCommit(createBatch(1, 0, "unanswered"));
+    first.getReplica(0).deleteRecords(2);
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+    ErrorCode error = cluster.awaitError(first.produce(-1, createBatch(1, 0, "unanswered")));
+
+    assertThat(error).isEqualTo(ErrorCode.NONE);
+  }
+
+  private void assertRetriesAreIdentified(ScriptedBroker leader) {
+    for (ClientProfile client : ClientProfile.values()) {
+      leader.client = client;
+      for (int sequence = 0; sequence < BATCH_COUNT; sequence++) {
+        assertThat(cluster.writeAndCommit(createBatch(sequence, 1_000, "old")))
+            .as("the retry of %s", client)
+            .isEqualTo(sequence);
+        if (!client.reusesSequencesWithoutRecovery()) {
+          assertThat(produce(createBatch(sequence, 0, "new")))
+              .as("other records of %s with sequence %d", client, sequence)
+              .isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
+        }
+      }
+    }
+  }
+
+  private ScriptedBroker electCopyOfCompactedLog() throws IOException {
+    cluster.setTopicConfig("cleanup.policy", "compact");
+    ScriptedBroker third = cluster.getBroker(3);
+    third.isIsolated = true;
+    cluster.electLeader(1, 1, 2);
+    writeBatches();
+    compactLog(first);
+    third.isIsolated = false;
+    cluster.electLeaderOnceInSync(3);
+    return third;
+  }
+
+  private void compactLog(ScriptedBroker broker) throws IOException {
+    cluster.writeAndCommit(
+        new RecordBatchBuilder()
+            .append(Batches.TIMESTAMP, UTF_8.encode("key"), UTF_8.encode("latest"))
+            .build(0, -1));
+    cluster.runFor(ScriptedCluster.FETCH_TIMEOUT_MS);
+    PartitionReplica replica = broker.getReplica(0);
+    replica.getLog().roll();
+    replica.getStore().compact(Batches.TIMESTAMP + Duration.ofDays(30).toMillis());
+    assertThat(broker.readLog()).containsExactly("latest");
+  }
+
+  private void writeBatches() {
+    for (int sequence = 0; sequence < BATCH_COUNT; sequence++) {
+      cluster.writeAndCommit(createBatch(sequence, 0, "old"));
+    }
+  }
+
+  private ErrorCode produce(ByteBuffer batch) {
+    return cluster.awaitError(
+        cluster.getBroker(cluster.getPartition().leader()).produce(-1, batch));
+  }
+
+  private static ByteBuffer createBatch(int sequence, long timestampOffsetMs, String value) {
+    return new RecordBatchBuilder()
+        .setProducer(7, (short) 0, sequence)
+        .append(Batches.TIMESTAMP + timestampOffsetMs, UTF_8.encode("key"), UTF_8.encode(value))
+        .build(0, -1);
+  }
+}
