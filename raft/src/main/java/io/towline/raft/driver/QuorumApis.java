@@ -120,7 +120,7 @@ final class QuorumApis {
   }
 
   private void handleVoterRequest(Exchange<?, ?> exchange) {
-    exchange.connection().moveTo(raftThread.eventLoop());
+    raftThread.adoptConnection(exchange.connection());
     raftThread.submitRequest(exchange);
   }
 

@@ -1,6 +1,7 @@
 package io.towline.raft.driver;
 
 import io.towline.config.Config;
+import io.towline.config.ConfigException;
 import io.towline.config.NodeSettings;
 import io.towline.network.ApiRegistry;
 import io.towline.network.Network;
@@ -40,6 +41,8 @@ import io.towline.raft.disk.DirectoryConfig;
 import io.towline.raft.disk.MetadataDirectory;
 import io.towline.raft.disk.MetadataPaths;
 import io.towline.raft.fanout.FanOut;
+import io.towline.raft.fanout.FanOutResources;
+import io.towline.raft.fanout.LeaderLogSource;
 import io.towline.storage.MetaProperties;
 import io.towline.storage.disk.Disk;
 import io.towline.storage.disk.LocalDisk;
@@ -128,10 +131,10 @@ public final class RaftDriver implements RaftNode {
                 raftConfig,
                 view,
                 raftThread,
-                directory,
+                new LeaderLogSource(
+                    raftConfig, directory, this::requestSnapshot, raftThread::resign),
                 observers,
-                network,
-                this::requestSnapshot)
+                FanOutResources.startEventLoops(config, network))
             : null;
   }
 

@@ -2,6 +2,7 @@ package io.towline.raft.driver;
 
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.ScheduledFuture;
+import io.towline.network.Connection;
 import io.towline.network.Exchange;
 import io.towline.network.Futures;
 import io.towline.raft.MonotonicClock;
@@ -55,7 +56,11 @@ final class RaftThread implements FanOut.VoterPath {
   }
 
   @Override
-  public EventLoop eventLoop() {
+  public void adoptConnection(Connection connection) {
+    connection.moveTo(eventLoop);
+  }
+
+  EventLoop eventLoop() {
     return eventLoop;
   }
 
@@ -70,8 +75,7 @@ final class RaftThread implements FanOut.VoterPath {
     submit(current -> current.handleRequest(new ExchangeRequest<>(exchange)));
   }
 
-  @Override
-  public void resign(int epoch) {
+  void resign(int epoch) {
     submit(current -> current.resign(epoch));
   }
 

@@ -1,10 +1,10 @@
 package io.towline.raft.fanout;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.towline.protocol.record.RecordBatch;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.function.IntFunction;
 
 /**
  * Consecutive committed batches in one off-heap buffer, with an index by offset. The buffer is not
@@ -26,12 +26,12 @@ final class BatchBuffer {
   private int[] positions = new int[INITIAL_BATCH_CAPACITY];
   private int batchCount;
 
-  BatchBuffer(int capacityBytes) {
-    buffer = Unpooled.directBuffer(capacityBytes, capacityBytes);
+  BatchBuffer(ByteBuf buffer) {
+    this.buffer = buffer;
   }
 
-  static BatchBuffer copyOf(ByteBuffer batches) {
-    var copy = new BatchBuffer(batches.remaining());
+  static BatchBuffer copyOf(ByteBuffer batches, IntFunction<ByteBuf> bufferFactory) {
+    var copy = new BatchBuffer(bufferFactory.apply(batches.remaining()));
     copy.append(batches);
     return copy;
   }

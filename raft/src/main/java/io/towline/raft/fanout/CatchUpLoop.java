@@ -1,13 +1,11 @@
 package io.towline.raft.fanout;
 
-import io.netty.channel.EventLoop;
 import io.towline.network.Exchange;
-import io.towline.network.Futures;
-import io.towline.raft.MonotonicClock;
 import io.towline.storage.segment.CorruptLogException;
 import java.io.IOException;
 import java.util.ArrayDeque;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,35 +40,38 @@ final class CatchUpLoop {
 
   private record Entry(Exchange<?, ?> exchange, ObserverSession session, Transfer transfer) {}
 
-  private final EventLoop eventLoop;
+  private final FanOutThread thread;
   private final SendBudget budget;
   private final int minRoundBytes;
-  private final DamageResponse damageResponse;
+  private final Consumer<CorruptLogException> damageHandler;
   private final ArrayDeque<Entry> queue = new ArrayDeque<>();
   private boolean isRetryScheduled;
 
   CatchUpLoop(
-      EventLoop eventLoop, SendBudget budget, int loopCount, DamageResponse damageResponse) {
-    this.damageResponse = damageResponse;
+      FanOutThread thread,
+      SendBudget budget,
+      int loopCount,
+      Consumer<CorruptLogException> damageHandler) {
+    this.damageHandler = damageHandler;
     minRoundBytes = MIN_ROUND_BYTES / loopCount;
-    this.eventLoop = eventLoop;
+    this.thread = thread;
     this.budget = budget;
   }
 
-  EventLoop eventLoop() {
-    return eventLoop;
+  FanOutThread getThread() {
+    return thread;
   }
 
   /** Queues {@code transfer}. If it fails, the connection closes and the observer asks again. */
   void submit(Exchange<?, ?> exchange, ObserverSession session, Transfer transfer) {
-    eventLoop.execute(() -> {
+    thread.execute(() -> {
       queue.add(new Entry(exchange, session, transfer));
       sendQueued();
     });
   }
 
   void execute(FileTask task) {
-    eventLoop.execute(() -> tryRun(task));
+    thread.execute(() -> tryRun(task));
   }
 
   private boolean tryRun(FileTask task) {
@@ -78,7 +79,7 @@ final class CatchUpLoop {
       task.run();
       return true;
     } catch (CorruptLogException e) {
-      damageResponse.handleDamage(e);
+      damageHandler.accept(e);
     } catch (IOException e) {
       LOG.warn("Cannot read the metadata log or a snapshot for another node", e);
     }
@@ -86,9 +87,9 @@ final class CatchUpLoop {
   }
 
   private void sendQueued() {
-    while (!queue.isEmpty() && budget.hasCapacity(MonotonicClock.getMs())) {
+    while (!queue.isEmpty() && budget.hasCapacity(thread.getNowMs())) {
       long roundBytes =
-          Math.max(minRoundBytes, budget.estimateSentBytes(ROUND_MS, MonotonicClock.getMs()));
+          Math.max(minRoundBytes, budget.estimateSentBytes(ROUND_MS, thread.getNowMs()));
       int maxBytes = Math.clamp(roundBytes / queue.size(), MIN_REPLY_BYTES, MAX_REPLY_BYTES);
       Entry entry = queue.remove();
       if (!tryRun(() -> sendReply(entry, maxBytes))) {
@@ -97,17 +98,17 @@ final class CatchUpLoop {
     }
     if (!queue.isEmpty() && !isRetryScheduled) {
       isRetryScheduled = true;
-      var _ = eventLoop.schedule(this::retry, SendBudget.RETRY_MS, TimeUnit.MILLISECONDS);
+      thread.schedule(this::retry, SendBudget.RETRY_MS);
     }
   }
 
   private void sendReply(Entry entry, int maxBytes) throws IOException {
-    EventLoop writer = entry.exchange.eventLoop();
-    budget.addTransfer(entry.session, entry.transfer.send(maxBytes), MonotonicClock.getMs());
+    Executor writer = thread.isWriterOf(entry.exchange) ? null : entry.exchange.scheduler();
+    budget.addTransfer(entry.session, entry.transfer.send(maxBytes), thread.getNowMs());
     // A connection moves here only after its first reply, which its previous thread writes.
-    if (!writer.inEventLoop()) {
+    if (writer != null) {
       entry.session.isReplyQueued = true;
-      Futures.tryExecute(writer, () -> entry.session.isReplyQueued = false);
+      writer.execute(() -> entry.session.isReplyQueued = false);
     }
   }
 

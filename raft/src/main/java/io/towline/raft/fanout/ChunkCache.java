@@ -1,10 +1,12 @@
 package io.towline.raft.fanout;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +24,8 @@ final class ChunkCache {
   /** A shorter chunk would cost each later reader a round trip for few bytes. */
   private static final int MIN_CACHED_BYTES = CHUNK_BYTES / 8;
 
+  private final IntFunction<ByteBuf> bufferFactory;
+
   @GuardedBy("this")
   private final TreeMap<Long, BatchBuffer> chunksByOffset = new TreeMap<>();
 
@@ -34,6 +38,10 @@ final class ChunkCache {
   @GuardedBy("this")
   private boolean wasUsed;
 
+  ChunkCache(IntFunction<ByteBuf> bufferFactory) {
+    this.bufferFactory = bufferFactory;
+  }
+
   /** Returns what {@link BatchBuffer#slice} does, or null if no chunk has {@code fromOffset}. */
   synchronized BatchBuffer.@Nullable Slice read(long fromOffset, long toOffset, int maxBytes) {
     wasUsed = true;
@@ -45,7 +53,7 @@ final class ChunkCache {
 
   /** Caches committed {@code batches} that begin with {@code fromOffset}, and slices them. */
   BatchBuffer.Slice addAndRead(ByteBuffer batches, long fromOffset, long toOffset, int maxBytes) {
-    BatchBuffer chunk = BatchBuffer.copyOf(batches);
+    BatchBuffer chunk = BatchBuffer.copyOf(batches, bufferFactory);
     BatchBuffer.Slice slice = chunk.slice(fromOffset, toOffset, maxBytes);
     if (chunk.getSizeBytes() < MIN_CACHED_BYTES || !addChunk(chunk)) {
       chunk.release();

@@ -1,16 +1,14 @@
 package io.towline.raft.fanout;
 
-import io.netty.channel.EventLoop;
-import io.netty.channel.EventLoopGroup;
 import io.towline.config.Config;
+import io.towline.config.concurrent.Scheduler;
+import io.towline.network.Connection;
 import io.towline.network.Exchange;
-import io.towline.network.Network;
 import io.towline.protocol.Records;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.message.quorum.FetchSnapshotRequest;
 import io.towline.protocol.message.quorum.FetchSnapshotResponse;
-import io.towline.raft.MonotonicClock;
 import io.towline.raft.QuorumSettings;
 import io.towline.raft.ReplicatedLog;
 import io.towline.raft.core.fetch.FetchCall;
@@ -20,22 +18,17 @@ import io.towline.raft.core.fetch.SnapshotPolicy;
 import io.towline.raft.core.io.ObserverRegistry;
 import io.towline.raft.core.model.QuorumView;
 import io.towline.raft.core.model.RaftConfig;
-import io.towline.raft.core.model.RoleName;
 import io.towline.raft.core.wire.GenerationReport;
-import io.towline.raft.disk.MetadataDirectory;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Answers observers' Fetch and FetchSnapshot requests without the Raft thread, and passes voters'
- * requests on to it. {@link FetchPolicy} and {@link SnapshotPolicy} decide what each reply says;
- * this package decides when and on which thread it is sent, and where its bytes come from.
+ * requests on to it. The {@link CommittedLogSource} decides what each reply says; this package
+ * decides when and on which thread it is sent, and shares its bytes among the observers.
  */
 public final class FanOut {
-  private static final int MAX_DEFAULT_THREAD_COUNT = 8;
-
   /** Observers that catch up get this fraction of the live observers' bytes in flight. */
   private static final int CATCH_UP_BUDGET_DIVISOR = 4;
 
@@ -43,51 +36,43 @@ public final class FanOut {
 
   /** The Raft thread, as the fan-out sees it. */
   public interface VoterPath {
-    EventLoop eventLoop();
+    /** Moves {@code connection} to the Raft thread. Call it from a handler. */
+    void adoptConnection(Connection connection);
 
     /** Passes a request to the consensus core. Thread-safe. */
     void submitRequest(Exchange<?, ?> exchange);
-
-    /** Gives up the leadership of {@code epoch}. Thread-safe. */
-    void resign(int epoch);
   }
 
   private final boolean isStrict;
   private final FetchPolicy fetchPolicy;
   private final SnapshotPolicy snapshotPolicy;
   private final VoterPath voterPath;
-  private final MetadataDirectory directory;
+  private final CommittedLogSource source;
+  private final Scheduler clock;
   private final ObserverRegistry registry;
   private final FetchResponder responder;
-  private final DamageResponse damageResponse;
   private final List<ObserverLoop> loops = new ArrayList<>();
   private final ObserverSessions sessions;
   private final List<CatchUpLoop> catchUpLoops = new ArrayList<>();
   private volatile QuorumView view;
   private boolean needsWake;
 
-  /**
-   * Starts the fan-out threads and as many catch-up threads, which end with {@code network}.
-   *
-   * @param snapshotRequester asks the state machine for a new snapshot, from any thread
-   */
   public FanOut(
       Config config,
       RaftConfig raftConfig,
       QuorumView initialView,
       VoterPath voterPath,
-      MetadataDirectory directory,
+      CommittedLogSource source,
       ObserverRegistry registry,
-      Network network,
-      Runnable snapshotRequester) {
+      FanOutResources resources) {
     isStrict = raftConfig.isStrict();
     fetchPolicy = new FetchPolicy(raftConfig);
     snapshotPolicy = new SnapshotPolicy(raftConfig);
     view = initialView;
     this.voterPath = voterPath;
-    this.directory = directory;
+    this.source = source;
     this.registry = registry;
-    damageResponse = new DamageResponse(() -> view, voterPath, snapshotRequester);
+    clock = resources.liveThreads().getFirst();
     long inFlightBytes = config.get(QuorumSettings.OBSERVER_IN_FLIGHT_BYTES);
     int replyRate = config.get(QuorumSettings.OBSERVER_REPLY_RATE);
     responder =
@@ -96,59 +81,55 @@ public final class FanOut {
             () -> view,
             voterPath,
             catchUpLoops,
-            directory,
-            new SnapshotRefresh(snapshotRequester));
-    int threadCount =
-        config
-            .find(QuorumSettings.FAN_OUT_THREADS)
-            .orElse(
-                Math.clamp(
-                    Runtime.getRuntime().availableProcessors() / 2, 1, MAX_DEFAULT_THREAD_COUNT));
-    sessions = new ObserverSessions(threadCount);
-    directory.setOldestReadOffsetSupplier(sessions::getOldestFetchOffset);
-    EventLoopGroup eventLoops = network.createEventLoops("raft-fan-out", threadCount);
-    EventLoopGroup catchUpEventLoops = network.createEventLoops("raft-catch-up", threadCount);
+            source,
+            clock,
+            resources.bufferFactory());
+    int threadCount = resources.liveThreads().size();
+    sessions = new ObserverSessions(threadCount, clock);
+    source.setOldestReadOffsetSupplier(sessions::getOldestFetchOffset);
     for (int index = 0; index < threadCount; index++) {
       catchUpLoops.add(
           new CatchUpLoop(
-              catchUpEventLoops.next(),
+              resources.catchUpThreads().get(index),
               new SendBudget(inFlightBytes / CATCH_UP_BUDGET_DIVISOR / threadCount, replyRate),
               threadCount,
-              damageResponse));
+              damage -> source.handleDamage(view, damage)));
       loops.add(
           new ObserverLoop(
-              eventLoops.next(),
+              resources.liveThreads().get(index),
               responder,
               new SendBudget(inFlightBytes / threadCount, replyRate)));
     }
-    var _ =
-        catchUpEventLoops.scheduleWithFixedDelay(
+    resources
+        .catchUpThreads()
+        .getFirst()
+        .repeat(
             () -> {
               sessions.closeStalledConnections();
               responder.releaseUnusedBuffers();
             },
-            CLEANUP_PERIOD_MS,
-            CLEANUP_PERIOD_MS,
-            TimeUnit.MILLISECONDS);
+            CLEANUP_PERIOD_MS);
   }
 
   /** Adopts the core's new state, which new requests see at once. */
   public void publishView(QuorumView newView) {
     QuorumView previous = view;
     view = newView;
-    boolean isLeader = newView.role() == RoleName.LEADER;
-    if (newView.role() != previous.role()
+    boolean isServing = source.isServing(newView);
+    boolean wasServing = source.isServing(previous);
+    if (isServing != wasServing
+        || newView.role() != previous.role()
         || newView.isLeaderAvailable() != previous.isLeaderAvailable()
         || newView.isElectionStalled() != previous.isElectionStalled()
         || !newView.election().equals(previous.election())
         || !newView.leaderEndpoints().equals(previous.leaderEndpoints())
         || newView.voterHistory().offset() != previous.voterHistory().offset()
-        || (isLeader && newView.highWatermark() != previous.highWatermark())
-        || (isLeader && !newView.log().snapshots().equals(previous.log().snapshots()))
-        || (isLeader && isStrict && newView.log().endOffset() != previous.log().endOffset())) {
+        || (isServing && newView.highWatermark() != previous.highWatermark())
+        || (isServing && !newView.log().snapshots().equals(previous.log().snapshots()))
+        || (isServing && isStrict && newView.log().endOffset() != previous.log().endOffset())) {
       needsWake = true;
     }
-    if (!isLeader && previous.role() == RoleName.LEADER) {
+    if (!isServing && wasServing) {
       responder.releaseBuffers();
     }
   }
@@ -183,10 +164,9 @@ public final class FanOut {
     if (fetchPolicy.isAddressed(call)) {
       registry
           .getContacts()
-          .recordRequest(call.replicaKey().nodeId(), call.epoch(), MonotonicClock.getMs());
+          .recordRequest(call.replicaKey().nodeId(), call.epoch(), clock.getNowMs());
     }
-    FetchDecision decision =
-        fetchPolicy.decideResponse(current, call, session.lastSentHighWatermark, true);
+    FetchDecision decision = source.decideFetch(current, call, session.lastSentHighWatermark, true);
     boolean needsCatchUp =
         decision instanceof FetchDecision.Serve
             && responder.needsCatchUp(current, session, call.fetchOffset());
@@ -198,27 +178,26 @@ public final class FanOut {
           call.replicaKey(),
           call.fetchOffset(),
           fetchPolicy.getReadLimit(current, call.replicaKey()),
-          System.currentTimeMillis());
+          clock.getWallClockMs());
     }
     // Tools and surveying voters use a negative id, and must not pace writes or delay retention.
     session.fetchOffset =
         decision.isValid() && call.replicaKey().nodeId() >= 0 ? call.fetchOffset() : -1;
     ObserverLoop loop = loops.get(session.loopIndex);
-    exchange
-        .connection()
-        .moveTo(needsCatchUp ? catchUpLoops.get(session.loopIndex).eventLoop() : loop.eventLoop());
-    loop.submit(
-        new PendingFetch(exchange, call, session, MonotonicClock.getMs() + call.maxWaitMs()));
+    FanOutThread thread =
+        needsCatchUp ? catchUpLoops.get(session.loopIndex).getThread() : loop.getThread();
+    thread.adoptConnection(exchange.connection());
+    loop.submit(new PendingFetch(exchange, call, session, clock.getNowMs() + call.maxWaitMs()));
   }
 
   public void handleFetchSnapshot(Exchange<FetchSnapshotRequest, FetchSnapshotResponse> exchange) {
     // A voter's download counts for check-quorum.
     if (view.voterSet().find(exchange.request().replicaId()) != null) {
       FetchSnapshotRequest request = exchange.request();
-      if (snapshotPolicy.findError(view, request, exchange.listenerName()) == null) {
-        directory
+      if (source.findSnapshotError(view, request, exchange.listenerName()) == null) {
+        source
             .getSnapshotStore()
-            .pinSnapshot(SnapshotPolicy.getSnapshotId(request), System.currentTimeMillis());
+            .pinSnapshot(SnapshotPolicy.getSnapshotId(request), clock.getWallClockMs());
         catchUpLoops.getFirst().execute(() -> verifySnapshot(request));
       }
       handOverToVoterPath(exchange);
@@ -229,9 +208,9 @@ public final class FanOut {
     session.isRestoring = true;
     registry
         .getContacts()
-        .recordRequest(exchange.request().replicaId(), view.epoch(), MonotonicClock.getMs());
+        .recordRequest(exchange.request().replicaId(), view.epoch(), clock.getNowMs());
     CatchUpLoop loop = catchUpLoops.get(session.loopIndex);
-    exchange.connection().moveTo(loop.eventLoop());
+    loop.getThread().adoptConnection(exchange.connection());
     loop.submit(exchange, session, maxBytes -> sendSnapshotChunk(exchange, maxBytes));
   }
 
@@ -240,7 +219,7 @@ public final class FanOut {
   }
 
   private void handOverToVoterPath(Exchange<?, ?> exchange) {
-    exchange.connection().moveTo(voterPath.eventLoop());
+    voterPath.adoptConnection(exchange.connection());
     voterPath.submitRequest(exchange);
   }
 
@@ -250,20 +229,20 @@ public final class FanOut {
     QuorumView current = view;
     FetchSnapshotRequest request = exchange.request();
     FetchSnapshotResponse error =
-        snapshotPolicy.findError(current, request, exchange.listenerName());
+        source.findSnapshotError(current, request, exchange.listenerName());
     if (error != null) {
       exchange.sendResponse(error);
       return 0;
     }
     verifySnapshot(request);
     Records chunk =
-        directory
+        source
             .getSnapshotStore()
             .readChunk(
                 SnapshotPolicy.getSnapshotId(request),
                 SnapshotPolicy.getPartition(request).position(),
                 Math.clamp(request.maxBytes(), 0, maxBytes),
-                System.currentTimeMillis());
+                clock.getWallClockMs());
     exchange.sendResponse(
         snapshotPolicy.buildResponse(current, request, exchange.listenerName(), chunk));
     return chunk.sizeBytes();
@@ -271,9 +250,9 @@ public final class FanOut {
 
   private void verifySnapshot(FetchSnapshotRequest request) throws IOException {
     if (SnapshotPolicy.getPartition(request).position() == 0) {
-      directory
+      source
           .getSnapshotStore()
-          .verifySnapshot(SnapshotPolicy.getSnapshotId(request), MonotonicClock.getMs());
+          .verifySnapshot(SnapshotPolicy.getSnapshotId(request), clock.getNowMs());
     }
   }
 }

@@ -2,9 +2,10 @@ package io.towline.raft.fanout;
 
 import static java.util.Objects.requireNonNull;
 
+import io.netty.buffer.ByteBuf;
+import io.towline.config.concurrent.Scheduler;
 import io.towline.protocol.Records;
 import io.towline.protocol.message.fetch.FetchResponse;
-import io.towline.raft.MonotonicClock;
 import io.towline.raft.core.fetch.FetchDecision;
 import io.towline.raft.core.fetch.FetchPolicy;
 import io.towline.raft.core.model.LogTail;
@@ -13,14 +14,14 @@ import io.towline.raft.core.model.QuorumView;
 import io.towline.raft.core.model.RaftConfig;
 import io.towline.raft.core.model.SnapshotFile;
 import io.towline.raft.disk.ActiveSegment;
-import io.towline.raft.disk.MetadataDirectory;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Carries out {@link FetchPolicy}'s decisions, with bytes from the tail or the disk. */
+/** Carries out a {@link CommittedLogSource}'s decisions, with bytes from the tail or the disk. */
 final class FetchResponder implements ObserverLoop.Responder {
   /** Copying less than this is cheaper than a reference count and a gathering write. */
   private static final int MIN_SHARED_BYTES = 4096;
@@ -36,29 +37,32 @@ final class FetchResponder implements ObserverLoop.Responder {
   private final Supplier<QuorumView> views;
   private final FanOut.VoterPath voterPath;
   private final List<CatchUpLoop> catchUpLoops;
-  private final MetadataDirectory directory;
+  private final CommittedLogSource source;
+  private final Scheduler clock;
   private final SnapshotRefresh snapshotRefresh;
-  private final ActiveSegment activeSegment;
   private final SmallReplyCache smallReplies;
-  private final SharedWindow window = new SharedWindow();
-  private final ChunkCache chunks = new ChunkCache();
+  private final SharedWindow window;
+  private final ChunkCache chunks;
 
   FetchResponder(
       RaftConfig config,
       Supplier<QuorumView> views,
       FanOut.VoterPath voterPath,
       List<CatchUpLoop> catchUpLoops,
-      MetadataDirectory directory,
-      SnapshotRefresh snapshotRefresh) {
+      CommittedLogSource source,
+      Scheduler clock,
+      IntFunction<ByteBuf> bufferFactory) {
     policy = new FetchPolicy(config);
     smallReplies = new SmallReplyCache(policy);
     isStrict = config.isStrict();
     this.views = views;
     this.voterPath = voterPath;
     this.catchUpLoops = catchUpLoops;
-    this.directory = directory;
-    this.snapshotRefresh = snapshotRefresh;
-    activeSegment = directory.openActiveSegment();
+    this.source = source;
+    this.clock = clock;
+    snapshotRefresh = new SnapshotRefresh(source::requestSnapshot);
+    window = new SharedWindow(bufferFactory);
+    chunks = new ChunkCache(bufferFactory);
   }
 
   /** Returns whether the records from {@code fetchOffset}, which exist, are catch-up traffic. */
@@ -90,7 +94,7 @@ final class FetchResponder implements ObserverLoop.Responder {
       voterPath.submitRequest(fetch.exchange());
       return ObserverLoop.Outcome.ANSWERED;
     }
-    switch (policy.decideResponse(
+    switch (source.decideFetch(
         view, fetch.call(), fetch.session().lastSentHighWatermark, canWait)) {
       case FetchDecision.Park _ -> {
         return ObserverLoop.Outcome.PARKED;
@@ -120,7 +124,7 @@ final class FetchResponder implements ObserverLoop.Responder {
   @Override
   public void answerWithoutRecords(PendingFetch fetch) {
     QuorumView view = views.get();
-    if (policy.decideResponse(view, fetch.call(), -1, false) instanceof FetchDecision.Reply reply) {
+    if (source.decideFetch(view, fetch.call(), -1, false) instanceof FetchDecision.Reply reply) {
       sendReply(fetch, view, reply);
     } else {
       sendBatches(fetch, view, Records.EMPTY);
@@ -136,7 +140,7 @@ final class FetchResponder implements ObserverLoop.Responder {
         && snapshotRefresh.deferOffer(
             latest,
             FetchPolicy.estimateCommittedBytes(view, latest.id().endOffset()),
-            MonotonicClock.getMs());
+            clock.getNowMs());
   }
 
   private static boolean offersSnapshot(FetchResponse response) {
@@ -171,8 +175,8 @@ final class FetchResponder implements ObserverLoop.Responder {
                 view, fetch.call(), readTail(fetch, view.log(), toOffset, sizeBytes));
     Records batches =
         requireNonNull(response.responses().getFirst().partitions().getFirst().records());
-    fetch.session().servedNanos = System.nanoTime();
-    budget.addTransfer(fetch.session(), batches.sizeBytes(), MonotonicClock.getMs());
+    fetch.session().lastReplyIndex = budget.getReplyCount();
+    budget.addTransfer(fetch.session(), batches.sizeBytes(), clock.getNowMs());
     sendResponse(fetch, response, view.highWatermark());
   }
 
@@ -184,7 +188,7 @@ final class FetchResponder implements ObserverLoop.Responder {
     if (sizeBytes >= MIN_FILE_REGION_BYTES
         && sizeBytes <= maxBytes
         && !fetch.exchange().listener().protocol().usesTls()) {
-      ActiveSegment.Region region = activeSegment.findRegion(log, fromOffset, toOffset);
+      ActiveSegment.Region region = source.findRegion(log, fromOffset, toOffset);
       if (region != null) {
         releaseAfterWrite(fetch, region.releaser());
         return region.records();
@@ -215,7 +219,7 @@ final class FetchResponder implements ObserverLoop.Responder {
     if (cached != null) {
       return cached;
     }
-    ByteBuffer batches = directory.readLog(fromOffset, toOffset, ChunkCache.CHUNK_BYTES);
+    ByteBuffer batches = source.readLog(fromOffset, toOffset, ChunkCache.CHUNK_BYTES);
     return batches.hasRemaining()
         ? chunks.addAndRead(batches, fromOffset, toOffset, maxBytes)
         : null;
@@ -240,14 +244,14 @@ final class FetchResponder implements ObserverLoop.Responder {
     sendResponse(fetch, policy.buildResponse(view, fetch.call(), batches), view.highWatermark());
   }
 
-  private static void sendReply(PendingFetch fetch, QuorumView view, FetchDecision.Reply reply) {
+  private void sendReply(PendingFetch fetch, QuorumView view, FetchDecision.Reply reply) {
     // A replica ignores the high watermark beside a divergence or a snapshot id.
     sendResponse(fetch, reply.response(), reply.isValid() ? view.highWatermark() : -1);
   }
 
-  private static void sendResponse(PendingFetch fetch, FetchResponse response, long highWatermark) {
+  private void sendResponse(PendingFetch fetch, FetchResponse response, long highWatermark) {
     fetch.session().lastSentHighWatermark = highWatermark;
-    fetch.session().answeredMs = MonotonicClock.getMs();
+    fetch.session().answeredMs = clock.getNowMs();
     fetch.exchange().sendResponse(response);
   }
 }

@@ -1,12 +1,9 @@
 package io.towline.raft.fanout;
 
-import io.netty.channel.EventLoop;
-import io.towline.raft.MonotonicClock;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.PriorityQueue;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +39,7 @@ final class ObserverLoop {
   /** With the usual 500 ms wait, leaves half of an observer's 2 s timeout for the transfer. */
   private static final long MAX_THROTTLE_MS = 500;
 
-  private final EventLoop eventLoop;
+  private final FanOutThread thread;
   private final Responder responder;
   private final SendBudget budget;
   private final AtomicBoolean isWakeQueued = new AtomicBoolean();
@@ -50,30 +47,30 @@ final class ObserverLoop {
 
   /** Round robin, in which a reply without records does not cost an observer its turn. */
   private final PriorityQueue<PendingFetch> throttledFetches =
-      new PriorityQueue<>(Comparator.comparingLong(fetch -> fetch.session().servedNanos));
+      new PriorityQueue<>(Comparator.comparingLong(fetch -> fetch.session().lastReplyIndex));
 
   private long timerDeadlineMs = Long.MAX_VALUE;
   private boolean isRetryScheduled;
 
-  ObserverLoop(EventLoop eventLoop, Responder responder, SendBudget budget) {
-    this.eventLoop = eventLoop;
+  ObserverLoop(FanOutThread thread, Responder responder, SendBudget budget) {
+    this.thread = thread;
     this.responder = responder;
     this.budget = budget;
   }
 
-  EventLoop eventLoop() {
-    return eventLoop;
+  FanOutThread getThread() {
+    return thread;
   }
 
   /**
    * Answers {@code fetch} now or after a later {@link #wake}, and soon after its deadline at most.
    */
   void submit(PendingFetch fetch) {
-    if (!eventLoop.inEventLoop()) {
-      eventLoop.execute(() -> submit(fetch));
+    if (!thread.isCurrentThread()) {
+      thread.execute(() -> submit(fetch));
       return;
     }
-    long nowMs = MonotonicClock.getMs();
+    long nowMs = thread.getNowMs();
     processFetch(fetch, nowMs, throttledFetches.isEmpty() && budget.hasCapacity(nowMs));
     sendThrottledFetches(nowMs);
   }
@@ -81,7 +78,7 @@ final class ObserverLoop {
   /** Reconsiders every parked fetch. Calls that arrive while one is queued share it. */
   void wake() {
     if (!isWakeQueued.getAndSet(true)) {
-      eventLoop.execute(() -> {
+      thread.execute(() -> {
         isWakeQueued.set(false);
         processParkedFetches();
       });
@@ -89,7 +86,7 @@ final class ObserverLoop {
   }
 
   private void processParkedFetches() {
-    long nowMs = MonotonicClock.getMs();
+    long nowMs = thread.getNowMs();
     for (int count = parkedFetches.size(); count > 0; count--) {
       processFetch(
           parkedFetches.removeFirst(),
@@ -121,15 +118,13 @@ final class ObserverLoop {
     }
     if (!throttledFetches.isEmpty() && !isRetryScheduled) {
       isRetryScheduled = true;
-      var _ =
-          eventLoop.schedule(
-              this::retryThrottledFetches, SendBudget.RETRY_MS, TimeUnit.MILLISECONDS);
+      thread.schedule(this::retryThrottledFetches, SendBudget.RETRY_MS);
     }
   }
 
   private void retryThrottledFetches() {
     isRetryScheduled = false;
-    long nowMs = MonotonicClock.getMs();
+    long nowMs = thread.getNowMs();
     for (Iterator<PendingFetch> fetches = throttledFetches.iterator(); fetches.hasNext(); ) {
       PendingFetch fetch = fetches.next();
       if (nowMs >= fetch.deadlineMs() + MAX_THROTTLE_MS) {
@@ -144,9 +139,7 @@ final class ObserverLoop {
     long roundedMs = Math.ceilDiv(deadlineMs, EXPIRY_STEP_MS) * EXPIRY_STEP_MS;
     if (roundedMs < timerDeadlineMs) {
       timerDeadlineMs = roundedMs;
-      var _ =
-          eventLoop.schedule(
-              () -> expireFetches(roundedMs), roundedMs - nowMs, TimeUnit.MILLISECONDS);
+      thread.schedule(() -> expireFetches(roundedMs), roundedMs - nowMs);
     }
   }
 

@@ -39,8 +39,8 @@ final class ObserverSession {
   /** The lowest sample, which is the one with the least queueing in it. */
   volatile long minRoundTripMicros = Long.MAX_VALUE;
 
-  /** When the observer last received records from the tail. Only its fan-out thread uses it. */
-  long servedNanos = Long.MIN_VALUE;
+  /** The index of its last reply from the tail among its fan-out thread's, which alone uses it. */
+  long lastReplyIndex = -1;
 
   ObserverSession(Connection connection, int loopIndex) {
     this.connection = connection;

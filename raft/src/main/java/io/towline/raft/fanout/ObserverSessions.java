@@ -1,9 +1,9 @@
 package io.towline.raft.fanout;
 
 import io.netty.util.AttributeKey;
+import io.towline.config.concurrent.Scheduler;
 import io.towline.network.Connection;
 import io.towline.network.Exchange;
-import io.towline.raft.MonotonicClock;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -26,11 +26,12 @@ final class ObserverSessions {
   private static final int REQUESTS_PER_ROUND_TRIP_SAMPLE = 256;
 
   private final int loopCount;
-
+  private final Scheduler clock;
   private final AtomicInteger nextLoopIndex = new AtomicInteger();
   private final List<ObserverSession> sessions = new CopyOnWriteArrayList<>();
 
-  ObserverSessions(int loopCount) {
+  ObserverSessions(int loopCount, Scheduler clock) {
+    this.clock = clock;
     this.loopCount = loopCount;
   }
 
@@ -51,7 +52,7 @@ final class ObserverSessions {
 
   /** Returns the offset of the live observer at {@code percentile}, or {@link Long#MAX_VALUE}. */
   long getFetchOffset(int percentile) {
-    long oldestLiveMs = MonotonicClock.getMs() - LIVENESS_TIMEOUT_MS;
+    long oldestLiveMs = clock.getNowMs() - LIVENESS_TIMEOUT_MS;
     var offsets = new long[sessions.size()];
     int count = 0;
     for (ObserverSession session : sessions) {
@@ -70,7 +71,7 @@ final class ObserverSessions {
 
   /** Returns the lowest offset from which a live observer reads, or {@link Long#MAX_VALUE}. */
   long getOldestFetchOffset() {
-    long oldestLiveMs = MonotonicClock.getMs() - STALL_TIMEOUT_MS;
+    long oldestLiveMs = clock.getNowMs() - STALL_TIMEOUT_MS;
     return sessions.stream()
         .filter(session -> session.answeredMs > oldestLiveMs)
         .mapToLong(session -> session.fetchOffset)
@@ -81,7 +82,7 @@ final class ObserverSessions {
 
   /** Closes the connections of observers that do not read their reply. */
   void closeStalledConnections() {
-    long oldestMs = MonotonicClock.getMs() - STALL_TIMEOUT_MS;
+    long oldestMs = clock.getNowMs() - STALL_TIMEOUT_MS;
     for (ObserverSession session : sessions) {
       if (session.isWritePending && session.answeredMs < oldestMs) {
         LOG.info(

@@ -70,6 +70,7 @@ final class SendBudget {
   private double limitFraction = 1;
   private double bytesPerMs;
   private long rateUpdateMs;
+  private long replyCount;
   private double nextReplyMs = Double.NEGATIVE_INFINITY;
 
   SendBudget(long limitBytes, int repliesPerSecond) {
@@ -107,8 +108,13 @@ final class SendBudget {
     return (long) (bytesPerMs * (double) durationMs);
   }
 
+  long getReplyCount() {
+    return replyCount;
+  }
+
   /** Counts a reply that is about to be sent. */
   void addTransfer(ObserverSession session, int sizeBytes, long nowMs) {
+    replyCount++;
     double fraction =
         Math.clamp(
             (double) session.minRoundTripMicros / FULL_LIMIT_ROUND_TRIP_MICROS,

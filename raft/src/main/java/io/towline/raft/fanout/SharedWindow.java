@@ -1,8 +1,10 @@
 package io.towline.raft.fanout;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.netty.buffer.ByteBuf;
 import io.towline.raft.core.model.LogTail;
 import java.nio.ByteBuffer;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,8 +21,14 @@ final class SharedWindow {
   /** A new buffer repeats this much of the old one, for observers that are slightly behind. */
   private static final int OVERLAP_BYTES = 2 << 20;
 
+  private final IntFunction<ByteBuf> bufferFactory;
+
   @GuardedBy("this")
   private @Nullable BatchBuffer buffer;
+
+  SharedWindow(IntFunction<ByteBuf> bufferFactory) {
+    this.bufferFactory = bufferFactory;
+  }
 
   /**
    * Returns the batches from {@code fromOffset}, which {@code tail} contains, up to the committed
@@ -61,8 +69,10 @@ final class SharedWindow {
         && (!tail.contains(endOffset) || tail.getSizeBytes(endOffset, fromOffset) > OVERLAP_BYTES);
   }
 
-  private static BatchBuffer createBuffer(ByteBuffer overlap, ByteBuffer batch) {
-    var created = new BatchBuffer(Math.max(CAPACITY_BYTES, OVERLAP_BYTES + batch.remaining()));
+  private BatchBuffer createBuffer(ByteBuffer overlap, ByteBuffer batch) {
+    var created =
+        new BatchBuffer(
+            bufferFactory.apply(Math.max(CAPACITY_BYTES, OVERLAP_BYTES + batch.remaining())));
     created.append(overlap);
     created.append(batch);
     return created;

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 class ChunkCacheTest {
   private static final int RECORDS_PER_BATCH = 2;
 
-  private final ChunkCache cache = new ChunkCache();
+  private final ChunkCache cache = new ChunkCache(FanOutResources::allocateOffHeap);
   private LogTail log = LogTail.EMPTY;
   private long endOffset;
 

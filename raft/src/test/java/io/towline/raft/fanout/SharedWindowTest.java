@@ -10,7 +10,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 class SharedWindowTest {
-  private final SharedWindow window = new SharedWindow();
+  private final SharedWindow window = new SharedWindow(FanOutResources::allocateOffHeap);
   private LogTail tail = LogTail.EMPTY;
   private long endOffset;
 

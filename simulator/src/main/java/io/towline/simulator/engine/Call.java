@@ -77,6 +77,13 @@ public final class Call {
     return List.of(connection, closeCount);
   }
 
+  /** Resets the socket of this call, unless its sender has closed that. */
+  public void resetConnection() {
+    if (connection.getCloseCount() == closeCount) {
+      connection.resetByServer();
+    }
+  }
+
   public void sendResponse(Response response) {
     if (isAnswered) {
       throw new IllegalStateException("Second response to " + request);

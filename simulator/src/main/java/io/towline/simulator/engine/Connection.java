@@ -59,6 +59,10 @@ public final class Connection {
     }
   }
 
+  int getCloseCount() {
+    return closeCount;
+  }
+
   int getClientMachineId() {
     return client.getMachine().getId();
   }

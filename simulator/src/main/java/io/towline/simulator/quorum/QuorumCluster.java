@@ -48,6 +48,7 @@ public final class QuorumCluster {
   private Consumer<QuorumNode> exitListener = _ -> {};
   private Consumer<QuorumNode> electionListener = _ -> {};
   private boolean isWitnessInMemory;
+  private boolean usesFanOut = true;
 
   /** Creates the nodes. {@code applicationFactory} builds the state machine of each process. */
   public QuorumCluster(
@@ -74,6 +75,15 @@ public final class QuorumCluster {
 
   public SimulatedNetwork getNetwork() {
     return network;
+  }
+
+  /** Makes the consensus core answer observers itself, in the nodes that start from now on. */
+  public void disableFanOut() {
+    usesFanOut = false;
+  }
+
+  boolean usesFanOut() {
+    return usesFanOut;
   }
 
   public ClusterSpec getSpec() {

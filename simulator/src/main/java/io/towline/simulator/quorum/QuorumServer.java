@@ -12,10 +12,12 @@ import io.towline.protocol.message.common.ApiVersionsResponse;
 import io.towline.protocol.message.common.ApiVersionsResponseBuilder;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchResponse;
+import io.towline.protocol.message.quorum.FetchSnapshotRequest;
 import io.towline.protocol.message.quorum.VoteRequest;
 import io.towline.protocol.message.quorum.VoteResponse;
 import io.towline.raft.core.io.DirectRequest;
 import io.towline.raft.core.io.QuorumReplica;
+import io.towline.raft.fanout.FanOut;
 import io.towline.simulator.engine.Call;
 import io.towline.simulator.engine.SimulatedProcess;
 import java.util.ArrayList;
@@ -24,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Receives the requests of one process, and checks the promises that its responses make. */
 public final class QuorumServer implements SimulatedProcess.Server {
@@ -40,6 +43,8 @@ public final class QuorumServer implements SimulatedProcess.Server {
   private final Consumer<Consumer<QuorumReplica>> replicaInputs;
   private final Map<Class<?>, Consumer<Call>> applicationHandlers = new HashMap<>();
   private final List<Runnable> pendingChecks = new ArrayList<>();
+  private final Map<Object, FetchConnection> connectionsBySocket = new HashMap<>();
+  private @Nullable FanOut fanOut;
   private Predicate<Request<?>> isUnsupported = _ -> false;
 
   QuorumServer(
@@ -53,6 +58,11 @@ public final class QuorumServer implements SimulatedProcess.Server {
   /** Routes requests of {@code requestType} to {@code handler} instead of the replica. */
   public void addHandler(Class<? extends Request<?>> requestType, Consumer<Call> handler) {
     applicationHandlers.put(requestType, handler);
+  }
+
+  /** Routes Fetch and FetchSnapshot through {@code fanOut}, as a Towline controller does. */
+  void setFanOut(FanOut fanOut) {
+    this.fanOut = fanOut;
   }
 
   /** Makes this process lack the version of each request that satisfies {@code isUnsupported}. */
@@ -105,8 +115,18 @@ public final class QuorumServer implements SimulatedProcess.Server {
               call.getSocket(),
               isFromClient,
               responder);
-      replicaInputs.accept(replica -> replica.handleRequest(inbound));
+      switch (call.getRequest()) {
+        case FetchRequest request when fanOut != null ->
+            fanOut.handleFetch(new FetchExchange<>(request, inbound, getConnection(call)));
+        case FetchSnapshotRequest request when fanOut != null ->
+            fanOut.handleFetchSnapshot(new FetchExchange<>(request, inbound, getConnection(call)));
+        default -> replicaInputs.accept(replica -> replica.handleRequest(inbound));
+      }
     }
+  }
+
+  private FetchConnection getConnection(Call call) {
+    return connectionsBySocket.computeIfAbsent(call.getSocket(), _ -> new FetchConnection(call));
   }
 
   /** Checks the responses of the last step, now that its view has been published. */

@@ -19,6 +19,7 @@ import io.towline.raft.core.io.StoredState;
 import io.towline.raft.core.model.QuorumView;
 import io.towline.raft.core.model.RaftConfig;
 import io.towline.raft.disk.MetadataDirectory;
+import io.towline.raft.fanout.FanOut;
 import io.towline.simulator.check.AuditedStore;
 import io.towline.simulator.check.DeliveryChecker;
 import io.towline.simulator.engine.Connection;
@@ -61,6 +62,7 @@ public final class ReplicaHost implements RaftEffects, ReplicatedLog {
   private @Nullable DeliveryChecker delivery;
   private @Nullable QuorumReplica replica;
   private @Nullable QuorumView view;
+  private @Nullable FanOut fanOut;
   private long timerDeadlineMs = Long.MAX_VALUE;
   private boolean isDiskBusy;
   private boolean isStepScheduled;
@@ -90,10 +92,10 @@ public final class ReplicaHost implements RaftEffects, ReplicatedLog {
     long seed = scheduler.getRandom().nextLong();
     long nowMs = scheduler.getNowMs();
     long wallClockMs = node.getMachine().getWallClockMs();
+    var observers = new ObserverRegistry();
     replica =
         node.getImplementation() == Implementation.TOWLINE
-            ? new RaftCore(
-                config, stored, this, delivery, new ObserverRegistry(), seed, nowMs, wallClockMs)
+            ? new RaftCore(config, stored, this, delivery, observers, seed, nowMs, wallClockMs)
             : new StockReplica(
                 config,
                 stored,
@@ -103,6 +105,12 @@ public final class ReplicaHost implements RaftEffects, ReplicatedLog {
                 seed,
                 nowMs);
     runStep();
+    if (node.getImplementation() == Implementation.TOWLINE
+        && config.canVote()
+        && cluster.usesFanOut()) {
+      fanOut = SimulatedFanOut.createFanOut(this, config, directory, observers);
+      server.setFanOut(fanOut);
+    }
   }
 
   public QuorumCluster getCluster() {
@@ -195,6 +203,9 @@ public final class ReplicaHost implements RaftEffects, ReplicatedLog {
       scheduler.trace(() -> node.getId() + ": " + published.recoveryPhase());
     }
     cluster.getChecker().checkView(node.getId(), previous, published);
+    if (fanOut != null) {
+      fanOut.publishView(published);
+    }
     if (previous == null || previous.leaderId() != published.leaderId()) {
       leaderListeners.forEach(Runnable::run);
     }
@@ -215,7 +226,7 @@ public final class ReplicaHost implements RaftEffects, ReplicatedLog {
 
   @Override
   public long getObserverOffset(int percentile) {
-    return Long.MAX_VALUE;
+    return fanOut == null ? Long.MAX_VALUE : fanOut.getObserverOffset(percentile);
   }
 
   @Override
@@ -251,6 +262,9 @@ public final class ReplicaHost implements RaftEffects, ReplicatedLog {
     }
     long deadlineMs = current.poll();
     server.checkResponses();
+    if (fanOut != null) {
+      fanOut.wakeObservers();
+    }
     isStepScheduled = !inputs.isEmpty();
     if (isStepScheduled) {
       process.scheduleUs(0, this::runStep);

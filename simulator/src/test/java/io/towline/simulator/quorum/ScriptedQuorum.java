@@ -34,6 +34,8 @@ public final class ScriptedQuorum {
   public ScriptedQuorum(ClusterSpec spec, long seed, boolean isWitnessInMemory) {
     scheduler = new Scheduler(seed);
     cluster = new QuorumCluster(scheduler, spec, DigestStateMachine::new);
+    // The fan-out's check of a snapshot would hide the receiver's, which a script must reach.
+    cluster.disableFanOut();
     network = cluster.getNetwork();
     cluster.setWitnessInMemory(isWitnessInMemory);
     cluster.startAll();
