@@ -1,5 +1,6 @@
 package io.towline.controller;
 
+import io.towline.controller.topic.NameReuseBarrier;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
 import io.towline.controller.cluster.AllocateProducerIdsHandler;
@@ -56,6 +57,7 @@ public final class ControllerCore {
   private final Config config;
   private final ControllerEngine engine;
   private final BrokerSessions sessions;
+  private final NameReuseBarrier nameReuseBarrier;
   private final ElectionRules electionRules;
   private final MinIsrChanges minIsrChanges;
   private final BrokerFencing fencing;
@@ -78,6 +80,7 @@ public final class ControllerCore {
     var configs = new EffectiveConfigs(config);
     engine = new ControllerEngine(config, quorum.log(), quorum.pendingImages(), random);
     sessions = new BrokerSessions(config);
+    nameReuseBarrier = new NameReuseBarrier(sessions);
     electionRules = new ElectionRules(config, configs);
     elections = new LeaderElections(electionRules);
     minIsrChanges =
@@ -108,9 +111,9 @@ public final class ControllerCore {
             new ControllerRegistrationHandler(
                 () -> engine.submit(elections.createMissingLeaderTask())),
             new UnregisterControllerHandler(nodeId),
-            new CreateTopicsHandler(config, configs, quotas),
+            new CreateTopicsHandler(config, configs, quotas, nameReuseBarrier),
             new CreatePartitionsHandler(quotas),
-            new DeleteTopicsHandler(config, quotas),
+            new DeleteTopicsHandler(config, quotas, nameReuseBarrier),
             new AlterPartitionHandler(
                 electionRules, failureDetector.getPartitions(), minIsrChanges, refusedExpansions),
             new AlterReassignmentsHandler(electionRules, automaticMinIsr),
@@ -129,6 +132,7 @@ public final class ControllerCore {
             Task.ofSingleStep(
                 "check leaderless partitions", Priority.FAILOVER, comparisons::checkPartitions),
         LogComparisons.CHECK_INTERVAL_MS);
+    engine.scheduleTask(nameReuseBarrier::createCleanupTask, NameReuseBarrier.CLEANUP_INTERVAL_MS);
     if (config.get(PartitionSettings.AUTO_LEADER_REBALANCE)) {
       engine.scheduleTask(
           elections::createPreferredLeaderTask,
@@ -208,6 +212,7 @@ public final class ControllerCore {
             Activation.appendRecords(changes, quorum.bootstrapBatches(), config);
             sessions.activate(changes.getImage(), time.monotonicMs());
             fencing.activate(time.monotonicMs());
+            nameReuseBarrier.activate();
             elections.activate(changes.getImage());
             minIsrChanges.activate(changes.getImage());
             refusedExpansions.activate(changes.getImage());

@@ -93,6 +93,7 @@ public final class BrokerHeartbeatHandler
     boolean shouldShutDown = advanceState(request, changes, broker, isCaughtUp);
     if (shouldShutDown) {
       session.releaseLease();
+      session.isReleased = true;
     }
     updateDirectories(request, changes, broker);
     Broker result = requireNonNull(changes.getImage().getBroker(broker.id()));

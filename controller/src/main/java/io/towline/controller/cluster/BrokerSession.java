@@ -22,6 +22,9 @@ final class BrokerSession {
 
   boolean hasExited;
 
+  /** Whether a heartbeat response has told the broker to shut down. */
+  boolean isReleased;
+
   private final AtomicLong lastContactMs = new AtomicLong(NO_LEASE);
 
   BrokerSession(long brokerEpoch) {

@@ -57,6 +57,12 @@ public final class BrokerSessions {
     return requireNonNull(sessions.get(brokerId)).highestAppliedOffset;
   }
 
+  /** Returns whether {@code brokerId} is unregistered, or has exited or shut down in this term. */
+  public boolean hasStopped(int brokerId) {
+    BrokerSession session = sessions.get(brokerId);
+    return session == null || session.hasExited || session.isReleased;
+  }
+
   public void recordExit(int brokerId, long brokerEpoch) {
     BrokerSession session = sessions.get(brokerId);
     if (session != null && session.brokerEpoch == brokerEpoch) {
@@ -83,7 +89,7 @@ public final class BrokerSessions {
     return requireNonNull(sessions.get(broker.id()));
   }
 
-  boolean hasLease(Broker broker, long nowMs) {
+  public boolean hasLease(Broker broker, long nowMs) {
     return getSession(broker).getHeartbeatAgeMs(nowMs) <= sessionTimeoutMs;
   }
 

@@ -31,6 +31,7 @@ public final class RequestOperation<Q extends Request<R>, R extends Response> im
   private int requiredEpoch = EpochFence.ANY_EPOCH;
   private LongConsumer commitListener = _ -> {};
   private long firstBatchIndex = Long.MAX_VALUE;
+  private long firstExecutionMs = Long.MAX_VALUE;
   private @Nullable R response;
 
   public RequestOperation(
@@ -91,7 +92,13 @@ public final class RequestOperation<Q extends Request<R>, R extends Response> im
 
   @Override
   public void execute(ChangeSet changes) {
-    response = handler.handle(request, context, changes);
+    long nowMs = changes.getMonotonicMs();
+    firstExecutionMs = Math.min(firstExecutionMs, nowMs);
+    if (handler.shouldDefer(request, context, changes, nowMs - firstExecutionMs)) {
+      changes.continueAfterDelay(this::execute);
+    } else {
+      response = handler.handle(request, context, changes);
+    }
   }
 
   /** Throws {@code ApiException} if this request must not grow the metadata by {@code changes}. */

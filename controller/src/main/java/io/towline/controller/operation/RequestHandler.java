@@ -54,6 +54,14 @@ public interface RequestHandler<Q extends Request<R>, R extends Response> {
   /** Runs on the receiving thread before {@code request} is queued, also on a standby. */
   default void handleArrival(Q request, RequestContext context, long nowMs) {}
 
+  /**
+   * Returns whether {@link #handle} must be deferred. The engine then asks again after a short
+   * delay, so the result must be false from some {@code elapsedMs} on. It must append no record.
+   */
+  default boolean shouldDefer(Q request, RequestContext context, ChangeSet changes, long elapsedMs) {
+    return false;
+  }
+
   /** Returns the queue in which {@code request} waits. Called on any thread. */
   default Priority getPriority(Q request) {
     return Priority.NORMAL;

@@ -42,13 +42,18 @@ public final class CreateTopicsHandler
   private static final int USE_DEFAULT = -1;
   private static final int STRICT_QUOTA_VERSION = 6;
 
+  /** Exceeds a broker's default session, and is half of clients' default request timeout. */
+  private static final int MAX_BARRIER_WAIT_MS = 15_000;
+
   private final EffectiveConfigs configs;
   private final ConfigValidator validator;
   private final MutationQuotas quotas;
+  private final NameReuseBarrier barrier;
   private final int defaultPartitionCount;
   private final Optional<Integer> defaultReplicationFactor;
 
-  public CreateTopicsHandler(Config config, EffectiveConfigs configs, MutationQuotas quotas) {
+  public CreateTopicsHandler(Config config, EffectiveConfigs configs, MutationQuotas quotas, NameReuseBarrier barrier) {
+    this.barrier = barrier;
     this.configs = configs;
     validator = new ConfigValidator(config);
     this.quotas = quotas;
@@ -74,6 +79,20 @@ public final class CreateTopicsHandler
   @Override
   public int getThrottleTimeMs(CreateTopicsResponse response) {
     return response.throttleTimeMs();
+  }
+
+  @Override
+  public boolean shouldDefer(
+      CreateTopicsRequest request, RequestContext context, ChangeSet changes, long elapsedMs) {
+    if (elapsedMs >= MAX_BARRIER_WAIT_MS
+        || (request.timeoutMs() > 0 && elapsedMs >= request.timeoutMs())) {
+      return false;
+    }
+    return findBlockers(request, changes).entrySet().stream()
+        .anyMatch(entry ->
+            entry.getValue().hasLease()
+                && (context.caller().isAllowedOnCluster(AclOperation.CREATE)
+                    || context.caller().isAllowed(AclOperation.CREATE, ResourceType.TOPIC, entry.getKey())));
   }
 
   @Override
@@ -104,9 +123,11 @@ public final class CreateTopicsHandler
     boolean isDefaultLimited =
         defaultReplicationFactor.isEmpty()
             && partitions.getDefaultReplicationFactor() < Cluster.SAFE_REPLICATION_FACTOR;
+    Map<String, NameReuseBarrier.Blocker> blockers = findBlockers(request, changes);
     var expandableIds = new ArrayList<Uuid>();
     for (CreateTopicsRequest.Topic topic : permittedTopics) {
       try {
+        checkNameReusable(topic.name(), blockers.get(topic.name()), request.timeoutMs());
         results.add(createTopic(topic, context, changes, partitions, account, descriptions));
         if (isDefaultLimited
             && topic.assignments().isEmpty()
@@ -178,6 +199,24 @@ public final class CreateTopicsHandler
             new CreateTopicsResponse.ConfigEntry(
                 entry.name(), entry.value(), false, entry.source().code(), false))
         .toList();
+  }
+
+  private Map<String, NameReuseBarrier.Blocker> findBlockers(
+      CreateTopicsRequest request, ChangeSet changes) {
+    return request.validateOnly()
+        ? Map.of()
+        : barrier.findBlockers(changes, request.topics().stream().map(CreateTopicsRequest.Topic::name));
+  }
+
+  private static void checkNameReusable(
+      String name, NameReuseBarrier.@Nullable Blocker blocker, int timeoutMs) {
+    if (blocker != null) {
+      // Without a timeout, the protocol defines REQUEST_TIMED_OUT as a creation in progress.
+      throw new ApiException(
+          timeoutMs > 0 ? ErrorCode.REQUEST_TIMED_OUT : ErrorCode.REPLICA_NOT_AVAILABLE,
+          "Topic '%s' was not created: brokers %s may still serve the deleted topic of that name. Retry once one of them has current metadata, or stop one and unregister it with kafka-cluster.sh unregister."
+              .formatted(name, blocker.brokerIds()));
+    }
   }
 
   private static void checkNameAvailable(MetadataView image, String name) {

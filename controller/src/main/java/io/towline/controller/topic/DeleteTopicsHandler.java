@@ -31,9 +31,11 @@ public final class DeleteTopicsHandler
   private static final int STRICT_QUOTA_VERSION = 5;
 
   private final MutationQuotas quotas;
+  private final NameReuseBarrier barrier;
   private final boolean isEnabled;
 
-  public DeleteTopicsHandler(Config config, MutationQuotas quotas) {
+  public DeleteTopicsHandler(Config config, MutationQuotas quotas, NameReuseBarrier barrier) {
+    this.barrier = barrier;
     this.quotas = quotas;
     isEnabled = config.get(TopicSettings.DELETE_TOPIC_ENABLE);
   }
@@ -105,6 +107,7 @@ public final class DeleteTopicsHandler
               ErrorCode.INVALID_REQUEST, "The request lists this topic by both name and id.");
         }
         account.charge(topic.partitionCount());
+        barrier.appendTombstone(changes, topic);
         changes.append(new RemoveTopicRecord(topic.id()));
         ReplicaExpansions.removeTopic(changes, topic);
         results.add(
@@ -114,6 +117,11 @@ public final class DeleteTopicsHandler
             new DeleteTopicsResponse.Topic(
                 topic.name(), topic.id(), e.error().code(), e.getMessage()));
       }
+    }
+    if (changes.getRecordCount() > ChangeSet.MAX_ATOMIC_RECORD_COUNT
+        && permittedTopics.size() <= ChangeSet.MAX_ATOMIC_RECORD_COUNT) {
+      // Stock accepts this request, for which it needs only one record per topic.
+      changes.allowSplit();
     }
     return new DeleteTopicsResponse(account.getThrottleTimeMs(), results);
   }

@@ -59,6 +59,7 @@ class MetadataGrowthTest {
         new DeleteTopicsRequestBuilder()
             .setTopics(List.of(new DeleteTopicsRequest.Topic("topic-0", Uuid.ZERO)))
             .build());
+    controller.runFor(3_000, IntStream.rangeClosed(1, 20).toArray());
     assertThat(createTopic(0)).isZero();
     assertThat(createAcl(0)).isZero();
     assertThat(createTopic("__consumer_offsets", 500)).isZero();

@@ -1,5 +1,6 @@
 package io.towline.simulator.cluster;
 
+import io.towline.controller.topic.NameReuseBarrier;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.metadata.Broker;
@@ -100,6 +101,7 @@ final class AdminClients {
             case NONE ->
                 before.getTopic(name) == null
                     && (validateOnly || after.getTopic(result.topicId()) != null);
+            case REPLICA_NOT_AVAILABLE -> before.getTopic(name) == null && NameReuseBarrier.hasTombstone(before, name);
             case TOPIC_ALREADY_EXISTS -> before.getTopic(name) != null;
             case INVALID_REPLICATION_FACTOR ->
                 before.getBrokers().stream().filter(Broker::isActive).count() < 2;

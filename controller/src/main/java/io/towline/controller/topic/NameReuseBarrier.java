@@ -1,0 +1,168 @@
+package io.towline.controller.topic;
+
+import io.towline.controller.cluster.BrokerSessions;
+import io.towline.controller.engine.Task;
+import io.towline.controller.operation.ChangeSet;
+import io.towline.controller.operation.Priority;
+import io.towline.metadata.Broker;
+import io.towline.metadata.MetadataView;
+import io.towline.metadata.Topic;
+import io.towline.metadata.TopicNames;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a deleted topic's name from being reused while a broker could still take it for the deleted
+ * topic. Requests name topics, so that broker would acknowledge records into the deleted topic,
+ * return its offsets, or send transaction markers to it.
+ *
+ * <p>A name is reusable once the deletion has been applied by every unfenced broker, and by one
+ * member of each ISR of the deleted topic and of the coordinators' topics. A fenced leader may
+ * still run, but commits nothing without that member. A broker that has exited or is unregistered
+ * counts as having applied it, since it catches up before it serves again.
+ *
+ * <p>See journal/decisions/controller/name-reuse-barrier.md.
+ */
+public final class NameReuseBarrier {
+  /** The period of {@link #createCleanupTask}. */
+  public static final long CLEANUP_INTERVAL_MS = 1_000;
+
+  private static final int MAX_REMOVALS_PER_STEP = 500;
+
+  /** The required offset of a deletion that has not committed. */
+  private static final long UNCOMMITTED = Long.MAX_VALUE;
+
+  /**
+   * Brokers of which one must still apply a deletion.
+   *
+   * @param hasLease whether one of them sends heartbeats, so that a wait can succeed
+   */
+  record Blocker(List<Integer> brokerIds, boolean hasLease) {}
+
+  private final BrokerSessions sessions;
+
+  /**
+   * A committed offset at or after each deletion. The log does not store it, because a control
+   * batch can shift a record's offset until it commits.
+   */
+  private final Map<TopicTombstone, Long> requiredOffsets = new HashMap<>();
+
+  private boolean mayHaveTombstones;
+
+  public NameReuseBarrier(BrokerSessions sessions) {
+    this.sessions = sessions;
+  }
+
+  public static boolean hasTombstone(MetadataView image, String name) {
+    return TopicTombstone.findByName(image, name) != null;
+  }
+
+  /** Begins a term as the active controller. */
+  public void activate() {
+    requiredOffsets.clear();
+    mayHaveTombstones = true;
+  }
+
+  /** Removes the tombstones of reusable names, and of those that a stock controller has reused. */
+  public Task createCleanupTask() {
+    return new Task("remove topic tombstones", Priority.NORMAL, this::removeTombstones);
+  }
+
+  /** Appends the tombstone of {@code topic}, which must precede its RemoveTopicRecord. */
+  void appendTombstone(ChangeSet changes, Topic topic) {
+    changes.append(TopicTombstone.fromTopic(topic).createRecord());
+    mayHaveTombstones = true;
+  }
+
+  /** Returns the blocker of each of {@code names} that is not reusable yet. */
+  Map<String, Blocker> findBlockers(ChangeSet changes, Stream<String> names) {
+    MetadataView image = changes.getImage();
+    List<TopicTombstone> tombstones =
+        names
+            .filter(name -> image.getTopic(name) == null)
+            .flatMap(name -> Stream.ofNullable(TopicTombstone.findByName(image, name)))
+            .toList();
+    if (tombstones.isEmpty()) {
+      return Map.of();
+    }
+    List<List<Integer>> slowestGroup =
+        listCommonGroups(image).stream()
+            .min(Comparator.comparingLong(this::getHighestOffset))
+            .stream()
+            .toList();
+    var blockers = new HashMap<String, Blocker>();
+    for (TopicTombstone tombstone : tombstones) {
+      long requiredOffset = getRequiredOffset(changes.getCommittedImage(), tombstone);
+      Stream.concat(slowestGroup.stream(), tombstone.parseIsrs(image).stream())
+          .filter(brokerIds -> getHighestOffset(brokerIds) < requiredOffset)
+          .findFirst()
+          .ifPresent(brokerIds -> blockers.put(tombstone.name(), createBlocker(changes, brokerIds)));
+    }
+    return blockers;
+  }
+
+  /** Lists the groups of brokers of which one member must apply the deletion of any topic. */
+  private static List<List<Integer>> listCommonGroups(MetadataView image) {
+    var groups = new ArrayList<List<Integer>>();
+    for (Broker broker : image.cluster().brokers()) {
+      if (!broker.isFenced()) {
+        groups.add(List.of(broker.id()));
+      }
+    }
+    Stream.of(TopicNames.CONSUMER_OFFSETS, TopicNames.TRANSACTION_STATE)
+        .flatMap(name -> Stream.ofNullable(image.getTopic(name)))
+        .forEach(topic -> groups.addAll(TopicTombstone.listIsrs(topic)));
+    return groups;
+  }
+
+  private long getHighestOffset(List<Integer> brokerIds) {
+    return brokerIds.stream()
+        .mapToLong(id -> sessions.hasStopped(id) ? Long.MAX_VALUE : sessions.getAppliedOffset(id))
+        .max()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  private long getRequiredOffset(MetadataView committed, TopicTombstone tombstone) {
+    boolean isCommitted =
+        committed.getTopic(tombstone.name()) == null
+            && tombstone.equals(TopicTombstone.findByName(committed, tombstone.name()));
+    return isCommitted
+        ? requiredOffsets.computeIfAbsent(tombstone, _ -> committed.endOffset() - 1)
+        : UNCOMMITTED;
+  }
+
+  private Blocker createBlocker(ChangeSet changes, List<Integer> brokerIds) {
+    // An unfenced broker whose lease has just expired may stop blocking once it is fenced.
+    return new Blocker(
+        brokerIds,
+        brokerIds.stream()
+            .flatMap(id -> Stream.ofNullable(changes.getImage().getBroker(id)))
+            .anyMatch(
+                broker -> !broker.isFenced() || sessions.hasLease(broker, changes.getMonotonicMs())));
+  }
+
+  /** Returns whether more tombstones can be removed. */
+  private boolean removeTombstones(ChangeSet changes) {
+    if (!mayHaveTombstones) {
+      return false;
+    }
+    MetadataView image = changes.getImage();
+    List<TopicTombstone> tombstones = TopicTombstone.streamAll(image).toList();
+    mayHaveTombstones = !tombstones.isEmpty();
+    Map<String, Blocker> blockers =
+        findBlockers(changes, tombstones.stream().map(TopicTombstone::name));
+    tombstones.stream()
+        .filter(tombstone -> !blockers.containsKey(tombstone.name()))
+        .limit(MAX_REMOVALS_PER_STEP)
+        .forEach(tombstone -> changes.append(tombstone.createRemovalRecord()));
+    requiredOffsets
+        .keySet()
+        .removeIf(tombstone -> !tombstone.equals(TopicTombstone.findByName(image, tombstone.name())));
+    return changes.getRecordCount() == MAX_REMOVALS_PER_STEP;
+  }
+}
