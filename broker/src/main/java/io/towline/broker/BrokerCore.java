@@ -17,13 +17,18 @@ import io.towline.broker.lifecycle.ClusterClocks;
 import io.towline.broker.lifecycle.MetadataApplier;
 import io.towline.broker.manager.DataPlane;
 import io.towline.broker.manager.DataPlaneApis;
+import io.towline.broker.metadata.MetadataReadIndex;
+import io.towline.broker.metadata.PeerMetadata;
+import io.towline.broker.metadata.TopicNameCheck;
 import io.towline.broker.partition.LocalBroker;
 import io.towline.broker.partition.SafetyChecks;
+import io.towline.broker.produce.DeletedTopicCheck;
 import io.towline.broker.produce.ProducerIdAllocator;
 import io.towline.broker.transaction.BrokerClusterAccess;
 import io.towline.broker.transaction.TransactionApis;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
+import io.towline.config.concurrent.Scheduler;
 import io.towline.config.resource.MemoryOwner;
 import io.towline.config.resource.ResourceBudget;
 import io.towline.coordinator.GroupCounts;
@@ -41,6 +46,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * Assembles a broker's replicas, coordinators, forwarder and lifecycle, with their safety checks.
@@ -64,6 +70,11 @@ public final class BrokerCore {
     int brokerId = config.get(NodeSettings.NODE_ID);
     var applier = new MetadataApplier(environment.metadataWorker());
     forwarder = new Forwarder(environment.forwarderLink(), brokerId, applier);
+    MetadataReadIndex readIndex = forwarder.getReadIndex();
+    Supplier<CompletableFuture<Boolean>> metadataCheck =
+        () -> readIndex.confirmCurrent(applier.getAppliedImage());
+    Supplier<CompletableFuture<Void>> metadataBarrier =
+        () -> metadataCheck.get().thenAccept(_ -> {});
     topicCreator = new TopicCreator(config, forwarder);
     lifecycle =
         new BrokerLifecycle(
@@ -74,18 +85,29 @@ public final class BrokerCore {
             config,
             environment.directories(),
             environment.dataPlane(),
-            new SafetyChecks(clocks, forwarder::confirmCommitted),
+            new SafetyChecks(clocks, metadataCheck),
             lifecycle::triggerHeartbeat);
 
     ResourceBudget resources = environment.dataPlane().resources();
     CoordinatorThread transactionThread = createCoordinatorThread("transaction-coordinator");
     producerIds = new ProducerIdAllocator(getBroker(), environment.dataPlane().controller());
+    Scheduler scheduler = environment.dataPlane().scheduler();
+    var nameCheck =
+        new TopicNameCheck(
+            scheduler,
+            applier.getReceivedImage(),
+            readIndex,
+            new PeerMetadata(
+                brokerId,
+                plane.getPeers(),
+                environment.images(),
+                environment.dataPlane().random()));
     var clusterAccess =
-        new BrokerClusterAccess(
-            plane, transactionThread, producerIds, forwarder::queryHighWatermark);
+        new BrokerClusterAccess(plane, transactionThread, producerIds, readIndex, nameCheck);
     plane
         .getProduceHandler()
-        .setDeletedTopicCheck(clusterAccess.createDeletedTopicCheck(transactionThread));
+        .setDeletedTopicCheck(
+            new DeletedTopicCheck(nameCheck, getBroker().getLease(), scheduler::getNowMs));
     transactions =
         new TransactionApis(
             config,
@@ -93,7 +115,8 @@ public final class BrokerCore {
             resources.getPool(MemoryOwner.TRANSACTION_STATE),
             plane,
             clusterAccess,
-            forwarder::waitForCommitted);
+            nameCheck,
+            metadataBarrier);
     groups =
         new GroupApis(
             config,
@@ -102,7 +125,8 @@ public final class BrokerCore {
             plane,
             transactions.getVerifier(),
             clusterAccess,
-            forwarder::waitForCommitted);
+            nameCheck,
+            metadataBarrier);
     listings = List.of(groups.getListings(), transactions.getListings());
     listings.forEach(plane::addLeadershipListener);
 

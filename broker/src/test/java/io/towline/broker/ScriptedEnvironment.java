@@ -11,14 +11,10 @@ import java.util.random.RandomGenerator;
 /** A coordinator's environment on the clock of {@code link}. */
 public final class ScriptedEnvironment implements CoordinatorEnvironment, ForwardingScheduler {
   private final ScriptedLink link;
-  private MetadataImage image;
+  private final MetadataImage image;
 
   public ScriptedEnvironment(ScriptedLink link, MetadataImage image) {
     this.link = link;
-    this.image = image;
-  }
-
-  public void setImage(MetadataImage image) {
     this.image = image;
   }
 

@@ -1,6 +1,5 @@
 package io.towline.controller;
 
-import io.towline.controller.topic.NameReuseBarrier;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
 import io.towline.controller.cluster.AllocateProducerIdsHandler;
@@ -35,6 +34,7 @@ import io.towline.controller.topic.CreatePartitionsHandler;
 import io.towline.controller.topic.CreateTopicsHandler;
 import io.towline.controller.topic.DeleteTopicsHandler;
 import io.towline.controller.topic.MutationQuotas;
+import io.towline.controller.topic.NameReuseBarrier;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.config.EffectiveConfigs;
 import io.towline.protocol.Request;

@@ -232,6 +232,16 @@ final class CommittedOffsets {
     return results;
   }
 
+  /**
+   * Returns whether the group has an offset of one of {@code candidateIds} that the image lacks.
+   */
+  boolean hasHiddenOffset(String groupId, Set<Uuid> candidateIds) {
+    return getOffsets(groupId).entrySet().stream()
+        .anyMatch(entry ->
+            candidateIds.contains(entry.getValue().topicId())
+                && isTopicDeleted(entry.getKey(), entry.getValue()));
+  }
+
   /** Returns the partitions of existing topics in which the group has an offset. */
   List<OffsetFetchRequest.Topic> listPartitions(String groupId) {
     var indexesByTopic = new TreeMap<String, List<Integer>>();

@@ -322,6 +322,7 @@ public final class GroupShard implements Shard {
   /** Returns offsets. Each requested topic must have its name. */
   public List<OffsetFetchResponse.Topic> fetchOffsets(
       OffsetFetchRequest.Group request, boolean requiresStable, Client client) {
+    offsetTopics.requireKnownTopics(request.groupId());
     Group group = groups.get(request.groupId());
     if (group != null) {
       group.validateFetch(request);

@@ -7,6 +7,8 @@ import io.towline.coordinator.shard.MetadataCatchUp;
 import io.towline.coordinator.shard.ShardContext;
 import io.towline.coordinator.shard.Timers;
 import io.towline.metadata.Topic;
+import io.towline.protocol.ApiException;
+import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -61,6 +63,16 @@ final class OffsetTopics {
       unknownIds.add(stored.topicId());
     }
     return stored;
+  }
+
+  /**
+   * Throws COORDINATOR_LOAD_IN_PROGRESS if {@code groupId} has an offset whose topic may be later
+   * than the image, since a fetch would omit it.
+   */
+  void requireKnownTopics(String groupId) {
+    if (!unknownIds.isEmpty() && offsets.hasHiddenOffset(groupId, unknownIds)) {
+      throw new ApiException(ErrorCode.COORDINATOR_LOAD_IN_PROGRESS);
+    }
   }
 
   void handleDeletion(List<Uuid> topicIds) {

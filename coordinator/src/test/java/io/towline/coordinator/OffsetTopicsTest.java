@@ -56,6 +56,19 @@ class OffsetTopicsTest {
     assertThat(harness.readValues(RecordType.OFFSET)).hasSize(1);
   }
 
+  @Test
+  void refusesAFetchUntilTheImageHasTheTopicOfEachLoadedOffset() {
+    harness.apply(new RemoveTopicRecord(TOPIC_ID));
+    harness.metadataLag = 1;
+    loadOffset(TOPIC, NEW_TOPIC_ID);
+    harness.advance(1000);
+    assertThat(harness.fetchOffset()).isCompletedExceptionally();
+
+    harness.createTopic(TOPIC, NEW_TOPIC_ID, 1);
+
+    assertThat(harness.fetchOffset()).isCompletedWithValue(7L);
+  }
+
   /** A restore of the metadata loses the partitions that were added after its backup. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})

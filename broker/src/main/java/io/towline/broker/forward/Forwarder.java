@@ -5,6 +5,9 @@ import static java.util.Objects.requireNonNull;
 import io.netty.buffer.Unpooled;
 import io.netty.util.AttributeKey;
 import io.towline.broker.lifecycle.MetadataApplier;
+import io.towline.broker.lifecycle.WatchedImage;
+import io.towline.broker.metadata.HighWatermarkQuery;
+import io.towline.broker.metadata.MetadataReadIndex;
 import io.towline.network.Caller;
 import io.towline.network.Connection;
 import io.towline.network.Envelopes;
@@ -56,7 +59,11 @@ public final class Forwarder implements AutoCloseable {
   private final ControllerChannel queries;
   private final ChangeChannel changes;
 
-  private final ReadBarrier barrier;
+  private final HighWatermarkQuery highWatermarkQuery;
+  private final MetadataReadIndex readIndex;
+  private final QuorumLink link;
+  private final MetadataApplier applier;
+  private final int brokerId;
 
   /** Null until a controller has answered. */
   private volatile @Nullable Map<ApiKey, VersionRange> controllerVersions;
@@ -66,7 +73,16 @@ public final class Forwarder implements AutoCloseable {
     queries =
         new ActiveControllerChannel(link, Integer.toString(brokerId), QUERY_ATTEMPT_TIMEOUT_MS);
     changes = new ChangeChannel(link, brokerId, queries, commits);
-    barrier = new ReadBarrier(link, queries, applier, brokerId);
+    highWatermarkQuery = new HighWatermarkQuery(link, queries, brokerId);
+    readIndex = new MetadataReadIndex(link, highWatermarkQuery::sendQuery);
+    this.link = link;
+    this.applier = applier;
+    this.brokerId = brokerId;
+  }
+
+  /** Returns the broker's read index, which shares this object's connection for queries. */
+  public MetadataReadIndex getReadIndex() {
+    return readIndex;
   }
 
   /** Returns the listener that must receive the broker's committed log. */
@@ -175,6 +191,7 @@ public final class Forwarder implements AutoCloseable {
   public void close() {
     changes.close();
     queries.close();
+    highWatermarkQuery.close();
   }
 
   private void forwardFrame(
@@ -199,27 +216,30 @@ public final class Forwarder implements AutoCloseable {
         });
   }
 
-  /** Waits until the replicas have applied all that is committed now, or until a timeout. */
-  public CompletableFuture<Void> waitForCommitted() {
-    return confirmCommitted().thenAccept(_ -> {});
-  }
-
-  /** Like {@link #waitForCommitted}, but returns false after a timeout or a failed query. */
-  public CompletableFuture<Boolean> confirmCommitted() {
-    return barrier.confirmCommitted();
-  }
-
-  /** Returns the current high watermark of the metadata log, or -1 if the query fails. */
-  public CompletableFuture<Long> queryHighWatermark() {
-    return barrier.queryHighWatermark();
-  }
-
-  private CompletableFuture<Void> waitUntilVisible(Request<?> request, OptionalLong endOffset) {
+  /**
+   * Waits until this broker has the change that ends at {@code endOffset}, or else the read index.
+   * The client gets its response whatever the result, since the change itself has succeeded.
+   */
+  private CompletableFuture<Boolean> waitUntilVisible(Request<?> request, OptionalLong endOffset) {
     if (request instanceof DescribeQuorumRequest
         || request instanceof ListPartitionReassignmentsRequest) {
-      return CompletableFuture.completedFuture(null);
+      return CompletableFuture.completedFuture(true);
     }
-    return barrier.waitForChange(request, endOffset);
+    return endOffset.isPresent()
+        ? waitForChange(request, endOffset.getAsLong())
+        : readIndex.queryOffset().thenCompose(offset -> waitForChange(request, offset));
+  }
+
+  private CompletableFuture<Boolean> waitForChange(Request<?> change, long endOffset) {
+    long deadlineMs = link.getNowMs() + MetadataReadIndex.TIMEOUT_MS;
+    WatchedImage received = applier.getReceivedImage();
+    return readIndex
+        .waitForOffset(received, endOffset, MetadataReadIndex.TIMEOUT_MS)
+        .thenCompose(isReceived ->
+            ReplicaDependence.affectsReplicas(change, received.getImage(), brokerId)
+                ? readIndex.waitForOffset(
+                    applier.getAppliedImage(), endOffset, deadlineMs - link.getNowMs())
+                : CompletableFuture.completedFuture(isReceived));
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.towline.broker.forward;
 
+import io.towline.broker.metadata.QuorumPosition;
 import io.towline.metadata.MetadataImage;
 import io.towline.network.ConnectionException;
 import io.towline.network.Futures;

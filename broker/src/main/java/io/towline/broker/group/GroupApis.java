@@ -2,8 +2,8 @@ package io.towline.broker.group;
 
 import io.towline.broker.coordinator.CoordinatorListings;
 import io.towline.broker.coordinator.CoordinatorThread;
-import io.towline.broker.coordinator.MetadataLag;
 import io.towline.broker.manager.DataPlane;
+import io.towline.broker.metadata.TopicNameCheck;
 import io.towline.broker.produce.TransactionVerifier;
 import io.towline.config.Config;
 import io.towline.config.resource.MemoryPool;
@@ -23,7 +23,7 @@ public final class GroupApis {
   private final GroupCoordinator coordinator;
   private final CoordinatorListings<GroupShard> listings;
   private final OffsetTransactions transactions;
-  private final MetadataLag lag;
+  private final TopicNameCheck nameCheck;
 
   /** {@code metadataBarrier} waits until {@code plane} has applied all that is committed. */
   public GroupApis(
@@ -33,9 +33,10 @@ public final class GroupApis {
       DataPlane plane,
       TransactionVerifier verifier,
       MetadataCatchUp.OffsetQuery offsetQuery,
+      TopicNameCheck nameCheck,
       Supplier<CompletableFuture<Void>> metadataBarrier) {
     images = thread.images();
-    lag = new MetadataLag(thread, offsetQuery);
+    this.nameCheck = nameCheck;
     int timeoutMs = config.get(GroupSettings.COMMIT_TIMEOUT_MS);
     coordinator = new GroupCoordinator(config, thread, offsetQuery, pool);
     thread.attachCoordinator(coordinator, plane, timeoutMs);
@@ -56,7 +57,7 @@ public final class GroupApis {
   }
 
   public void registerApis(ApiRegistry registry) {
-    var requests = new GroupRequests(coordinator, lag);
+    var requests = new GroupRequests(coordinator, nameCheck);
     new MemberHandlers(requests, images).registerApis(registry);
     new OffsetHandlers(requests, images).registerApis(registry);
     new CommitHandlers(requests, transactions, images).registerApis(registry);

@@ -1,7 +1,7 @@
 package io.towline.broker.group;
 
-import io.towline.broker.coordinator.MetadataLag;
 import io.towline.broker.coordinator.Responses;
+import io.towline.broker.metadata.TopicNameCheck;
 import io.towline.coordinator.GroupCoordinator;
 import io.towline.coordinator.GroupShard;
 import io.towline.coordinator.shard.Client;
@@ -19,7 +19,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** The steps that all group APIs share: authorize, run on the coordinator, and map a refusal. */
-record GroupRequests(GroupCoordinator coordinator, MetadataLag lag) {
+record GroupRequests(GroupCoordinator coordinator, TopicNameCheck nameCheck) {
   static Client describeClient(Exchange<?, ?> exchange) {
     Caller caller = exchange.caller();
     return new Client(
@@ -72,18 +72,18 @@ record GroupRequests(GroupCoordinator coordinator, MetadataLag lag) {
         refusal);
   }
 
-  /** Runs {@code operation} once the image is current, if the request names its topics. */
+  /** Runs {@code operation} once the topic names of the request are unambiguous. */
   <T> CompletableFuture<T> runWithCurrentTopics(
       Exchange<?, ?> exchange, String groupId, Supplier<CompletableFuture<T>> operation) {
-    if (ResolvedTopic.usesIds(exchange)) {
+    if (ResolvedTopic.usesIds(exchange) || nameCheck.hasReuseBarrier()) {
       return operation.get();
     }
     // A fetch must not return a deleted topic's offset, whereas the deletion may follow a commit.
     CompletableFuture<Boolean> admission =
         switch (exchange.api()) {
-          case OFFSET_FETCH -> lag.waitUntilCurrent();
-          case OFFSET_COMMIT -> lag.waitUntilNoTopicIsReplaced(exchange.connection());
-          default -> lag.waitUntilNoTopicIsReplaced();
+          case OFFSET_FETCH -> nameCheck.waitUntilCurrent();
+          case OFFSET_COMMIT -> nameCheck.waitUntilNoTopicIsReplaced(exchange.connection());
+          default -> nameCheck.waitUntilNoTopicIsReplaced();
         };
     // The shard refuses with NOT_COORDINATOR instead if this broker has been deposed.
     return admission.thenCompose(isCurrent ->

@@ -1,104 +1,70 @@
 package io.towline.broker.produce;
 
-import io.towline.broker.coordinator.MetadataLag;
-import io.towline.coordinator.shard.CoordinatorEnvironment;
-import io.towline.coordinator.shard.MetadataCatchUp;
+import io.towline.broker.metadata.TopicNameCheck;
+import io.towline.metadata.Topic;
 import io.towline.node.LeadershipLease;
-import io.towline.protocol.Uuid;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongConsumer;
-import java.util.function.Predicate;
+import java.util.function.LongSupplier;
 
 /**
- * Keeps a leader that has had a gap in its lease from acknowledging a batch in the predecessor of a
- * re-created topic. A silent quorum or a lagging image delays acknowledgements once, and stops only
- * those of a topic that another broker reports as re-created. Thread-safe.
+ * Limits the {@link TopicNameCheck} of Produce requests to the gaps in a leader's lease. A lagging
+ * image delays acknowledgements once, and then stops only those of a topic that a peer reports as
+ * re-created. Thread-safe.
  */
 public final class DeletedTopicCheck {
-  /** How long an answer replaces the lease, which bounds the queries of a broker without one. */
-  private static final long ANSWER_VALIDITY_MS = 500;
+  /** How long a check replaces the lease, which bounds the queries of a broker without one. */
+  private static final long VALIDITY_MS = 500;
 
   private static final long NO_LEASE = -1;
 
-  /** The quorum's high watermark, with the lease's gap count and the time before its query. */
-  private record Answer(long offset, long gapCount, long startMs) {}
+  /** A check's read index, with the lease's gap count and the time at its start. */
+  private record CompletedCheck(long offset, long gapCount, long startMs) {}
 
-  private final CoordinatorEnvironment environment;
-  private final MetadataCatchUp.OffsetQuery query;
-  private final Predicate<Uuid> isReplaced;
+  private final TopicNameCheck names;
   private final LeadershipLease lease;
-  private final MetadataLag lag;
-  private volatile Answer lastAnswer = new Answer(-1, NO_LEASE, Long.MIN_VALUE);
+  private final LongSupplier clockMs;
+  private volatile CompletedCheck lastCheck = new CompletedCheck(-1, NO_LEASE, Long.MIN_VALUE);
 
-  /** The gap count of the lease under which the wait for the image has timed out. */
-  private volatile long timedOutGapCount = NO_LEASE;
+  /** The read index of the last check whose wait for the image timed out. */
+  private volatile long timedOutOffset = -1;
 
-  public DeletedTopicCheck(
-      CoordinatorEnvironment environment,
-      MetadataCatchUp.OffsetQuery query,
-      Predicate<Uuid> isReplaced,
-      LeadershipLease lease) {
-    this.environment = environment;
-    this.query = query;
-    this.isReplaced = isReplaced;
+  public DeletedTopicCheck(TopicNameCheck names, LeadershipLease lease, LongSupplier clockMs) {
+    this.names = names;
     this.lease = lease;
-    lag = new MetadataLag(environment, new RecordingQuery());
+    this.clockMs = clockMs;
   }
 
-  /** Whether {@link #isDeleted} needs no preceding {@link #waitForImage}. */
-  boolean canSkipWait() {
-    Answer answer = lastAnswer;
-    long nowMs = environment.getNowMs();
-    boolean hasLease = lease.isValid(nowMs);
+  /** Returns whether a batch of {@code topic} may be acknowledged without {@link #confirmTopic}. */
+  boolean isConfirmed(Topic topic) {
+    CompletedCheck check = lastCheck;
+    return names.hasReuseBarrier()
+        || (isValid(check) && !names.mayLackRecreation(check.offset()) && names.hasTopic(topic));
+  }
+
+  /** Returns false if {@code topic} is known to be deleted. The future never fails. */
+  CompletableFuture<Boolean> confirmTopic(Topic topic) {
+    if (isValid(lastCheck)) {
+      return names.confirmWithPeer(topic);
+    }
     long gapCount = lease.getGapCount();
-    boolean isAnswerValid =
-        (hasLease && gapCount == answer.gapCount())
-            || nowMs < answer.startMs() + ANSWER_VALIDITY_MS;
-    return (isAnswerValid && !mayLackReplacement(answer.offset()))
-        || (hasLease && gapCount == timedOutGapCount);
+    long startMs = clockMs.getAsLong();
+    boolean hasLease = lease.isValid(startMs);
+    CompletableFuture<Void> check =
+        names
+            .waitUntilNoTopicIsReplaced()
+            .thenAccept(isCurrent -> {
+              long offset = names.getKnownOffset();
+              timedOutOffset = isCurrent ? -1 : offset;
+              lastCheck = new CompletedCheck(offset, hasLease ? gapCount : NO_LEASE, startMs);
+            });
+    return names.mayLackRecreation(timedOutOffset)
+        ? names.confirmWithPeer(topic)
+        : check.thenCompose(_ -> names.confirmWithPeer(topic));
   }
 
-  boolean isDeleted(Uuid topicId) {
-    return isReplaced.test(topicId) || environment.getMetadata().getTopic(topicId) == null;
-  }
-
-  /** Completes when the image is current, or after {@link MetadataLag}'s timeouts. Never fails. */
-  CompletableFuture<?> waitForImage() {
-    return lag.waitUntilNoTopicIsReplaced()
-        .thenAccept(isCurrent -> {
-          if (!isCurrent) {
-            // Detects an outage that began during the wait, so that it does not delay a second
-            // write.
-            var _ = lag.waitUntilNoTopicIsReplaced();
-          }
-        });
-  }
-
-  private boolean mayLackReplacement(long endOffset) {
-    return endOffset - environment.getMetadata().endOffset() > MetadataLag.SAFE_LAG_RECORD_COUNT;
-  }
-
-  private final class RecordingQuery implements MetadataCatchUp.OffsetQuery {
-    @Override
-    public void queryMetadataOffset(LongConsumer callback) {
-      long gapCount = lease.getGapCount();
-      long startMs = environment.getNowMs();
-      boolean hasLease = lease.isValid(startMs);
-      if (hasLease) {
-        environment.schedule(() -> timedOutGapCount = gapCount, MetadataLag.TIMEOUT_MS);
-      }
-      query.queryMetadataOffset(offset -> {
-        // A refused query runs into the timeout, during which the topics are compared with peers.
-        if (offset >= 0) {
-          lastAnswer = new Answer(offset, hasLease ? gapCount : NO_LEASE, startMs);
-          callback.accept(offset);
-        }
-      });
-    }
-
-    @Override
-    public long getReplacementOffset() {
-      return query.getReplacementOffset();
-    }
+  private boolean isValid(CompletedCheck check) {
+    long nowMs = clockMs.getAsLong();
+    return (lease.isValid(nowMs) && lease.getGapCount() == check.gapCount())
+        || nowMs < check.startMs() + VALIDITY_MS;
   }
 }

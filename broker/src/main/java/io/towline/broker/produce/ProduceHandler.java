@@ -18,7 +18,6 @@ import io.towline.broker.partition.VerificationGuard;
 import io.towline.config.concurrent.Scheduler;
 import io.towline.metadata.Topic;
 import io.towline.metadata.TopicNames;
-import io.towline.network.Futures;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.MalformedInputException;
@@ -434,23 +433,19 @@ public final class ProduceHandler {
       /** Delays the response and not the append, which keeps a connection's batches in order. */
       private void completeOnceChecked(ErrorCode error, int batchRecordCount, int batchBytes) {
         DeletedTopicCheck check = deletedTopicCheck;
-        if (check == null || error != ErrorCode.NONE || request.acks() == 0) {
+        if (check == null
+            || error != ErrorCode.NONE
+            || request.acks() == 0
+            || check.isConfirmed(requireNonNull(topic))) {
           complete(error, batchRecordCount, batchBytes);
-        } else if (check.canSkipWait()) {
-          complete(checkExistence(check), batchRecordCount, batchBytes);
-        } else {
-          Futures.handleResult(
-              check.waitForImage(),
-              (_, _) ->
-                  executor.execute(
-                      () -> complete(checkExistence(check), batchRecordCount, batchBytes)));
+          return;
         }
-      }
-
-      private ErrorCode checkExistence(DeletedTopicCheck check) {
-        return check.isDeleted(requireNonNull(topic).id())
-            ? ErrorCode.NOT_LEADER_OR_FOLLOWER
-            : ErrorCode.NONE;
+        var _ =
+            check
+                .confirmTopic(requireNonNull(topic))
+                .thenApply(exists -> exists ? ErrorCode.NONE : ErrorCode.NOT_LEADER_OR_FOLLOWER)
+                .thenAcceptAsync(
+                    result -> complete(result, batchRecordCount, batchBytes), executor);
       }
 
       private void complete(ErrorCode error, int batchRecordCount, int batchBytes) {

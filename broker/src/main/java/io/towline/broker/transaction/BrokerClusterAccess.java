@@ -3,12 +3,12 @@ package io.towline.broker.transaction;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.broker.coordinator.CoordinatorThread;
-import io.towline.broker.coordinator.MetadataLag;
 import io.towline.broker.manager.DataPlane;
-import io.towline.broker.produce.DeletedTopicCheck;
+import io.towline.broker.metadata.MetadataReadIndex;
+import io.towline.broker.metadata.TopicNameCheck;
+import io.towline.broker.peer.PeerClient;
 import io.towline.broker.produce.ProducerIdAllocator;
 import io.towline.config.concurrent.Scheduler;
-import io.towline.coordinator.shard.MetadataCatchUp;
 import io.towline.coordinator.transaction.ClusterAccess;
 import io.towline.coordinator.transaction.NamedPartition;
 import io.towline.metadata.MetadataImage;
@@ -17,7 +17,6 @@ import io.towline.network.VersionRange;
 import io.towline.protocol.message.transaction.WriteTxnMarkersRequest;
 import io.towline.protocol.message.transaction.WriteTxnMarkersResponse;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -39,56 +38,31 @@ public final class BrokerClusterAccess implements ClusterAccess {
 
   private final DataPlane plane;
   private final Supplier<MetadataImage> images;
-  private final MetadataLag lag;
+  private final TopicNameCheck nameCheck;
   private final Scheduler scheduler;
   private final ProducerIdAllocator producerIds;
-  private final RelayedOffsetQuery offsetQuery;
-  private final BatchingChannel<WriteTxnMarkersRequest.Marker, WriteTxnMarkersResponse> channel;
+  private final MetadataReadIndex readIndex;
+  private final PeerClient<WriteTxnMarkersRequest.Marker, WriteTxnMarkersResponse> channel;
 
-  /** {@code metadataOffsetQuery} returns the high watermark of the metadata log, or -1. */
   public BrokerClusterAccess(
       DataPlane plane,
       CoordinatorThread thread,
       ProducerIdAllocator producerIds,
-      Supplier<CompletableFuture<Long>> metadataOffsetQuery) {
+      MetadataReadIndex readIndex,
+      TopicNameCheck nameCheck) {
     this.plane = plane;
     this.producerIds = producerIds;
-    offsetQuery =
-        new RelayedOffsetQuery(
-            plane.getReplicas().getBroker().getId(), plane.getPeers(), thread, metadataOffsetQuery);
+    this.readIndex = readIndex;
+    this.nameCheck = nameCheck;
     images = thread.images();
-    lag = new MetadataLag(thread, this);
     scheduler = thread.scheduler();
     channel =
-        new BatchingChannel<>(
+        new PeerClient<>(
             plane.getPeers(),
             thread.images(),
             WriteTxnMarkersRequest::new,
             VersionRange.ALL,
             MARKER_TIMEOUT_MS);
-  }
-
-  /**
-   * Creates the check for this broker's leaders. It uses no relay, whose answers would stop the
-   * writes of a broker that is cut off from the controllers alone.
-   */
-  public DeletedTopicCheck createDeletedTopicCheck(CoordinatorThread thread) {
-    var query =
-        new MetadataCatchUp.OffsetQuery() {
-          @Override
-          public void queryMetadataOffset(LongConsumer callback) {
-            Futures.handleResult(
-                offsetQuery.queryWithoutRelays(),
-                (offset, _) -> callback.accept(requireNonNull(offset)));
-          }
-
-          @Override
-          public long getReplacementOffset() {
-            return offsetQuery.getReplacementOffset();
-          }
-        };
-    return new DeletedTopicCheck(
-        thread, query, offsetQuery::isReplaced, plane.getReplicas().getBroker().getLease());
   }
 
   @Override
@@ -99,12 +73,7 @@ public final class BrokerClusterAccess implements ClusterAccess {
   @Override
   public void queryMetadataOffset(LongConsumer callback) {
     Futures.handleResult(
-        offsetQuery.queryHighWatermark(), (offset, _) -> callback.accept(requireNonNull(offset)));
-  }
-
-  @Override
-  public long getReplacementOffset() {
-    return offsetQuery.getReplacementOffset();
+        readIndex.queryOffset(), (offset, _) -> callback.accept(requireNonNull(offset)));
   }
 
   @Override
@@ -121,7 +90,7 @@ public final class BrokerClusterAccess implements ClusterAccess {
     // image does not have yet. The marker would then go to the deleted topic of that name. The
     // image may also lack that leader's registration.
     Futures.handleResult(
-        lag.waitUntilNoTopicIsReplaced(),
+        nameCheck.waitUntilNoTopicIsReplaced(),
         (isCurrent, _) -> {
           if (requireNonNull(isCurrent)
               && !isCancelled.getAsBoolean()
@@ -156,7 +125,7 @@ public final class BrokerClusterAccess implements ClusterAccess {
     } else {
       channel.sendCall(
           brokerId,
-          new BatchingChannel.Call<>(
+          new PeerClient.Call<>(
               marker.producerId(),
               marker,
               isCancelled,

@@ -3,6 +3,7 @@ package io.towline.broker.transaction;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.towline.broker.peer.PeerClient;
 import io.towline.broker.produce.TransactionVerifier;
 import io.towline.broker.replication.Peers;
 import io.towline.coordinator.shard.Coordinator;
@@ -40,7 +41,7 @@ final class CoordinatorVerifier implements TransactionVerifier {
 
   private final int brokerId;
   private final PartitionAdditions additions;
-  private final BatchingChannel<Transaction, AddPartitionsToTxnResponse> channel;
+  private final PeerClient<Transaction, AddPartitionsToTxnResponse> channel;
 
   @GuardedBy("this")
   private final Map<ProducerKey, List<Waiter>> unsent = new HashMap<>();
@@ -49,7 +50,7 @@ final class CoordinatorVerifier implements TransactionVerifier {
     this.brokerId = brokerId;
     this.additions = additions;
     channel =
-        new BatchingChannel<>(
+        new PeerClient<>(
             peers,
             additions.images(),
             transactions ->
@@ -109,7 +110,7 @@ final class CoordinatorVerifier implements TransactionVerifier {
     } else {
       channel.sendCall(
           coordinatorId,
-          new BatchingChannel.Call<>(
+          new PeerClient.Call<>(
               key.transactionalId,
               transaction,
               () -> false,

@@ -1,7 +1,7 @@
 package io.towline.broker.transaction;
 
-import io.towline.broker.coordinator.MetadataLag;
 import io.towline.broker.coordinator.Responses;
+import io.towline.broker.metadata.TopicNameCheck;
 import io.towline.coordinator.shard.Coordinator;
 import io.towline.coordinator.shard.RequestOrder;
 import io.towline.coordinator.transaction.NamedPartition;
@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Adds or verifies the partitions of a transaction that this broker coordinates. */
 record PartitionAdditions(
-    TransactionCoordinator coordinator, Supplier<MetadataImage> images, MetadataLag lag) {
+    TransactionCoordinator coordinator, Supplier<MetadataImage> images, TopicNameCheck nameCheck) {
   /** The first version of AddPartitionsToTxn that brokers send instead of clients. */
   static final int BROKER_VERSION = 4;
 
@@ -49,11 +49,13 @@ record PartitionAdditions(
   CompletableFuture<Function<NamedPartition, ErrorCode>> serveLeader(
       Transaction transaction, int leaderId) {
     // Markers go by name. If this image has another topic of that name, they would end up there.
-    if (matchesAll(transaction, state -> state.hasLeader() && state.leader() == leaderId)) {
+    if (nameCheck.hasReuseBarrier()
+        || matchesAll(transaction, state -> state.hasLeader() && state.leader() == leaderId)) {
       return serveRequest(transaction, Set.of(), null);
     }
     // The ISR is the only check that remains while the quorum does not answer.
-    return lag.waitUntilCurrent()
+    return nameCheck
+        .waitUntilCurrent()
         .thenCompose(isCurrent ->
             isCurrent && (leaderId < 0 || matchesAll(transaction, state -> state.isInIsr(leaderId)))
                 ? serveRequest(transaction, Set.of(), null)

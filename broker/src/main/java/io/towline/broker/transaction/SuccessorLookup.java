@@ -5,6 +5,7 @@ import io.towline.broker.partition.LocalBroker;
 import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.Replicas;
+import io.towline.broker.peer.PeerClient;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Partition;
 import io.towline.metadata.Topic;
@@ -33,7 +34,7 @@ public final class SuccessorLookup {
 
   private final Replicas replicas;
   private final LocalBroker broker;
-  private final BatchingChannel<MetadataRequest, MetadataResponse> channel;
+  private final PeerClient<MetadataRequest, MetadataResponse> channel;
   private final AtomicLong nextQueryMs = new AtomicLong(Long.MIN_VALUE);
   private final Set<Integer> pendingBrokerIds = ConcurrentHashMap.newKeySet();
 
@@ -44,7 +45,7 @@ public final class SuccessorLookup {
     replicas = plane.getReplicas();
     broker = replicas.getBroker();
     channel =
-        new BatchingChannel<>(
+        new PeerClient<>(
             plane.getPeers(),
             broker::getImage,
             List::getFirst,
@@ -105,7 +106,7 @@ public final class SuccessorLookup {
         topicNames.stream().map(name -> new MetadataRequest.Topic(Uuid.ZERO, name)).toList();
     channel.sendCall(
         brokerId,
-        new BatchingChannel.Call<>(
+        new PeerClient.Call<>(
             brokerId,
             new MetadataRequest(topics, false, false, false),
             () -> false,

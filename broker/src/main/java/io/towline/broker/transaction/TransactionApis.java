@@ -3,8 +3,8 @@ package io.towline.broker.transaction;
 import io.towline.broker.coordinator.CoordinatorListings;
 import io.towline.broker.coordinator.CoordinatorLookup;
 import io.towline.broker.coordinator.CoordinatorThread;
-import io.towline.broker.coordinator.MetadataLag;
 import io.towline.broker.manager.DataPlane;
+import io.towline.broker.metadata.TopicNameCheck;
 import io.towline.broker.partition.LocalBroker;
 import io.towline.broker.produce.ProducerIdAllocator;
 import io.towline.broker.produce.TransactionVerifier;
@@ -33,12 +33,12 @@ public final class TransactionApis {
       MemoryPool pool,
       DataPlane plane,
       ClusterAccess cluster,
+      TopicNameCheck nameCheck,
       Supplier<CompletableFuture<Void>> metadataBarrier) {
     LocalBroker broker = plane.getReplicas().getBroker();
     var coordinator = new TransactionCoordinator(config, thread, cluster, pool);
     thread.attachCoordinator(coordinator, plane, APPEND_TIMEOUT_MS);
-    additions =
-        new PartitionAdditions(coordinator, thread.images(), new MetadataLag(thread, cluster));
+    additions = new PartitionAdditions(coordinator, thread.images(), nameCheck);
     verifier = new CoordinatorVerifier(broker.getId(), plane.getPeers(), additions);
     plane.setTransactionVerifier(verifier);
     listings = new CoordinatorListings<>(coordinator, plane, thread.scheduler(), metadataBarrier);

@@ -44,6 +44,9 @@ import io.towline.protocol.message.cluster.UnregisterControllerRequest;
 import io.towline.protocol.message.common.ApiVersionsResponseBuilder;
 import io.towline.protocol.message.common.EnvelopeRequest;
 import io.towline.protocol.message.common.EnvelopeResponse;
+import io.towline.protocol.message.fetch.FetchRequest;
+import io.towline.protocol.message.fetch.FetchResponse;
+import io.towline.protocol.message.fetch.FetchResponseBuilder;
 import io.towline.protocol.message.quorum.DescribeQuorumRequest;
 import io.towline.protocol.message.quorum.DescribeQuorumResponse;
 import io.towline.protocol.message.quorum.DescribeQuorumResponseBuilder;
@@ -395,27 +398,40 @@ final class ForwarderTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void confirmsMetadataAfterAFailedQueryOnlyIfAclsDenyIt(boolean isDenied) {
-    CompletableFuture<Boolean> confirmation = forwarder.confirmCommitted();
+  void confirmsNoMetadataAfterAFailedQuery(boolean isDenied) {
+    var confirmation = forwarder.getReadIndex().confirmCurrent(applier.getAppliedImage());
+    ErrorCode error =
+        isDenied ? ErrorCode.CLUSTER_AUTHORIZATION_FAILED : ErrorCode.UNKNOWN_SERVER_ERROR;
 
-    failQuorumQuery(
-        isDenied ? ErrorCode.CLUSTER_AUTHORIZATION_FAILED : ErrorCode.UNKNOWN_SERVER_ERROR);
+    failQuorumQuery(error);
+    if (isDenied) {
+      link.answerRequest(
+          STEP_MS,
+          FetchRequest.class,
+          new FetchResponseBuilder().setErrorCode(error.code()).build());
+    }
 
-    assertThat(confirmation).isCompletedWithValue(isDenied);
+    assertThat(confirmation).isCompletedWithValue(false);
   }
 
-  // Expected to fail: journal/bugs/replication/R-060-lagging-retention.md
   @Test
   void confirmsNoLaggingMetadataWithoutDescribeOnTheCluster() {
     // The applier has not run, so the replicas lack this record.
     commitRecord(1, new ConfigRecord(ConfigResource.TOPIC, "a", "retention.ms", "-1"));
-    CompletableFuture<Boolean> confirmation = forwarder.confirmCommitted();
+    var confirmation = forwarder.getReadIndex().confirmCurrent(applier.getAppliedImage());
+    var partition =
+        new FetchResponseBuilder.Partition().setHighWatermark(image.endOffset()).build();
+    var topic = new FetchResponse.Topic("", Uuid.METADATA_TOPIC_ID, List.of(partition));
 
     failQuorumQuery(ErrorCode.CLUSTER_AUTHORIZATION_FAILED);
+    link.answerRequest(
+        STEP_MS,
+        FetchRequest.class,
+        new FetchResponseBuilder().setResponses(List.of(topic)).build());
 
-    assertThat(applier.getAppliedImage().getImage().endOffset()).isLessThan(image.endOffset());
-    assertThatThrownBy(() -> assertThat(confirmation.getNow(false)).isFalse())
-        .isInstanceOf(AssertionError.class);
+    assertThat(confirmation).isNotDone();
+    applierTasks.forEach(Runnable::run);
+    assertThat(confirmation).isCompletedWithValue(true);
   }
 
   private void failQuorumQuery(ErrorCode error) {

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.broker.ScriptedEnvironment;
 import io.towline.broker.ScriptedLink;
-import io.towline.broker.coordinator.MetadataLag;
+import io.towline.broker.metadata.NameCheckFixture;
 import io.towline.config.Config;
 import io.towline.config.resource.MemoryPool;
 import io.towline.coordinator.transaction.ClusterAccess;
@@ -77,14 +77,16 @@ class PartitionAdditionsTest implements ClusterAccess {
             .setIsr(replicas)
             .setLeader(1)
             .build());
-    var link = new ScriptedLink();
-    var environment = new ScriptedEnvironment(link, builder.build().withEndOffset(IMAGE_OFFSET));
+    MetadataImage image = builder.build().withEndOffset(IMAGE_OFFSET);
+    var fixture = new NameCheckFixture(image);
+    fixture.quorumOffset = quorumOffset;
+    ScriptedLink link = fixture.link;
+    var environment = new ScriptedEnvironment(link, image);
     var coordinator =
         new TransactionCoordinator(
             new Config("test", Map.of("node.id", "1")), environment, this, new MemoryPool(1 << 20));
     var additions =
-        new PartitionAdditions(
-            coordinator, environment::getMetadata, new MetadataLag(environment, this));
+        new PartitionAdditions(coordinator, environment::getMetadata, fixture.nameCheck);
     var topic = new AddPartitionsToTxnRequest.Topic("recreated", new int[] {0});
     var transaction =
         new AddPartitionsToTxnRequest.Transaction("writer", 5, (short) 0, false, List.of(topic));

@@ -58,7 +58,8 @@ public interface RequestHandler<Q extends Request<R>, R extends Response> {
    * Returns whether {@link #handle} must be deferred. The engine then asks again after a short
    * delay, so the result must be false from some {@code elapsedMs} on. It must append no record.
    */
-  default boolean shouldDefer(Q request, RequestContext context, ChangeSet changes, long elapsedMs) {
+  default boolean shouldDefer(
+      Q request, RequestContext context, ChangeSet changes, long elapsedMs) {
     return false;
   }
 

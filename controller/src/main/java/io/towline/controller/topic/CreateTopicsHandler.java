@@ -52,7 +52,8 @@ public final class CreateTopicsHandler
   private final int defaultPartitionCount;
   private final Optional<Integer> defaultReplicationFactor;
 
-  public CreateTopicsHandler(Config config, EffectiveConfigs configs, MutationQuotas quotas, NameReuseBarrier barrier) {
+  public CreateTopicsHandler(
+      Config config, EffectiveConfigs configs, MutationQuotas quotas, NameReuseBarrier barrier) {
     this.barrier = barrier;
     this.configs = configs;
     validator = new ConfigValidator(config);
@@ -92,7 +93,9 @@ public final class CreateTopicsHandler
         .anyMatch(entry ->
             entry.getValue().hasLease()
                 && (context.caller().isAllowedOnCluster(AclOperation.CREATE)
-                    || context.caller().isAllowed(AclOperation.CREATE, ResourceType.TOPIC, entry.getKey())));
+                    || context
+                        .caller()
+                        .isAllowed(AclOperation.CREATE, ResourceType.TOPIC, entry.getKey())));
   }
 
   @Override
@@ -205,7 +208,8 @@ public final class CreateTopicsHandler
       CreateTopicsRequest request, ChangeSet changes) {
     return request.validateOnly()
         ? Map.of()
-        : barrier.findBlockers(changes, request.topics().stream().map(CreateTopicsRequest.Topic::name));
+        : barrier.findBlockers(
+            changes, request.topics().stream().map(CreateTopicsRequest.Topic::name));
   }
 
   private static void checkNameReusable(

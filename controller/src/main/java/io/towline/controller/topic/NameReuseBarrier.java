@@ -14,7 +14,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a deleted topic's name from being reused while a broker could still take it for the deleted
@@ -101,7 +100,8 @@ public final class NameReuseBarrier {
       Stream.concat(slowestGroup.stream(), tombstone.parseIsrs(image).stream())
           .filter(brokerIds -> getHighestOffset(brokerIds) < requiredOffset)
           .findFirst()
-          .ifPresent(brokerIds -> blockers.put(tombstone.name(), createBlocker(changes, brokerIds)));
+          .ifPresent(
+              brokerIds -> blockers.put(tombstone.name(), createBlocker(changes, brokerIds)));
     }
     return blockers;
   }
@@ -142,8 +142,8 @@ public final class NameReuseBarrier {
         brokerIds,
         brokerIds.stream()
             .flatMap(id -> Stream.ofNullable(changes.getImage().getBroker(id)))
-            .anyMatch(
-                broker -> !broker.isFenced() || sessions.hasLease(broker, changes.getMonotonicMs())));
+            .anyMatch(broker ->
+                !broker.isFenced() || sessions.hasLease(broker, changes.getMonotonicMs())));
   }
 
   /** Returns whether more tombstones can be removed. */
@@ -162,7 +162,8 @@ public final class NameReuseBarrier {
         .forEach(tombstone -> changes.append(tombstone.createRemovalRecord()));
     requiredOffsets
         .keySet()
-        .removeIf(tombstone -> !tombstone.equals(TopicTombstone.findByName(image, tombstone.name())));
+        .removeIf(
+            tombstone -> !tombstone.equals(TopicTombstone.findByName(image, tombstone.name())));
     return changes.getRecordCount() == MAX_REMOVALS_PER_STEP;
   }
 }

@@ -6,12 +6,12 @@ import io.towline.controller.ControllerFixture;
 import io.towline.metadata.TopicNames;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
-import io.towline.protocol.metadata.TopicRecord;
 import io.towline.protocol.message.cluster.UnregisterBrokerRequest;
 import io.towline.protocol.message.topic.CreateTopicsRequest;
 import io.towline.protocol.message.topic.CreateTopicsResponse;
 import io.towline.protocol.message.topic.DeleteTopicsRequest;
 import io.towline.protocol.message.topic.DeleteTopicsRequestBuilder;
+import io.towline.protocol.metadata.TopicRecord;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -49,7 +49,8 @@ class NameReuseBarrierTest {
   @Test
   void waitsForADeletionThatHasNotCommitted() {
     controller.createTopic(NAME, 1);
-    IntStream.rangeClosed(1, 4).forEach(id -> controller.call(controller.beginHeartbeat(id).build()));
+    IntStream.rangeClosed(1, 4)
+        .forEach(id -> controller.call(controller.beginHeartbeat(id).build()));
     var deletion = controller.submit(buildDeletion(List.of(NAME)), 5);
     var creation = submitCreation(30_000);
 
@@ -79,7 +80,8 @@ class NameReuseBarrierTest {
     controller.runFor(FENCING_DELAY_MS, 3, 4);
 
     assertThat(getError(creation)).isEqualTo(ErrorCode.REQUEST_TIMED_OUT);
-    assertThat(creation.resultNow().topics().getFirst().errorMessage()).contains("2]", "unregister");
+    assertThat(creation.resultNow().topics().getFirst().errorMessage())
+        .contains("2]", "unregister");
     assertThat(controller.getImage().getTopic(NAME)).isNull();
     controller.runFor(100, 2);
     assertThat(recreateTopic(2, 3, 4)).isEqualTo(ErrorCode.NONE);
@@ -103,7 +105,9 @@ class NameReuseBarrierTest {
   void ignoresASoleReplicaThatHasStopped(boolean isCleanShutdown) {
     controller.createTopic(NAME, 1);
     if (isCleanShutdown) {
-      while (!controller.call(controller.beginHeartbeat(1).setWantShutDown(true).build()).shouldShutDown()) {
+      while (!controller
+          .call(controller.beginHeartbeat(1).setWantShutDown(true).build())
+          .shouldShutDown()) {
         controller.runFor(100, 2, 3, 4);
       }
     } else {
@@ -116,8 +120,13 @@ class NameReuseBarrierTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 15, REPLICA_NOT_AVAILABLE", "3000, 3, REQUEST_TIMED_OUT", "60000, 15, REQUEST_TIMED_OUT"})
-  void refusesAfterTheTimeoutWhileABrokerLags(int timeoutMs, int waitSeconds, ErrorCode expectedError) {
+  @CsvSource({
+    "0, 15, REPLICA_NOT_AVAILABLE",
+    "3000, 3, REQUEST_TIMED_OUT",
+    "60000, 15, REQUEST_TIMED_OUT"
+  })
+  void refusesAfterTheTimeoutWhileABrokerLags(
+      int timeoutMs, int waitSeconds, ErrorCode expectedError) {
     controller.createTopic(NAME, 1);
     var laggingHeartbeat = controller.beginHeartbeat(1).build();
     deleteTopic();
@@ -162,12 +171,21 @@ class NameReuseBarrierTest {
     controller.runFor(FENCING_DELAY_MS);
     for (int brokerId : brokerIds) {
       controller.startBroker(
-          controller.beginRegistration(brokerId).setListeners(controller.getBroker(1).endpoints()).build());
+          controller
+              .beginRegistration(brokerId)
+              .setListeners(controller.getBroker(1).endpoints())
+              .build());
     }
     List<CreateTopicsRequest.Assignment> assignments =
         IntStream.range(0, 2_000)
-            .mapToObj(index -> new CreateTopicsRequest.Assignment(index,
-                new int[] {brokerIds[index % 20], brokerIds[20 + index / 20 % 20], brokerIds[40 + index / 400]}))
+            .mapToObj(index ->
+                new CreateTopicsRequest.Assignment(
+                    index,
+                    new int[] {
+                      brokerIds[index % 20],
+                      brokerIds[20 + index / 20 % 20],
+                      brokerIds[40 + index / 400]
+                    }))
             .toList();
     var topic = new CreateTopicsRequest.Topic(NAME, -1, (short) -1, assignments, List.of());
     controller.call(new CreateTopicsRequest(List.of(topic), 0, false));
@@ -206,7 +224,8 @@ class NameReuseBarrierTest {
 
   private CompletableFuture<CreateTopicsResponse> submitCreation(int timeoutMs) {
     return controller.submit(
-        new CreateTopicsRequest(ControllerFixture.buildCreation(NAME, 1, 1).topics(), timeoutMs, false));
+        new CreateTopicsRequest(
+            ControllerFixture.buildCreation(NAME, 1, 1).topics(), timeoutMs, false));
   }
 
   private ErrorCode recreateTopic(int... liveBrokerIds) {

@@ -8,14 +8,6 @@ public final class MetadataCatchUp {
   /** Calls back once, on any thread, with the high watermark of the metadata log, or with -1. */
   public interface OffsetQuery {
     void queryMetadataOffset(LongConsumer callback);
-
-    /**
-     * Returns the end offset of another broker's image that may have re-created a topic of this
-     * broker's image, or -1. Unanswered queries update it.
-     */
-    default long getReplacementOffset() {
-      return -1;
-    }
   }
 
   private final ShardContext context;

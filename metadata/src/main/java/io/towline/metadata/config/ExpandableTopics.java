@@ -1,15 +1,13 @@
 package io.towline.metadata.config;
 
-import java.util.stream.Stream;
 import io.towline.metadata.Cluster;
-import io.towline.metadata.ConfigResource;
 import io.towline.metadata.MetadataView;
 import io.towline.metadata.Partition;
 import io.towline.metadata.Topic;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.metadata.ConfigRecord;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The topics whose default replication factor the broker count has limited. */
@@ -19,7 +17,8 @@ public final class ExpandableTopics {
       ExtensionStore.createSharded("towline.expandable.", topicId -> Uuid.parse(topicId).low());
 
   /** The ids of the coordinators' topics that {@link #createFixedRecord} has marked, by name. */
-  private static final ExtensionStore FIXED_TOPICS = ExtensionStore.createUnsharded("towline.fixed.");
+  private static final ExtensionStore FIXED_TOPICS =
+      ExtensionStore.createUnsharded("towline.fixed.");
 
   private ExpandableTopics() {}
 
@@ -41,7 +40,8 @@ public final class ExpandableTopics {
 
   /** Returns the listed topics that exist and still lack replicas. */
   public static List<Topic> listTopics(MetadataView image) {
-    return LISTED_TOPICS.streamEntries(image)
+    return LISTED_TOPICS
+        .streamEntries(image)
         .flatMap(entry -> Stream.ofNullable(findTopic(image, entry.getKey())))
         .filter(ExpandableTopics::lacksReplicas)
         .toList();

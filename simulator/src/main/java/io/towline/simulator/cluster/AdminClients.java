@@ -1,8 +1,8 @@
 package io.towline.simulator.cluster;
 
-import io.towline.controller.topic.NameReuseBarrier;
 import static java.util.Objects.requireNonNull;
 
+import io.towline.controller.topic.NameReuseBarrier;
 import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.PartitionCondition;
@@ -101,7 +101,8 @@ final class AdminClients {
             case NONE ->
                 before.getTopic(name) == null
                     && (validateOnly || after.getTopic(result.topicId()) != null);
-            case REPLICA_NOT_AVAILABLE -> before.getTopic(name) == null && NameReuseBarrier.hasTombstone(before, name);
+            case REPLICA_NOT_AVAILABLE ->
+                before.getTopic(name) == null && NameReuseBarrier.hasTombstone(before, name);
             case TOPIC_ALREADY_EXISTS -> before.getTopic(name) != null;
             case INVALID_REPLICATION_FACTOR ->
                 before.getBrokers().stream().filter(Broker::isActive).count() < 2;

@@ -375,7 +375,7 @@ final class SimulatedBroker implements MetadataListener, Peers {
   /** The simulated controller takes no DescribeQuorum in an envelope. */
   private void relayHighWatermark(Call call) {
     Futures.handleResult(
-        requireNonNull(core).getForwarder().queryHighWatermark(),
+        requireNonNull(core).getForwarder().getReadIndex().queryOffset(),
         (offset, _) -> {
           var partition =
               new DescribeQuorumResponse.Partition(

@@ -1,21 +1,33 @@
 package io.towline.simulator.dataplane;
 
-import io.towline.broker.coordinator.CoordinatorThread;
+import java.util.List;
+import io.towline.broker.lifecycle.MetadataApplier;
+import io.towline.broker.metadata.MetadataReadIndex;
+import io.towline.broker.metadata.PeerMetadata;
+import io.towline.broker.metadata.TopicNameCheck;
 import io.towline.broker.partition.LocalBroker;
 import io.towline.broker.produce.DeletedTopicCheck;
-import io.towline.coordinator.shard.MetadataCatchUp;
+import io.towline.broker.replication.Peers;
+import io.towline.config.concurrent.Scheduler;
+import io.towline.metadata.Broker;
+import io.towline.network.RequestSender;
+import io.towline.network.VersionRange;
 import io.towline.node.LeadershipLease;
-import io.towline.protocol.Uuid;
+import io.towline.node.follower.MetadataUpdate;
+import io.towline.protocol.Request;
+import io.towline.protocol.Response;
+import io.towline.protocol.message.client.MetadataResponseBuilder;
 import io.towline.protocol.message.cluster.BrokerHeartbeatResponse;
+import io.towline.protocol.message.common.ApiVersionsRequest;
+import io.towline.protocol.message.common.ApiVersionsResponseBuilder;
 import io.towline.protocol.message.data.ProduceResponse;
 import io.towline.protocol.metadata.RemoveTopicRecord;
 import java.io.IOException;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongConsumer;
 
 /** Broker 1 has the topic's only replica and a {@link DeletedTopicCheck} with a scripted quorum. */
-final class LeaseGapFixture implements MetadataCatchUp.OffsetQuery {
+final class LeaseGapFixture implements Peers, RequestSender {
   private static final int LEASE_DURATION_MS = 60_000;
 
   final ScriptedCluster cluster = new ScriptedCluster(1);
@@ -25,19 +37,24 @@ final class LeaseGapFixture implements MetadataCatchUp.OffsetQuery {
   boolean isPeerReachable;
   int queryCount;
 
+  private final MetadataApplier applier = new MetadataApplier(Runnable::run);
   private final LocalBroker broker = leader.getPlane().getReplicas().getBroker();
 
   LeaseGapFixture() throws IOException {
     cluster.createTopic(1, 1);
     ManualScheduler scheduler = leader.getScheduler();
-    var thread =
-        new CoordinatorThread(
-            scheduler, scheduler, new Random(1), broker::getImage, scheduler::getWallClockMs);
+    deliverMetadata();
+    var nameCheck =
+        new TopicNameCheck(
+            scheduler,
+            applier.getReceivedImage(),
+            new MetadataReadIndex(scheduler, this::queryQuorum),
+            new PeerMetadata(leader.id, this, broker::getImage, new Random(1)));
     leader
         .getPlane()
         .getProduceHandler()
         .setDeletedTopicCheck(
-            new DeletedTopicCheck(thread, this, this::isReplaced, broker.getLease()));
+            new DeletedTopicCheck(nameCheck, broker.getLease(), scheduler::getNowMs));
     renewLease();
     cluster.writeAndCommit("a");
   }
@@ -66,6 +83,7 @@ final class LeaseGapFixture implements MetadataCatchUp.OffsetQuery {
   void deliverMetadata() {
     leader.isMetadataDelayed = false;
     cluster.publishImage();
+    applier.handleUpdate(new MetadataUpdate(broker.getImage(), 0, true));
   }
 
   CompletableFuture<ProduceResponse.Partition> produce() {
@@ -73,22 +91,51 @@ final class LeaseGapFixture implements MetadataCatchUp.OffsetQuery {
   }
 
   @Override
-  public void queryMetadataOffset(LongConsumer callback) {
-    queryCount++;
-    if (isQueryRefused) {
-      callback.accept(-1);
-    } else if (isQuorumReachable) {
-      callback.accept(getCommittedOffset());
-    }
+  public Scheduler getScheduler(int brokerId) {
+    return leader.getScheduler();
   }
 
   @Override
-  public long getReplacementOffset() {
-    return isPeerReachable ? getCommittedOffset() : -1;
+  public RequestSender connect(Broker peer) {
+    return this;
   }
 
-  private boolean isReplaced(Uuid topicId) {
-    return isPeerReachable && !topicId.equals(cluster.getTopicId());
+  @Override
+  @SuppressWarnings("unchecked") // Each request gets its own response type.
+  public <R extends Response> CompletableFuture<R> send(
+      Request<R> request, VersionRange versions, int timeoutMs) {
+    var result = new CompletableFuture<Response>();
+    answerOnceReachable(request, result);
+    return (CompletableFuture<R>) result;
+  }
+
+  @Override
+  public void close() {}
+
+  private void answerOnceReachable(Request<?> request, CompletableFuture<Response> result) {
+    if (!isPeerReachable) {
+      leader.getScheduler().schedule(() -> answerOnceReachable(request, result), 1);
+    } else if (request instanceof ApiVersionsRequest) {
+      result.complete(
+          new ApiVersionsResponseBuilder()
+              .setFinalizedFeaturesEpoch(getCommittedOffset() - 1)
+              .build());
+    } else {
+      var topic =
+          new MetadataResponseBuilder.Topic()
+              .setName(ScriptedCluster.TOPIC)
+              .setTopicId(cluster.getTopicId())
+              .build();
+      result.complete(new MetadataResponseBuilder().setTopics(List.of(topic)).build());
+    }
+  }
+
+  private CompletableFuture<Long> queryQuorum() {
+    queryCount++;
+    return CompletableFuture.completedFuture(
+        isQuorumReachable && !isQueryRefused
+            ? getCommittedOffset()
+            : MetadataReadIndex.UNKNOWN_OFFSET);
   }
 
   private long getCommittedOffset() {

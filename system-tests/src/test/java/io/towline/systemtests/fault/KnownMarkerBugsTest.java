@@ -36,7 +36,7 @@ class KnownMarkerBugsTest {
     try (var topic =
         new RecreatedTopicFixture(directory, Distribution.TOWLINE, Distribution.STOCK_4_4, false)) {
       topic.recreateOnOtherBroker();
-      topic.blockRelayedQueries();
+      topic.blockPeerQueries();
       topic.cluster.waitUntil("the record", () -> topic.writeRecord() == ErrorCode.NONE);
       topic.commitTransaction();
       topic.waitForMarkers();

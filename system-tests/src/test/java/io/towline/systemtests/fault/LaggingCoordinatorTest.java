@@ -9,6 +9,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Re-creates a topic on a stock broker while its coordinators' broker reaches no controller. */
@@ -17,6 +18,32 @@ class LaggingCoordinatorTest {
   private static final Duration MIN_QUERY_TIMEOUT = Duration.ofMillis(900);
 
   @TempDir Path directory;
+
+  @ParameterizedTest
+  @EnumSource(names = {"TOWLINE", "STOCK_4_4"})
+  void refusesTheRecreationUnderATowlineController(Distribution coordinatorDistribution)
+      throws Exception {
+    try (var topic =
+        new RecreatedTopicFixture(
+            directory,
+            Distribution.TOWLINE,
+            coordinatorDistribution,
+            Distribution.STOCK_4_4,
+            false,
+            false)) {
+      topic.deleteDuringLag();
+      assertThat(topic.createOnOtherBroker(3_000)).isEqualTo(ErrorCode.REQUEST_TIMED_OUT);
+
+      topic.reconnectCoordinator();
+      topic.cluster.waitUntil(
+          "the creation", () -> topic.createOnOtherBroker(3_000) == ErrorCode.NONE);
+      topic.cluster.waitUntil("the record", () -> topic.writeRecord() == ErrorCode.NONE);
+      topic.commitTransaction();
+      topic.waitForMarkers();
+
+      assertThat(topic.hasOpenTransaction()).isFalse();
+    }
+  }
 
   @Test
   void acknowledgesNothingForTheDeletedTopic() throws Exception {
@@ -27,7 +54,7 @@ class LaggingCoordinatorTest {
       assertThat(topic.writeUntilVerdict()).isEqualTo(ErrorCode.NOT_ENOUGH_REPLICAS);
       long startNanos = System.nanoTime();
       if (!topic.commitOffset(15).isRetriable()) {
-        // KnownMetadataLagBugsTest: a busy machine delayed the relayed query beyond its timeout.
+        // KnownMetadataLagBugsTest: a busy machine delayed the peer's response beyond its timeout.
         assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
             .isGreaterThan(MIN_QUERY_TIMEOUT);
         topic.cluster.waitUntil("a refused commit", () -> topic.commitOffset(15).isRetriable());
@@ -46,10 +73,15 @@ class LaggingCoordinatorTest {
       throws Exception {
     try (var topic =
         new RecreatedTopicFixture(
-            directory, Distribution.TOWLINE, Distribution.STOCK_4_4, false, isLeaderLate)) {
+            directory,
+            Distribution.STOCK_4_4,
+            Distribution.TOWLINE,
+            Distribution.STOCK_4_4,
+            false,
+            isLeaderLate)) {
       topic.recreateOnOtherBroker();
       topic.cluster.waitUntil("the record", () -> topic.writeRecord() == ErrorCode.NONE);
-      // A busy machine can delay a relayed query beyond its timeout (KnownMetadataLagBugsTest).
+      // A busy machine can delay a peer's response beyond its timeout (KnownMetadataLagBugsTest).
       topic.cluster.waitUntil("a refused commit", () -> topic.commitOffset(15).isRetriable());
 
       topic.commitTransaction();

@@ -36,7 +36,7 @@ import java.util.Set;
 final class RecreatedTopicFixture implements AutoCloseable {
   private static final int COORDINATOR_ID = 101;
   private static final int LEADER_ID = 102;
-  private static final int RELAY_ID = 103;
+  private static final int PEER_ID = 103;
   private static final String NAME = "recreated";
   private static final int VERSION = 3;
 
@@ -54,15 +54,22 @@ final class RecreatedTopicFixture implements AutoCloseable {
       Distribution leaderDistribution,
       boolean isVerifying)
       throws Exception {
-    this(directory, coordinatorDistribution, leaderDistribution, isVerifying, false);
+    this(
+        directory,
+        Distribution.STOCK_4_4,
+        coordinatorDistribution,
+        leaderDistribution,
+        isVerifying,
+        false);
   }
 
   /**
    * If {@code isLeaderLate}, the new topic's broker first registers during the coordinators' lag,
-   * and a third broker relays their queries.
+   * and a third broker reports its metadata offset to them.
    */
   RecreatedTopicFixture(
       Path directory,
+      Distribution controllerDistribution,
       Distribution coordinatorDistribution,
       Distribution leaderDistribution,
       boolean isVerifying,
@@ -71,7 +78,7 @@ final class RecreatedTopicFixture implements AutoCloseable {
     this.isLeaderLate = isLeaderLate;
     cluster =
         new ClusterBuilder(directory)
-            .addControllers(1, Distribution.TOWLINE)
+            .addControllers(1, controllerDistribution)
             .addBrokers(1, coordinatorDistribution)
             .addBrokers(1, leaderDistribution)
             .addBrokers(isLeaderLate ? 1 : 0, coordinatorDistribution)
@@ -91,17 +98,27 @@ final class RecreatedTopicFixture implements AutoCloseable {
     cut = new ProxyNetwork.Impairment(Set.of(link), Optional.empty());
   }
 
-  /** Starts the cluster. The first topic is on the coordinators' broker. */
+  /** Needs a stock controller, which reuses a name at once. */
   void recreateOnOtherBroker() throws Exception {
+    deleteDuringLag();
+    assertThat(createOnOtherBroker(30_000)).isEqualTo(ErrorCode.NONE);
+  }
+
+  ErrorCode createOnOtherBroker(int timeoutMs) throws IOException {
+    return createTopic(leader, NAME, LEADER_ID, timeoutMs);
+  }
+
+  /** Starts the cluster. The deleted topic is on the coordinators' broker. */
+  void deleteDuringLag() throws Exception {
     cluster.getControllers().getFirst().start();
     cluster.getNode(COORDINATOR_ID).start();
     cluster.waitUntilServing();
-    cluster.getNode(isLeaderLate ? RELAY_ID : LEADER_ID).start();
+    cluster.getNode(isLeaderLate ? PEER_ID : LEADER_ID).start();
     cluster.waitUntilServing();
     coordinator = new WireConnection(cluster.getNode(COORDINATOR_ID));
     coordinator.send(ApiVersionsRequest.DEFAULT, 0);
     for (String topic : List.of(GroupCoordinator.TOPIC, TransactionCoordinator.TOPIC, NAME)) {
-      createTopic(coordinator, topic, COORDINATOR_ID);
+      assertThat(createTopic(coordinator, topic, COORDINATOR_ID, 30_000)).isEqualTo(ErrorCode.NONE);
     }
     cluster.waitUntil("the first commit", () -> commitOffset(10) == ErrorCode.NONE);
     producer = beginTransaction(coordinator);
@@ -114,7 +131,6 @@ final class RecreatedTopicFixture implements AutoCloseable {
     leader.send(
         new DeleteTopicsRequestBuilder().setTopicNames(List.of(NAME)).setTimeoutMs(30_000).build(),
         VERSION);
-    createTopic(leader, NAME, LEADER_ID);
   }
 
   private WireConnection connectToLeader() throws IOException {
@@ -124,8 +140,8 @@ final class RecreatedTopicFixture implements AutoCloseable {
     return new WireConnection(cluster.getNode(LEADER_ID));
   }
 
-  /** Keeps the new topic's broker from relaying the coordinators' queries of the quorum. */
-  void blockRelayedQueries() {
+  /** Keeps the new topic's broker from reporting its metadata offset to the coordinators. */
+  void blockPeerQueries() {
     var link = new ProxyNetwork.Link(cluster.getNode(LEADER_ID), cluster.getNode(COORDINATOR_ID));
     network.addImpairment(new ProxyNetwork.Impairment(Set.of(link), Optional.empty()));
   }
@@ -179,8 +195,8 @@ final class RecreatedTopicFixture implements AutoCloseable {
     }
   }
 
-  private static void createTopic(WireConnection connection, String name, int brokerId)
-      throws IOException {
+  private static ErrorCode createTopic(
+      WireConnection connection, String name, int brokerId, int timeoutMs) throws IOException {
     var topic =
         new CreateTopicsRequest.Topic(
             name,
@@ -188,13 +204,12 @@ final class RecreatedTopicFixture implements AutoCloseable {
             (short) -1,
             List.of(new CreateTopicsRequest.Assignment(0, new int[] {brokerId})),
             List.of());
-    assertThat(
-            connection
-                .send(new CreateTopicsRequest(List.of(topic), 30_000, false), VERSION)
-                .topics()
-                .getFirst()
-                .errorCode())
-        .isZero();
+    return ErrorCode.forCode(
+        connection
+            .send(new CreateTopicsRequest(List.of(topic), timeoutMs, false), VERSION)
+            .topics()
+            .getFirst()
+            .errorCode());
   }
 
   private static InitProducerIdResponse beginTransaction(WireConnection connection)

@@ -1,10 +1,9 @@
-package io.towline.broker.coordinator;
+package io.towline.broker.metadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.util.AttributeMap;
 import io.netty.util.DefaultAttributeMap;
-import io.towline.broker.ScriptedEnvironment;
 import io.towline.broker.ScriptedLink;
 import io.towline.coordinator.GroupCoordinator;
 import io.towline.metadata.MetadataImage;
@@ -21,36 +20,40 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-class MetadataLagTest {
+class TopicNameCheckTest {
   private static final long NO_ANSWER = -1;
 
-  private final ScriptedLink link = new ScriptedLink();
-  private final ScriptedEnvironment environment =
-      new ScriptedEnvironment(link, MetadataImage.EMPTY.withEndOffset(5));
-  private long quorumOffset = 8;
-  private int queryCount;
-  private final MetadataLag lag =
-      new MetadataLag(
-          environment,
-          callback -> {
-            queryCount++;
-            if (quorumOffset != NO_ANSWER) {
-              callback.accept(quorumOffset);
-            }
-          });
+  private final NameCheckFixture fixture =
+      new NameCheckFixture(MetadataImage.EMPTY.withEndOffset(5));
+  private final ScriptedLink link = fixture.link;
+  private final TopicNameCheck nameCheck = fixture.nameCheck;
+
+  TopicNameCheckTest() {
+    fixture.quorumOffset = 8;
+  }
+
+  @Test
+  void waitsForPeersBeforeACommitIfTheQuorumRefusesTheQuery() {
+    fixture.quorumOffset = NO_ANSWER;
+
+    var admission = nameCheck.waitUntilNoTopicIsReplaced();
+    link.advanceTime(0);
+
+    assertThat(admission).isNotDone();
+  }
 
   @Test
   void refusesUntilTheImageHasCaughtUp() {
     assertThat(checkImage(5_000)).isCompletedWithValue(false);
 
-    environment.setImage(MetadataImage.EMPTY.withEndOffset(quorumOffset));
+    fixture.setImage(MetadataImage.EMPTY.withEndOffset(fixture.quorumOffset));
 
     assertThat(checkImage(0)).isCompletedWithValue(true);
   }
 
   @Test
   void waitsOnlyOnceWithoutAQuorum() {
-    quorumOffset = NO_ANSWER;
+    fixture.quorumOffset = NO_ANSWER;
 
     assertThat(checkImage(5_000)).isCompletedWithValue(true);
     assertThat(checkImage(0)).isCompletedWithValue(true);
@@ -59,7 +62,7 @@ class MetadataLagTest {
   @Test
   void remembersALagWhileTheQuorumIsSilent() {
     assertThat(checkImage(5_000)).isCompletedWithValue(false);
-    quorumOffset = NO_ANSWER;
+    fixture.quorumOffset = NO_ANSWER;
 
     assertThat(checkImage(5_000)).isCompletedWithValue(false);
     assertThat(checkImage(5_000)).isCompletedWithValue(false);
@@ -67,10 +70,10 @@ class MetadataLagTest {
 
   @Test
   void asksTheQuorumAgainOnceItHasSentMetadata() {
-    quorumOffset = NO_ANSWER;
+    fixture.quorumOffset = NO_ANSWER;
     assertThat(checkImage(5_000)).isCompletedWithValue(true);
-    environment.setImage(MetadataImage.EMPTY.withEndOffset(6));
-    quorumOffset = 7;
+    fixture.setImage(MetadataImage.EMPTY.withEndOffset(6));
+    fixture.quorumOffset = 7;
     link.advanceTime(5_000);
 
     assertThat(checkImage(5_000)).isCompletedWithValue(false);
@@ -78,9 +81,9 @@ class MetadataLagTest {
 
   @Test
   void detectsTheReturnOfAQuorumThatSendsNoMetadata() {
-    quorumOffset = NO_ANSWER;
+    fixture.quorumOffset = NO_ANSWER;
     assertThat(checkImage(5_000)).isCompletedWithValue(true);
-    quorumOffset = 7;
+    fixture.quorumOffset = 7;
     link.advanceTime(5_000);
 
     assertThat(checkImage(5_000)).isCompletedWithValue(false);
@@ -88,22 +91,22 @@ class MetadataLagTest {
 
   @Test
   void admitsACommitAtOnceOnlyIfTheLagIsShorterThanARecreation() {
-    quorumOffset = 7;
-    var admission = lag.waitUntilNoTopicIsReplaced();
+    fixture.quorumOffset = 7;
+    var admission = nameCheck.waitUntilNoTopicIsReplaced();
     link.advanceTime(0);
     assertThat(admission).isCompletedWithValue(true);
 
-    quorumOffset = 8;
-    admission = lag.waitUntilNoTopicIsReplaced();
+    fixture.quorumOffset = 8;
+    admission = nameCheck.waitUntilNoTopicIsReplaced();
     link.advanceTime(5_000);
     assertThat(admission).isCompletedWithValue(false);
   }
 
   @Test
   void servesDuringAnOutageThatBeganWithALagOfOneRecord() {
-    quorumOffset = 6;
+    fixture.quorumOffset = 6;
     assertThat(checkImage(5_000)).isCompletedWithValue(false);
-    quorumOffset = NO_ANSWER;
+    fixture.quorumOffset = NO_ANSWER;
 
     assertThat(checkImage(5_000)).isCompletedWithValue(true);
     assertThat(checkImage(0)).isCompletedWithValue(true);
@@ -128,18 +131,18 @@ class MetadataLagTest {
               .setLeader(index)
               .build());
     }
-    environment.setImage(builder.build().withEndOffset(quorumOffset));
+    fixture.setImage(builder.build().withEndOffset(fixture.quorumOffset));
     var admittedIndexes = new ArrayList<Integer>();
 
     for (int index = 0; index < 1_000; index++) {
       int commitIndex = index;
       Futures.handleResult(
-          lag.waitUntilNoTopicIsReplaced(), (_, _) -> admittedIndexes.add(commitIndex));
+          nameCheck.waitUntilNoTopicIsReplaced(), (_, _) -> admittedIndexes.add(commitIndex));
       link.advanceTime(1);
     }
 
     assertThat(admittedIndexes).hasSize(1_000).isSorted();
-    assertThat(queryCount).isEqualTo(21);
+    assertThat(fixture.queryCount).isEqualTo(21);
   }
 
   @Test
@@ -147,14 +150,14 @@ class MetadataLagTest {
     var attributes = new DefaultAttributeMap();
     assertThat(checkRequest(attributes, 0, 3)).isFalse();
     assertThat(checkRequest(attributes, 1, 2)).isFalse();
-    environment.setImage(MetadataImage.EMPTY.withEndOffset(quorumOffset));
+    fixture.setImage(MetadataImage.EMPTY.withEndOffset(fixture.quorumOffset));
     assertThat(checkRequest(attributes, 2, 2)).isTrue();
-    quorumOffset = 11;
-    queryCount = 0;
+    fixture.quorumOffset = 11;
+    fixture.queryCount = 0;
 
     assertThat(checkRequest(attributes, 3, 5)).isTrue();
     assertThat(checkRequest(attributes, 4, 4)).isTrue();
-    assertThat(queryCount).isZero();
+    assertThat(fixture.queryCount).isZero();
     assertThat(checkRequest(attributes, 5, 3)).isFalse();
   }
 
@@ -173,13 +176,13 @@ class MetadataLagTest {
                 Connection.class.getClassLoader(),
                 new Class<?>[] {Connection.class},
                 (_, method, _) -> results.get(method.getName()));
-    CompletableFuture<Boolean> admission = lag.waitUntilNoTopicIsReplaced(connection);
+    CompletableFuture<Boolean> admission = nameCheck.waitUntilNoTopicIsReplaced(connection);
     link.advanceTime(5_000);
     return admission.resultNow();
   }
 
   private CompletableFuture<Boolean> checkImage(long durationMs) {
-    CompletableFuture<Boolean> isCurrent = lag.waitUntilCurrent();
+    CompletableFuture<Boolean> isCurrent = nameCheck.waitUntilCurrent();
     link.advanceTime(durationMs);
     return isCurrent;
   }

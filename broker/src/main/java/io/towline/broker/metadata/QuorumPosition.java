@@ -1,4 +1,4 @@
-package io.towline.broker.forward;
+package io.towline.broker.metadata;
 
 import io.towline.node.ControllerChannel;
 import io.towline.protocol.ErrorCode;
@@ -14,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
  */
 public record QuorumPosition(int epoch, long highWatermark, long endOffset) {
   /** Asks the active controller. The future never fails, and is empty after an error. */
-  static CompletableFuture<Optional<QuorumPosition>> queryLeader(
+  public static CompletableFuture<Optional<QuorumPosition>> queryLeader(
       ControllerChannel channel, int timeoutMs) {
     return sendQuery(channel, timeoutMs)
         .thenApply(QuorumPosition::readResponse)
@@ -26,7 +26,7 @@ public record QuorumPosition(int epoch, long highWatermark, long endOffset) {
     return channel.send(QuorumRequests.DESCRIBE_QUORUM, QuorumPosition::needsRetry, timeoutMs);
   }
 
-  public static Optional<QuorumPosition> readResponse(DescribeQuorumResponse response) {
+  static Optional<QuorumPosition> readResponse(DescribeQuorumResponse response) {
     return findPartition(response, ErrorCode.NONE)
         .map(partition ->
             new QuorumPosition(

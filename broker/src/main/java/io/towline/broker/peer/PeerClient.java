@@ -1,4 +1,4 @@
-package io.towline.broker.transaction;
+package io.towline.broker.peer;
 
 import io.towline.broker.replication.Peers;
 import io.towline.metadata.Broker;
@@ -6,6 +6,8 @@ import io.towline.metadata.MetadataImage;
 import io.towline.network.Futures;
 import io.towline.network.RequestSender;
 import io.towline.network.VersionRange;
+import io.towline.protocol.ApiException;
+import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
 import java.util.ArrayDeque;
@@ -13,6 +15,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -27,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param <E> an entry of a request
  * @param <R> the response
  */
-final class BatchingChannel<E, R extends Response> {
+public final class PeerClient<E, R extends Response> {
   /** A broker serves one request of a connection at a time, and each waits for replication. */
   private static final int MAX_CONNECTIONS_PER_BROKER = 8;
 
@@ -40,7 +43,7 @@ final class BatchingChannel<E, R extends Response> {
    * @param key identifies the entry in the response, so a request has each key once
    * @param callback gets null if the entry was not sent or not answered
    */
-  record Call<E, R>(
+  public record Call<E, R>(
       Object key, E entry, BooleanSupplier isCancelled, Consumer<@Nullable R> callback) {}
 
   private final Peers peers;
@@ -50,7 +53,7 @@ final class BatchingChannel<E, R extends Response> {
   private final int timeoutMs;
   private final Map<Integer, Destination> destinations = new ConcurrentHashMap<>();
 
-  BatchingChannel(
+  public PeerClient(
       Peers peers,
       Supplier<MetadataImage> images,
       Function<List<E>, Request<R>> requestFactory,
@@ -63,7 +66,29 @@ final class BatchingChannel<E, R extends Response> {
     this.timeoutMs = timeoutMs;
   }
 
-  void sendCall(int brokerId, Call<E, R> call) {
+  /** Sends an entry that needs no key. The future fails unless its request is answered. */
+  public CompletableFuture<R> sendEntry(int brokerId, E entry) {
+    var result = new CompletableFuture<R>();
+    sendCall(
+        brokerId,
+        new Call<>(
+            result,
+            entry,
+            result::isDone,
+            response -> {
+              if (response != null) {
+                result.complete(response);
+              } else {
+                result.completeExceptionally(
+                    new ApiException(
+                        ErrorCode.BROKER_NOT_AVAILABLE,
+                        "Broker %d did not answer.".formatted(brokerId)));
+              }
+            }));
+    return result;
+  }
+
+  public void sendCall(int brokerId, Call<E, R> call) {
     peers
         .getScheduler(brokerId)
         .execute(() -> destinations.computeIfAbsent(brokerId, Destination::new).addCall(call));

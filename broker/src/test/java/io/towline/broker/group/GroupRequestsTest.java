@@ -1,0 +1,75 @@
+package io.towline.broker.group;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.broker.ScriptedEnvironment;
+import io.towline.broker.metadata.NameCheckFixture;
+import io.towline.config.Config;
+import io.towline.config.resource.MemoryPool;
+import io.towline.coordinator.GroupCoordinator;
+import io.towline.metadata.MetadataImage;
+import io.towline.metadata.MetadataImageBuilder;
+import io.towline.metadata.feature.Feature;
+import io.towline.network.Exchange;
+import io.towline.node.IncarnationIds;
+import io.towline.node.PeerCapabilities;
+import io.towline.protocol.ApiKey;
+import io.towline.protocol.metadata.RegisterControllerRecord;
+import java.lang.reflect.Proxy;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class GroupRequestsTest {
+  @ParameterizedTest
+  @CsvSource({
+    "OFFSET_COMMIT, true, 0",
+    "OFFSET_FETCH, true, 0",
+    "TXN_OFFSET_COMMIT, true, 0",
+    "OFFSET_FETCH, false, 10",
+    "TXN_OFFSET_COMMIT, false, 10"
+  })
+  void queriesTheQuorumOnlyIfAControllerLacksTheNameReuseBarrier(
+      ApiKey api, boolean hasBarrier, int expectedQueryCount) {
+    MetadataImageBuilder builder = MetadataImage.EMPTY.toBuilder();
+    builder.replay(
+        new RegisterControllerRecord(
+            100,
+            IncarnationIds.generate(new SplittableRandom(1)),
+            false,
+            List.of(),
+            hasBarrier
+                ? PeerCapabilities.listControllerFeatures(0)
+                : Feature.getSupportedRanges()));
+    MetadataImage image = builder.build();
+    var fixture = new NameCheckFixture(image);
+    fixture.quorumOffset = image.endOffset();
+    var coordinator =
+        new GroupCoordinator(
+            new Config("test", Map.of("node.id", "1")),
+            new ScriptedEnvironment(fixture.link, image),
+            callback -> callback.accept(image.endOffset()),
+            new MemoryPool(1 << 20));
+    var requests = new GroupRequests(coordinator, fixture.nameCheck);
+    Map<String, Object> results = Map.of("api", api, "version", (short) 3);
+    var exchange =
+        (Exchange<?, ?>)
+            Proxy.newProxyInstance(
+                Exchange.class.getClassLoader(),
+                new Class<?>[] {Exchange.class},
+                (_, method, _) -> results.get(method.getName()));
+
+    for (int count = 0; count < 10; count++) {
+      var result =
+          requests.runWithCurrentTopics(
+              exchange, "readers", () -> CompletableFuture.completedFuture(true));
+      fixture.link.advanceTime(10);
+      assertThat(result).isCompletedWithValue(true);
+    }
+
+    assertThat(fixture.queryCount).isEqualTo(expectedQueryCount);
+  }
+}
