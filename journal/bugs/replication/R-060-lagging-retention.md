@@ -19,8 +19,9 @@ An independent test of the fix found three.
   check (`SharedPolicyCheck`). Test: `CompactorTest.checksThePolicyOncePerRoundAndCompactsNoLaterRecord`.
 - The wait widened the race of [D-74](../storage/D-074-compaction-without-a-directory.md).
 
-## Still open
+## Without Describe
 
-Without `Describe` on the cluster, the original bug remains. `ForwarderTest.confirmsNoLaggingMetadataWithoutDescribeOnTheCluster` is expected to fail.
-No fix was built, for lack of time. Left to try: a Fetch of the metadata log needs only `ClusterAction` and returns the high watermark. It must be sent after
-the check begins, carry the leader's epoch, and leave the leader's record of this observer intact.
+Passing a denied query left the original bug for such a principal. Failing it would stop retention after a swap, since stock's brokers do not need `Describe`.
+`HighWatermarkQuery` now repeats a denied query as a Fetch of the metadata log with replica id -1. That needs only `ClusterAction`, returns the high
+watermark, and changes no observer's record. A check that still cannot complete fails. Tests: `ForwarderTest.confirmsNoLaggingMetadataWithoutDescribeOnTheCluster`
+and `.confirmsNoMetadataAfterAFailedQuery`, which replaces the test of the first regression.

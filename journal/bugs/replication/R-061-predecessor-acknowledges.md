@@ -1,5 +1,8 @@
 # R-61: a leader with outdated metadata acknowledges records into a deleted topic
 
+**Closed under current Towline controllers** by the [name reuse barrier](../../decisions/controller/name-reuse-barrier.md) (`NameReuseBarrierTest`). What follows applies under stock and 0.3.0
+controllers. There, a lagging leader now asks a peer before each acknowledgement, and coordinators treat a refused query as a timeout too.
+
 - **Found by:** an independent check of client histories.
 - **Symptom:** a topic was deleted and created again. A later `send` with `acks=all` succeeded at the former leader, and the new topic stayed empty.
   That leader was paused for 2 s, or was split from the controller together with its followers.
@@ -19,11 +22,9 @@
   - The metadata lags while the lease holds: for the usual milliseconds, after a pause that is shorter than the lease (6 s under a stock controller), or while only the metadata Fetch is delayed.
     A broker can exclude that only with a round trip to the quorum for each Produce.
   - The image lags for over 1 s after a gap, and no broker that was asked has reported the new topic by then. Waiting longer was the first fix's hang.
-    An independent check also lost a record in a re-creation after that wait. Left to try: keep comparing with peers in the background while the image lags.
+    An independent check also lost a record in a re-creation after that wait.
   - The quorum returns and the topic is re-created within 1.5 s of an unanswered or refused query. Only a query for each Produce would exclude that, and it would delay every write of an outage by its timeout.
   - Such a leader also answers Fetch and ListOffsets from the deleted topic.
 - **Tried:** acknowledging only after an answer of the quorum. That closes the split in `KnownRecreationBugsTest`, but stops every write of an outage
   (`LeaseGapTest.acknowledgesDuringAQuorumOutage` fails), so it was left out.
-- **Untried:** a Towline controller could refuse a deleted topic's name until the former leader of each partition has reported the deletion as applied. That would close all these cases, and no code was written for it.
-  It would block the re-creation of a topic whose broker is dead, which is the usual repair of such a topic. Snapshots have no deleted names, so surviving a failover needs a record that stock does not have.
-- **Expected to fail:** `KnownRecreationBugsTest` and `KnownMetadataLagBugsTest.waitsForPeersBeforeACommitIfTheQuorumRefusesTheQuery`.
+- **Expected to fail:** `KnownRecreationBugsTest`.

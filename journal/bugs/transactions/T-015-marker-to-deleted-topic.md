@@ -1,5 +1,8 @@
 # T-15: a commit marker goes to a re-created topic's predecessor
 
+**Closed under current Towline controllers**, also for a stock coordinator, by the [name reuse barrier](../../decisions/controller/name-reuse-barrier.md)
+(`LaggingCoordinatorTest.refusesTheRecreationUnderATowlineController`). What follows applies under stock and 0.3.0 controllers.
+
 - **Found by:** an independent test of earlier leads.
 - **Symptom:** a committed record stayed unreadable, and the producer's next abort discarded it.
 - **Cause:** transactions name topics. A coordinator with lagging metadata accepted the new topic's partition, and wrote the marker to its

@@ -1,5 +1,8 @@
 # T-16: a coordinator with lagging metadata discards a commit
 
+**Closed under current Towline controllers** by the [name reuse barrier](../../decisions/controller/name-reuse-barrier.md), which also removes the query (`GroupRequestsTest`).
+What follows applies under stock and 0.3.0 controllers. `MetadataLag` is now `TopicNameCheck`, and `PeerMetadata` replaces the relayed query.
+
 - **Found by:** an independent check of client histories.
 - **Symptom:** while a topic was re-created, its coordinator returned the old offset, and later deleted an acknowledged new one.
 - **Cause:** requests below version 10 name topics, and the coordinator resolved the name in its own image.
@@ -22,10 +25,7 @@
   [T-80](T-080-lag-in-quorum-outage.md) covers the case in which a reachable broker has the re-creation.
 - **Tried:** refusing requests while the query is unanswered. In unit tests, that closes the case, but it refuses every commit and fetch of a quorum outage
   (`MetadataLagTest.asksTheQuorumAgainOnceItHasSentMetadata` fails), so it was left out.
-- **Untried:** the argument above covers only a coordinator without clocks. No code was written for these two changes, and neither is small.
-  - A Towline controller could refuse a deleted topic's name until every leader of `__consumer_offsets` has applied the deletion. Fencing that leader is not enough, because a cut-off ISR keeps acknowledging commits.
-    Snapshots have no deleted names, so after a failover one silent coordinator would block every creation, for as long as it is absent. Avoiding that needs a metadata record that stock does not have.
-    Stock controllers would keep the bug.
+- **Untried:** the argument above covers only a coordinator without clocks. No code was written for this change.
   - A returning coordinator could keep the offsets whose commit timestamp follows the new topic's creation. The image and its snapshots have no creation times, a wrong clock would make a group skip records,
     and a fetch during the cut would still return the old offset.
 - **Expected to fail:** `KnownMetadataLagBugsTest.refusesACommitWhileALiveQuorumIsUnreachableThroughEveryBroker` and

@@ -1,5 +1,8 @@
 # T-80: in a quorum outage, a coordinator ignores its follower's later metadata
 
+**Closed under current Towline controllers** by the [name reuse barrier](../../decisions/controller/name-reuse-barrier.md). Under others, the comparison below was removed:
+a coordinator refuses for the offset alone (`PeerMetadataTest`).
+
 - **Found by:** an independent check of client histories.
 - **Symptom:** a coordinator was paused for 2 s, a topic was re-created, and the quorum failed. The coordinator returned the old topic's offset, and acknowledged a
   commit that it deleted once the quorum was back.

@@ -1,7 +1,6 @@
 package io.towline.broker.forward;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.broker.ScriptedLink;
 import io.towline.broker.ScriptedLink.Sent;
@@ -416,6 +415,7 @@ final class ForwarderTest {
 
   @Test
   void confirmsNoLaggingMetadataWithoutDescribeOnTheCluster() {
+    applier.start(_ -> true, _ -> {}, _ -> {});
     // The applier has not run, so the replicas lack this record.
     commitRecord(1, new ConfigRecord(ConfigResource.TOPIC, "a", "retention.ms", "-1"));
     var confirmation = forwarder.getReadIndex().confirmCurrent(applier.getAppliedImage());

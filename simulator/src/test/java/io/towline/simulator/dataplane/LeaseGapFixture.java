@@ -1,6 +1,5 @@
 package io.towline.simulator.dataplane;
 
-import java.util.List;
 import io.towline.broker.lifecycle.MetadataApplier;
 import io.towline.broker.metadata.MetadataReadIndex;
 import io.towline.broker.metadata.PeerMetadata;
@@ -23,6 +22,7 @@ import io.towline.protocol.message.common.ApiVersionsResponseBuilder;
 import io.towline.protocol.message.data.ProduceResponse;
 import io.towline.protocol.metadata.RemoveTopicRecord;
 import java.io.IOException;
+import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 
