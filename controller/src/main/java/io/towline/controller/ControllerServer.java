@@ -290,6 +290,7 @@ public final class ControllerServer implements AutoCloseable {
                     .eventLoop()
                     .execute(() -> sendResponse(handler, exchange, response, error)));
     operation.limitEpoch(exchange.peerClientId());
+    operation.setExecutionCheck(() -> envelopeOrder.admitRequest(exchange));
     operation.setCommitListener(exchange::setCommitOffset);
     thread.execute(() -> core.getEngine().submit(operation, nowMs));
   }

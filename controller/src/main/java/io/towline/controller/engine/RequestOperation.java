@@ -9,10 +9,12 @@ import io.towline.controller.operation.RequestHandler;
 import io.towline.network.Envelopes;
 import io.towline.node.EpochFence;
 import io.towline.protocol.Api;
+import io.towline.protocol.ApiException;
 import io.towline.protocol.ApiKey;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,7 @@ public final class RequestOperation<Q extends Request<R>, R extends Response> im
   private final Priority priority;
   private int requiredEpoch = EpochFence.ANY_EPOCH;
   private LongConsumer commitListener = _ -> {};
+  private BooleanSupplier executionCheck = () -> true;
   private long firstBatchIndex = Long.MAX_VALUE;
   private long firstExecutionMs = Long.MAX_VALUE;
   private @Nullable R response;
@@ -46,6 +49,11 @@ public final class RequestOperation<Q extends Request<R>, R extends Response> im
   /** Applies the {@link EpochFence} in {@code peerClientId}, if it has one. */
   public void limitEpoch(@Nullable String peerClientId) {
     requiredEpoch = EpochFence.parseEpoch(peerClientId);
+  }
+
+  /** Refuses the request if {@code check} is false when it executes, also after a deferral. */
+  public void setExecutionCheck(BooleanSupplier check) {
+    executionCheck = check;
   }
 
   /** Passes the end offset of the result's batch to {@code listener}, if a Towline broker asks. */
@@ -92,6 +100,10 @@ public final class RequestOperation<Q extends Request<R>, R extends Response> im
 
   @Override
   public void execute(ChangeSet changes) {
+    if (!executionCheck.getAsBoolean()) {
+      throw new ApiException(
+          ErrorCode.NOT_CONTROLLER, "The broker has superseded the connection of this request.");
+    }
     long nowMs = changes.getMonotonicMs();
     firstExecutionMs = Math.min(firstExecutionMs, nowMs);
     if (handler.shouldDefer(request, context, changes, nowMs - firstExecutionMs)) {
