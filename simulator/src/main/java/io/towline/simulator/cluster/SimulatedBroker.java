@@ -374,6 +374,11 @@ final class SimulatedBroker implements MetadataListener, Peers {
 
   /** The simulated controller takes no DescribeQuorum in an envelope. */
   private void relayHighWatermark(Call call) {
+    if (core == null) {
+      // The thread's first task assembles the broker.
+      thread.execute(() -> relayHighWatermark(call));
+      return;
+    }
     Futures.handleResult(
         requireNonNull(core).getForwarder().getReadIndex().queryOffset(),
         (offset, _) -> {
