@@ -11,8 +11,8 @@
 - **Cost:** the entry is up to twice as large until the producer continues.
 - **Second fix:** an independent test found that compaction kept only the headers of the repeats, so a copy of that log stored the later retries again.
   The entry now describes the run of its originals to compaction (`RepeatedBatchTest.storesNoFurtherCopyAfterAReplayOfTheCompactedLog`).
-- **Open:** a repeat with another timestamp, from `LogAppendTime`, kafkajs, Sarama, or a compaction that removes its latest record but not all. Its header equals that of other records with a reused sequence, and confirming their successors would lose them.
-  A comparison of the records could tell, but a follower would have to read its log while it applies a fetch. That was not attempted.
-- **Also open:** stock's own duplicate stays, since a follower must copy its leader's log. A restarted stock leader also knows only each producer's last batch, and refuses the retry of an earlier one.
+- **Third fix:** a repeat can have another timestamp, from `LogAppendTime`, kafkajs, Sarama or compaction. Its sequences alone now start a run (`RepeatedBatchTest.confirmsTheLaterRetriesAfterARepeatWithAnotherTimestamp`).
+  Other records with a reused sequence start one too. Their successors are not lost, because the leader compares each with its original before it confirms a retry.
+- **Open, without a fix:** stock's own duplicate stays, since a follower must copy its leader's log. A restarted stock leader also knows only each producer's last batch, and refuses the retry of an earlier one.
   The Java client then writes it again in a new epoch. No Towline node takes part in either.
-- **Expected to fail:** `RepeatedBatchTest.confirmsTheLaterRetriesAfterARepeatWithAnotherTimestamp`, and the stock broker's answer in `LateRetryTest.confirmsARetryThatARestartedStockBrokerRefuses`.
+- **Expected to fail:** the stock broker's answer in `LateRetryTest.confirmsARetryThatARestartedStockBrokerRefuses`.

@@ -214,9 +214,9 @@ final class ProducerEntry {
         return new AppendResult(batches[index + OFFSET], batches[index + TIMESTAMP]);
       }
     }
-    int originalIndex = findBatch(sequences, batch.maxTimestamp(), findRepeatStart());
+    int originalIndex = findBatch(sequences, findRepeatStart());
     if (originalIndex >= 0) {
-      return new AppendResult(batches[originalIndex + OFFSET], batch.maxTimestamp());
+      return new AppendResult(batches[originalIndex + OFFSET], batches[originalIndex + TIMESTAMP]);
     }
     // A producer can send five more batches to a new leader while five are unanswered by the old
     // one. Refusing the late retries as out of order would make it write them again in a new epoch.
@@ -528,9 +528,9 @@ final class ProducerEntry {
   }
 
   /** Returns the index of a batch in the run that ends at {@code endIndex}, or -1. */
-  private int findBatch(long sequences, long timestamp, int endIndex) {
+  private int findBatch(long sequences, int endIndex) {
     for (int index = findRunStart(endIndex); index < endIndex; index += STRIDE) {
-      if (batches[index] == sequences && batches[index + TIMESTAMP] == timestamp) {
+      if (batches[index] == sequences) {
         return index;
       }
     }
@@ -545,7 +545,7 @@ final class ProducerEntry {
   private int findRepeatStart() {
     int runStart = findRunStart();
     for (int index = runStart; index < batches.length; index += STRIDE) {
-      int originalIndex = findBatch(batches[index], batches[index + TIMESTAMP], runStart);
+      int originalIndex = findBatch(batches[index], runStart);
       if (originalIndex < 0 || (index == runStart && originalIndex == runStart - STRIDE)) {
         return 0;
       }
@@ -555,12 +555,12 @@ final class ProducerEntry {
 
   /** Whether {@code batch} starts or continues a run that {@link #findRepeatStart} recognizes. */
   private boolean isRepeat(RecordBatch batch) {
-    if (batch.isTransactional() || hasNewRecords(batch)) {
+    if (batch.isTransactional()) {
       return false;
     }
     int repeatStart = findRepeatStart();
     int endIndex = repeatStart > 0 ? repeatStart : batches.length;
-    int originalIndex = findBatch(packSequences(batch), batch.maxTimestamp(), endIndex);
+    int originalIndex = findBatch(packSequences(batch), endIndex);
     return originalIndex >= 0
         && (batch.baseSequence() == nextSequence
             ? repeatStart > 0

@@ -128,14 +128,13 @@ class RepeatedBatchTest {
     assertThat(cluster.writeAndCommit(createBatch(BATCH_COUNT))).isEqualTo(endOffset);
   }
 
-  // Expected to fail: journal/bugs/migration/M-040-stock-stores-retry-again.md
   @Test
   void confirmsTheLaterRetriesAfterARepeatWithAnotherTimestamp() {
     copyFromStock(createBatch(3, 20, "value3"));
     cluster.electLeaderOnceInSync(2);
     long offset = cluster.writeAndCommit(createBatch(4, 21, "value4"));
 
-    assertThatThrownBy(() -> assertThat(offset).isEqualTo(4)).isInstanceOf(AssertionError.class);
+    assertThat(offset).isEqualTo(4);
   }
 
   private void assertRetriesConfirmed(long endOffset) {
