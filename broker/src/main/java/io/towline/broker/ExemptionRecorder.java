@@ -1,8 +1,7 @@
 package io.towline.broker;
 
-import io.towline.broker.coordinator.RequestOrigins;
+import io.towline.broker.client.ClientRecognition;
 import io.towline.broker.partition.LocalBroker;
-import io.towline.broker.produce.KafkajsRequest;
 import io.towline.network.ApiRegistry;
 import io.towline.network.Exchange;
 import io.towline.node.SuspicionExemption;
@@ -44,17 +43,16 @@ final class ExemptionRecorder implements ApiRegistry {
 
   private static boolean failsAtLeadershipMove(Exchange<?, ?> exchange) {
     if (exchange.request() instanceof ProduceRequest request) {
-      return RequestOrigins.mayBeKafkajsProducer(exchange)
-          && KafkajsRequest.tryCreate(request, exchange.version()) != null;
+      return ClientRecognition.getProfile(exchange, request).losesRecordsInRetries();
     }
     if (exchange.request() instanceof InitProducerIdRequest request) {
       return request.transactionalId() != null
           && exchange.version() <= MAX_INIT_VERSION
-          && !RequestOrigins.isRetried(exchange);
+          && !ClientRecognition.isRetried(exchange);
     }
     return switch (exchange.api()) {
       case ADD_PARTITIONS_TO_TXN, ADD_OFFSETS_TO_TXN, TXN_OFFSET_COMMIT, END_TXN ->
-          !RequestOrigins.isRetried(exchange);
+          !ClientRecognition.isRetried(exchange);
       default -> false;
     };
   }

@@ -1,6 +1,6 @@
 package io.towline.broker.admin;
 
-import io.towline.broker.coordinator.RequestOrigins;
+import io.towline.broker.client.ClientRecognition;
 import io.towline.broker.forward.Forwarder;
 import io.towline.broker.transaction.SuccessorLookup;
 import io.towline.config.Config;
@@ -88,7 +88,8 @@ public final class AdminApis implements AutoCloseable {
       SuccessorLookup successors) {
     new ApiVersionsHandler(images, raft)
         .register(
-            new DiskProbe(config, images).wrapRegistry(RequestOrigins.recordHandshakes(registry)),
+            new DiskProbe(config, images)
+                .wrapRegistry(ClientRecognition.recordHandshakes(registry)),
             () -> getAdvertisedVersions(localVersions.get()),
             request -> clusterId.equals(request.clusterId()) && request.nodeId() == brokerId);
     var gate = new LiveBrokerGate(images);

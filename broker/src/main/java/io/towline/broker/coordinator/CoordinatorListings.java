@@ -3,6 +3,7 @@ package io.towline.broker.coordinator;
 import static io.towline.broker.coordinator.ListingHistory.OVERLAP_MS;
 import static java.util.Objects.requireNonNull;
 
+import io.towline.broker.client.ClientRecognition;
 import io.towline.broker.manager.DataPlane;
 import io.towline.broker.partition.LeadershipConfirmer;
 import io.towline.broker.partition.LeadershipListener;
@@ -205,7 +206,7 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
     long timeMs = scheduler.getNowMs();
     // These clients read the broker list when they connect or list, and ask all brokers at once.
     long brokerListTimeMs =
-        RequestOrigins.isJavaOrLibrdkafka(exchange.connection())
+        ClientRecognition.isJavaOrLibrdkafka(exchange.connection())
             ? exchange.connection().getOpenTimeMs()
             : Long.MIN_VALUE;
     int connectionId = System.identityHashCode(exchange.connection());

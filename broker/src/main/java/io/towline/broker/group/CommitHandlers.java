@@ -1,5 +1,6 @@
 package io.towline.broker.group;
 
+import io.towline.broker.client.ClientRecognition;
 import io.towline.broker.coordinator.RequestOrigins;
 import io.towline.broker.coordinator.Responses;
 import io.towline.broker.partition.TransactionWatch;
@@ -185,7 +186,7 @@ record CommitHandlers(
             exchange.connection().isOpen()
                 && !origin.connection().hasRefused(origin.api())
                 && (watch == null || !watch.mayHaveEnded());
-    if (exchange.version() < LOADING_ERROR_VERSION || RequestOrigins.isSarama(exchange)) {
+    if (exchange.version() < LOADING_ERROR_VERSION || ClientRecognition.isSarama(exchange)) {
       return transactions.repeatWhileLeading(request.groupId(), mayRepeat, attempt);
     }
     // kafka-python hangs after any error. After a disconnect it finds the next coordinator, but

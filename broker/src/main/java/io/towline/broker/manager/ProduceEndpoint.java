@@ -1,8 +1,6 @@
 package io.towline.broker.manager;
 
-import io.towline.broker.client.ClientProfile;
-import io.towline.broker.coordinator.RequestOrigins;
-import io.towline.broker.produce.KafkajsRequest;
+import io.towline.broker.client.ClientRecognition;
 import io.towline.broker.produce.ProduceHandler;
 import io.towline.broker.produce.ProduceOrigin;
 import io.towline.network.Exchange;
@@ -53,28 +51,7 @@ final class ProduceEndpoint {
         exchange.memory(),
         task -> exchange.continueOnBulkLoop(() -> task.accept(exchange.scheduler())),
         response -> respond(exchange, response),
-        identifyClient(exchange));
-  }
-
-  private static ClientProfile identifyClient(Exchange<ProduceRequest, ProduceResponse> exchange) {
-    if (RequestOrigins.mayBeKafkajsProducer(exchange)) {
-      if (KafkajsRequest.tryCreate(exchange.request(), exchange.version()) != null) {
-        return ClientProfile.KAFKAJS;
-      }
-      if (KafkajsRequest.hasSaramaEncoding(exchange.request(), exchange.version())) {
-        return ClientProfile.SARAMA;
-      }
-    }
-    if (RequestOrigins.isSarama(exchange)) {
-      return ClientProfile.SARAMA;
-    }
-    if (RequestOrigins.isFranzGo(exchange)) {
-      return ClientProfile.FRANZ_GO;
-    }
-    if (RequestOrigins.isKafkaPython(exchange)) {
-      return ClientProfile.KAFKA_PYTHON;
-    }
-    return RequestOrigins.isLibrdkafka(exchange) ? ClientProfile.LIBRDKAFKA : ClientProfile.DEFAULT;
+        ClientRecognition.getProfile(exchange, exchange.request()));
   }
 
   private static void respond(

@@ -1,5 +1,6 @@
 package io.towline.broker.produce;
 
+import io.towline.broker.client.KafkajsRequest;
 import io.towline.storage.store.LogStore;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;

@@ -1,4 +1,4 @@
-package io.towline.broker.produce;
+package io.towline.broker.client;
 
 import io.towline.protocol.Records;
 import io.towline.protocol.message.data.ProduceRequest;
@@ -6,22 +6,20 @@ import io.towline.protocol.record.RecordBatch;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** A Produce request that may be from kafkajs. */
+/** Recognizes the encoding of the Produce requests of kafkajs. */
 public final class KafkajsRequest {
   /** The latest Produce version of kafkajs. */
-  static final int LAST_VERSION = 7;
+  public static final int LAST_VERSION = 7;
 
   private KafkajsRequest() {}
 
-  /** Returns null unless {@code request} expects a response and is encoded as kafkajs does it. */
-  public static @Nullable KafkajsRequest tryCreate(ProduceRequest request, short version) {
-    return hasSharedEncoding(request, version, /* hasMaxTimestamp= */ true)
-        ? new KafkajsRequest()
-        : null;
+  /** Whether {@code request} expects a response and is encoded as kafkajs does it. */
+  static boolean hasKafkajsEncoding(ProduceRequest request, short version) {
+    return hasSharedEncoding(request, version, /* hasMaxTimestamp= */ true);
   }
 
   /** Whether {@code request} differs from one of kafkajs only as Sarama's does. */
-  public static boolean hasSaramaEncoding(ProduceRequest request, short version) {
+  static boolean hasSaramaEncoding(ProduceRequest request, short version) {
     return hasSharedEncoding(request, version, /* hasMaxTimestamp= */ false);
   }
 
