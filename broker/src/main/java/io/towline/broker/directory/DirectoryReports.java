@@ -37,7 +37,7 @@ public final class DirectoryReports {
   private final ControllerChannel controller;
   private final LinkedHashMap<PartitionId, Uuid> queue = new LinkedHashMap<>();
 
-  /** The partitions for which {@link #reportUnavailableLog} has reported a lost directory. */
+  /** The partitions for which {@link #reportLostLog} has reported a lost directory. */
   private final Set<PartitionId> unavailableIds = ConcurrentHashMap.newKeySet();
 
   private boolean isSending;
@@ -70,15 +70,21 @@ public final class DirectoryReports {
    * Thread-safe.
    */
   public void reportUnavailableLog(PartitionId id, Partition state) {
+    if (state.replicas().length > 1
+        && !state.isInIsr(broker.getId())
+        && !BrokerIds.contains(state.elr(), broker.getId())
+        && !BrokerIds.contains(state.lastKnownElr(), broker.getId())) {
+      reportLostLog(id, state);
+    }
+  }
+
+  /** Makes any controller take the replica offline, until {@link #reportDirectory}. Thread-safe. */
+  public void reportLostLog(PartitionId id, Partition state) {
     MetadataImage image = broker.getImage();
     Broker registration = image.getBroker(broker.getId());
     if (image.metadataVersion().supportsDirectoryAssignment()
         && registration != null
-        && registration.isDirectoryOnline(state.getDirectory(broker.getId()))
-        && state.replicas().length > 1
-        && !state.isInIsr(broker.getId())
-        && !BrokerIds.contains(state.elr(), broker.getId())
-        && !BrokerIds.contains(state.lastKnownElr(), broker.getId())) {
+        && registration.isDirectoryOnline(state.getDirectory(broker.getId()))) {
       unavailableIds.add(id);
       submit(id, DirectoryIds.LOST);
     }

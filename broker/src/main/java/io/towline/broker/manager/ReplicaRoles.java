@@ -49,6 +49,8 @@ final class ReplicaRoles {
   private final IsrProposals proposals;
   private final DirectoryReports directoryReports;
   private final ReplicaMoves moves;
+  private final IncompleteLogs incompleteLogs;
+  private final ServingLeaderCheck leaderCheck;
   private final IntConsumer followerNotifier;
   private final List<LeadershipListener> listeners = new ArrayList<>();
 
@@ -78,6 +80,8 @@ final class ReplicaRoles {
     this.fetchers = fetchers;
     this.followerNotifier = followerNotifier;
     broker = replicas.getBroker();
+    leaderCheck = new ServingLeaderCheck(broker, environment.peers(), this::replaceIncompleteLog);
+    incompleteLogs = new IncompleteLogs(broker.getId());
     directoryReports = new DirectoryReports(broker, directories, environment.controller());
     proposals =
         new IsrProposals(broker, environment.controller(), directoryReports::withdrawDirectory);
@@ -178,6 +182,9 @@ final class ReplicaRoles {
     // A changed partition gets its state and its policy in one call. Either would be unsafe with
     // the other's previous value: the leader could commit without a replica that is electable.
     changes.visitPartitions(this::applyPartition);
+    if (!changed.isEmpty()) {
+      reviewRefusedLogs();
+    }
     if (changesDefaults) {
       applyRates();
       replicas.getAll().forEach(replica -> replica.setPolicy(getPolicy(replica.getTopic())));
@@ -192,6 +199,14 @@ final class ReplicaRoles {
           replica.setPolicy(getPolicy(topic.name()));
         }
       }
+    }
+  }
+
+  private void reviewRefusedLogs() {
+    for (PartitionId id : incompleteLogs.listRefusedIds()) {
+      Topic topic = requireNonNull(image.getTopic(id.topicId()));
+      Partition state = topic.requirePartition(id.index());
+      applyPartition(topic, id.index(), state, state);
     }
   }
 
@@ -217,8 +232,13 @@ final class ReplicaRoles {
       if (replica == null) {
         replica = openReplica(id, topic.name(), current);
       }
-      if (replica != null && replica.getLog().getOrigin() == LogOrigin.MISSING_SEGMENTS) {
-        replica = resolveMissingSegments(replica, current);
+      if (replica != null
+          && incompleteLogs.updateRefusal(replica, current, getPolicy(topic.name()), image)) {
+        directoryReports.reportLostLog(id, current);
+        return;
+      }
+      if (replica != null && lacksSegments(replica)) {
+        resolveMissingSegments(replica, current);
       }
       if (replica != null && directories.isOnline(directories.getDirectory(replica.getStore()))) {
         applyRole(replica, current);
@@ -226,6 +246,7 @@ final class ReplicaRoles {
       }
     } else if (previous != null && previous.hasReplica(broker.getId())) {
       var id = new PartitionId(topic.id(), index);
+      incompleteLogs.removeRefusal(id);
       PartitionReplica replica = replicas.remove(id);
       if (replica != null) {
         close(replica, ErrorCode.NOT_LEADER_OR_FOLLOWER);
@@ -236,23 +257,41 @@ final class ReplicaRoles {
   }
 
   /**
-   * Keeps a log that lacks segments until the partition has a leader, because the other replicas
-   * may lack them too. A follower then starts again, since it fetches only at its end.
+   * Keeps a log that lacks segments until another broker serves the partition, because the other
+   * replicas may lack them too.
    */
-  private @Nullable PartitionReplica resolveMissingSegments(
-      PartitionReplica replica, Partition state) {
+  private void resolveMissingSegments(PartitionReplica replica, Partition state) {
     if (state.leader() == broker.getId()) {
       replica.getLog().setOrigin(LogOrigin.OWN);
-    } else if (state.hasLeader()
-        && directories.isOnline(directories.getDirectory(replica.getStore()))) {
-      replicas.remove(replica.getId());
+    } else if (state.hasLeader()) {
+      leaderCheck.addPartition(replica.getId());
+    }
+  }
+
+  /** Starts a new copy of a log that lacks segments, since a follower fetches only at its end. */
+  private synchronized void replaceIncompleteLog(PartitionId id, int servedEpoch) {
+    PartitionReplica replica = replicas.find(id);
+    if (isClosed
+        || replica == null
+        || !lacksSegments(replica)
+        || !directories.isOnline(directories.getDirectory(replica.getStore()))) {
+      return;
+    }
+    Topic topic = requireNonNull(image.getTopic(id.topicId()));
+    Partition state = topic.requirePartition(id.index());
+    if (state.leaderEpoch() == servedEpoch) {
+      replicas.remove(id);
       close(replica, ErrorCode.NOT_LEADER_OR_FOLLOWER);
-      moves.cancel(replica.getId());
+      moves.cancel(id);
       directories.renameToStray(
           replica, "some of its segments are missing, so the partition is fetched again");
-      return openReplica(replica.getId(), replica.getTopic(), state);
     }
-    return replica;
+    applyPartition(topic, id.index(), state, state);
+    fetchers.commitChanges();
+  }
+
+  private static boolean lacksSegments(PartitionReplica replica) {
+    return replica.getLog().getOrigin() == LogOrigin.MISSING_SEGMENTS;
   }
 
   private @Nullable PartitionReplica openReplica(PartitionId id, String topic, Partition state) {
@@ -290,7 +329,7 @@ final class ReplicaRoles {
     boolean isNewEpoch = replica.getLeaderEpoch() != state.leaderEpoch();
     replica.applyMetadata(state, getPolicy(replica.getTopic()));
     boolean isLeader = state.leader() == broker.getId();
-    if (isLeader || !state.hasLeader()) {
+    if (isLeader || !state.hasLeader() || lacksSegments(replica)) {
       fetchers.stopFollowing(replica.getId());
     } else {
       fetchers.addReplica(replica, state.leader(), state.leaderEpoch());

@@ -170,7 +170,17 @@ public final class LogComparisons {
     if (changes.getMonotonicMs() < nextWarningMs || probes.isEmpty()) {
       return;
     }
-    if (probes.size() < partition.replicas().length) {
+    List<Integer> incompleteIds =
+        probes.stream().filter(probe -> probe.lacksSegments).map(probe -> probe.brokerId).toList();
+    if (!incompleteIds.isEmpty()) {
+      nextWarningMs = changes.getMonotonicMs() + WARNING_INTERVAL_MS;
+      LOG.warn(
+          "{}-{} has no leader: the logs of brokers {} lack segments, and no live replica is known to have every acknowledged record. Start all of its replicas {}, or accept the loss: kafka-leader-election --election-type unclean. See Lost segment in docs/operations/recovery.md",
+          probes.getFirst().topicName,
+          key.index(),
+          incompleteIds,
+          Arrays.toString(partition.replicas()));
+    } else if (probes.size() < partition.replicas().length) {
       nextWarningMs = changes.getMonotonicMs() + WARNING_INTERVAL_MS;
       LOG.warn(
           "{} partitions have no leader. For example, {}-{} has replicas {}, and the live ones {} may lack acknowledged records. Start the others, or accept that risk: kafka-leader-election --election-type unclean",

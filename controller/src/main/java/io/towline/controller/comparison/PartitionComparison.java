@@ -56,6 +56,9 @@ final class PartitionComparison {
     }
     // LogRanking requests prefix ends, which an unclean election also needs, so it always runs.
     int brokerId = new LogRanking(probes, completeIds, /* isUnclean= */ false).findLatestLog();
+    if (probes.stream().anyMatch(probe -> probe.brokerId == brokerId && probe.lacksSegments)) {
+      return Partition.NO_LEADER;
+    }
     return completeCount >= MIN_COMPLETE_REPLICA_COUNT
             || probes.size() == partition.replicas().length
         ? brokerId

@@ -278,8 +278,8 @@ class LogComparisonTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 1", "1, 1", "2, 2", "3, 2"})
-  void logThatLacksSegmentsLosesOnlyToOneWithItsCommittedRecords(
+  @CsvSource({"0, -1", "1, -1", "2, 2", "3, 2"})
+  void electsNoLogThatLacksSegmentsAndOnlyASubstituteWithItsCommittedRecords(
       int otherRecordCount, int expectedLeaderId) {
     controller.killBrokers(3, 2, 1);
     controller.brokerLogs.setLacksSegments(1);

@@ -69,6 +69,12 @@ final class StatusText {
                 partitions.offline(),
                 partitions.underReplicated(),
                 partitions.reassigning()));
+    if (partitions.offline() > 0) {
+      lines.add(
+          "Offline partitions: start their replicas, or accept a loss with kafka-leader-election --election-type unclean.");
+      lines.add(
+          "  A log that lacks segments may also need unclean.leader.election.enable=true. See docs/operations/recovery.md.");
+    }
     if (partitions.reassigning() > 0) {
       lines.add(
           "Reassignment: %,d partitions left, %,d new replicas still copying"

@@ -265,6 +265,7 @@ class KnownStorageBugsTest {
    * gets.
    */
   private List<Long> listMarkersAfterSegmentLoss(long followerEndOffset) throws IOException {
+    cluster.allowUncleanElections();
     PartitionLog log = first.getReplica(0).getLog();
     log.roll();
     cluster.writeAndCommit("later");

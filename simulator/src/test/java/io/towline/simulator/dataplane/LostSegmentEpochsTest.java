@@ -4,6 +4,9 @@ import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.towline.metadata.DirectoryIds;
+import io.towline.metadata.Partition;
+import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Records;
 import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.message.fetch.FetchResponseBuilder;
@@ -18,7 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A replica loses a segment in which leader epochs start, and then leads. */
+/** A replica loses a segment in which leader epochs start, and is then elected. */
 class LostSegmentEpochsTest {
   private final ScriptedCluster cluster = ScriptedCluster.createWithTopic(1);
   private final ScriptedBroker first = cluster.getBroker(1);
@@ -67,9 +70,8 @@ class LostSegmentEpochsTest {
     assertThat(first.readLog()).endsWith("later").doesNotContain("uncommitted");
   }
 
-  // Expected to fail: journal/bugs/storage/D-039-divergence-in-lost-segment.md
   @Test
-  void removesTheUncommittedRecordsIfAnEarlierReleaseWroteTheCheckpoint() throws IOException {
+  void admitsNoDivergedFollowerIfTheCheckpointLacksTheEpochsOfALostSegment() throws IOException {
     loseSegmentOfDivergedOffset(0);
     Path store = second.paths.getFirst();
     Checkpoint saved = Checkpoint.read(second.disk, store).orElseThrow();
@@ -82,12 +84,82 @@ class LostSegmentEpochsTest {
             saved.deletedLogs(),
             saved.directoryIds())
         .write(second.disk, store);
-    restartBothReplicas();
-    List<String> values = first.readLog();
-    assertThat(values).startsWith("committed").endsWith("later");
+    cluster.start(2);
+    cluster.electLeader(2, 2);
+    cluster.start(1);
+    cluster.runFor(2 * ScriptedCluster.MAX_LAG_MS);
 
-    assertThatThrownBy(() -> assertThat(values).doesNotContain("uncommitted"))
-        .isInstanceOf(AssertionError.class);
+    assertThat(cluster.getPartition().isr()).containsExactly(2);
+    assertThat(second.getReplica(0).isLeader()).isFalse();
+  }
+
+  /** A stock controller elects the last leader by itself, with or without RECOVERING. */
+  @ParameterizedTest
+  @ValueSource(bytes = {Partition.RECOVERED, Partition.RECOVERING})
+  void staysOfflineAcrossARestartUntilTheTopicAllowsUncleanElections(byte recoveryState)
+      throws IOException {
+    loseSegmentOfDivergedOffset(1);
+    cluster.electLeader(-1, 2);
+    cluster.start(2);
+    cluster.applyRecord(
+        cluster.buildChange().setLeader(2).setLeaderRecoveryState(recoveryState).build());
+    assertThat(cluster.awaitError(second.produce(1, Batches.createBatch("refused"))))
+        .isEqualTo(ErrorCode.NOT_LEADER_OR_FOLLOWER);
+    assertThat(cluster.fetchAsConsumer(2, 0).errorCode())
+        .isEqualTo(ErrorCode.NOT_LEADER_OR_FOLLOWER.code());
+    cluster.electLeader(-1, 2);
+    second.losePower();
+    cluster.start(2);
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+    assertThat(cluster.getPartition().getDirectory(2)).isEqualTo(DirectoryIds.LOST);
+
+    cluster.allowUncleanElections();
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+    assertThat(cluster.getPartition().getDirectory(2)).isEqualTo(second.getDirectoryId(0));
+    cluster.electLeader(2, 2);
+    cluster.writeAndCommit("accepted");
+    assertThat(second.readLog()).containsExactly("committed", "later", "accepted");
+  }
+
+  @Test
+  void keepsAnIncompleteLogWhileTheElectedLeaderRefuses() throws IOException {
+    cluster.writeAndCommit("lost");
+    first.getReplica(0).getLog().roll();
+    getSecondLog().roll();
+    cluster.writeAndCommit("later");
+    for (ScriptedBroker broker : List.of(first, second)) {
+      Path segment = StockFiles.getPath(broker.getReplica(0).getLog().getDirectory(), 0, ".log");
+      broker.shutDown();
+      broker.disk.delete(segment);
+    }
+    cluster.electLeader(1, 1);
+    cluster.start(1);
+    cluster.start(2);
+    cluster.runFor(2 * ScriptedCluster.MAX_LAG_MS);
+    assertThat(second.readLog()).containsExactly("later");
+    assertThat(cluster.getPartition().isr()).containsExactly(1);
+
+    cluster.allowUncleanElections();
+    cluster.runFor(2 * ScriptedCluster.MAX_LAG_MS);
+    assertThat(cluster.getPartition().isr()).contains(1, 2);
+    assertThat(second.readLog()).containsExactly("later");
+  }
+
+  @Test
+  void copiesAnotherLeaderAfterItsRefusal() throws IOException {
+    cluster.writeAndCommit("lost");
+    getSecondLog().roll();
+    cluster.writeAndCommit("later");
+    second.shutDown();
+    second.disk.delete(StockFiles.getPath(directory, 0, ".log"));
+    cluster.electLeader(2, 2);
+    cluster.start(2);
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+    cluster.electLeader(1, 1);
+    cluster.runFor(2 * ScriptedCluster.MAX_LAG_MS);
+
+    assertThat(second.readLog()).containsExactly("lost", "later");
+    assertThat(cluster.getPartition().getDirectory(2)).isEqualTo(second.getDirectoryId(0));
   }
 
   @Test
@@ -133,6 +205,7 @@ class LostSegmentEpochsTest {
 
   @Test
   void copiesAgainIfItEndsWithAFillerInsideABatchOfItsNextLeader() throws IOException {
+    cluster.allowUncleanElections();
     ScriptedBroker third = cluster.getBroker(3);
     third.losePower();
     cluster.electLeader(2, 1, 2);
@@ -201,6 +274,7 @@ class LostSegmentEpochsTest {
   }
 
   private void restartBothReplicas() throws IOException {
+    cluster.allowUncleanElections();
     cluster.start(2);
     cluster.electLeader(2, 2);
     cluster.start(1);

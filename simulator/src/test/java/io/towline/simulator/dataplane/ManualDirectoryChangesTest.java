@@ -174,6 +174,7 @@ class ManualDirectoryChangesTest {
 
   @Test
   void servesTheRestOfItsOnlyReplicaIfTheFirstSegmentIsMissing() throws IOException {
+    cluster.allowUncleanElections();
     stopBroker(false);
     disk.delete(FIRST.resolve(FIRST_SEGMENT));
     startBroker();
@@ -182,6 +183,7 @@ class ManualDirectoryChangesTest {
 
   @Test
   void letsALaggingFollowerKeepAFirstSegmentThatItsLeaderLacks() throws IOException {
+    cluster.allowUncleanElections();
     ScriptedBroker second = cluster.getBroker(2);
     cluster.setTopicConfig("min.insync.replicas", "1");
     reassignPartition(1, 2);
@@ -248,6 +250,7 @@ class ManualDirectoryChangesTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void servesTheRestOfItsOnlyReplicaIfAMiddleSegmentIsMissing(boolean isClean) throws IOException {
+    cluster.allowUncleanElections();
     stopBroker(isClean);
     disk.delete(FIRST.resolve(MIDDLE_SEGMENT));
     for (int startCount = 0; startCount < 2; startCount++) {
@@ -263,6 +266,7 @@ class ManualDirectoryChangesTest {
 
   @Test
   void servesTheRestIfTheOtherReplicaIsStillBeingAdded() throws IOException {
+    cluster.allowUncleanElections();
     stopBroker(true);
     reassignPartition(1, 2);
     cluster.applyRecord(cluster.buildChange().setAddingReplicas(new int[] {2}).build());
@@ -276,6 +280,7 @@ class ManualDirectoryChangesTest {
   @CsvSource({FIRST_SEGMENT + ", b", MIDDLE_SEGMENT + ", a"})
   void servesTheRestIfItIsElectedWithAMissingSegment(String segmentName, String firstValue)
       throws IOException {
+    cluster.allowUncleanElections();
     reassignPartition(1, 2);
     cluster.runFor(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
     stopBroker(true);
@@ -465,6 +470,7 @@ class ManualDirectoryChangesTest {
   @ValueSource(strings = {"delete", "compact"})
   void keepsItsRecordsIfItCopiesAgainFromALeaderThatLacksSegments(String policy)
       throws IOException {
+    cluster.allowUncleanElections();
     cluster.setTopicConfig("min.insync.replicas", "1");
     ScriptedBroker second = cluster.getBroker(2);
     reassignPartition(1, 2);
@@ -645,6 +651,7 @@ class ManualDirectoryChangesTest {
 
   /** Broker 2 is cut off with all records that the leader then loses. */
   private void deleteSegmentsOfEarlierEpochs() throws IOException {
+    cluster.allowUncleanElections();
     ScriptedBroker second = cluster.getBroker(2);
     cluster.setTopicConfig("min.insync.replicas", "1");
     reassignPartition(1, 2);

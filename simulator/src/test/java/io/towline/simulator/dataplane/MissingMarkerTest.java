@@ -17,6 +17,7 @@ class MissingMarkerTest {
   void keepsTheOutcomeOfATransactionWhoseMarkerSegmentIsMissing(
       boolean savesState, boolean commitsFirst, String expectedValue) throws IOException {
     ScriptedCluster cluster = ScriptedCluster.createWithTopic(1);
+    cluster.allowUncleanElections();
     var transactions = new ScriptedTransactions(cluster);
     ScriptedBroker leader = cluster.getBroker(1);
     PartitionLog log = leader.getReplica(0).getLog();
@@ -44,6 +45,7 @@ class MissingMarkerTest {
   @Test
   void writesTheMarkerAtTheEndOfAGapInWhichAnEpochStarts() throws IOException {
     ScriptedCluster cluster = ScriptedCluster.createWithTopic(1);
+    cluster.allowUncleanElections();
     var transactions = new ScriptedTransactions(cluster);
     ScriptedBroker leader = cluster.getBroker(1);
     PartitionLog log = leader.getReplica(0).getLog();
@@ -74,6 +76,7 @@ class MissingMarkerTest {
   @Test
   void keepsATransactionThatSpansAMissingSegmentWhoseIndexesAreMissingToo() throws IOException {
     ScriptedCluster cluster = ScriptedCluster.createWithTopic(1);
+    cluster.allowUncleanElections();
     var transactions = new ScriptedTransactions(cluster);
     ScriptedBroker leader = cluster.getBroker(1);
     PartitionLog log = leader.getReplica(0).getLog();
@@ -97,6 +100,7 @@ class MissingMarkerTest {
   @Test
   void copiesAgainIfItEndsBetweenTwoLostMarkers() throws IOException {
     ScriptedCluster cluster = ScriptedCluster.createWithTopic(1);
+    cluster.allowUncleanElections();
     cluster.setTopicConfig("min.insync.replicas", "1");
     var transactions = new ScriptedTransactions(cluster);
     ScriptedBroker leader = cluster.getBroker(1);
@@ -124,6 +128,7 @@ class MissingMarkerTest {
   @Test
   void givesEveryReplicaTheOutcomesOfAStateThatEndsInsideTheGap() throws IOException {
     ScriptedCluster cluster = ScriptedCluster.createWithTopic(1);
+    cluster.allowUncleanElections();
     var transactions = new ScriptedTransactions(cluster);
     ScriptedBroker leader = cluster.getBroker(1);
     PartitionLog log = leader.getReplica(0).getLog();
@@ -156,6 +161,7 @@ class MissingMarkerTest {
   @Test
   void restoresTheProducerEpochAndCoordinatorEpochOfAMarker() throws IOException {
     ScriptedCluster cluster = ScriptedCluster.createWithTopic(1);
+    cluster.allowUncleanElections();
     var transactions = new ScriptedTransactions(cluster);
     ScriptedBroker leader = cluster.getBroker(1);
     PartitionLog log = leader.getReplica(0).getLog();

@@ -182,6 +182,11 @@ final class ScriptedCluster {
     runFor(EXCHANGE_MS);
   }
 
+  /** Lets a log that lacks segments lead. */
+  void allowUncleanElections() {
+    setTopicConfig("unclean.leader.election.enable", "true");
+  }
+
   void setTopicConfig(String key, String value) {
     applyRecord(new ConfigRecord(ConfigResource.TOPIC, TOPIC, key, value));
   }

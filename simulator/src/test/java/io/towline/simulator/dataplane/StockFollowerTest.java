@@ -200,6 +200,7 @@ class StockFollowerTest {
 
   @Test
   void refusesAFollowerThatLacksCompactedRecordsAndHasLostOnes() throws IOException {
+    cluster.allowUncleanElections();
     convertWithoutSecondSegment(/* isCompacted= */ false);
     startLeader();
     assertThat(Batches.readValues(fetchAsFollower(3))).containsExactly("value");
@@ -359,6 +360,7 @@ class StockFollowerTest {
   }
 
   private void restartWithoutSegment(long baseOffset) throws IOException {
+    cluster.allowUncleanElections();
     Path directory = leader.getReplica(0).getLog().getDirectory();
     leader.shutDown();
     leader.disk.delete(StockFiles.getPath(directory, baseOffset, ".log"));

@@ -326,6 +326,7 @@ class TombstoneReplicationTest {
 
   @Test
   void keepsADiscardedLogIfItsLeaderHasCompactedSinceItLostASegment() throws IOException {
+    cluster.allowUncleanElections();
     ScriptedBroker first = cluster.getBroker(1);
     PartitionLog log = first.getReplica(0).getLog();
     for (String key : List.of("kept", "lost", "deleted")) {

@@ -58,7 +58,7 @@ class DamagedSegmentTest {
   }
 
   @Test
-  void servesTheMostCompleteLogAfterSegmentsAreDeletedOnEveryBroker() throws Exception {
+  void needsAnUncleanElectionOnlyIfEveryReplicaLacksASegment() throws Exception {
     try (Cluster cluster =
         GroupFixture.describeCluster(directory)
             .setProperty("log.segment.bytes", "1048576")
@@ -77,6 +77,18 @@ class DamagedSegmentTest {
         }
       }
       cluster.getBrokers().forEach(Node::start);
+      cluster.waitUntil(
+          "a leader for each partition with a complete log",
+          () ->
+              group.describePartitions(group.name()).stream()
+                  .skip(1)
+                  .allMatch(partition -> partition.isr().size() == 3));
+      assertThat(describePartition(group).isr()).isEmpty();
+      cluster
+          .getAdmin()
+          .electLeaders(ElectionType.UNCLEAN, Set.of(new TopicPartition(group.name(), 0)))
+          .all()
+          .get();
       cluster.waitUntilServing();
       waitUntilInSync(group);
 
