@@ -39,3 +39,14 @@ A tombstone doubles a deletion's records. A request for over 5,000 topics theref
 
 - The controller keeps exits in memory. After a failover, a stopped sole replica blocks its topic's name until it starts or is unregistered.
 - A stock controller can lead before its registration reaches a lagging broker, which then makes no check.
+
+## Measurements
+
+One controller and eight brokers on four cores of a busy machine, so that the pacing interval was 8 ms. A Python client sent 400 sequential requests of each kind, and
+10 re-creations. Each cell has three alternating runs, in ms. The client and the load dominate these times: the gain of commits is within the noise.
+
+| Operation | 0.3.0, p50 | Barrier, p50 | 0.3.0, p99 | Barrier, p99 |
+|---|---|---|---|---|
+| OffsetFetch | 22, 19, 12 | 11, 10, 10 | 59, 56, 37 | 34, 38, 33 |
+| OffsetCommit | 36, 23, 19 | 31, 17, 22 | 111, 59, 57 | 97, 47, 66 |
+| DeleteTopics and CreateTopics | 123, 76, 57 | 211, 228, 281 | 164, 92, 101 | 323, 316, 340 |
