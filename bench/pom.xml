@@ -34,6 +34,10 @@
       <artifactId>towline-controller</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.towline</groupId>
+      <artifactId>towline-broker</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.apache.kafka</groupId>
       <artifactId>kafka-server-common</artifactId>
       <version>${kafka.version}</version>

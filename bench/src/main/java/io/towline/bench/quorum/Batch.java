@@ -1,5 +1,6 @@
 package io.towline.bench.quorum;
 
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -7,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 final class Batch {
   /** Longs per cache line. Padding keeps the observer loops from writing to the same line. */
   private static final int SLOT_STRIDE = 8;
+
+  /** The loop index of observers that have threads of their own. */
+  static final int SHARED_SLOT_INDEX = -1;
 
   final long baseOffset;
   final long endOffset;
@@ -23,6 +27,8 @@ final class Batch {
   /** One slot per observer loop. The later write of Observer.visibleOffset publishes a slot. */
   private final long[] visibleNanosByLoop;
 
+  private final AtomicLong sharedVisibleNanos = new AtomicLong(Long.MIN_VALUE);
+
   Batch(long baseOffset, long endOffset, int epoch, int crc, byte[] bytes, int observerLoopCount) {
     this.baseOffset = baseOffset;
     this.endOffset = endOffset;
@@ -34,12 +40,16 @@ final class Batch {
   }
 
   void markVisible(int loopIndex, long nowNanos) {
-    visibleNanosByLoop[(loopIndex + 1) * SLOT_STRIDE] = nowNanos;
+    if (loopIndex == SHARED_SLOT_INDEX) {
+ sharedVisibleNanos.accumulateAndGet(nowNanos, Math::max);
+} else {
+ visibleNanosByLoop[(loopIndex + 1) * SLOT_STRIDE] = nowNanos;
+}
   }
 
   /** The value is final once every measured observer's visible offset has reached endOffset. */
   long getLastVisibleNanos() {
-    return Arrays.stream(visibleNanosByLoop).max().orElseThrow();
+    return Arrays.stream(visibleNanosByLoop).reduce(sharedVisibleNanos.get(), Math::max);
   }
 
   @Override

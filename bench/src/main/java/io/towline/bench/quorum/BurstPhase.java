@@ -8,6 +8,7 @@ final class BurstPhase {
   private record Sample(
       long startNanos,
       long endNanos,
+      long recordCount,
       double leaderCpuSeconds,
       long receivedBytes,
       long busiestLoopCpuNanos,
@@ -15,26 +16,34 @@ final class BurstPhase {
 
   private BurstPhase() {}
 
-  static void runPhase(Simulation simulation, Figures figures, int burstCount) {
+  /** Runs {@code burstCount} bursts, and more until {@code minProbeCount} probes were due in them. */
+  static void runPhase(Simulation simulation, Figures figures, int burstCount, int minProbeCount, int concurrency) {
     var probes = new ProbeLoad(simulation);
     List<Sample> samples = new ArrayList<>();
-    for (int index = 0; index < burstCount; index++) {
+    int probeCount = 0;
+    ShapedLinks.Meter links = simulation.quorum.links.createMeter();
+    while (samples.size() < burstCount || probeCount < minProbeCount) {
       var rebalance = new Rebalance(simulation);
       Simulation.sleepMillis(simulation.workload.getInt("burst.interval.ms"));
       int leaderId = simulation.checks.getLatestLeader().id();
       double startCpuSeconds = simulation.quorum.getCpuSeconds(leaderId);
       long startBytes = simulation.getReceivedBytes();
       long[] startLoopCpuNanos = simulation.getLoopCpuNanos();
+      long startOffset = simulation.log.getCommittedEndOffset();
+      links.beginInterval();
       long startNanos = System.nanoTime();
-      long endNanos = rebalance.runUntilVisible();
+      long endNanos = rebalance.runUntilVisible(concurrency);
       samples.add(
           new Sample(
               startNanos,
               endNanos,
+              simulation.log.getCommittedEndOffset() - startOffset,
               simulation.quorum.getCpuSeconds(leaderId) - startCpuSeconds,
               simulation.getReceivedBytes() - startBytes,
               simulation.getBusiestLoopCpuNanos(startLoopCpuNanos),
               simulation.controlLoop.getCpuNanos() - startLoopCpuNanos[0]));
+      links.endInterval();
+      probeCount += simulation.controlLoop.call(() -> probes.getChangesBetween(startNanos, endNanos).size());
     }
     probes.stop();
     figures.putSamples(
@@ -48,6 +57,8 @@ final class BurstPhase {
             .flatMap(
                 sample -> probes.getChangesBetween(sample.startNanos(), sample.endNanos()).stream())
             .toList());
+    links.putFigures(figures, "");
+    figures.putSamples("record_count", samples.stream().map(sample -> (double) sample.recordCount()).toList());
     figures.putSamples("leader_cpu_s", samples.stream().map(Sample::leaderCpuSeconds).toList());
     figures.putSamples(
         "sent_mib",

@@ -22,7 +22,7 @@ final class CatchUpPhase {
         simulation,
         figures,
         "returning_",
-        List.of(broker.observer),
+        List.of(broker.getObserver()),
         () -> simulation.controlLoop.execute(broker::start));
     measureEmptyObservers(simulation, figures, "empty_", 1);
     simulation.waitUntilBrokersActive();
@@ -31,25 +31,25 @@ final class CatchUpPhase {
   /** Starts {@code count} more observers at once, each from offset 0, beside the live brokers. */
   static void measureEmptyObservers(
       Simulation simulation, Figures figures, String prefix, int count) {
-    List<Observer> observers =
+    List<StockObserver> observers =
         IntStream.range(0, count)
             .mapToObj(index ->
-                new Observer(
+                new StockObserver(
                     Simulation.FIRST_BROKER_ID + simulation.brokers.size() + index,
                     simulation.observerLoops.get(index % simulation.observerLoops.size()),
                     simulation,
                     () -> {}))
             .toList();
     measureCatchUp(
-        simulation, figures, prefix, observers, () -> observers.forEach(Observer::start));
-    observers.forEach(Observer::stop);
+        simulation, figures, prefix, observers, () -> observers.forEach(StockObserver::start));
+    observers.forEach(StockObserver::stop);
   }
 
   private static void measureCatchUp(
       Simulation simulation,
       Figures figures,
       String prefix,
-      List<Observer> observers,
+      List<? extends Observer> observers,
       Runnable starter) {
     var probes = new ProbeLoad(simulation);
     Simulation.sleepMillis(500);

@@ -62,6 +62,7 @@ final class GeneratorMonitor {
     putLag(figures, "control", List.of(simulation.controlLoop));
     putLag(figures, "request", simulation.requestLoops);
     putLag(figures, "observer", simulation.observerLoops);
+    putLag(figures, "replay", List.of(simulation.replayLoop));
     putLag(figures, "decoder", List.of(simulation.decoderLoop));
   }
 

@@ -1,5 +1,6 @@
 package io.towline.bench.quorum;
 
+import java.util.Map;
 import io.towline.testkit.SelfSignedKeyStore;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -22,7 +23,12 @@ record NodeFiles(Workload workload, Path outputDirectory) {
     return new SelfSignedKeyStore(outputDirectory);
   }
 
+  /** Simulated brokers share {@code base.port}, each on a loopback address of its own. */
   InetSocketAddress getListenerAddress(int id) {
+    if (id >= Simulation.FIRST_BROKER_ID) {
+      return new InetSocketAddress(
+          InetAddress.ofLiteral("127.1.%d.%d".formatted(id / 256, id % 256)), workload.getInt("base.port"));
+    }
     return new InetSocketAddress(
         InetAddress.getLoopbackAddress(), workload.getInt("base.port") + id);
   }
@@ -34,7 +40,13 @@ record NodeFiles(Workload workload, Path outputDirectory) {
   }
 
   void writeConfig(int id) throws IOException {
-    boolean isBroker = id == Quorum.REAL_BROKER_ID;
+    Files.write(
+        getPath(id, ".properties"), buildConfig(id).entrySet().stream().map(Object::toString).toList());
+  }
+
+  Map<String, String> buildConfig(int id) {
+    InetSocketAddress listener = getListenerAddress(id);
+    boolean isBroker = id >= Quorum.REAL_BROKER_ID;
     boolean usesTls = workload.getBoolean("tls");
     var config = new TreeMap<String, String>();
     config.put("process.roles", isBroker ? "broker" : "controller");
@@ -45,7 +57,7 @@ record NodeFiles(Workload workload, Path outputDirectory) {
         "CONTROLLER:%1$s,BROKER:%1$s".formatted(usesTls ? "SSL" : "PLAINTEXT"));
     config.put(
         "listeners",
-        (isBroker ? "BROKER" : "CONTROLLER") + "://127.0.0.1:" + getListenerAddress(id).getPort());
+        "%s://%s:%d".formatted(isBroker ? "BROKER" : "CONTROLLER", listener.getAddress().getHostAddress(), listener.getPort()));
     if (isBroker) {
       config.put("inter.broker.listener.name", "BROKER");
     } else {
@@ -62,8 +74,7 @@ record NodeFiles(Workload workload, Path outputDirectory) {
       config.putAll(getKeyStore().buildProperties());
     }
     config.putAll(workload.getSection("server.config."));
-    config.putAll(workload.getSection(workload.getSystem(id) + ".set."));
-    Files.write(
-        getPath(id, ".properties"), config.entrySet().stream().map(Object::toString).toList());
+    config.putAll(workload.getSystemSection(workload.getSystem(id), "set."));
+    return config;
   }
 }

@@ -6,7 +6,6 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.netty.handler.ssl.SslContext;
 import io.towline.bench.harness.ProcessUsage;
 import io.towline.testkit.ChildProcess;
-import io.towline.testkit.Distribution;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -30,6 +29,7 @@ final class Quorum {
   static final int REAL_BROKER_ID = 49;
 
   final boolean attached;
+  final ShapedLinks links;
 
   private final Workload workload;
   private final NodeFiles files;
@@ -50,6 +50,7 @@ final class Quorum {
 
   Quorum(Workload workload, Path outputDirectory) throws IOException {
     this.workload = workload;
+    links = new ShapedLinks(workload);
     files = new NodeFiles(workload, outputDirectory);
     for (String voter : workload.getList("attach.voters")) {
       var matcher = Pattern.compile("(\\d+)@(.+):(\\d+)").matcher(voter);
@@ -82,9 +83,32 @@ final class Quorum {
         loop, voterAddresses.getOrDefault(id, files.getListenerAddress(id)), tlsContext);
   }
 
+  /** Returns the properties of a simulated Towline broker. */
+  Map<String, String> buildBrokerConfig(int id) {
+    var config = new TreeMap<>(files.buildConfig(id));
+    if (attached) {
+      config.put("controller.quorum.voters", workload.getString("attach.voters"));
+    }
+    String rack = workload.getRack(id);
+    if (rack != null) {
+      config.put("broker.rack", rack);
+    }
+    return config;
+  }
+
   void formatAndStart() throws IOException {
     if (attached) {
       return;
+    }
+    if (links.isEnabled()) {
+      var listeners = new TreeMap<>(voterAddresses);
+      for (int index = 0; index < workload.getInt("broker.count"); index++) {
+        int id = Simulation.FIRST_BROKER_ID + index;
+        if (!workload.isStockBroker(id)) {
+          listeners.put(id, files.getListenerAddress(id));
+        }
+      }
+      links.createQueues(listeners, files.outputDirectory());
     }
     Runtime.getRuntime().addShutdownHook(new Thread(this::close));
     formatNodes(getVoterIds());
@@ -115,7 +139,7 @@ final class Quorum {
   synchronized void startNode(int id) {
     servers.put(
         id,
-        launchCommand(id, "server.command", workload.getSection(workload.getSystem(id) + ".env.")));
+        launchCommand(id, "server.command", workload.getSystemSection(workload.getSystem(id), "env.")));
   }
 
   /** Sends KILL or TERM, and returns the process so that the caller can wait for its exit. */
@@ -209,9 +233,9 @@ final class Quorum {
     }
     String command =
         workload
-            .getString(workload.getSystem(id) + "." + templateName)
-            .replace("{root}", quotePath(Distribution.getRepositoryRoot()))
-            .replace("{config}", quotePath(files.getPath(id, ".properties")))
+            .findCommand(workload.getSystem(id), templateName)
+            .orElseThrow(() -> new IllegalArgumentException("Key %s.%s is not set".formatted(workload.getSystem(id), templateName)))
+            .replace("{config}", Workload.quotePath(files.getPath(id, ".properties")))
             .replace("{cluster_id}", workload.getString("cluster.id"));
     String cpus = workload.getString("server.cpus");
     var builder =
@@ -229,9 +253,5 @@ final class Quorum {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-  }
-
-  private static String quotePath(Path path) {
-    return "'" + path.toString().replace("'", "'\\''") + "'";
   }
 }

@@ -48,6 +48,9 @@ public final class QuorumLoad {
                       child.destroy();
                       child.onExit().join();
                     })));
+    for (String system : systems) {
+      installSystem(workload, system);
+    }
     Map<String, List<Map<String, Double>>> results = new LinkedHashMap<>();
     boolean passed = true;
     for (int repetition = 1; repetition <= workload.getInt("repetitions"); repetition++) {
@@ -70,10 +73,25 @@ public final class QuorumLoad {
     return passed;
   }
 
+  /** Runs before the network namespace is entered, in which nothing can be downloaded. */
+  private static void installSystem(Workload workload, String system)
+      throws IOException, InterruptedException {
+    String command = workload.findCommand(system, "install.command").orElse("");
+    if (new ProcessBuilder("bash", "-c", command).inheritIO().start().waitFor() != 0) {
+      throw new IllegalArgumentException("%s.install.command=%s failed".formatted(system, command));
+    }
+  }
+
   /** Each run gets a new JVM, so that no system inherits a warm generator or another run's heap. */
   private static int runInNewJvm(Workload workload, List<String> arguments)
       throws IOException, InterruptedException {
     var command = new ArrayList<String>();
+    if (new ShapedLinks(workload).isEnabled()) {
+      command.addAll(List.of("unshare", "--net"));
+      if (!"root".equals(System.getProperty("user.name"))) {
+        command.add("--map-root-user");
+      }
+    }
     if (!workload.getString("generator.cpus").isEmpty()) {
       command.addAll(List.of("taskset", "-c", workload.getString("generator.cpus")));
     }

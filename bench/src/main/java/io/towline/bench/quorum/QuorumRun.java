@@ -18,6 +18,7 @@ public final class QuorumRun {
           "steady",
           "saturation",
           "burst",
+          "sequential_burst",
           "snapshot_storm",
           "broker_failure",
           "zone_failure",
@@ -37,6 +38,10 @@ public final class QuorumRun {
   private QuorumRun(Workload workload, Quorum quorum) {
     this.workload = workload;
     simulation = new Simulation(workload, quorum);
+    Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> {
+      failure.printStackTrace(System.err);
+      simulation.checks.reportViolation("Generator thread %s failed: %s".formatted(thread.getName(), failure));
+    });
     monitor = new GeneratorMonitor(simulation);
   }
 
@@ -62,6 +67,9 @@ public final class QuorumRun {
     LoadPhase.computeTopicSizes(workload);
     if (workload.getList("phases").contains("zone_failure") && workload.getInt("rack.count") < 2) {
       throw new IllegalArgumentException("Phase zone_failure needs rack.count of at least 2");
+    }
+    if (new ShapedLinks(workload).isEnabled() && !workload.getList("attach.voters").isEmpty()) {
+      throw new IllegalArgumentException("attach.voters needs link.mbit.s=0");
     }
     int replicationFactor = workload.getInt("replication.factor");
     if (replicationFactor < 2 || workload.getInt("broker.count") <= replicationFactor) {
@@ -106,7 +114,7 @@ public final class QuorumRun {
     figures.put(
         "records_delivered_past_high_watermark",
         simulation.brokers.stream()
-            .mapToLong(broker -> broker.observer.uncommittedRecordCount.sum())
+            .mapToLong(broker -> broker.getObserver().uncommittedRecordCount.sum())
             .sum());
     figures.put("failures", failures);
     figures.put("failure_count", failures.size());
@@ -132,8 +140,12 @@ public final class QuorumRun {
     long startFenceCount = simulation.controlLoop.call(() -> simulation.view.fenceCount);
     long startNanos = System.nanoTime();
     var figures = new Figures();
+    ShapedLinks.Meter links = quorum.links.createMeter();
+    links.beginInterval();
     monitor.beginInterval();
     runPhase(name, figures);
+    links.endInterval();
+    links.putFigures(figures, "phase_");
     monitor.putFigures(figures);
     simulation.verifyLog();
     figures.put("leader_id", leader.id());
@@ -150,14 +162,14 @@ public final class QuorumRun {
       case "load" -> LoadPhase.runPhase(simulation, figures);
       case "warmup" -> {
         SaturationPhase.runPhase(simulation, new Figures(), workload.getInt("warmup.saturation.s"));
-        BurstPhase.runPhase(simulation, new Figures(), workload.getInt("warmup.burst.count"));
+        BurstPhase.runPhase(simulation, new Figures(), workload.getInt("warmup.burst.count"), /* minProbeCount= */ 0, workload.getInt("burst.concurrency"));
         SteadyPhase.runPhase(simulation, new Figures(), workload.getInt("warmup.steady.s"));
       }
       case "steady" ->
           SteadyPhase.runPhase(simulation, figures, workload.getInt("steady.duration.s"));
       case "saturation" ->
           SaturationPhase.runPhase(simulation, figures, workload.getInt("saturation.duration.s"));
-      case "burst" -> BurstPhase.runPhase(simulation, figures, workload.getInt("burst.count"));
+      case "burst", "sequential_burst" -> BurstPhase.runPhase(simulation, figures, workload.getInt("burst.count"), workload.getInt("burst.min.probe.count"), name.equals("burst") ? workload.getInt("burst.concurrency") : 1);
       case "broker_failure" -> BrokerFailurePhase.runPhase(simulation, figures);
       case "snapshot_storm" ->
           CatchUpPhase.measureEmptyObservers(simulation, figures, "", simulation.brokers.size());

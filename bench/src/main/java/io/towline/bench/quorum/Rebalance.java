@@ -59,8 +59,8 @@ final class Rebalance {
   /**
    * Runs the burst and returns the time at which its last record was visible on the last broker.
    */
-  long runUntilVisible() {
-    for (int index = 0; index < simulation.workload.getInt("burst.concurrency"); index++) {
+  long runUntilVisible(int concurrency) {
+    for (int index = 0; index < concurrency; index++) {
       simulation.controlLoop.execute(this::sendNextRequest);
     }
     simulation.waitUntil(
@@ -75,12 +75,16 @@ final class Rebalance {
       return;
     }
 
+    int movedIndex = random.nextInt(partition.replicas.length);
+    // A replica stays in its rack, if every rack has a broker without the partition.
+    int rackCount = simulation.workload.getInt("rack.count");
+    boolean keepsRack = rackCount > 0 && simulation.brokers.size() / rackCount > partition.replicas.length;
     int targetId;
     do {
       targetId = simulation.brokers.get(random.nextInt(simulation.brokers.size())).id;
-    } while (Partition.containsBroker(partition.replicas, targetId));
+    } while (Partition.containsBroker(partition.replicas, targetId) || (keepsRack && (targetId - partition.replicas[movedIndex]) % rackCount != 0));
     int[] targetReplicas = partition.replicas.clone();
-    targetReplicas[random.nextInt(targetReplicas.length)] = targetId;
+    targetReplicas[movedIndex] = targetId;
     Change change = partition.beginChange(Change.Kind.REASSIGNMENT, targetReplicas, 0);
     change.logListener = _ -> submitCompletion(partition, change.getBatch().endOffset);
     change.responseListener =

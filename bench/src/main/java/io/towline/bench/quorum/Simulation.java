@@ -1,5 +1,9 @@
 package io.towline.bench.quorum;
 
+import static java.util.Objects.requireNonNull;
+import io.towline.bench.disk.DeduplicatingDisk;
+import io.towline.bench.disk.PagePool;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -25,11 +29,16 @@ final class Simulation {
   final ClusterView view = new ClusterView(checks, tracker);
   final EventLoop controlLoop = new EventLoop("control", checks);
   final EventLoop decoderLoop = new EventLoop("decoder", checks);
+  final EventLoop replayLoop = new EventLoop("replay", checks);
   final List<EventLoop> observerLoops = new ArrayList<>();
   final List<EventLoop> requestLoops = new ArrayList<>();
   final List<Broker> brokers = new ArrayList<>();
   final SharedLog log;
+  final SharedImages images = new SharedImages(replayLoop::execute, this::findMinVisibleOffset);
   final AdminClient admin;
+
+  /** The log and snapshot bytes that the simulated Towline brokers have received. */
+  final LongAdder deliveredBytes = new LongAdder();
 
   /** For the threads that send and time probes, which must not wait for an observer thread. */
   final ThreadScheduling probeScheduling;
@@ -47,11 +56,15 @@ final class Simulation {
     this.quorum = quorum;
     seedSource = new Random(workload.getInt("seed"));
     var decoder = new LogDecoder(checks, controlLoop, view);
+    boolean hasTowlineBrokers = workload.getStockBrokerPercent() < 100;
     log =
         new SharedLog(
             checks,
             workload.getInt("observer.thread.count"),
-            batch -> decoderLoop.execute(() -> decoder.decodeBatch(batch)));
+            batch -> {
+ if (hasTowlineBrokers) { images.addBatch(requireNonNull(batch.bytes)); }
+ decoderLoop.execute(() -> decoder.decodeBatch(batch));
+});
     for (int index = 0; index < workload.getInt("request.thread.count"); index++) {
       requestLoops.add(new EventLoop("request-" + index, checks));
     }
@@ -62,10 +75,13 @@ final class Simulation {
     for (int index = 0; index < workload.getInt("observer.thread.count"); index++) {
       observerLoops.add(new EventLoop("observer-" + index, checks));
     }
+    var pages = new PagePool();
     for (int index = 0; index < workload.getInt("broker.count"); index++) {
+      int id = FIRST_BROKER_ID + index;
       brokers.add(
-          new Broker(
-              FIRST_BROKER_ID + index, observerLoops.get(index % observerLoops.size()), this));
+          workload.isStockBroker(id)
+              ? new StockBroker(id, observerLoops.get(index % observerLoops.size()), this)
+              : new TowlineBroker(id, this, new DeduplicatingDisk(pages)));
     }
   }
 
@@ -96,7 +112,7 @@ final class Simulation {
   }
 
   List<EventLoop> getLoops() {
-    return Stream.of(List.of(controlLoop, decoderLoop), requestLoops, observerLoops)
+    return Stream.of(List.of(controlLoop, decoderLoop, replayLoop), requestLoops, observerLoops)
         .flatMap(List::stream)
         .toList();
   }
@@ -113,7 +129,7 @@ final class Simulation {
   }
 
   long getReceivedBytes() {
-    return getLoops().stream().mapToLong(loop -> loop.receivedBytes.sum()).sum();
+    return deliveredBytes.sum() + getLoops().stream().mapToLong(loop -> loop.receivedBytes.sum()).sum();
   }
 
   /** Returns the CPU time of each loop, starting with the control loop. */
@@ -130,6 +146,11 @@ final class Simulation {
         .mapToLong(index -> cpuNanos[index] - startCpuNanos[index])
         .max()
         .orElseThrow();
+  }
+
+  private long findMinVisibleOffset() {
+    return brokers.stream().map(Broker::getObserver).filter(observer -> observer.measured)
+        .mapToLong(observer -> observer.visibleOffset).min().orElse(0);
   }
 
   void startBrokers() {
@@ -181,7 +202,7 @@ final class Simulation {
             view.appliedOffset >= offset
                 && brokers.stream()
                     .allMatch(broker ->
-                        !broker.observer.measured || broker.observer.visibleOffset >= offset));
+                        !broker.getObserver().measured || broker.getObserver().visibleOffset >= offset));
   }
 
   /** Returns the time at which {@code batch} became visible on the last broker. */

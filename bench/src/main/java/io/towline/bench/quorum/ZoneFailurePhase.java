@@ -14,19 +14,24 @@ final class ZoneFailurePhase {
         simulation.brokers.stream()
             .filter(broker -> "zone-0".equals(workload.getRack(broker.id)))
             .toList();
-    long sessionNanos = workload.getInt("server.config.broker.session.timeout.ms") * 1_000_000L;
+    var recovery = new IsrRecovery(simulation, zone);
     var probes = new ProbeLoad(simulation);
+    ShapedLinks.Meter outageLinks = simulation.quorum.links.createMeter();
+    outageLinks.beginInterval();
+    long startOffset = simulation.log.getCommittedEndOffset();
     simulation.controlLoop.execute(() -> zone.forEach(Broker::beginCrash));
     simulation.waitUntil(
         "the zone is silent",
         () -> zone.stream().allMatch(broker -> broker.state == Broker.State.STOPPED));
-    long expiryNanos =
-        zone.stream().mapToLong(broker -> broker.stoppedNanos).min().orElseThrow() + sessionNanos;
-    long startOffset = simulation.log.getCommittedEndOffset();
+    long silenceNanos = zone.stream().mapToLong(broker -> broker.stoppedNanos).min().orElseThrow();
     simulation.waitUntil(
         "the zone is fenced",
         () -> zone.stream().noneMatch(broker -> simulation.view.unfencedBrokerIds.get(broker.id)));
     simulation.waitUntilVisible(simulation.describeQuorum().highWatermark());
+    figures.put("fenced_ms", Figures.toMillis(System.nanoTime() - silenceNanos));
+    outageLinks.endInterval();
+    outageLinks.putFigures(figures, "outage_");
+    long fencedOffset = simulation.log.getCommittedEndOffset();
     Batch lastMove =
         simulation.controlLoop.call(() ->
             zone.stream()
@@ -35,8 +40,8 @@ final class ZoneFailurePhase {
                 .max(Comparator.comparingLong(batch -> batch.endOffset))
                 .orElseThrow());
     long movedNanos = simulation.waitForVisibleNanos(lastMove);
-    figures.put("record_count", lastMove.endOffset - startOffset);
-    figures.put("leaders_moved_ms", Figures.toMillis(movedNanos - expiryNanos));
+    figures.put("outage_record_count", fencedOffset - startOffset);
+    figures.put("silence_to_leaders_moved_ms", Figures.toMillis(movedNanos - silenceNanos));
     if (simulation.controlLoop.call(
         () ->
             simulation.partitions.stream()
@@ -44,11 +49,17 @@ final class ZoneFailurePhase {
                     partition.leaderId >= 0 && !simulation.isBrokerActive(partition.leaderId)))) {
       simulation.checks.reportViolation("A fenced broker still leads a partition");
     }
+    ShapedLinks.Meter returnLinks = simulation.quorum.links.createMeter();
+    returnLinks.beginInterval();
     long returnNanos = System.nanoTime();
-    RollingRestartPhase.restartBrokers(simulation, zone);
+    recovery.runUntilVisible();
     long endNanos = System.nanoTime();
+    returnLinks.endInterval();
+    figures.put("return_record_count", simulation.log.getCommittedEndOffset() - fencedOffset);
     probes.stop();
+    figures.putLatencies("outage_probe_", probes.getChangesBetween(silenceNanos, returnNanos));
     figures.put("return_ms", Figures.toMillis(endNanos - returnNanos));
-    figures.putLatencies("probe_", probes.getChangesBetween(expiryNanos, endNanos));
+    returnLinks.putFigures(figures, "return_");
+    figures.putLatencies("return_probe_", probes.getChangesBetween(returnNanos, endNanos));
   }
 }

@@ -44,6 +44,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,6 +60,7 @@ public final class NettyNetwork implements Network {
   private final ResourceBudget resources = ResourceBudget.createForProcess();
   private final SocketOptions options;
   private final NetworkSecurity security;
+  private final BiFunction<String, Integer, EventLoopGroup> loopFactory;
   private final EventLoopGroup eventLoops;
   private final Traffic traffic;
   private final NetworkCounters counters = new NetworkCounters();
@@ -77,8 +79,14 @@ public final class NettyNetwork implements Network {
   }
 
   /** Loads every key store and login, and throws {@code ConfigException} if one is unusable. */
-  @SuppressWarnings("FutureReturnValueIgnored") // The periodic task ends with its event loop.
   public NettyNetwork(Config config, CredentialStore credentials) {
+    this(config, credentials, NettyNetwork::startEventLoops);
+  }
+
+  /** Takes its event loops from {@code loopFactory}, by name and thread count, and stops them when it closes. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The periodic task ends with its event loop.
+  public NettyNetwork(Config config, CredentialStore credentials, BiFunction<String, Integer, EventLoopGroup> loopFactory) {
+    this.loopFactory = loopFactory;
     this.config = config;
     latestConfig = config;
     listeners = new Listeners(config);
@@ -133,12 +141,16 @@ public final class NettyNetwork implements Network {
 
   @Override
   public EventLoopGroup createEventLoops(String name, int threadCount) {
+    EventLoopGroup group = loopFactory.apply(name, threadCount);
+    groups.add(group);
+    return group;
+  }
+
+  private static EventLoopGroup startEventLoops(String name, int threadCount) {
     var index = new AtomicInteger();
     ThreadFactory threads =
         task -> new FastThreadLocalThread(task, name + "-" + index.getAndIncrement());
-    var group = new MultiThreadIoEventLoopGroup(threadCount, threads, EpollIoHandler.newFactory());
-    groups.add(group);
-    return group;
+    return new MultiThreadIoEventLoopGroup(threadCount, threads, EpollIoHandler.newFactory());
   }
 
   @Override
