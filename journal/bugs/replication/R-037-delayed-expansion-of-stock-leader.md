@@ -11,6 +11,9 @@
 - **Test:** `AlterPartitionTest.refusedExpansionOfAStockLeaderInvalidatesItsDelayedCopy`, `.refusesADelayedExpansionWhoseRetryAnotherControllerHasRefused`
 - **Cost:** One record and one more request for the next expansion after such a refusal, and for the first one of each partition that was
   under-replicated at a controller failover.
+- **Why the record stays:** A copy and a new request are equal, so only a new epoch separates them. Exempting connections that were opened after
+  the activation was considered and not built: the copy can arrive on such a connection while a deposed controller refuses its retry.
+  `bench/quorum-load` took the record for a change that was committed twice, which failed its failover phase. It now accepts one for a refused expansion of the same epoch.
 - **Regression:** An independent check found a loop of 60,000 records for one paused follower: the controller also refused suspects, and each
   new epoch ended a 0.2.0 leader's backoff. It now leaves the ISR to such a leader, except when it moves the leadership to it
   (`FailureDetectorTest.leavesTheIsrToALeaderOfAnEarlierRelease`).

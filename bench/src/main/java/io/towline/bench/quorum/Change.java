@@ -30,6 +30,12 @@ final class Change {
   /** The requested ISR, or the target replicas of a reassignment. */
   int[] brokerIds = {};
 
+  /** Whether the requested ISR adds a replica. */
+  boolean isExpansion;
+
+  /** The batch that only raised the partition epoch before this expansion was answered, or null. */
+  @Nullable Batch epochBumpBatch;
+
   long intendedNanos;
   long responseNanos;
   int attemptCount;

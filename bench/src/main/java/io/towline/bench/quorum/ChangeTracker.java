@@ -36,8 +36,43 @@ final class ChangeTracker {
       String suffix = change.attemptCount > 1 ? "_on_retry" : "";
       rejectionCounts.merge(Errors.forCode(errorCode).name() + suffix, 1L, Long::sum);
     }
+    if (change.isExpansion && isRefusal(change, errorCode)) {
+      change.getPartition().refusedExpansionEpoch = change.partitionEpoch;
+    } else if (change.epochBumpBatch != null) {
+      reportRepeatedChange(change.getPartition(), change.epochBumpBatch);
+    }
     releasePartitionIfComplete(change);
     change.responseListener.accept(change);
+  }
+
+  /**
+   * Checks a record that changes only the epoch of {@code partition}, before it is applied. It is
+   * valid only if an ISR expansion in that epoch is refused, since it invalidates delayed copies of
+   * that request. The response may precede or follow the record.
+   */
+  void recordEpochBump(Partition partition, Batch batch) {
+    if (partition.refusedExpansionEpoch == partition.partitionEpoch) {
+      return;
+    }
+    Change pending = partition.pendingChange;
+    if (pending != null && pending.isExpansion && !pending.isAnswered() && pending.partitionEpoch == partition.partitionEpoch) {
+      pending.epochBumpBatch = batch;
+    } else {
+      reportRepeatedChange(partition, batch);
+    }
+  }
+
+  private void reportRepeatedChange(Partition partition, Batch batch) {
+    checks.reportViolation(
+        "Batch %s repeats the previous change of %s without a refused expansion".formatted(batch, partition));
+  }
+
+  /** After an attempt without a response, any error may follow the refusal. */
+  private static boolean isRefusal(Change change, short errorCode) {
+    return errorCode == Errors.INVALID_UPDATE_VERSION.code()
+        || errorCode == Errors.INELIGIBLE_REPLICA.code()
+        || errorCode == Errors.OPERATION_NOT_ATTEMPTED.code()
+        || (errorCode != 0 && change.attemptCount > 1);
   }
 
   void recordCommit(Change change, Batch batch) {

@@ -40,11 +40,9 @@ final class ClusterView {
   long appliedOffset;
   long fenceCount;
 
-  private final Checks checks;
   private final ChangeTracker tracker;
 
-  ClusterView(Checks checks, ChangeTracker tracker) {
-    this.checks = checks;
+  ClusterView(ChangeTracker tracker) {
     this.tracker = tracker;
   }
 
@@ -95,8 +93,7 @@ final class ClusterView {
         && update.leaderId() == NO_LEADER_CHANGE
         && Arrays.equals(isr, partition.isr)
         && Arrays.equals(replicas, partition.replicas)) {
-      checks.reportViolation(
-          "Batch %s repeats the previous change of %s".formatted(batch, partition));
+      tracker.recordEpochBump(partition, batch);
     }
     partition.isr = isr;
     partition.replicas = replicas;

@@ -15,6 +15,9 @@ final class Partition {
   int partitionEpoch;
   boolean reassigning;
 
+  /** The partition epoch of the latest refused ISR expansion, or -1. */
+  int refusedExpansionEpoch = -1;
+
   /** The only incomplete change of this partition, or null. */
   @Nullable Change pendingChange;
 
@@ -40,6 +43,7 @@ final class Partition {
     pendingChange.leaderEpoch = leaderEpoch;
     pendingChange.partitionEpoch = partitionEpoch;
     pendingChange.brokerIds = brokerIds;
+    pendingChange.isExpansion = kind == Change.Kind.ALTER_PARTITION && !isSubsetOfIsr(brokerIds);
     return pendingChange;
   }
 
@@ -64,6 +68,15 @@ final class Partition {
       }
     }
     return partitionEpoch == change.partitionEpoch + 1 && isr.length == expectedSize;
+  }
+
+  private boolean isSubsetOfIsr(int[] brokerIds) {
+    for (int id : brokerIds) {
+      if (!containsBroker(isr, id)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   @Override

@@ -26,7 +26,7 @@ final class Simulation {
   final Quorum quorum;
   final Checks checks = new Checks();
   final ChangeTracker tracker = new ChangeTracker(checks);
-  final ClusterView view = new ClusterView(checks, tracker);
+  final ClusterView view = new ClusterView(tracker);
   final EventLoop controlLoop = new EventLoop("control", checks);
   final EventLoop decoderLoop = new EventLoop("decoder", checks);
   final EventLoop replayLoop = new EventLoop("replay", checks);
