@@ -15,8 +15,8 @@ import java.util.stream.Stream;
 
 /**
  * A disk in memory that shares equal pages with the other disks of its {@link PagePool}, so that
- * 1,000 copies of the metadata log take the memory of one. It needs no sync and no lock, and renames
- * only files.
+ * 1,000 copies of the metadata log take the memory of one. It needs no sync and no lock, and
+ * renames only files.
  */
 public final class DeduplicatingDisk implements Disk {
   private final PagePool pool;

@@ -1,7 +1,7 @@
 package io.towline.bench.quorum;
 
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** A record batch, shared by all observers that received it. {@code endOffset} is exclusive. */
@@ -41,10 +41,10 @@ final class Batch {
 
   void markVisible(int loopIndex, long nowNanos) {
     if (loopIndex == SHARED_SLOT_INDEX) {
- sharedVisibleNanos.accumulateAndGet(nowNanos, Math::max);
-} else {
- visibleNanosByLoop[(loopIndex + 1) * SLOT_STRIDE] = nowNanos;
-}
+      sharedVisibleNanos.accumulateAndGet(nowNanos, Math::max);
+    } else {
+      visibleNanosByLoop[(loopIndex + 1) * SLOT_STRIDE] = nowNanos;
+    }
   }
 
   /** The value is final once every measured observer's visible offset has reached endOffset. */

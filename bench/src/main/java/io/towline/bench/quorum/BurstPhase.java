@@ -16,8 +16,11 @@ final class BurstPhase {
 
   private BurstPhase() {}
 
-  /** Runs {@code burstCount} bursts, and more until {@code minProbeCount} probes were due in them. */
-  static void runPhase(Simulation simulation, Figures figures, int burstCount, int minProbeCount, int concurrency) {
+  /**
+   * Runs {@code burstCount} bursts, and more until {@code minProbeCount} probes were due in them.
+   */
+  static void runPhase(
+      Simulation simulation, Figures figures, int burstCount, int minProbeCount, int concurrency) {
     var probes = new ProbeLoad(simulation);
     List<Sample> samples = new ArrayList<>();
     int probeCount = 0;
@@ -43,7 +46,8 @@ final class BurstPhase {
               simulation.getBusiestLoopCpuNanos(startLoopCpuNanos),
               simulation.controlLoop.getCpuNanos() - startLoopCpuNanos[0]));
       links.endInterval();
-      probeCount += simulation.controlLoop.call(() -> probes.getChangesBetween(startNanos, endNanos).size());
+      probeCount +=
+          simulation.controlLoop.call(() -> probes.getChangesBetween(startNanos, endNanos).size());
     }
     probes.stop();
     figures.putSamples(
@@ -58,7 +62,8 @@ final class BurstPhase {
                 sample -> probes.getChangesBetween(sample.startNanos(), sample.endNanos()).stream())
             .toList());
     links.putFigures(figures, "");
-    figures.putSamples("record_count", samples.stream().map(sample -> (double) sample.recordCount()).toList());
+    figures.putSamples(
+        "record_count", samples.stream().map(sample -> (double) sample.recordCount()).toList());
     figures.putSamples("leader_cpu_s", samples.stream().map(Sample::leaderCpuSeconds).toList());
     figures.putSamples(
         "sent_mib",

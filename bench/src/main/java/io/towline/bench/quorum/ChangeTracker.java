@@ -55,7 +55,10 @@ final class ChangeTracker {
       return;
     }
     Change pending = partition.pendingChange;
-    if (pending != null && pending.isExpansion && !pending.isAnswered() && pending.partitionEpoch == partition.partitionEpoch) {
+    if (pending != null
+        && pending.isExpansion
+        && !pending.isAnswered()
+        && pending.partitionEpoch == partition.partitionEpoch) {
       pending.epochBumpBatch = batch;
     } else {
       reportRepeatedChange(partition, batch);
@@ -64,7 +67,8 @@ final class ChangeTracker {
 
   private void reportRepeatedChange(Partition partition, Batch batch) {
     checks.reportViolation(
-        "Batch %s repeats the previous change of %s without a refused expansion".formatted(batch, partition));
+        "Batch %s repeats the previous change of %s without a refused expansion"
+            .formatted(batch, partition));
   }
 
   /** After an attempt without a response, any error may follow the refusal. */

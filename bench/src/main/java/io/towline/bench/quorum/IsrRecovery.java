@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Starts stopped brokers and returns them to their ISRs. Each leader proposes a broker as soon as it
- * sees that broker unfenced, whatever the state of the others.
+ * Starts stopped brokers and returns them to their ISRs. Each leader proposes a broker as soon as
+ * it sees that broker unfenced, whatever the state of the others.
  */
 final class IsrRecovery {
   private static final int RETRY_BACKOFF_MS = 100;

@@ -1,12 +1,12 @@
 package io.towline.bench.quorum;
 
-import java.util.Map;
 import io.towline.testkit.SelfSignedKeyStore;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -27,7 +27,8 @@ record NodeFiles(Workload workload, Path outputDirectory) {
   InetSocketAddress getListenerAddress(int id) {
     if (id >= Simulation.FIRST_BROKER_ID) {
       return new InetSocketAddress(
-          InetAddress.ofLiteral("127.1.%d.%d".formatted(id / 256, id % 256)), workload.getInt("base.port"));
+          InetAddress.ofLiteral("127.1.%d.%d".formatted(id / 256, id % 256)),
+          workload.getInt("base.port"));
     }
     return new InetSocketAddress(
         InetAddress.getLoopbackAddress(), workload.getInt("base.port") + id);
@@ -41,7 +42,8 @@ record NodeFiles(Workload workload, Path outputDirectory) {
 
   void writeConfig(int id) throws IOException {
     Files.write(
-        getPath(id, ".properties"), buildConfig(id).entrySet().stream().map(Object::toString).toList());
+        getPath(id, ".properties"),
+        buildConfig(id).entrySet().stream().map(Object::toString).toList());
   }
 
   Map<String, String> buildConfig(int id) {
@@ -57,7 +59,11 @@ record NodeFiles(Workload workload, Path outputDirectory) {
         "CONTROLLER:%1$s,BROKER:%1$s".formatted(usesTls ? "SSL" : "PLAINTEXT"));
     config.put(
         "listeners",
-        "%s://%s:%d".formatted(isBroker ? "BROKER" : "CONTROLLER", listener.getAddress().getHostAddress(), listener.getPort()));
+        "%s://%s:%d"
+            .formatted(
+                isBroker ? "BROKER" : "CONTROLLER",
+                listener.getAddress().getHostAddress(),
+                listener.getPort()));
     if (isBroker) {
       config.put("inter.broker.listener.name", "BROKER");
     } else {

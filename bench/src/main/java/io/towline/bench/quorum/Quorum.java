@@ -139,7 +139,8 @@ final class Quorum {
   synchronized void startNode(int id) {
     servers.put(
         id,
-        launchCommand(id, "server.command", workload.getSystemSection(workload.getSystem(id), "env.")));
+        launchCommand(
+            id, "server.command", workload.getSystemSection(workload.getSystem(id), "env.")));
   }
 
   /** Sends KILL or TERM, and returns the process so that the caller can wait for its exit. */
@@ -234,7 +235,9 @@ final class Quorum {
     String command =
         workload
             .findCommand(workload.getSystem(id), templateName)
-            .orElseThrow(() -> new IllegalArgumentException("Key %s.%s is not set".formatted(workload.getSystem(id), templateName)))
+            .orElseThrow(() ->
+                new IllegalArgumentException(
+                    "Key %s.%s is not set".formatted(workload.getSystem(id), templateName)))
             .replace("{config}", Workload.quotePath(files.getPath(id, ".properties")))
             .replace("{cluster_id}", workload.getString("cluster.id"));
     String cpus = workload.getString("server.cpus");

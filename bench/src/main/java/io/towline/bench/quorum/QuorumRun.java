@@ -40,7 +40,8 @@ public final class QuorumRun {
     simulation = new Simulation(workload, quorum);
     Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> {
       failure.printStackTrace(System.err);
-      simulation.checks.reportViolation("Generator thread %s failed: %s".formatted(thread.getName(), failure));
+      simulation.checks.reportViolation(
+          "Generator thread %s failed: %s".formatted(thread.getName(), failure));
     });
     monitor = new GeneratorMonitor(simulation);
   }
@@ -162,14 +163,25 @@ public final class QuorumRun {
       case "load" -> LoadPhase.runPhase(simulation, figures);
       case "warmup" -> {
         SaturationPhase.runPhase(simulation, new Figures(), workload.getInt("warmup.saturation.s"));
-        BurstPhase.runPhase(simulation, new Figures(), workload.getInt("warmup.burst.count"), /* minProbeCount= */ 0, workload.getInt("burst.concurrency"));
+        BurstPhase.runPhase(
+            simulation,
+            new Figures(),
+            workload.getInt("warmup.burst.count"),
+            /* minProbeCount= */ 0,
+            workload.getInt("burst.concurrency"));
         SteadyPhase.runPhase(simulation, new Figures(), workload.getInt("warmup.steady.s"));
       }
       case "steady" ->
           SteadyPhase.runPhase(simulation, figures, workload.getInt("steady.duration.s"));
       case "saturation" ->
           SaturationPhase.runPhase(simulation, figures, workload.getInt("saturation.duration.s"));
-      case "burst", "sequential_burst" -> BurstPhase.runPhase(simulation, figures, workload.getInt("burst.count"), workload.getInt("burst.min.probe.count"), name.equals("burst") ? workload.getInt("burst.concurrency") : 1);
+      case "burst", "sequential_burst" ->
+          BurstPhase.runPhase(
+              simulation,
+              figures,
+              workload.getInt("burst.count"),
+              workload.getInt("burst.min.probe.count"),
+              name.equals("burst") ? workload.getInt("burst.concurrency") : 1);
       case "broker_failure" -> BrokerFailurePhase.runPhase(simulation, figures);
       case "snapshot_storm" ->
           CatchUpPhase.measureEmptyObservers(simulation, figures, "", simulation.brokers.size());

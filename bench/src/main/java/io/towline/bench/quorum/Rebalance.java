@@ -78,11 +78,13 @@ final class Rebalance {
     int movedIndex = random.nextInt(partition.replicas.length);
     // A replica stays in its rack, if every rack has a broker without the partition.
     int rackCount = simulation.workload.getInt("rack.count");
-    boolean keepsRack = rackCount > 0 && simulation.brokers.size() / rackCount > partition.replicas.length;
+    boolean keepsRack =
+        rackCount > 0 && simulation.brokers.size() / rackCount > partition.replicas.length;
     int targetId;
     do {
       targetId = simulation.brokers.get(random.nextInt(simulation.brokers.size())).id;
-    } while (Partition.containsBroker(partition.replicas, targetId) || (keepsRack && (targetId - partition.replicas[movedIndex]) % rackCount != 0));
+    } while (Partition.containsBroker(partition.replicas, targetId)
+        || (keepsRack && (targetId - partition.replicas[movedIndex]) % rackCount != 0));
     int[] targetReplicas = partition.replicas.clone();
     targetReplicas[movedIndex] = targetId;
     Change change = partition.beginChange(Change.Kind.REASSIGNMENT, targetReplicas, 0);

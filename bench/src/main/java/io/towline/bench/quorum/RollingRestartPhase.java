@@ -1,11 +1,7 @@
 package io.towline.bench.quorum;
 
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
-import java.util.Optional;
-import java.util.stream.Gatherers;
 
 /** Restarts brokers one after another, each until it is back in the ISR of its partitions. */
 final class RollingRestartPhase {

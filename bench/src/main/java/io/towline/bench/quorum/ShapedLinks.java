@@ -17,8 +17,9 @@ import java.util.TreeMap;
 
 /**
  * Gives each node's listener one FIFO queue for both directions, as an HTB class on the loopback
- * device. A packet occupies it for {@code link.packet.us} plus its size at {@code link.mbit.s}. Only
- * the node that accepted a connection is charged for it. A class's minor number is the node id.
+ * device. A packet occupies it for {@code link.packet.us} plus its size at {@code link.mbit.s}.
+ * Only the node that accepted a connection is charged for it. A class's minor number is the node
+ * id.
  */
 record ShapedLinks(Workload workload) {
   record Counters(long packetCount, long sizeBytes) {
@@ -30,10 +31,11 @@ record ShapedLinks(Workload workload) {
     }
   }
 
-  /** The traffic of each link, summed over the intervals between begin and end. */
+  /** The traffic of each link, averaged over the intervals between begin and end. */
   final class Meter {
     private final Map<Integer, Counters> totals = new TreeMap<>();
     private long elapsedNanos;
+    private int intervalCount;
 
     void beginInterval() {
       addReading(-1);
@@ -41,6 +43,7 @@ record ShapedLinks(Workload workload) {
 
     void endInterval() {
       addReading(1);
+      intervalCount++;
     }
 
     /** Adds the figures of the busiest link, and the utilization of the busiest broker's. */
@@ -51,10 +54,11 @@ record ShapedLinks(Workload workload) {
             Counters counters = link.getValue();
             figures.put(prefix + "link_node_id", link.getKey());
             figures.put(prefix + "link_busy_percent", getBusyPercent(counters));
-            figures.put(prefix + "link_packet_count", counters.packetCount);
+            figures.put(prefix + "link_packet_count", counters.packetCount / intervalCount);
             figures.put(
                 prefix + "link_packets_per_second", counters.packetCount * 1e9 / elapsedNanos);
-            figures.put(prefix + "link_mib", Figures.toMebibytes(counters.sizeBytes));
+            figures.put(
+                prefix + "link_mib", Figures.toMebibytes(counters.sizeBytes / intervalCount));
           });
       totals.entrySet().stream()
           .filter(link -> link.getKey() >= Simulation.FIRST_BROKER_ID)
@@ -106,7 +110,10 @@ record ShapedLinks(Workload workload) {
           "link.packet.us equals %d bytes at link.mbit.s=%d; the maximum is %d"
               .formatted(overheadBytes, rateMbit, MAX_OVERHEAD_BYTES));
     }
-    if (!runCommand("ip", "-json", "link", "show", "lo").at("/0/operstate").asText().equals("DOWN")) {
+    if (!runCommand("ip", "-json", "link", "show", "lo")
+        .at("/0/operstate")
+        .asText()
+        .equals("DOWN")) {
       throw new IllegalArgumentException(
           "link.mbit.s=%d needs a new network namespace; use bench/quorum-load"
               .formatted(rateMbit));
@@ -138,7 +145,8 @@ record ShapedLinks(Workload workload) {
                   .formatted(bucket, host, listener.getPort(), nodeId));
     });
     runCommand("ip", "link", "set", "lo", "up", "mtu", "60000");
-    runCommand("tc", "-batch", Files.write(outputDirectory.resolve("links.tc"), commands).toString());
+    runCommand(
+        "tc", "-batch", Files.write(outputDirectory.resolve("links.tc"), commands).toString());
   }
 
   /** Returns the command's output, which must be JSON or empty. */

@@ -1,13 +1,14 @@
 package io.towline.bench.quorum;
 
 import static java.util.Objects.requireNonNull;
+
 import io.towline.bench.disk.DeduplicatingDisk;
 import io.towline.bench.disk.PagePool;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -62,9 +63,11 @@ final class Simulation {
             checks,
             workload.getInt("observer.thread.count"),
             batch -> {
- if (hasTowlineBrokers) { images.addBatch(requireNonNull(batch.bytes)); }
- decoderLoop.execute(() -> decoder.decodeBatch(batch));
-});
+              if (hasTowlineBrokers) {
+                images.addBatch(requireNonNull(batch.bytes));
+              }
+              decoderLoop.execute(() -> decoder.decodeBatch(batch));
+            });
     for (int index = 0; index < workload.getInt("request.thread.count"); index++) {
       requestLoops.add(new EventLoop("request-" + index, checks));
     }
@@ -129,7 +132,8 @@ final class Simulation {
   }
 
   long getReceivedBytes() {
-    return deliveredBytes.sum() + getLoops().stream().mapToLong(loop -> loop.receivedBytes.sum()).sum();
+    return deliveredBytes.sum()
+        + getLoops().stream().mapToLong(loop -> loop.receivedBytes.sum()).sum();
   }
 
   /** Returns the CPU time of each loop, starting with the control loop. */
@@ -149,8 +153,12 @@ final class Simulation {
   }
 
   private long findMinVisibleOffset() {
-    return brokers.stream().map(Broker::getObserver).filter(observer -> observer.measured)
-        .mapToLong(observer -> observer.visibleOffset).min().orElse(0);
+    return brokers.stream()
+        .map(Broker::getObserver)
+        .filter(observer -> observer.measured)
+        .mapToLong(observer -> observer.visibleOffset)
+        .min()
+        .orElse(0);
   }
 
   void startBrokers() {
@@ -202,7 +210,8 @@ final class Simulation {
             view.appliedOffset >= offset
                 && brokers.stream()
                     .allMatch(broker ->
-                        !broker.getObserver().measured || broker.getObserver().visibleOffset >= offset));
+                        !broker.getObserver().measured
+                            || broker.getObserver().visibleOffset >= offset));
   }
 
   /** Returns the time at which {@code batch} became visible on the last broker. */

@@ -107,7 +107,9 @@ final class TowlineBroker extends Broker {
                 new IsrProposal(change.leaderEpoch, change.partitionEpoch, members)));
   }
 
-  /** Runs {@code blockingStep} on another thread, and then {@code completion} on the control loop. */
+  /**
+   * Runs {@code blockingStep} on another thread, and then {@code completion} on the control loop.
+   */
   private void runTransition(Runnable blockingStep, Runnable completion) {
     Thread.startVirtualThread(() -> {
       blockingStep.run();

@@ -36,8 +36,8 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * One incarnation of a {@link TowlineBroker}: production's network, Raft observer, lifecycle and ISR
- * proposals, wired as in {@code BrokerServer}. All its event loops are one thread.
+ * One incarnation of a {@link TowlineBroker}: production's network, Raft observer, lifecycle and
+ * ISR proposals, wired as in {@code BrokerServer}. All its event loops are one thread.
  */
 final class TowlineNode implements BrokerLifecycle.Member {
   final BrokerLifecycle lifecycle;

@@ -1,13 +1,13 @@
 package io.towline.bench.quorum;
 
-import io.towline.testkit.Distribution;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.Optional;
 import io.towline.bench.harness.WorkloadProperties;
+import io.towline.testkit.Distribution;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The shape of a run. {@code bench/workloads/quorum-defaults.properties} explains every key. */
@@ -47,7 +47,8 @@ final class Workload extends WorkloadProperties {
 
   int getStockBrokerPercent() {
     String key = "broker.stock.percent";
-    String value = getSystemSection(getList("systems").getFirst(), "").getOrDefault(key, getString(key));
+    String value =
+        getSystemSection(getList("systems").getFirst(), "").getOrDefault(key, getString(key));
     if (!value.matches("100|\\d\\d?")) {
       throw new IllegalArgumentException("%s=%s is not within 0..100".formatted(key, value));
     }

@@ -1,11 +1,8 @@
 package io.towline.broker.replication;
 
-import io.towline.config.concurrent.Scheduler;
-import java.util.function.LongSupplier;
 import io.towline.broker.partition.IsrProposal;
-import io.towline.broker.partition.LocalBroker;
 import io.towline.broker.partition.PartitionId;
-import io.towline.broker.partition.PartitionReplica;
+import io.towline.config.concurrent.Scheduler;
 import io.towline.metadata.Partition;
 import io.towline.network.Futures;
 import io.towline.node.ControllerChannel;
@@ -18,7 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -68,12 +65,12 @@ public final class AlterPartitionSender {
   /** Queues a proposal. It may be called from any thread, and under the replica's lock. */
   public void submit(Pending pending) {
     scheduler.execute(() -> {
-          queue.put(pending.partitionId(), pending);
-          if (!isSending) {
-            isSending = true;
-            scheduler.execute(this::sendQueued);
-          }
-        });
+      queue.put(pending.partitionId(), pending);
+      if (!isSending) {
+        isSending = true;
+        scheduler.execute(this::sendQueued);
+      }
+    });
   }
 
   private static boolean isNotController(AlterPartitionResponse response) {
@@ -118,10 +115,12 @@ public final class AlterPartitionSender {
       var isRetried = new AtomicBoolean();
       Futures.handleResult(
           controller.send(
-              request, AlterPartitionSender::isNotController, TIMEOUT_MS, () -> isRetried.set(true)),
+              request,
+              AlterPartitionSender::isNotController,
+              TIMEOUT_MS,
+              () -> isRetried.set(true)),
           (response, failure) ->
-              scheduler
-                  .execute(() -> handleResponse(sent, isRetried.get(), response, failure)));
+              scheduler.execute(() -> handleResponse(sent, isRetried.get(), response, failure)));
     }
   }
 

@@ -1,10 +1,10 @@
 package io.towline.broker.replication;
 
-import io.towline.broker.partition.LocalBroker;
-import io.towline.node.ControllerChannel;
 import io.towline.broker.partition.IsrProposal;
+import io.towline.broker.partition.LocalBroker;
 import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.PartitionReplica;
+import io.towline.node.ControllerChannel;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.cluster.AlterPartitionResponse;
 import java.util.function.Consumer;
@@ -21,7 +21,9 @@ public final class IsrProposals {
   public IsrProposals(
       LocalBroker broker, ControllerChannel controller, Consumer<PartitionId> epochRaiser) {
     this.epochRaiser = epochRaiser;
-    sender = new AlterPartitionSender(broker.getId(), broker::getEpoch, broker.getScheduler(), controller);
+    sender =
+        new AlterPartitionSender(
+            broker.getId(), broker::getEpoch, broker.getScheduler(), controller);
   }
 
   /** Queues a proposal. It may be called from any thread, and under the replica's lock. */
@@ -30,31 +32,31 @@ public final class IsrProposals {
   }
 
   private record ReplicaProposal(
-    PartitionReplica replica, IsrProposal proposal, Consumer<PartitionId> epochRaiser)
-    implements AlterPartitionSender.Pending {
-  @Override
-  public PartitionId partitionId() {
-    return replica.getId();
-  }
+      PartitionReplica replica, IsrProposal proposal, Consumer<PartitionId> epochRaiser)
+      implements AlterPartitionSender.Pending {
+    @Override
+    public PartitionId partitionId() {
+      return replica.getId();
+    }
 
-  @Override
-  public boolean isPending() {
-    return replica.isPending(proposal);
-  }
+    @Override
+    public boolean isPending() {
+      return replica.isPending(proposal);
+    }
 
-  @Override
-  public void recordUnanswered() {
-    replica.recordUnansweredProposal(proposal);
-  }
+    @Override
+    public void recordUnanswered() {
+      replica.recordUnansweredProposal(proposal);
+    }
 
-  @Override
-  public void complete(AlterPartitionResponse.Partition result) {
-    replica.completeProposal(proposal, result);
-    if (result.errorCode() == ErrorCode.NONE.code()
-        && result.partitionEpoch() == proposal.partitionEpoch()
-        && replica.hasUnansweredProposal()) {
-      epochRaiser.accept(replica.getId());
+    @Override
+    public void complete(AlterPartitionResponse.Partition result) {
+      replica.completeProposal(proposal, result);
+      if (result.errorCode() == ErrorCode.NONE.code()
+          && result.partitionEpoch() == proposal.partitionEpoch()
+          && replica.hasUnansweredProposal()) {
+        epochRaiser.accept(replica.getId());
+      }
     }
   }
-}
 }

@@ -83,9 +83,15 @@ public final class NettyNetwork implements Network {
     this(config, credentials, NettyNetwork::startEventLoops);
   }
 
-  /** Takes its event loops from {@code loopFactory}, by name and thread count, and stops them when it closes. */
+  /**
+   * Takes its event loops from {@code loopFactory}, by name and thread count, and stops them when
+   * it closes.
+   */
   @SuppressWarnings("FutureReturnValueIgnored") // The periodic task ends with its event loop.
-  public NettyNetwork(Config config, CredentialStore credentials, BiFunction<String, Integer, EventLoopGroup> loopFactory) {
+  public NettyNetwork(
+      Config config,
+      CredentialStore credentials,
+      BiFunction<String, Integer, EventLoopGroup> loopFactory) {
     this.loopFactory = loopFactory;
     this.config = config;
     latestConfig = config;
