@@ -18,8 +18,7 @@
 - **A partition without a leader** was omitted if its replicas returned between a client's Metadata and its listing, as the same check found. Every serving broker
   now counts that state as its own resignation (`GroupReadTest.listsThePartitionsThatHadNoLeaderWhenTheClientReadItsBrokerList`). A client that is not spared
   the duplicates then gets one from each broker, for 60 s.
-- **Narrowed:** a client that listed regularly got duplicates for 60 s after every move. Its requests are now [paired](../../decisions/coordinators/listing-pairs.md).
-  Duplicates remain for a listing that spans a move, a client's first one after it, clients that share an id, and a stock successor.
+- **Attempt:** [pairing a client's requests](../../decisions/coordinators/listing-pairs.md) removed most duplicates, but listed 20 of 30 groups where this rule lists all. It was reverted.
 - **Open:** no request names its listing. Let client X ask only the former coordinator, while Y, with the same id, asks the successor and its
   other request is late or absent. Both brokers see the same as when one client asks both. Supplying the entries gives that one client
   duplicates, and omitting them fails X. The same holds for the duplicates of a client whose broker list has no known age.
@@ -29,4 +28,4 @@
   from X's, even if it knows of every request to S, since Z may have sent that one. The same holds for S. X needs an entry from F and Z needs it from S, so Y gets it twice.
 - **Untried:** if only S has returned, it could leave its partitions to F for each client id that keeps listing. That would end both errors in that case. Every listing would then depend on F and on state that
   must survive a restart of either, and a mistake in the hand-back omits entries, where today's error is mostly a duplicate. No code was written for it.
-- **Expected to fail:** two tests of `ListingHistoryTest`, for that omission and for the duplicates.
+- **Expected to fail:** two tests of `KnownListingBugsTest`, for that omission and for the duplicates.

@@ -16,9 +16,9 @@ The machine was busy. Failed listings are not counted; under every rule, the con
 | 0.3.0: the former coordinator adds what the successor omitted for that client id within 60 s | 721; 727; 672 | 0; 0; 0 | 204; 204; 199 |
 | Stock's: a broker lists only what it leads (a patch of 0.3.0) | 2,401; 2,386; 2,418 | 120; 116; 63 | 0; 0; 0 |
 | Pairing alone | 1,241 | 4 | 65 |
-| **Pairing, unless another connection with the id has an unpaired listing** | 1,234 | 0 | 118 |
+| Pairing, unless another connection with the id has an unpaired listing | 1,234 | 0 | 118 |
 
-## Decision
+## Options
 
 Stock's rule would delete about 400 lines, and has fewer wrong listings than 0.3.0. But they are omissions, which a client cannot detect, whereas it can remove a duplicate. Each connected client missed entries during the pause.
 After the restart, kafka-python, and librdkafka in two runs, kept an outdated broker list and missed entries until the next fault.
@@ -29,7 +29,10 @@ Java's duplicate listings of transactions fell from 66 to 5, and those of kafkaj
 The first version assumed that pairing also protects clients that share an id. It does not: one with an outdated broker list took the other's pair, and three tests of `GroupReadTest` failed.
 So those clients still get duplicates for up to 60 s, as often as in 0.3.0.
 
-## Cost
+## Decision
 
-A client can miss entries once if it listed before a broker's pause, read its broker list during that pause, and lists next after the broker has regained its partitions.
-Its request equals that of a client which asks the brokers in sequence. Release 0.3.0 supplied those entries for 60 s, and stock never does.
+Pairing was reverted after [an independent test](../../checks/groups-0.4.0.md), so the rule of 0.3.0 stays. A kafka-python client had connected during a broker's pause. After another client with its id had listed only that
+broker, it got 20 of 30 groups without an error, in 6 of 6 listings. Release 0.3.0 returned all 30.
+
+No pairing avoids that. Both brokers see the same requests as when one client asks them in sequence, so a rule that gives that client no duplicate omits entries here.
+A listing that starts after a move therefore cannot be both exact and always complete. `GroupReadTest.listsTheGroupsOfAnUnknownBrokerForAClientThatHasListedBefore` fails with pairing.

@@ -38,7 +38,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
-import java.util.stream.IntStream;
+import java.util.stream.Collectors;
 
 /**
  * Collects this broker's share of a listing of groups or transactional ids.
@@ -58,27 +58,13 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
   /** Followed by the hash of the id of the client whose listing the selectors serve. */
   private static final String CLIENT_PREFIX = PARTITION_PREFIX + "client-";
 
-  // The other fields of ListingHistory.Query.
-  private static final String BROKER_PREFIX = PARTITION_PREFIX + "broker-";
-  private static final String PREVIOUS_AGE_PREFIX = PARTITION_PREFIX + "previous-age-";
-  private static final String MOVE_ENDED_SELECTOR = PARTITION_PREFIX + "move-ended";
+  // The flags of ListingHistory.mayBeOmitted.
   private static final String RETURNED_SELECTOR = PARTITION_PREFIX + "returned";
   private static final String CURRENT_BROKERS_SELECTOR = PARTITION_PREFIX + "current-brokers";
 
-  private static final int NUMBER_BOUND = 1_000_000_000;
+  private static final int CLIENT_HASH_BOUND = 1_000_000_000;
   private static final int BARRIER_TIMEOUT_MS = 1_000;
   private static final int PEER_TIMEOUT_MS = 2 * LeadershipConfirmer.TIMEOUT_MS;
-
-  /**
-   * A client's request to this broker.
-   *
-   * @param previousTimeMs the previous listing with that client id, or {@code Long.MIN_VALUE}
-   * @param brokerListTimeMs a time after which the client probably read its broker list
-   */
-  private record ClientListing(
-      int clientHash, long timeMs, long previousTimeMs, long brokerListTimeMs) {}
-
-  private record Plan(Map<Integer, List<Integer>> indexesByLeader, Runnable pairingCallback) {}
 
   private final Coordinator<S> coordinator;
   private final LocalBroker broker;
@@ -202,53 +188,40 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
     var barrier = new CompletableFuture<Boolean>();
     Futures.handleResult(metadataBarrier.get(), (_, _) -> barrier.complete(true));
     scheduler.schedule(() -> barrier.complete(false), BARRIER_TIMEOUT_MS);
-    int clientHash = Math.floorMod(Objects.hashCode(exchange.clientId()), NUMBER_BOUND);
-    long timeMs = scheduler.getNowMs();
+    int clientHash = Math.floorMod(Objects.hashCode(exchange.clientId()), CLIENT_HASH_BOUND);
+    int connectionId = System.identityHashCode(exchange.connection());
     // These clients read the broker list when they connect or list, and ask all brokers at once.
     long brokerListTimeMs =
         ClientRecognition.isJavaOrLibrdkafka(exchange.connection())
             ? exchange.connection().getOpenTimeMs()
             : Long.MIN_VALUE;
-    int connectionId = System.identityHashCode(exchange.connection());
     return barrier.thenComposeAsync(
-        _ -> {
-          var listing =
-              new ClientListing(
-                  clientHash, timeMs, history.getListingTimeMs(clientHash), brokerListTimeMs);
-          Plan plan = planListing(clientHash, connectionId);
-          var leaders = List.copyOf(plan.indexesByLeader.entrySet());
-          return Responses.mapAll(
-                  leaders,
-                  entry -> {
-                    if (entry.getKey() == broker.getId()) {
-                      return coordinator.collectAll(entry.getValue(), query);
-                    }
-                    Supplier<List<String>> selectors =
-                        () -> createSelectors(entry.getKey(), entry.getValue(), listing);
-                    Supplier<CompletableFuture<List<T>>> peerQuery =
-                        () ->
-                            querySuccessor(
-                                    entry.getKey(),
-                                    peerRequest.apply(selectors.get()),
-                                    peerErrorCode)
-                                .thenApply(peerEntries)
-                                .thenApply(
-                                    entries -> filterEntries(entries, entryKey, entry.getValue()));
-                    return selectors.get().isEmpty()
-                        ? requireLoaded(entry.getKey(), entry.getValue())
-                            .thenComposeAsync(_ -> peerQuery.get(), scheduler)
-                        : repeatQueryUnlessEmpty(peerQuery);
-                  })
-              .thenApply(shares -> {
-                if (IntStream.range(0, shares.size())
-                    .allMatch(index ->
-                        leaders.get(index).getKey() == broker.getId()
-                            || shares.get(index).isEmpty())) {
-                  plan.pairingCallback.run();
-                }
-                return shares.stream().flatMap(List::stream).toList();
-              });
-        },
+        _ ->
+            Responses.mapAll(
+                    List.copyOf(planListing(clientHash, connectionId).entrySet()),
+                    entry -> {
+                      if (entry.getKey() == broker.getId()) {
+                        return coordinator.collectAll(entry.getValue(), query);
+                      }
+                      Supplier<List<String>> selectors =
+                          () ->
+                              createSelectors(
+                                  entry.getKey(), entry.getValue(), clientHash, brokerListTimeMs);
+                      Supplier<CompletableFuture<List<T>>> peerQuery =
+                          () ->
+                              querySuccessor(
+                                      entry.getKey(),
+                                      peerRequest.apply(selectors.get()),
+                                      peerErrorCode)
+                                  .thenApply(peerEntries)
+                                  .thenApply(entries ->
+                                      filterEntries(entries, entryKey, entry.getValue()));
+                      return selectors.get().isEmpty()
+                          ? requireLoaded(entry.getKey(), entry.getValue())
+                              .thenComposeAsync(_ -> peerQuery.get(), scheduler)
+                          : repeatQueryUnlessEmpty(peerQuery);
+                    })
+                .thenApply(shares -> shares.stream().flatMap(List::stream).toList()),
         scheduler);
   }
 
@@ -290,48 +263,43 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
    */
   public <T> CompletableFuture<List<T>> listOmitted(
       List<Integer> indexes, List<String> states, Function<S, List<T>> query) {
-    var peerQuery =
-        new ListingHistory.Query(
-            parseNumber(states, BROKER_PREFIX),
-            parseNumber(states, CLIENT_PREFIX),
-            parseNumber(states, PREVIOUS_AGE_PREFIX),
-            states.contains(RETURNED_SELECTOR),
-            states.contains(CURRENT_BROKERS_SELECTOR),
-            states.contains(MOVE_ENDED_SELECTOR));
+    int clientHash = parseNumbers(states, CLIENT_PREFIX).stream().findFirst().orElse(0);
     return CompletableFuture.completedFuture(indexes)
         .thenComposeAsync(
             requested -> {
-              List<Integer> omittedIndexes =
-                  history.selectOmitted(
-                      peerQuery,
-                      requested.stream().filter(this::hasMoved).toList(),
-                      scheduler.getNowMs());
-              var otherIndexes = new ArrayList<>(requested);
-              otherIndexes.removeAll(omittedIndexes);
+              Map<Boolean, List<Integer>> indexesByOmission =
+                  requested.stream()
+                      .collect(
+                          Collectors.partitioningBy(
+                              index -> mayBeOmitted(clientHash, index, states)));
               // Reading the others confirms that they have no later coordinator that omitted them.
               return coordinator
-                  .collectAll(omittedIndexes, query)
+                  .collectAll(requireNonNull(indexesByOmission.get(true)), query)
                   .thenCombine(
-                      coordinator.collectAll(otherIndexes, _ -> List.of()),
+                      coordinator.collectAll(
+                          requireNonNull(indexesByOmission.get(false)), _ -> List.of()),
                       (omitted, _) -> omitted);
             },
             scheduler);
   }
 
-  /** Returns 0 for a selector that release 0.3.0 does not send. */
-  private static int parseNumber(List<String> states, String prefix) {
-    return parseNumbers(states, prefix).stream().findFirst().orElse(0);
-  }
-
-  private boolean hasMoved(int index) {
+  private boolean mayBeOmitted(int clientHash, int index, List<String> states) {
     Topic topic = broker.getImage().getTopic(coordinator.getTopicName());
-    return topic != null
-        && index < topic.partitionCount()
-        && topic.requirePartition(index).leaderEpoch() > 0;
+    boolean hasMoved =
+        topic != null
+            && index < topic.partitionCount()
+            && topic.requirePartition(index).leaderEpoch() > 0;
+    return hasMoved
+        && history.mayBeOmitted(
+            clientHash,
+            index,
+            states.contains(RETURNED_SELECTOR),
+            states.contains(CURRENT_BROKERS_SELECTOR),
+            scheduler.getNowMs());
   }
 
   /** Records a client's listing, and returns the indexes of its partitions by their leader. */
-  private Plan planListing(int clientHash, int connectionId) {
+  private Map<Integer, List<Integer>> planListing(int clientHash, int connectionId) {
     var ledIndexes = new BitSet();
     Map<Integer, List<Integer>> indexesByLeader = new TreeMap<>();
     Topic topic = broker.getImage().getTopic(coordinator.getTopicName());
@@ -352,10 +320,9 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
         indexesByLeader.computeIfAbsent(partition.leader(), _ -> new ArrayList<>()).add(index);
       }
     }
-    return new Plan(
-        indexesByLeader,
-        history.recordListing(
-            clientHash, connectionId, ledIndexes, partitionCount, scheduler.getNowMs()));
+    history.recordListing(
+        clientHash, connectionId, ledIndexes, partitionCount, scheduler.getNowMs());
+    return indexesByLeader;
   }
 
   /**
@@ -363,36 +330,20 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
    * partitions.
    */
   private List<String> createSelectors(
-      int successorId, List<Integer> indexes, ClientListing listing) {
+      int successorId, List<Integer> indexes, int clientHash, long brokerListTimeMs) {
     Broker successor = broker.getImage().getBroker(successorId);
     if (successor == null || IncarnationIds.findBuild(successor.incarnationId()).isEmpty()) {
       return List.of();
     }
-    long nowMs = scheduler.getNowMs();
-    long previousAgeMs = nowMs - Math.max(listing.previousTimeMs, nowMs - NUMBER_BOUND + 1);
-    var selectors =
-        new ArrayList<>(
-            List.of(
-                CLIENT_PREFIX + listing.clientHash,
-                BROKER_PREFIX + (broker.getId() % NUMBER_BOUND),
-                PREVIOUS_AGE_PREFIX + previousAgeMs));
+    var selectors = new ArrayList<>(List.of(CLIENT_PREFIX + clientHash));
     indexes.forEach(index -> selectors.add(PARTITION_PREFIX + index));
     long unfencingTimeMs = unfencingTimesMs.getOrDefault(successorId, Long.MIN_VALUE);
-    if (unfencingTimeMs > nowMs - OVERLAP_MS) {
+    if (unfencingTimeMs > scheduler.getNowMs() - OVERLAP_MS) {
       selectors.add(RETURNED_SELECTOR);
     }
-    if (history.isPairingAmbiguous(listing.clientHash, nowMs)) {
-      return selectors;
-    }
-    // A first request without a sign of a current broker list gets a duplicate, the lesser error.
-    if (listing.brokerListTimeMs > unfencingTimeMs || listing.previousTimeMs > Long.MIN_VALUE) {
+    if (brokerListTimeMs > unfencingTimeMs
+        && !history.isClientIdShared(clientHash, scheduler.getNowMs())) {
       selectors.add(CURRENT_BROKERS_SELECTOR);
-    }
-    long maxMoveTimeMs = listing.timeMs - ListingHistory.MAX_SKEW_MS;
-    if (indexes.stream()
-        .allMatch(index ->
-            resignationTimesMs.getOrDefault(index, history.getServingStartMs()) < maxMoveTimeMs)) {
-      selectors.add(MOVE_ENDED_SELECTOR);
     }
     return selectors;
   }

@@ -4,11 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Set;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Which partitions this broker has omitted from each client's recent listings, because it did not
@@ -27,38 +23,14 @@ final class ListingHistory {
    * The latest listing with a client id.
    *
    * @param omissionTimesMs by partition index, also of earlier listings
-   * @param pairedBrokerIds the former coordinators that have matched a request with this listing
    * @param otherConnectionTimeMs the latest listing on another connection than {@code connectionId}
-   * @param unpairedCount the listings since the id was last idle for the overlap period that are
-   *     running, failed or got entries of a successor
    */
   private record Listing(
-      long timeMs,
-      long[] omissionTimesMs,
-      Set<Integer> pairedBrokerIds,
-      int connectionId,
-      long otherConnectionTimeMs,
-      AtomicInteger unpairedCount) {
+      long timeMs, long[] omissionTimesMs, int connectionId, long otherConnectionTimeMs) {
     long getOmissionTimeMs(int index) {
       return index < omissionTimesMs.length ? omissionTimesMs[index] : timeMs;
     }
   }
-
-  /**
-   * What a former coordinator knows of the client's request that it serves.
-   *
-   * @param previousAgeMs the time since its previous listing with the client id
-   * @param hasReturned whether it has seen this broker unfenced within the overlap period
-   * @param mayKnowBroker whether a paired listing shows that the client knows this broker
-   * @param hasMoveEnded whether it resigned over {@link #MAX_SKEW_MS} before the request
-   */
-  record Query(
-      int brokerId,
-      int clientHash,
-      long previousAgeMs,
-      boolean hasReturned,
-      boolean mayKnowBroker,
-      boolean hasMoveEnded) {}
 
   /** By the hash of the client id, the oldest first. */
   private final LinkedHashMap<Integer, Listing> listings = new LinkedHashMap<>();
@@ -72,19 +44,14 @@ final class ListingHistory {
     servingStartMs = nowMs;
   }
 
-  long getServingStartMs() {
-    return servingStartMs;
-  }
-
   boolean hasRecentlyStarted(long nowMs) {
     return servingStartMs > nowMs - OVERLAP_MS;
   }
 
-  /** Returns a callback to run if the listing ends without entries of a successor. */
-  Runnable recordListing(
+  void recordListing(
       int clientHash, int connectionId, BitSet ledIndexes, int partitionCount, long nowMs) {
     if (partitionCount == 0) {
-      return () -> {};
+      return;
     }
     Listing previous = listings.get(clientHash);
     var omissionTimesMs = new long[partitionCount];
@@ -94,71 +61,44 @@ final class ListingHistory {
             omissionTimesMs[index] =
                 previous == null ? Long.MIN_VALUE : previous.getOmissionTimeMs(index));
     long otherConnectionTimeMs = Long.MIN_VALUE;
-    var unpairedCount = new AtomicInteger();
-    if (previous != null && previous.timeMs > nowMs - OVERLAP_MS) {
+    if (previous != null) {
       otherConnectionTimeMs =
           previous.connectionId == connectionId ? previous.otherConnectionTimeMs : previous.timeMs;
-      unpairedCount = previous.unpairedCount;
     }
-    unpairedCount.incrementAndGet();
     listings.putLast(
-        clientHash,
-        new Listing(
-            nowMs,
-            omissionTimesMs,
-            new HashSet<>(),
-            connectionId,
-            otherConnectionTimeMs,
-            unpairedCount));
+        clientHash, new Listing(nowMs, omissionTimesMs, connectionId, otherConnectionTimeMs));
     if (listings.size() > MAX_CLIENT_COUNT) {
       unknownUntilMs =
           Math.max(unknownUntilMs, requireNonNull(listings.pollFirstEntry()).getValue().timeMs);
     }
-    return unpairedCount::decrementAndGet;
-  }
-
-  /** Returns whether a successor's unpaired listing may be that of another client with the id. */
-  boolean isPairingAmbiguous(int clientHash, long nowMs) {
-    Listing listing = listings.get(clientHash);
-    return listing != null
-        && listing.otherConnectionTimeMs > nowMs - OVERLAP_MS
-        && listing.unpairedCount.get() > 1;
-  }
-
-  /** Returns {@code Long.MIN_VALUE} if no listing with the client id is known. */
-  long getListingTimeMs(int clientHash) {
-    Listing listing = listings.get(clientHash);
-    return listing == null ? Long.MIN_VALUE : listing.timeMs;
   }
 
   /**
-   * Returns those of {@code indexes} that the client's listing may lack from this broker.
-   *
-   * <p>A listing asks each broker once. So this broker's latest response with all of {@code
-   * indexes} is paired with one request to each former coordinator, unless the client has skipped
-   * this broker since.
+   * Returns whether several clients may be listing with the client id. A successor's recent listing
+   * then does not show that each of them knows that successor.
    */
-  List<Integer> selectOmitted(Query query, List<Integer> indexes, long nowMs) {
-    Listing listing = listings.get(query.clientHash);
-    boolean isPaired =
-        listing != null
-            && listing.timeMs >= nowMs - query.previousAgeMs - MAX_SKEW_MS
-            && indexes.stream().allMatch(index -> listing.getOmissionTimeMs(index) < listing.timeMs)
-            && listing.pairedBrokerIds.add(query.brokerId);
+  boolean isClientIdShared(int clientHash, long nowMs) {
+    Listing listing = listings.get(clientHash);
+    return listing != null && listing.otherConnectionTimeMs > nowMs - 2 * MAX_SKEW_MS;
+  }
+
+  /**
+   * Returns whether a running listing with the client id may lack partition {@code index} from this
+   * broker. A later listing does not show that an earlier one has ended, since they can overlap.
+   *
+   * @param hasReturned whether the asking broker has seen this one unfenced within the overlap
+   *     period
+   * @param hasCurrentBrokers whether the client has shown signs of a broker list from after that
+   */
+  boolean mayBeOmitted(
+      int clientHash, int index, boolean hasReturned, boolean hasCurrentBrokers, long nowMs) {
+    Listing listing = listings.get(clientHash);
+    long omissionTimeMs = listing == null ? Long.MIN_VALUE : listing.getOmissionTimeMs(index);
+    if (Math.max(unknownUntilMs, omissionTimeMs) > nowMs - OVERLAP_MS) {
+      return true;
+    }
     // The client's cached metadata may lack this broker, or it may have asked the previous process.
-    if ((query.hasReturned || hasRecentlyStarted(nowMs)) && !(isPaired && query.mayKnowBroker)) {
-      return indexes;
-    }
-    // An earlier request may have waited at the former coordinator while later listings began.
-    if (isPaired && query.hasMoveEnded) {
-      return List.of();
-    }
-    return indexes.stream()
-        .filter(index ->
-            Math.max(
-                    unknownUntilMs,
-                    listing == null ? Long.MIN_VALUE : listing.getOmissionTimeMs(index))
-                > nowMs - OVERLAP_MS)
-        .toList();
+    boolean hasAsked = hasCurrentBrokers && listing != null && listing.timeMs > nowMs - MAX_SKEW_MS;
+    return (hasReturned || hasRecentlyStarted(nowMs)) && !hasAsked;
   }
 }

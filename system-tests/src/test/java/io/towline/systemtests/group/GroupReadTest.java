@@ -133,18 +133,7 @@ class GroupReadTest {
   void listsTheGroupsOfAReturnedBrokerThatTheClientDoesNotKnow() throws Exception {
     try (Cluster cluster = describeCluster().start()) {
       List<String> ids = createGroups(cluster);
-      cluster.getNode(103).pause();
-      cluster.waitUntil("the fencing of broker 103", () -> countBrokers(cluster) == 2);
-      cluster.getNode(103).resume();
-      cluster.waitUntil(
-          "a coordinator on broker 103",
-          () -> {
-            moveCoordinators(
-                cluster.getAdmin(), GroupCoordinator.TOPIC, _ -> List.of(103, 101, 102));
-            return new GroupFixture(cluster, ids.getFirst())
-                .findCoordinator()
-                .equals(cluster.getNode(103));
-          });
+      pauseAndElectThirdBroker(cluster, ids.getFirst());
 
       // Another listing with the same client id.
       listIdsOf(cluster, GroupCoordinator.TOPIC, 103);
@@ -159,6 +148,29 @@ class GroupReadTest {
             "a listing as librdkafka",
             () -> addIdsAsLibrdkafka(cluster.getNode(brokerId), listedIds));
       }
+      assertThat(listedIds).containsAll(ids);
+    }
+  }
+
+  @Test
+  void listsTheGroupsOfAnUnknownBrokerForAClientThatHasListedBefore() throws Exception {
+    try (Cluster cluster = describeCluster().start();
+        var first = new WireConnection(cluster.getNode(101));
+        var second = new WireConnection(cluster.getNode(102))) {
+      List<String> ids = createGroups(cluster);
+      addGroupIds(first, new ArrayList<>());
+      addGroupIds(second, new ArrayList<>());
+      pauseAndElectThirdBroker(cluster, ids.getFirst());
+      // The listing starts well after the move.
+      Thread.sleep(3_000);
+      // Another client with the same id.
+      listIdsOf(cluster, GroupCoordinator.TOPIC, 103);
+
+      var listedIds = new ArrayList<String>();
+      for (WireConnection connection : List.of(first, second)) {
+        cluster.waitUntil("a listing", () -> addGroupIds(connection, listedIds));
+      }
+
       assertThat(listedIds).containsAll(ids);
     }
   }
@@ -265,6 +277,28 @@ class GroupReadTest {
     return groupIds;
   }
 
+  private static void pauseAndElectThirdBroker(Cluster cluster, String groupId) {
+      cluster.getNode(103).pause();
+      cluster.waitUntil("the fencing of broker 103", () -> countBrokers(cluster) == 2);
+      cluster.getNode(103).resume();
+      cluster.waitUntil(
+          "a coordinator on broker 103",
+          () -> {
+            moveCoordinators(
+                cluster.getAdmin(), GroupCoordinator.TOPIC, _ -> List.of(103, 101, 102));
+            return new GroupFixture(cluster, groupId)
+                .findCoordinator()
+                .equals(cluster.getNode(103));
+          });
+  }
+
+  /** Returns whether the response had no error. */
+  private static boolean addGroupIds(WireConnection connection, List<String> ids) throws IOException {
+    var response = connection.send(new ListGroupsRequest(List.of(), List.of()), 2);
+    response.groups().forEach(group -> ids.add(group.groupId()));
+    return response.errorCode() == ErrorCode.NONE.code();
+  }
+
   private static int countBrokers(Cluster cluster) throws IOException {
     try (var connection = new WireConnection(cluster.getNode(101))) {
       return connection.send(new MetadataRequestBuilder().build(), 4).brokers().size();
@@ -290,9 +324,7 @@ class GroupReadTest {
       throws IOException {
     try (var connection = new WireConnection(broker)) {
       if (topic.equals(GroupCoordinator.TOPIC)) {
-        var response = connection.send(new ListGroupsRequest(List.of(), List.of()), 2);
-        response.groups().forEach(group -> ids.add(group.groupId()));
-        return response.errorCode() == ErrorCode.NONE.code();
+        return addGroupIds(connection, ids);
       }
       var response = connection.send(new ListTransactionsRequestBuilder().build(), 0);
       response.transactionStates().forEach(state -> ids.add(state.transactionalId()));
@@ -308,9 +340,7 @@ class GroupReadTest {
               .setClientSoftwareVersion("2.14.0")
               .build(),
           3);
-      var response = connection.send(new ListGroupsRequest(List.of(), List.of()), 2);
-      response.groups().forEach(group -> ids.add(group.groupId()));
-      return response.errorCode() == ErrorCode.NONE.code();
+      return addGroupIds(connection, ids);
     }
   }
 
