@@ -57,7 +57,7 @@ final class ClassicMember implements MemberIndex.Member {
       Consumer<ClassicMember> expiryHandler) {
     this.id = id;
     this.instanceId = instanceId;
-    sessionTimer = timers.create(() -> expiryHandler.accept(this));
+    sessionTimer = timers.createSession(() -> expiryHandler.accept(this));
   }
 
   @Override

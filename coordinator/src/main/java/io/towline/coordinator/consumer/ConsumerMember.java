@@ -48,7 +48,7 @@ final class ConsumerMember implements MemberIndex.Member {
       BiConsumer<ConsumerMember, String> expiryHandler) {
     this.id = id;
     this.assignment = assignment;
-    sessionTimer = timers.create(() -> expiryHandler.accept(this, "its session expired"));
+    sessionTimer = timers.createSession(() -> expiryHandler.accept(this, "its session expired"));
     rebalanceTimer =
         timers.create(() -> expiryHandler.accept(this, "it did not rebalance in time"));
   }

@@ -45,6 +45,9 @@ final class ShardRuntime<S extends Shard> implements ShardHost {
   /** How often the leadership is confirmed while an operation, such as a join, waits for others. */
   private static final long CONFIRMATION_INTERVAL_MS = 3_000;
 
+  /** A client needs up to a reconnection backoff and a heartbeat interval to return. */
+  private static final long SESSION_EXTENSION_MS = 15_000;
+
   private static final long NO_REQUEST = -1;
 
   private record HeldResponse(long requestId, Runnable completion) {}
@@ -75,6 +78,9 @@ final class ShardRuntime<S extends Shard> implements ShardHost {
   private final Map<Long, CompletableFuture<?>> waitingResponses = new LinkedHashMap<>();
 
   private boolean isConfirmationScheduled;
+
+  /** Whether the latest leadership confirmation has failed. */
+  private boolean isUnconfirmed;
 
   private final Deque<Flush> flushes = new ArrayDeque<>();
   private List<HeldResponse> awaitingBatch = new ArrayList<>();
@@ -231,14 +237,27 @@ final class ShardRuntime<S extends Shard> implements ShardHost {
 
   /** A member whose join waits here sends nothing else, while a successor expires its session. */
   private void scheduleConfirmation() {
-    if (!isConfirmationScheduled && !waitingResponses.isEmpty()) {
+    if (!isConfirmationScheduled && needsConfirmation()) {
       isConfirmationScheduled = true;
-      environment.schedule(this::confirmForWaitingOperations, CONFIRMATION_INTERVAL_MS);
+      environment.schedule(this::runScheduledConfirmation, CONFIRMATION_INTERVAL_MS);
     }
   }
 
-  private void confirmForWaitingOperations() {
-    if (isClosed || waitingResponses.isEmpty()) {
+  private boolean needsConfirmation() {
+    return isUnconfirmed || !waitingResponses.isEmpty();
+  }
+
+  /** No broker names an unconfirmed coordinator, so its members cannot send heartbeats. */
+  private void recordConfirmation(boolean isConfirmed) {
+    isUnconfirmed = !isConfirmed;
+    if (isUnconfirmed) {
+      context.getTimers().extendSessions(SESSION_EXTENSION_MS);
+    }
+    scheduleConfirmation();
+  }
+
+  private void runScheduledConfirmation() {
+    if (isClosed || !needsConfirmation()) {
       isConfirmationScheduled = false;
       return;
     }
@@ -251,7 +270,7 @@ final class ShardRuntime<S extends Shard> implements ShardHost {
                 response.completeExceptionally(new ApiException(ErrorCode.NOT_COORDINATOR)));
         waitingResponses.clear();
       }
-      scheduleConfirmation();
+      recordConfirmation(isConfirmed);
     });
   }
 
@@ -359,6 +378,7 @@ final class ShardRuntime<S extends Shard> implements ShardHost {
     if (isClosed || flush.isResolved) {
       return;
     }
+    recordConfirmation(isConfirmed);
     if (!isConfirmed) {
       for (HeldResponse held : flush.responses) {
         Objects.requireNonNull(unanswered.remove(held.requestId))

@@ -9,10 +9,12 @@ public final class Timers {
   /** A task that is either scheduled once or not at all. */
   public final class Timer {
     private final Runnable task;
+    private final boolean isSession;
     private long deadlineMs;
     private long sequence = -1;
 
-    private Timer(Runnable task) {
+    private Timer(Runnable task, boolean isSession) {
+      this.isSession = isSession;
       this.task = task;
     }
 
@@ -35,13 +37,24 @@ public final class Timers {
           Comparator.<Timer>comparingLong(timer -> timer.deadlineMs)
               .thenComparingLong(timer -> timer.sequence));
   private long nextSequence;
+  private long minSessionEndMs = Long.MIN_VALUE;
 
   Timers(LongSupplier clock) {
     this.clock = clock;
   }
 
   public Timer create(Runnable task) {
-    return new Timer(task);
+    return new Timer(task, /* isSession= */ false);
+  }
+
+  /** Creates a timer that {@link #extendSessions} delays. */
+  public Timer createSession(Runnable task) {
+    return new Timer(task, /* isSession= */ true);
+  }
+
+  /** Makes every session last for at least {@code durationMs} from now. */
+  void extendSessions(long durationMs) {
+    minSessionEndMs = clock.getAsLong() + durationMs;
   }
 
   /** Returns the earliest deadline, or {@link Long#MAX_VALUE}. */
@@ -52,7 +65,12 @@ public final class Timers {
   public void runExpired() {
     long nowMs = clock.getAsLong();
     while (getNextDeadlineMs() <= nowMs) {
-      scheduled.removeFirst().task.run();
+      Timer timer = scheduled.removeFirst();
+      if (timer.isSession && nowMs < minSessionEndMs) {
+        timer.restart(minSessionEndMs - nowMs);
+      } else {
+        timer.task.run();
+      }
     }
   }
 }
