@@ -11,8 +11,12 @@
 - **Second fix:** an independent test of groups dropped the refusal's response, and the producer's retry committed the batch. The refusal now lasts until that producer's marker; the same test covers the retry.
 - **Third fix:** on real processes, a coordinator's restart lost the mark (120 records for 60), and a second producer of the same consumer passed it (90 for 60).
   The mark is now [stored for each partition](../../decisions/coordinators/regained-partitions.md), and also set after a release without an expiry.
+- **Fourth fix:** that also refused valid transactions of applications that seek in `onPartitionsAssigned`, after any rebalance. A release now counts only if the member had fetched that partition's offset
+  (`ConsumerGroupTest.acceptsTheRegainedPartitionOfAMemberThatSetsItsOwnPositions`).
 - **Cost:** an application that sets its own positions has one transaction aborted for each marked partition.
 - **Open:** the coordinator moves between an expired member's refused heartbeat and its immediate rejoin, which then equals a first join.
+  Or it moves between a member's fetch or rejoin and the return of the partition.
   Or the member's own fetch or one refusal has cleared the mark, and the application still commits the former records, for example after it seeks to its aborted batch.
   Those requests equal a valid application's; the decision has the argument.
-- **Expected to fail:** `ConsumerGroupTest.refusesATransactionalCommitOfAnExpiredMemberThatRejoinsAtAnotherCoordinator`.
+- **Expected to fail:** `ConsumerGroupTest.refusesATransactionalCommitOfAnExpiredMemberThatRejoinsAtAnotherCoordinator` and
+  `refusesATransactionalCommitOfAPartitionThatWasRegainedAtAnotherCoordinator`.

@@ -73,6 +73,12 @@ class ConsumerGroupTest {
       return this;
     }
 
+    Member fetchOffsets() {
+      var request = new OffsetFetchRequest.Group(GROUP, id, epoch, null);
+      assertThat(harness.run(shard -> shard.fetchOffsets(request, true, CoordinatorHarness.createClient(9)))).isCompleted();
+      return this;
+    }
+
     ErrorCode commitInTransaction(String topicName, int partition) {
       var topic =
           new OffsetCommitRequest.Topic(
@@ -256,23 +262,67 @@ class ConsumerGroupTest {
         .hasMessageContaining("but was: NONE");
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void refusesATransactionalCommitOfAPartitionThatWasReleasedAndRegained(boolean failsOver) {
-    Member first = new Member("first").sendHeartbeat();
-    Member second = new Member("second").sendHeartbeat();
-    first.sendHeartbeat().sendHeartbeat();
-    assertThat(second.sendHeartbeat().getPartitions()).contains(5);
-    assertThat(harness.commit(second.id, second.epoch, 5, 5)).isCompleted();
-    second.epoch = -1;
-    second.sendHeartbeat();
-    if (failsOver) {
-      harness.failOver();
-    }
+  @Test
+  void refusesATransactionalCommitOfAPartitionThatWasReleasedAndRegained() {
+    Member first = new Member("first").sendHeartbeat().fetchOffsets();
+    transferPartitionsTemporarily(first);
     assertThat(first.sendHeartbeat().getPartitions()).contains(5);
+    harness.failOver();
 
     assertThat(first.commitInTransaction(TOPIC, 0)).isEqualTo(ErrorCode.NONE);
     assertThat(first.commitInTransaction(TOPIC, 5)).isEqualTo(ErrorCode.STALE_MEMBER_EPOCH);
+  }
+
+  // Expected to fail: journal/bugs/transactions/T-084-commit-of-regained-partition.md
+  @Test
+  void refusesATransactionalCommitOfAPartitionThatWasRegainedAtAnotherCoordinator() {
+    Member first = new Member("first").sendHeartbeat().fetchOffsets();
+    transferPartitionsTemporarily(first);
+    harness.failOver();
+    assertThat(first.sendHeartbeat().getPartitions()).contains(5);
+
+    ErrorCode error = first.commitInTransaction(TOPIC, 5);
+
+    assertThatThrownBy(() -> assertThat(error).isEqualTo(ErrorCode.STALE_MEMBER_EPOCH))
+        .hasMessageContaining("but was: NONE");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void acceptsTheRegainedPartitionOfAMemberThatSetsItsOwnPositions(boolean failsOver) {
+    Member first = new Member("first").sendHeartbeat();
+    transferPartitionsTemporarily(first);
+    if (failsOver) {
+      harness.failOver();
+    }
+
+    assertThat(first.sendHeartbeat().commitInTransaction(TOPIC, 5)).isEqualTo(ErrorCode.NONE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, STALE_MEMBER_EPOCH", "true, NONE"})
+  void marksTheNewPartitionsOfAnExpiredMemberUntilItsFirstAbort(boolean aborts, ErrorCode expectedError) {
+    Member member = rejoinAfterExpiry();
+    if (aborts) {
+      assertThat(member.commitInTransaction(TOPIC, 0)).isEqualTo(ErrorCode.STALE_MEMBER_EPOCH);
+      harness.writeMarker(1, false);
+    }
+    transferPartitionsTemporarily(member);
+
+    assertThat(member.sendHeartbeat().commitInTransaction(TOPIC, 5)).isEqualTo(expectedError);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10000, NONE", "16000, UNKNOWN_MEMBER_ID"})
+  void expiresNoSessionWhileTheLeadershipIsUnconfirmed(long delayMs, ErrorCode expectedError) {
+    Member member = new Member("member").sendHeartbeat();
+    harness.isDeposed = true;
+    assertThat(getError(member.send())).isEqualTo(ErrorCode.NOT_COORDINATOR);
+    harness.advance(100_000);
+    harness.isDeposed = false;
+    harness.advance(delayMs);
+
+    assertThat(getError(member.send())).isEqualTo(expectedError);
   }
 
   @Test
@@ -389,6 +439,16 @@ class ConsumerGroupTest {
     member.regex = "unrelated";
 
     assertThat(member.sendHeartbeat().getPartitions()).isEmpty();
+  }
+
+  /** Another member takes partition 5 from {@code owner}, commits it and leaves. */
+  private void transferPartitionsTemporarily(Member owner) {
+    Member second = new Member("second").sendHeartbeat();
+    owner.sendHeartbeat().sendHeartbeat();
+    assertThat(second.sendHeartbeat().getPartitions()).contains(5);
+    assertThat(harness.commit(second.id, second.epoch, 5, 5)).isCompleted();
+    second.epoch = -1;
+    second.sendHeartbeat();
   }
 
   private Member rejoinAfterExpiry() {

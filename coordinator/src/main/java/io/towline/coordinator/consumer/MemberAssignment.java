@@ -38,8 +38,14 @@ final class MemberAssignment {
   /** The held partitions that are marked for {@link RegainedPartitions}. */
   private final Set<PartitionKey> regained = new HashSet<>();
 
-  /** Whether the member may have held a partition that it no longer holds. */
-  private boolean mayHaveLostPartitions;
+  /**
+   * The partitions whose offsets the member has fetched under its id, including those that it has
+   * released since its latest fetch.
+   */
+  private final Set<PartitionKey> fetched = new HashSet<>();
+
+  /** Whether the member has rejoined after its removal, and its application may not know that. */
+  private boolean hasUnnoticedExpiry;
 
   private int epoch;
   private int previousEpoch;
@@ -53,7 +59,6 @@ final class MemberAssignment {
     epoch = stored.memberEpoch();
     previousEpoch = stored.previousMemberEpoch();
     isAwaitingRelease = stored.state() != STABLE;
-    mayHaveLostPartitions = previousEpoch > 0;
     restorePartitions(stored.assignedPartitions(), assigned);
     restorePartitions(stored.partitionsPendingRevocation(), revoking);
   }
@@ -76,17 +81,23 @@ final class MemberAssignment {
     return regained;
   }
 
-  /** Marks the current and future partitions of a member that has rejoined after its removal. */
+  /** Marks the partitions of a rejoined member, and those that it gains until {@link #clearRegained}. */
   void markAllRegained() {
-    mayHaveLostPartitions = true;
+    hasUnnoticedExpiry = true;
     regained.addAll(assigned.keySet());
-    // A stored previous epoch of 0 would denote a first join.
-    previousEpoch = epoch;
   }
 
   /** Returns whether any of {@code partitions} was marked. */
   boolean clearRegained(Set<PartitionKey> partitions) {
-    return regained.removeAll(partitions);
+    boolean hasChanged = regained.removeAll(partitions);
+    hasUnnoticedExpiry &= !hasChanged;
+    return hasChanged;
+  }
+
+  /** Records a fetch of the offsets of {@code partitions} under the member's id. */
+  void recordFetch(Set<PartitionKey> partitions) {
+    fetched.addAll(partitions);
+    fetched.removeIf(partition -> !holdsPartition(partition));
   }
 
   boolean isRevoking() {
@@ -150,7 +161,7 @@ final class MemberAssignment {
     for (PartitionKey partition : target) {
       if (heldInGroup.add(partition)) {
         assigned.put(partition, epoch);
-        if (mayHaveLostPartitions) {
+        if (fetched.remove(partition) || hasUnnoticedExpiry) {
           regained.add(partition);
         }
         hasChanged = true;
@@ -197,7 +208,6 @@ final class MemberAssignment {
     boolean wasRevoking = isRevoking();
     revoking.keySet().forEach(heldInGroup::remove);
     revoking.keySet().forEach(regained::remove);
-    mayHaveLostPartitions |= wasRevoking;
     revoking.clear();
     return wasRevoking;
   }

@@ -20,9 +20,10 @@ import org.jspecify.annotations.Nullable;
  * which another member can have processed meanwhile. A KIP-848 client loses and regains partitions
  * on a background thread, so its epoch does not show this.
  *
- * <p>{@link MemberAssignment} marks the partitions that a member may have regained. A mark ends
- * when the member fetches that partition's offset. It also ends with one refused transaction,
- * because an application that sets its own positions never fetches.
+ * <p>{@link MemberAssignment} marks the partitions of a member that has expired, and a regained
+ * partition whose offset the member had fetched in its earlier ownership. A mark ends when the member
+ * fetches that partition's offset. It also ends with one refused transaction, because an application
+ * that sets its own positions never fetches.
  */
 public final class RegainedPartitions {
   /** A client rejoins directly after its refused heartbeat. */
@@ -94,13 +95,10 @@ public final class RegainedPartitions {
   /** Clears the marks of the partitions in {@code request}, if their owner sent it. */
   public void recordFetch(ConsumerGroup group, OffsetFetchRequest.Group request, Client client) {
     for (ConsumerMember member : findSenders(group, request, client)) {
-      if (!member.assignment.getRegained().isEmpty()) {
-        clearMarks(
-            group,
-            member,
-            request.topics() == null
-                ? member.assignment.getAssigned()
-                : resolvePartitions(group, request.topics()));
+      Set<PartitionKey> partitions = request.topics() == null ? member.assignment.getAssigned() : resolvePartitions(group, request.topics());
+      clearMarks(group, member, partitions);
+      if (request.memberId() != null) {
+        member.assignment.recordFetch(partitions);
       }
     }
   }
