@@ -26,4 +26,4 @@ broker's directory stays stock's. After the remedy it starts with its record, an
 
 ## What remains
 
-An operator can enable a feature again in a mixed cluster, also with `upgrade --release-version`. Share groups then stall as before, and only `status` reports it.
+A Towline controller refuses to enable either feature in a mixed cluster, but a stock controller does not ([T-113](../../bugs/transactions/T-113-features-enabled-again.md)).

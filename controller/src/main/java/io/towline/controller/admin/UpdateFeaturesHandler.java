@@ -159,6 +159,10 @@ final class UpdateFeaturesHandler
                       ? "an upgrade"
                       : "a downgrade, which must be requested as one"));
     }
+    // Stock brokers would accept the feature's groups, which then wait for a Towline broker.
+    if (Feature.STOCK_BROKER_FEATURES.contains(feature) && currentLevel == 0 && level > 0 && hasMixedBrokers(image)) {
+      throw createRefusal(update, "its groups would stall beside Towline brokers. Upgrade the other features with --feature, such as --feature metadata.version=LEVEL");
+    }
     if (feature == Feature.KRAFT && level < currentLevel) {
       throw createRefusal(update, "this feature cannot be downgraded");
     }
@@ -167,6 +171,11 @@ final class UpdateFeaturesHandler
       throw createRefusal(
           update, "a downgrade from %s could lose metadata".formatted(image.metadataVersion()));
     }
+  }
+
+  private static boolean hasMixedBrokers(MetadataView image) {
+    int stockCount = IncarnationIds.listStockBrokerIds(image).size();
+    return stockCount > 0 && stockCount < image.cluster().brokers().size();
   }
 
   private void validateSupport(Update update, MetadataView image) {

@@ -16,7 +16,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.FeatureUpdate;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.UpdateFeaturesOptions;
 import org.apache.kafka.clients.consumer.KafkaShareConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -102,6 +104,8 @@ class StockFeatureTest {
       runFeatureTool(cluster, DISABLE_ARGUMENTS);
       newBroker.start();
       cluster.waitUntilServing();
+      assertThatThrownBy(() -> validateShareUpgrade(cluster)).hasMessageContaining("Upgrade the other features with --feature");
+      runFeatureTool(cluster, "upgrade --feature group.version=1");
       assertShareConsumerFails(cluster);
       broker.swap(Distribution.TOWLINE);
       cluster.waitUntilServing();
@@ -111,6 +115,7 @@ class StockFeatureTest {
           .hasMessageContaining("Towline");
       assertShareConsumerFails(cluster);
       assertStreamsGroupFails(cluster);
+      validateShareUpgrade(cluster);
       assertThat(cluster.findStockFaults()).isEmpty();
     }
   }
@@ -149,12 +154,19 @@ class StockFeatureTest {
       assertShareConsumerFails(cluster);
       assertStreamsGroupFails(cluster);
 
+      // Expected to fail: journal/bugs/transactions/T-113-features-enabled-again.md
+      assertThatThrownBy(() -> assertThatThrownBy(() -> validateShareUpgrade(cluster))).isInstanceOf(AssertionError.class);
       runFeatureTool(cluster, "upgrade --feature share.version=2 --feature streams.version=1");
       broker.swap(Distribution.TOWLINE);
       cluster.waitUntilServing();
       assertThat(readStatus(cluster)).contains(DISABLE_ARGUMENTS);
       assertThat(produceRecord(cluster)).isOne();
     }
+  }
+
+  private static void validateShareUpgrade(Cluster cluster) throws Exception {
+    var update = new FeatureUpdate((short) 1, FeatureUpdate.UpgradeType.UPGRADE);
+    cluster.getAdmin().updateFeatures(Map.of("share.version", update), new UpdateFeaturesOptions().validateOnly(true)).all().get();
   }
 
   /** Returns the record's offset. */
