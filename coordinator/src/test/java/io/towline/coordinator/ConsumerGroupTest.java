@@ -75,7 +75,10 @@ class ConsumerGroupTest {
 
     Member fetchOffsets() {
       var request = new OffsetFetchRequest.Group(GROUP, id, epoch, null);
-      assertThat(harness.run(shard -> shard.fetchOffsets(request, true, CoordinatorHarness.createClient(9)))).isCompleted();
+      assertThat(
+              harness.run(
+                  shard -> shard.fetchOffsets(request, true, CoordinatorHarness.createClient(9))))
+          .isCompleted();
       return this;
     }
 
@@ -301,7 +304,8 @@ class ConsumerGroupTest {
 
   @ParameterizedTest
   @CsvSource({"false, STALE_MEMBER_EPOCH", "true, NONE"})
-  void marksTheNewPartitionsOfAnExpiredMemberUntilItsFirstAbort(boolean aborts, ErrorCode expectedError) {
+  void marksTheNewPartitionsOfAnExpiredMemberUntilItsFirstAbort(
+      boolean aborts, ErrorCode expectedError) {
     Member member = rejoinAfterExpiry();
     if (aborts) {
       assertThat(member.commitInTransaction(TOPIC, 0)).isEqualTo(ErrorCode.STALE_MEMBER_EPOCH);

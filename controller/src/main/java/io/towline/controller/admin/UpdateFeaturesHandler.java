@@ -160,8 +160,13 @@ final class UpdateFeaturesHandler
                       : "a downgrade, which must be requested as one"));
     }
     // Stock brokers would accept the feature's groups, which then wait for a Towline broker.
-    if (Feature.STOCK_BROKER_FEATURES.contains(feature) && currentLevel == 0 && level > 0 && hasMixedBrokers(image)) {
-      throw createRefusal(update, "its groups would stall beside Towline brokers. Upgrade the other features with --feature, such as --feature metadata.version=LEVEL");
+    if (Feature.STOCK_BROKER_FEATURES.contains(feature)
+        && currentLevel == 0
+        && level > 0
+        && hasMixedBrokers(image)) {
+      throw createRefusal(
+          update,
+          "its groups would stall beside Towline brokers. Upgrade the other features with --feature, such as --feature metadata.version=LEVEL");
     }
     if (feature == Feature.KRAFT && level < currentLevel) {
       throw createRefusal(update, "this feature cannot be downgraded");

@@ -81,7 +81,10 @@ final class MemberAssignment {
     return regained;
   }
 
-  /** Marks the partitions of a rejoined member, and those that it gains until {@link #clearRegained}. */
+  /**
+   * Marks the partitions of a rejoined member, and those that it gains until {@link
+   * #clearRegained}.
+   */
   void markAllRegained() {
     hasUnnoticedExpiry = true;
     regained.addAll(assigned.keySet());

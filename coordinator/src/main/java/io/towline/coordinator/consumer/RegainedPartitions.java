@@ -21,9 +21,9 @@ import org.jspecify.annotations.Nullable;
  * on a background thread, so its epoch does not show this.
  *
  * <p>{@link MemberAssignment} marks the partitions of a member that has expired, and a regained
- * partition whose offset the member had fetched in its earlier ownership. A mark ends when the member
- * fetches that partition's offset. It also ends with one refused transaction, because an application
- * that sets its own positions never fetches.
+ * partition whose offset the member had fetched in its earlier ownership. A mark ends when the
+ * member fetches that partition's offset. It also ends with one refused transaction, because an
+ * application that sets its own positions never fetches.
  */
 public final class RegainedPartitions {
   /** A client rejoins directly after its refused heartbeat. */
@@ -95,7 +95,10 @@ public final class RegainedPartitions {
   /** Clears the marks of the partitions in {@code request}, if their owner sent it. */
   public void recordFetch(ConsumerGroup group, OffsetFetchRequest.Group request, Client client) {
     for (ConsumerMember member : findSenders(group, request, client)) {
-      Set<PartitionKey> partitions = request.topics() == null ? member.assignment.getAssigned() : resolvePartitions(group, request.topics());
+      Set<PartitionKey> partitions =
+          request.topics() == null
+              ? member.assignment.getAssigned()
+              : resolvePartitions(group, request.topics());
       clearMarks(group, member, partitions);
       if (request.memberId() != null) {
         member.assignment.recordFetch(partitions);

@@ -278,22 +278,20 @@ class GroupReadTest {
   }
 
   private static void pauseAndElectThirdBroker(Cluster cluster, String groupId) {
-      cluster.getNode(103).pause();
-      cluster.waitUntil("the fencing of broker 103", () -> countBrokers(cluster) == 2);
-      cluster.getNode(103).resume();
-      cluster.waitUntil(
-          "a coordinator on broker 103",
-          () -> {
-            moveCoordinators(
-                cluster.getAdmin(), GroupCoordinator.TOPIC, _ -> List.of(103, 101, 102));
-            return new GroupFixture(cluster, groupId)
-                .findCoordinator()
-                .equals(cluster.getNode(103));
-          });
+    cluster.getNode(103).pause();
+    cluster.waitUntil("the fencing of broker 103", () -> countBrokers(cluster) == 2);
+    cluster.getNode(103).resume();
+    cluster.waitUntil(
+        "a coordinator on broker 103",
+        () -> {
+          moveCoordinators(cluster.getAdmin(), GroupCoordinator.TOPIC, _ -> List.of(103, 101, 102));
+          return new GroupFixture(cluster, groupId).findCoordinator().equals(cluster.getNode(103));
+        });
   }
 
   /** Returns whether the response had no error. */
-  private static boolean addGroupIds(WireConnection connection, List<String> ids) throws IOException {
+  private static boolean addGroupIds(WireConnection connection, List<String> ids)
+      throws IOException {
     var response = connection.send(new ListGroupsRequest(List.of(), List.of()), 2);
     response.groups().forEach(group -> ids.add(group.groupId()));
     return response.errorCode() == ErrorCode.NONE.code();

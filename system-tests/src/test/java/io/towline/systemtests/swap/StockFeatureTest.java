@@ -104,7 +104,8 @@ class StockFeatureTest {
       runFeatureTool(cluster, DISABLE_ARGUMENTS);
       newBroker.start();
       cluster.waitUntilServing();
-      assertThatThrownBy(() -> validateShareUpgrade(cluster)).hasMessageContaining("Upgrade the other features with --feature");
+      assertThatThrownBy(() -> validateShareUpgrade(cluster))
+          .hasMessageContaining("Upgrade the other features with --feature");
       runFeatureTool(cluster, "upgrade --feature group.version=1");
       assertShareConsumerFails(cluster);
       broker.swap(Distribution.TOWLINE);
@@ -155,7 +156,8 @@ class StockFeatureTest {
       assertStreamsGroupFails(cluster);
 
       // Expected to fail: journal/bugs/transactions/T-113-features-enabled-again.md
-      assertThatThrownBy(() -> assertThatThrownBy(() -> validateShareUpgrade(cluster))).isInstanceOf(AssertionError.class);
+      assertThatThrownBy(() -> assertThatThrownBy(() -> validateShareUpgrade(cluster)))
+          .isInstanceOf(AssertionError.class);
       runFeatureTool(cluster, "upgrade --feature share.version=2 --feature streams.version=1");
       broker.swap(Distribution.TOWLINE);
       cluster.waitUntilServing();
@@ -166,7 +168,12 @@ class StockFeatureTest {
 
   private static void validateShareUpgrade(Cluster cluster) throws Exception {
     var update = new FeatureUpdate((short) 1, FeatureUpdate.UpgradeType.UPGRADE);
-    cluster.getAdmin().updateFeatures(Map.of("share.version", update), new UpdateFeaturesOptions().validateOnly(true)).all().get();
+    cluster
+        .getAdmin()
+        .updateFeatures(
+            Map.of("share.version", update), new UpdateFeaturesOptions().validateOnly(true))
+        .all()
+        .get();
   }
 
   /** Returns the record's offset. */
