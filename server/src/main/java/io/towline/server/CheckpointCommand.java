@@ -104,7 +104,7 @@ public final class CheckpointCommand implements Callable<Integer> {
           Topic topic = image.getTopic(log.getTopicId());
           if (topic != null) {
             RollbackMerge.mergeSegments(
-                log, TopicPolicy.computeIndexableBytes(configs, image, topic.name()));
+                LocalDisk.INSTANCE, log, TopicPolicy.computeIndexableBytes(configs, image, topic.name()));
           }
         }
       }

@@ -19,6 +19,7 @@ import io.towline.storage.stock.StockDirectory;
 import io.towline.storage.store.LogStore;
 import io.towline.storage.store.StoreConfig;
 import io.towline.storage.witness.WitnessLocation;
+import io.towline.storage.segment.Segment;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -181,6 +182,17 @@ class StockConversionTest {
         3 - baseOffset,
         4L,
         5L);
+  }
+
+  @Test
+  void refusesAnUnsyncedSegmentThatIsEmptyLikeItsIndexes() throws IOException {
+    isCompacted = true;
+    createDirectory(0);
+    writeRolledSegment(0, 0, 1);
+    writeSegment(1, ".log", 1);
+    writeText(getPath(0, ".log"), "");
+    writeText(getPath(0, ".timeindex"), "");
+    assertRefusedUntilAccepted("offsets 0 to 0, and stock crashed", 1L);
   }
 
   @Test
@@ -463,7 +475,7 @@ class StockConversionTest {
       throws IOException {
     createDirectory(4);
     for (int offset = 0; offset < 4; offset++) {
-      ByteBuffer batch = new RecordBatchBuilder().append(offset, null, null).build(offset, 3);
+      ByteBuffer batch = createTimedBatch(offset, offset);
       writeSegment(
           offset,
           ".log",
@@ -471,7 +483,7 @@ class StockConversionTest {
               offset % 2 == 0 ? EmptyBatches.removeRecords(RecordBatch.wrap(batch), 0) : batch));
     }
     LogStore first = openStore();
-    RollbackMerge.mergeSegments(first.getLogs().getFirst(), maxSegmentBytes);
+    RollbackMerge.mergeSegments(disk, first.getLogs().getFirst(), maxSegmentBytes);
     first.close(7);
 
     assertThat(disk.list(PARTITION))
@@ -484,6 +496,45 @@ class StockConversionTest {
       assertThat(readOffsets(store.getLogs().getFirst())).containsExactly(1L, 3L);
       assertThat(store.getDamage()).isEmpty();
       assertThat(store.getCleanShutdownEpoch()).hasValue(7);
+    }
+  }
+
+  /** Stock rebuilds its producer state from the batches below the start offset too. */
+  @Test
+  void keepsTheDeletedBatchesOfAMergedSegment() throws IOException {
+    createDirectory(3);
+    List<ByteBuffer> batches = List.of(createTimedBatch(0, 9), createTimedBatch(1, 1), createTimedBatch(2, 2));
+    writeSegment(0, ".log", batches.subList(0, 2));
+    writeSegment(2, ".log", batches.subList(2, 3));
+    writeText(DATA.resolve("log-start-offset-checkpoint"), "0\n1\nevents 0 1\n");
+    LogStore first = openStore();
+    RollbackMerge.mergeSegments(disk, first.getLogs().getFirst(), Integer.MAX_VALUE);
+    first.close(7);
+
+    assertThat(RecordBatch.split(ByteBuffer.wrap(disk.readAll(getPath(0, ".log")))))
+        .extracting(RecordBatch::baseOffset)
+        .containsExactly(0L, 1L, 2L);
+    try (LogStore store = openStore()) {
+      assertThat(readOffsets(store.getLogs().getFirst())).containsExactly(1L, 2L);
+      assertThat(store.getDamage()).isEmpty();
+    }
+  }
+
+  /** Every search ends in the first segment, whose empty batch has the greatest timestamp. */
+  @Test
+  void mergesNoFurtherSegmentsOnceTheSizeLimitExcludesTheMatch() throws IOException {
+    createDirectory(5);
+    writeSegment(0, ".log", List.of(EmptyBatches.removeRecords(RecordBatch.wrap(createTimedBatch(0, 9)), 0)));
+    for (int offset = 1; offset < 5; offset++) {
+      writeSegment(offset, ".log", List.of(createTimedBatch(offset, offset)));
+    }
+    try (LogStore store = openStore()) {
+      PartitionLog log = store.getLogs().getFirst();
+      RollbackMerge.mergeSegments(disk, log, 2 * createTimedBatch(0, 0).remaining());
+
+      assertThat(log.getSegments().copySegments())
+          .extracting(Segment::getBaseOffset)
+          .containsExactly(0L, 2L, 3L, 4L);
     }
   }
 
@@ -584,6 +635,10 @@ class StockConversionTest {
       file.sync();
     }
     writeText(getPath(baseOffset, suffix.replace(".log", ".index")), "");
+  }
+
+  private static ByteBuffer createTimedBatch(long offset, long timestamp) {
+    return new RecordBatchBuilder().append(timestamp, null, null).build(offset, 3);
   }
 
   private List<String> findGaps() throws IOException {

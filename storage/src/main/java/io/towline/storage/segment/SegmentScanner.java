@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** A cursor over the batches in a segment file, which reads ahead through a window. */
 public final class SegmentScanner {
@@ -70,12 +71,21 @@ public final class SegmentScanner {
 
   /** Moves past all complete batches, and passes those with a valid checksum to {@code action}. */
   public void forEachValidBatch(Consumer<RecordBatch> action) throws IOException {
-    for (; hasHeader(); advance()) {
+    for (RecordBatch batch = readValidBatch(); batch != null; batch = readValidBatch()) {
+      action.accept(batch);
+    }
+  }
+
+  /** Moves past the next valid batch and returns it, or null after the last. */
+  public @Nullable RecordBatch readValidBatch() throws IOException {
+    while (hasHeader()) {
       RecordBatch batch = RecordBatch.wrap(peekBatch());
+      advance();
       if (batch.isValid()) {
-        action.accept(batch);
+        return batch;
       }
     }
+    return null;
   }
 
   /**

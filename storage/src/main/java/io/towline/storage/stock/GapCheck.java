@@ -160,7 +160,9 @@ final class GapCheck {
         segment.getBaseOffset(),
         segment.getPath(),
         batch -> timestamps.accept(batch.maxTimestamp()));
-    return StockIndexes.matchesTimeIndex(partition.disk(), segment, timestamps.getMax())
+    // Stock rolls a segment only after an append, and a power loss can empty its indexes too.
+    return timestamps.getCount() > 0
+        && StockIndexes.matchesTimeIndex(partition.disk(), segment, timestamps.getMax())
         && readProducers(nextOffset)
             .filter(producers ->
                 producers.stream().allMatch(producer -> producer.lastOffset() < endOffset))

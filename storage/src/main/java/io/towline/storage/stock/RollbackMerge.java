@@ -1,10 +1,16 @@
 package io.towline.storage.stock;
 
+import io.towline.storage.disk.Disk;
 import io.towline.storage.log.BatchCursor;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.log.SegmentRewrite;
 import io.towline.storage.log.TimestampedOffset;
 import io.towline.storage.segment.Segment;
+import io.towline.protocol.record.RecordBatch;
+import io.towline.storage.disk.DiskFile;
+import io.towline.storage.log.Log;
+import io.towline.storage.segment.SegmentScanner;
+import io.towline.storage.batch.Boundary;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,7 +24,7 @@ public final class RollbackMerge {
   private RollbackMerge() {}
 
   /** Merges the segments of an idle {@code log}, into at most {@code maxSegmentBytes} each. */
-  public static void mergeSegments(PartitionLog log, int maxSegmentBytes) throws IOException {
+  public static void mergeSegments(Disk disk, PartitionLog log, int maxSegmentBytes) throws IOException {
     var run = new ArrayList<Segment>();
     long runBytes = 0;
     long matchOffset = -1;
@@ -30,8 +36,10 @@ public final class RollbackMerge {
               || runBytes > maxSegmentBytes
               // Stock's indexes have int32 relative offsets.
               || segment.getEndOffset() - run.getFirst().getBaseOffset() > Integer.MAX_VALUE)) {
-        mergeRun(log, List.copyOf(run));
+        mergeRun(disk, log, List.copyOf(run));
         run.clear();
+        // No later run can bring that record into the segment that stock searches.
+        matchOffset = -1;
         runBytes = segment.getSizeBytes();
       }
       run.add(segment);
@@ -48,10 +56,10 @@ public final class RollbackMerge {
         matchOffset = Math.max(matchOffset, match.map(TimestampedOffset::offset).orElse(-1L));
       }
     }
-    mergeRun(log, run);
+    mergeRun(disk, log, run);
   }
 
-  private static void mergeRun(PartitionLog log, List<Segment> run) throws IOException {
+  private static void mergeRun(Disk disk, PartitionLog log, List<Segment> run) throws IOException {
     if (run.size() < 2) {
       return;
     }
@@ -59,9 +67,17 @@ public final class RollbackMerge {
       log.roll();
     }
     log.flushSegments();
-    var batches =
-        new BatchCursor(log, run.getFirst().getBaseOffset(), run.getLast().getEndOffset());
-    new SegmentRewrite(log, run, log.getSegments().getTruncationCount())
-        .replaceSegments(batches::next);
+    Segment first = run.getFirst();
+    var batches = new BatchCursor(log, first.getBaseOffset(), run.getLast().getEndOffset());
+    try (DiskFile file = disk.openForRead(first.getPath())) {
+      // Stock rebuilds its producer state from the batches below the start offset too.
+      var scanner = new SegmentScanner(file, first.getPath(), new Boundary(first.getBaseOffset(), 0), first.getSizeBytes(), Log.SCAN_BYTES);
+      long startOffset = log.getStartOffset();
+      new SegmentRewrite(log, run, log.getSegments().getTruncationCount())
+          .replaceSegments(() -> {
+            RecordBatch batch = scanner.getBoundary().offset() < startOffset ? scanner.readValidBatch() : null;
+            return batch != null && batch.endOffset() <= startOffset ? batch.toBuffer() : batches.next();
+          });
+    }
   }
 }
