@@ -14,6 +14,7 @@ import io.towline.broker.partition.ReplicaLog;
 import io.towline.broker.partition.Replicas;
 import io.towline.broker.partition.TopicPolicy;
 import io.towline.broker.replication.IsrProposals;
+import io.towline.broker.replication.Peers;
 import io.towline.broker.replication.ReplicaFetchers;
 import io.towline.config.ConfigException;
 import io.towline.metadata.Broker;
@@ -80,7 +81,7 @@ final class ReplicaRoles {
     this.fetchers = fetchers;
     this.followerNotifier = followerNotifier;
     broker = replicas.getBroker();
-    leaderCheck = new ServingLeaderCheck(broker, environment.peers(), this::replaceIncompleteLog);
+    leaderCheck = new ServingLeaderCheck(broker, environment.peers(), (id, epoch) -> checkIncompleteLog(id, epoch, environment.peers()));
     incompleteLogs = new IncompleteLogs(broker.getId());
     directoryReports = new DirectoryReports(broker, directories, environment.controller());
     proposals =
@@ -268,8 +269,15 @@ final class ReplicaRoles {
     }
   }
 
+  private void checkIncompleteLog(PartitionId id, int servedEpoch, Peers peers) {
+    PartitionReplica replica = replicas.find(id);
+    if (replica != null && lacksSegments(replica)) {
+      new ConvertedGapCheck(broker, peers, replica.getLog(), servedEpoch, isComplete -> resolveIncompleteLog(id, servedEpoch, isComplete)).start();
+    }
+  }
+
   /** Starts a new copy of a log that lacks segments, since a follower fetches only at its end. */
-  private synchronized void replaceIncompleteLog(PartitionId id, int servedEpoch) {
+  private synchronized void resolveIncompleteLog(PartitionId id, int servedEpoch, boolean isComplete) {
     PartitionReplica replica = replicas.find(id);
     if (isClosed
         || replica == null
@@ -279,7 +287,10 @@ final class ReplicaRoles {
     }
     Topic topic = requireNonNull(image.getTopic(id.topicId()));
     Partition state = topic.requirePartition(id.index());
-    if (state.leaderEpoch() == servedEpoch) {
+    if (isComplete) {
+      LOG.info("Keeping {}: its leader has no record in the gaps between its segments", replica);
+      replica.getLog().setOrigin(LogOrigin.ADOPTED);
+    } else if (state.leaderEpoch() == servedEpoch) {
       replicas.remove(id);
       close(replica, ErrorCode.NOT_LEADER_OR_FOLLOWER);
       moves.cancel(id);

@@ -20,6 +20,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
 /** Reads one partition from another broker, whether that leads or follows it, for a repair. */
@@ -44,8 +45,14 @@ public record PeerCopy(Peers peers, Broker peer, PartitionId partitionId) implem
 
   @Override
   public ByteBuffer read(long offset) throws IOException {
+    FetchResponse response;
+    try {
+      response = sendFetch(offset).join();
+    } catch (CompletionException e) {
+      throw new IOException(String.valueOf(e.getCause()), e);
+    }
     FetchResponse.Partition result =
-        Fetches.findPartition(sendFetch(offset))
+        Fetches.findPartition(response)
             .orElseThrow(() -> new IOException("the Fetch response lists no partition"));
     if (result.errorCode() != ErrorCode.NONE.code()) {
       throw new IOException("the Fetch failed with " + ErrorCode.forCode(result.errorCode()));
@@ -58,7 +65,8 @@ public record PeerCopy(Peers peers, Broker peer, PartitionId partitionId) implem
     return "broker " + peer.id();
   }
 
-  private FetchResponse sendFetch(long offset) throws IOException {
+  /** Fetches from {@code offset} on a connection of its own. */
+  public CompletableFuture<FetchResponse> sendFetch(long offset) {
     FetchRequest.Partition position =
         new FetchRequestBuilder.Partition()
             .setPartition(partitionId.index())
@@ -67,13 +75,9 @@ public record PeerCopy(Peers peers, Broker peer, PartitionId partitionId) implem
             .build();
     FetchRequest request =
         Fetches.createRequest(FetchRequest.ANY_REPLICA_READER_ID, partitionId, position);
-    try (RequestSender sender = peers.connect(peer)) {
-      if (sender == null) {
-        throw new IOException("it has registered no inter-broker listener");
-      }
-      return sender.send(request, Fetches.VERSIONS, TIMEOUT_MS).join();
-    } catch (CompletionException e) {
-      throw new IOException(String.valueOf(e.getCause()), e);
-    }
+    RequestSender sender = peers.connect(peer);
+    return sender == null
+        ? CompletableFuture.failedFuture(new IOException("it has registered no inter-broker listener"))
+        : sender.send(request, Fetches.VERSIONS, TIMEOUT_MS).whenComplete((_, _) -> sender.close());
   }
 }

@@ -9,6 +9,12 @@ import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.storage.disk.ChecksummedFile;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.segment.DirectoryNames;
+import io.towline.protocol.record.RecordBatch;
+import io.towline.storage.batch.EmptyBatches;
+import io.towline.storage.log.SegmentRewrite;
+import io.towline.storage.segment.FillerSegments;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -74,6 +80,22 @@ class ConversionGapTest {
     assertThat(broker.readLog()).containsExactly("kept", "lost", "later");
   }
 
+  /** The leader has a record in the gap only if this log has lost it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void discardsALogThatAnEarlierConversionMarkedOnlyIfItLacksARecord(boolean lacksRecord) throws IOException {
+    convertAsEarlierRelease(lacksRecord);
+    cluster.electLeader(2, 2, 3);
+    cluster.start(1);
+    cluster.electLeaderOnceInSync(1);
+
+    assertThat(broker.readLog())
+        .isEqualTo(lacksRecord ? List.of("kept", "removed", "later") : List.of("kept", "later"));
+    assertThat(broker.disk.list(broker.paths.getFirst()))
+        .filteredOn(DirectoryNames::isStray)
+        .hasSize(lacksRecord ? 1 : 0);
+  }
+
   @Test
   void keepsATransactionThatSpansACompactedGap() throws IOException {
     transactions.writeRecord(1, 0, 0, "open");
@@ -114,6 +136,29 @@ class ConversionGapTest {
     cluster.electLeaderOnceInSync(1);
 
     assertThat(transactions.readCommitted(2)).containsExactly("later");
+  }
+
+  /** Release 0.3.0 wrote a filler with flag 1 and an empty {@code towline-gap}. */
+  private void convertAsEarlierRelease(boolean leaderHasRecord) throws IOException {
+    crashWithGap(() -> {
+      PartitionLog leaderLog = cluster.getBroker(2).getReplica(0).getLog();
+      leaderLog.roll();
+      cluster.writeAndCommit("removed");
+      leaderLog.roll();
+    });
+    StockFiles.convertDirectory(broker);
+    ByteBuffer filler = EmptyBatches.removeRecords(RecordBatch.wrap(EmptyBatches.create(1, 0)), 1);
+    var content = new byte[filler.remaining()];
+    filler.get(content);
+    broker.disk.replace(StockFiles.getPath(directory, 1, ".log"), content);
+    broker.disk.replace(directory.resolve("towline-gap"), new byte[0]);
+    if (!leaderHasRecord) {
+      PartitionLog log = cluster.getBroker(2).getReplica(0).getLog();
+      log.flushSegments();
+      var batches = new ArrayDeque<>(List.of(FillerSegments.createCompactedBatch(1, 0)));
+      var rewrite = new SegmentRewrite(log, log.getSegments().copySegments().subList(1, 2), log.getSegments().getTruncationCount());
+      assertThat(rewrite.replaceSegments(batches::poll)).isTrue();
+    }
   }
 
   private void stopWithoutMarker(boolean commits, String... suffixes) throws IOException {

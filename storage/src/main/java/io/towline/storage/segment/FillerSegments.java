@@ -85,6 +85,11 @@ public final class FillerSegments {
         && (batch.isControl() || EmptyBatches.getPrecedingSequenceCount(batch) > 0);
   }
 
+  /** Returns whether {@code batch} is the filler of a missing segment without a marker. */
+  public static boolean replacesNoMarkers(RecordBatch batch) {
+    return isFiller(batch) && !batch.isControl() && EmptyBatches.getPrecedingSequenceCount(batch) == NO_MARKERS_FLAG;
+  }
+
   /**
    * Atomically writes a segment with an empty batch at the start of each of {@code epochs}, and one
    * at the last offset. Every replica derives the epochs from the batches, and a wrong start would
