@@ -49,5 +49,5 @@ It does not cover a gap in which a transaction may have ended, because either ou
 
 Its `towline-gap` with content is ignored and deleted, so that log stays whole. A controller takes the second end of a running 0.3.0 broker for the log's end.
 
-A log that 0.3.0 has marked as lacking segments keeps that mark, which lasts only until its partition has a leader. The conversion deleted the orphan indexes, so a false mark
-now equals a true one, and clearing it would let a damaged log lead.
+A log that 0.3.0 has marked as lacking segments keeps that mark until its leader shows no record in its gaps ([D-120](../../bugs/storage/D-120-upgrade-discards-converted-log.md)). The conversion deleted the orphan indexes, so a false mark
+now equals a true one, and clearing it at start-up would let a damaged log lead.

@@ -104,7 +104,9 @@ public final class CheckpointCommand implements Callable<Integer> {
           Topic topic = image.getTopic(log.getTopicId());
           if (topic != null) {
             RollbackMerge.mergeSegments(
-                LocalDisk.INSTANCE, log, TopicPolicy.computeIndexableBytes(configs, image, topic.name()));
+                LocalDisk.INSTANCE,
+                log,
+                TopicPolicy.computeIndexableBytes(configs, image, topic.name()));
           }
         }
       }

@@ -47,7 +47,12 @@ final class ConvertedGapCheck {
   private long checkedOffset;
 
   /** {@code listener} gets whether the leader in {@code leaderEpoch} shows {@code log} complete. */
-  ConvertedGapCheck(LocalBroker broker, Peers peers, PartitionLog log, int leaderEpoch, Consumer<Boolean> listener) {
+  ConvertedGapCheck(
+      LocalBroker broker,
+      Peers peers,
+      PartitionLog log,
+      int leaderEpoch,
+      Consumer<Boolean> listener) {
     this.broker = broker;
     this.peers = peers;
     this.log = log;
@@ -64,7 +69,8 @@ final class ConvertedGapCheck {
   private boolean hasFillerWithoutMarkers() throws IOException {
     for (Segment segment : log.getSegments().copySegments()) {
       if (segment.getMaxTimestamp() < 0) {
-        ByteBuffer bytes = new BatchCursor(log, segment.getBaseOffset(), segment.getEndOffset()).next();
+        ByteBuffer bytes =
+            new BatchCursor(log, segment.getBaseOffset(), segment.getEndOffset()).next();
         if (bytes != null && FillerSegments.replacesNoMarkers(RecordBatch.wrap(bytes))) {
           return true;
         }
@@ -117,7 +123,10 @@ final class ConvertedGapCheck {
     var id = new PartitionId(log.getTopicId(), log.getPartition());
     MetadataImage image = broker.getImage();
     Partition state = image.getPartition(id.topicId(), id.index());
-    Broker leader = state == null || state.leaderEpoch() != leaderEpoch ? null : image.getBroker(state.leader());
+    Broker leader =
+        state == null || state.leaderEpoch() != leaderEpoch
+            ? null
+            : image.getBroker(state.leader());
     if (leader == null) {
       reportResult(false);
       return;
@@ -135,7 +144,8 @@ final class ConvertedGapCheck {
   private boolean tryCheckGap(FetchResponse response, long endOffset) {
     FetchResponse.Partition result = Fetches.findPartition(response).orElse(null);
     if (result == null
-        || (result.errorCode() != ErrorCode.NONE.code() && result.errorCode() != ErrorCode.OFFSET_OUT_OF_RANGE.code())) {
+        || (result.errorCode() != ErrorCode.NONE.code()
+            && result.errorCode() != ErrorCode.OFFSET_OUT_OF_RANGE.code())) {
       return false;
     }
     List<RecordBatch> fetched;
@@ -145,7 +155,8 @@ final class ConvertedGapCheck {
       return false;
     }
     if (fetched.isEmpty()
-        || fetched.stream().anyMatch(batch -> batch.baseOffset() < endOffset && batch.recordCount() > 0)) {
+        || fetched.stream()
+            .anyMatch(batch -> batch.baseOffset() < endOffset && batch.recordCount() > 0)) {
       reportResult(false);
     } else if (fetched.getLast().endOffset() < endOffset) {
       checkedOffset = fetched.getLast().endOffset();

@@ -81,7 +81,11 @@ final class ReplicaRoles {
     this.fetchers = fetchers;
     this.followerNotifier = followerNotifier;
     broker = replicas.getBroker();
-    leaderCheck = new ServingLeaderCheck(broker, environment.peers(), (id, epoch) -> checkIncompleteLog(id, epoch, environment.peers()));
+    leaderCheck =
+        new ServingLeaderCheck(
+            broker,
+            environment.peers(),
+            (id, epoch) -> checkIncompleteLog(id, epoch, environment.peers()));
     incompleteLogs = new IncompleteLogs(broker.getId());
     directoryReports = new DirectoryReports(broker, directories, environment.controller());
     proposals =
@@ -272,12 +276,19 @@ final class ReplicaRoles {
   private void checkIncompleteLog(PartitionId id, int servedEpoch, Peers peers) {
     PartitionReplica replica = replicas.find(id);
     if (replica != null && lacksSegments(replica)) {
-      new ConvertedGapCheck(broker, peers, replica.getLog(), servedEpoch, isComplete -> resolveIncompleteLog(id, servedEpoch, isComplete)).start();
+      new ConvertedGapCheck(
+              broker,
+              peers,
+              replica.getLog(),
+              servedEpoch,
+              isComplete -> resolveIncompleteLog(id, servedEpoch, isComplete))
+          .start();
     }
   }
 
   /** Starts a new copy of a log that lacks segments, since a follower fetches only at its end. */
-  private synchronized void resolveIncompleteLog(PartitionId id, int servedEpoch, boolean isComplete) {
+  private synchronized void resolveIncompleteLog(
+      PartitionId id, int servedEpoch, boolean isComplete) {
     PartitionReplica replica = replicas.find(id);
     if (isClosed
         || replica == null

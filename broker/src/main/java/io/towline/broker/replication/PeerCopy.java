@@ -77,7 +77,8 @@ public record PeerCopy(Peers peers, Broker peer, PartitionId partitionId) implem
         Fetches.createRequest(FetchRequest.ANY_REPLICA_READER_ID, partitionId, position);
     RequestSender sender = peers.connect(peer);
     return sender == null
-        ? CompletableFuture.failedFuture(new IOException("it has registered no inter-broker listener"))
+        ? CompletableFuture.failedFuture(
+            new IOException("it has registered no inter-broker listener"))
         : sender.send(request, Fetches.VERSIONS, TIMEOUT_MS).whenComplete((_, _) -> sender.close());
   }
 }

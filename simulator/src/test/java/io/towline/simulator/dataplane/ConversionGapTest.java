@@ -2,21 +2,22 @@ package io.towline.simulator.dataplane;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchRequestBuilder;
 import io.towline.protocol.message.fetch.FetchResponse;
-import io.towline.storage.disk.ChecksummedFile;
-import io.towline.storage.log.PartitionLog;
-import io.towline.storage.segment.DirectoryNames;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.batch.EmptyBatches;
+import io.towline.storage.disk.ChecksummedFile;
+import io.towline.storage.log.PartitionLog;
 import io.towline.storage.log.SegmentRewrite;
+import io.towline.storage.segment.DirectoryNames;
 import io.towline.storage.segment.FillerSegments;
-import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -83,7 +84,8 @@ class ConversionGapTest {
   /** The leader has a record in the gap only if this log has lost it. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void discardsALogThatAnEarlierConversionMarkedOnlyIfItLacksARecord(boolean lacksRecord) throws IOException {
+  void discardsALogThatAnEarlierConversionMarkedOnlyIfItLacksARecord(boolean lacksRecord)
+      throws IOException {
     convertAsEarlierRelease(lacksRecord);
     cluster.electLeader(2, 2, 3);
     cluster.start(1);
@@ -94,6 +96,22 @@ class ConversionGapTest {
     assertThat(broker.disk.list(broker.paths.getFirst()))
         .filteredOn(DirectoryNames::isStray)
         .hasSize(lacksRecord ? 1 : 0);
+  }
+
+  // Expected to fail: journal/bugs/storage/D-049-swap-cuts-copied-compacted-log.md
+  @Test
+  void fetchesALostTailWithoutAProducerIdOrALaterTimestamp() throws IOException {
+    crashWithGap(() -> cluster.writeAndCommit("lost"));
+    assertThat(StockFiles.findGaps(broker, /* isCompacted= */ true)).isEmpty();
+    StockFiles.convertDirectory(broker);
+    cluster.electLeader(2, 2, 3);
+    cluster.start(1);
+    cluster.electLeaderOnceInSync(1);
+    List<String> values = broker.readLog();
+    assertThat(values).contains("kept", "later");
+
+    assertThatThrownBy(() -> assertThat(values).contains("lost"))
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test
@@ -156,7 +174,11 @@ class ConversionGapTest {
       PartitionLog log = cluster.getBroker(2).getReplica(0).getLog();
       log.flushSegments();
       var batches = new ArrayDeque<>(List.of(FillerSegments.createCompactedBatch(1, 0)));
-      var rewrite = new SegmentRewrite(log, log.getSegments().copySegments().subList(1, 2), log.getSegments().getTruncationCount());
+      var rewrite =
+          new SegmentRewrite(
+              log,
+              log.getSegments().copySegments().subList(1, 2),
+              log.getSegments().getTruncationCount());
       assertThat(rewrite.replaceSegments(batches::poll)).isTrue();
     }
   }

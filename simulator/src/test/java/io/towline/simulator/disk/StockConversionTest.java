@@ -13,13 +13,13 @@ import io.towline.storage.batch.EmptyBatches;
 import io.towline.storage.disk.DiskFile;
 import io.towline.storage.log.LogOrigin;
 import io.towline.storage.log.PartitionLog;
+import io.towline.storage.segment.Segment;
 import io.towline.storage.stock.DirectoryHandover;
 import io.towline.storage.stock.RollbackMerge;
 import io.towline.storage.stock.StockDirectory;
 import io.towline.storage.store.LogStore;
 import io.towline.storage.store.StoreConfig;
 import io.towline.storage.witness.WitnessLocation;
-import io.towline.storage.segment.Segment;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -120,6 +120,16 @@ class StockConversionTest {
     writeRolledSegment(0, 0, 5);
     writeSegment(5, ".log", 5);
     assertRefusedUntilAccepted("offsets 1 to 4, and the topic's cleanup.policy", 0L, 5L);
+  }
+
+  @Test
+  void refusesOnlyTheGapAboveTheCleanersCheckpointOfAFormerlyCompactedTopic() throws IOException {
+    createDirectory(0);
+    writeText(DATA.resolve("cleaner-offset-checkpoint"), "0\n1\nevents 0 3\n");
+    writeSegment(0, ".log", 0);
+    writeSegment(3, ".log", 3, 4);
+    writeSegment(8, ".log", 8);
+    assertRefusedUntilAccepted("offsets 5 to 7", 0L, 3L, 4L, 8L);
   }
 
   @Test
@@ -503,7 +513,8 @@ class StockConversionTest {
   @Test
   void keepsTheDeletedBatchesOfAMergedSegment() throws IOException {
     createDirectory(3);
-    List<ByteBuffer> batches = List.of(createTimedBatch(0, 9), createTimedBatch(1, 1), createTimedBatch(2, 2));
+    List<ByteBuffer> batches =
+        List.of(createTimedBatch(0, 9), createTimedBatch(1, 1), createTimedBatch(2, 2));
     writeSegment(0, ".log", batches.subList(0, 2));
     writeSegment(2, ".log", batches.subList(2, 3));
     writeText(DATA.resolve("log-start-offset-checkpoint"), "0\n1\nevents 0 1\n");
@@ -524,7 +535,10 @@ class StockConversionTest {
   @Test
   void mergesNoFurtherSegmentsOnceTheSizeLimitExcludesTheMatch() throws IOException {
     createDirectory(5);
-    writeSegment(0, ".log", List.of(EmptyBatches.removeRecords(RecordBatch.wrap(createTimedBatch(0, 9)), 0)));
+    writeSegment(
+        0,
+        ".log",
+        List.of(EmptyBatches.removeRecords(RecordBatch.wrap(createTimedBatch(0, 9)), 0)));
     for (int offset = 1; offset < 5; offset++) {
       writeSegment(offset, ".log", List.of(createTimedBatch(offset, offset)));
     }

@@ -87,7 +87,9 @@ public final class FillerSegments {
 
   /** Returns whether {@code batch} is the filler of a missing segment without a marker. */
   public static boolean replacesNoMarkers(RecordBatch batch) {
-    return isFiller(batch) && !batch.isControl() && EmptyBatches.getPrecedingSequenceCount(batch) == NO_MARKERS_FLAG;
+    return isFiller(batch)
+        && !batch.isControl()
+        && EmptyBatches.getPrecedingSequenceCount(batch) == NO_MARKERS_FLAG;
   }
 
   /**

@@ -1,16 +1,16 @@
 package io.towline.storage.stock;
 
+import io.towline.protocol.record.RecordBatch;
+import io.towline.storage.batch.Boundary;
 import io.towline.storage.disk.Disk;
+import io.towline.storage.disk.DiskFile;
 import io.towline.storage.log.BatchCursor;
+import io.towline.storage.log.Log;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.log.SegmentRewrite;
 import io.towline.storage.log.TimestampedOffset;
 import io.towline.storage.segment.Segment;
-import io.towline.protocol.record.RecordBatch;
-import io.towline.storage.disk.DiskFile;
-import io.towline.storage.log.Log;
 import io.towline.storage.segment.SegmentScanner;
-import io.towline.storage.batch.Boundary;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,7 +24,8 @@ public final class RollbackMerge {
   private RollbackMerge() {}
 
   /** Merges the segments of an idle {@code log}, into at most {@code maxSegmentBytes} each. */
-  public static void mergeSegments(Disk disk, PartitionLog log, int maxSegmentBytes) throws IOException {
+  public static void mergeSegments(Disk disk, PartitionLog log, int maxSegmentBytes)
+      throws IOException {
     var run = new ArrayList<Segment>();
     long runBytes = 0;
     long matchOffset = -1;
@@ -71,12 +72,21 @@ public final class RollbackMerge {
     var batches = new BatchCursor(log, first.getBaseOffset(), run.getLast().getEndOffset());
     try (DiskFile file = disk.openForRead(first.getPath())) {
       // Stock rebuilds its producer state from the batches below the start offset too.
-      var scanner = new SegmentScanner(file, first.getPath(), new Boundary(first.getBaseOffset(), 0), first.getSizeBytes(), Log.SCAN_BYTES);
+      var scanner =
+          new SegmentScanner(
+              file,
+              first.getPath(),
+              new Boundary(first.getBaseOffset(), 0),
+              first.getSizeBytes(),
+              Log.SCAN_BYTES);
       long startOffset = log.getStartOffset();
       new SegmentRewrite(log, run, log.getSegments().getTruncationCount())
           .replaceSegments(() -> {
-            RecordBatch batch = scanner.getBoundary().offset() < startOffset ? scanner.readValidBatch() : null;
-            return batch != null && batch.endOffset() <= startOffset ? batch.toBuffer() : batches.next();
+            RecordBatch batch =
+                scanner.getBoundary().offset() < startOffset ? scanner.readValidBatch() : null;
+            return batch != null && batch.endOffset() <= startOffset
+                ? batch.toBuffer()
+                : batches.next();
           });
     }
   }
