@@ -1,35 +1,35 @@
 package io.towline.bench.fleet;
 
-import io.towline.protocol.message.admin.DescribeConfigsRequest;
 import io.towline.testkit.Waits;
-import io.towline.testkit.WireConnection;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.IntStream;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
-import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.TimeoutException;
 
 /**
- * Small changes that are timed until every broker shows them. A probe sets a topic's {@code
- * retention.ms} to its intended send time.
+ * Small changes that are timed until every broker shows them. A probe sets one of the {@link
+ * ProbeConfigs} to its intended send time.
  */
 final class ConfigProbes {
-  private static final String TOPIC_PREFIX = "probe-";
-  private static final String KEY = "retention.ms";
-  private static final int TOPIC_COUNT = 8;
+  private record Arrival(int brokerId, long epochMicros) {}
+
   private static final int MAX_RETRY_COUNT = 2;
 
   final Samples acknowledged = new Samples();
@@ -37,43 +37,56 @@ final class ConfigProbes {
   final Samples lastBroker = new Samples();
 
   private final Target target;
-  private final List<Node> brokers;
-  private final AtomicInteger revertedPollCount = new AtomicInteger();
   private final Threads senders = new Threads();
-  private final Threads pollers = new Threads();
-  private final Map<Integer, Long> lastCountsByBrokerId = new ConcurrentHashMap<>();
+  private final Map<Integer, Poller> pollersByBrokerId = new ConcurrentHashMap<>();
 
-  /** For each topic, the number of brokers that show each unfinished probe. */
-  private final List<ConcurrentSkipListMap<Long, AtomicInteger>> brokerCounts =
-      Stream.generate(ConcurrentSkipListMap<Long, AtomicInteger>::new).limit(TOPIC_COUNT).toList();
+  /** The intended send times. Each set is confined to its sender until that has stopped. */
+  private final List<TreeSet<Long>> probesBySender =
+      Stream.generate(TreeSet<Long>::new).limit(ProbeConfigs.SENDER_COUNT).toList();
 
   ConfigProbes(Target target) throws ExecutionException, InterruptedException {
     this.target = target;
-    brokers = target.listProbedBrokers();
     if (target.workload.getInt("config.probe.interval.ms") == 0) {
       return;
     }
-    target
-        .admin
-        .createTopics(
-            IntStream.range(0, TOPIC_COUNT)
-                .mapToObj(index -> new NewTopic(TOPIC_PREFIX + index, 1, (short) 3))
-                .toList())
-        .all()
-        .get();
-    senders.startThreads(TOPIC_COUNT, this::sendProbes);
-    pollers.startThreads(brokers.size(), index -> pollBroker(brokers.get(index)));
+    target.admin.createTopics(ProbeConfigs.buildTopics()).all().get();
+    List<Node> brokers = target.listProbedBrokers();
+    Threads.runInParallel(
+        brokers.size(),
+        index -> pollersByBrokerId.put(brokers.get(index).id(), startPoller(brokers.get(index))));
+    printClockOffsets();
+    var admins = Stream.generate(target::createAdmin).limit(ProbeConfigs.SENDER_COUNT).toList();
+    long startMs = System.currentTimeMillis();
+    senders.startThreads(admins.size(), index -> sendProbes(index, admins.get(index), startMs));
   }
 
-  /** Waits until every probe has reached every broker. */
+  /** Waits until every probe has reached every broker, and computes the brokers' latencies. */
   void stopProbes() throws InterruptedException {
     senders.stopThreads();
-    Waits.waitUntil(
-        "every probe on every broker", () -> brokerCounts.stream().allMatch(Map::isEmpty));
-    pollers.stopThreads();
-    if (revertedPollCount.get() > 0) {
-      System.out.println("  polls that showed a reverted value: " + revertedPollCount);
-    }
+    var pollers = List.copyOf(pollersByBrokerId.entrySet());
+    var arrivalsByProbe = new ConcurrentHashMap<Long, Queue<Arrival>>();
+    Threads.runInParallel(
+        pollers.size(),
+        index -> {
+          int brokerId = pollers.get(index).getKey();
+          try (Poller poller = pollers.get(index).getValue()) {
+            waitForProbes(brokerId, poller)
+                .microsByProbe()
+                .forEach((intendedMs, micros) ->
+                    arrivalsByProbe
+                        .computeIfAbsent(intendedMs, _ -> new ConcurrentLinkedQueue<>())
+                        .add(new Arrival(brokerId, micros)));
+          }
+        });
+    var lastCountsByBrokerId = new HashMap<Integer, Long>();
+    arrivalsByProbe.forEach((intendedMs, arrivals) -> {
+      var sorted =
+          arrivals.stream().sorted(Comparator.comparingLong(Arrival::epochMicros)).toList();
+      medianBroker.addSample(
+          intendedMs, sorted.get(sorted.size() / 2).epochMicros / 1000 - intendedMs);
+      lastBroker.addSample(intendedMs, sorted.getLast().epochMicros / 1000 - intendedMs);
+      lastCountsByBrokerId.merge(sorted.getLast().brokerId, 1L, Long::sum);
+    });
     System.out.println(
         "  brokers that were most often last: "
             + lastCountsByBrokerId.entrySet().stream()
@@ -83,19 +96,24 @@ final class ConfigProbes {
   }
 
   /** Probes that fall due while a request is in flight share the next request. */
-  private void sendProbes(int topicIndex) throws ExecutionException, InterruptedException {
+  private void sendProbes(int senderIndex, Admin admin, long startMs)
+      throws ExecutionException, InterruptedException {
     long intervalMs = target.workload.getInt("config.probe.interval.ms");
-    var resource = new ConfigResource(ConfigResource.Type.TOPIC, TOPIC_PREFIX + topicIndex);
-    try (Admin admin = target.createAdmin()) {
-      long dueMs = System.currentTimeMillis() + topicIndex * intervalMs;
+    var resource =
+        new ConfigResource(ConfigResource.Type.TOPIC, ProbeConfigs.getTopic(senderIndex));
+    try (admin) {
+      long dueMs = startMs + senderIndex * intervalMs;
       while (!senders.isStopping()) {
         Threads.sleepUntil(dueMs);
         var intendedTimesMs = new ArrayList<Long>();
-        for (; dueMs <= System.currentTimeMillis(); dueMs += TOPIC_COUNT * intervalMs) {
+        for (;
+            dueMs <= System.currentTimeMillis();
+            dueMs += ProbeConfigs.SENDER_COUNT * intervalMs) {
           intendedTimesMs.add(dueMs);
-          brokerCounts.get(topicIndex).put(dueMs, new AtomicInteger());
+          probesBySender.get(senderIndex).add(dueMs);
         }
-        var entry = new ConfigEntry(KEY, intendedTimesMs.getLast().toString());
+        var entry =
+            new ConfigEntry(ProbeConfigs.getKey(senderIndex), intendedTimesMs.getLast().toString());
         var operation = new AlterConfigOp(entry, AlterConfigOp.OpType.SET);
         alterConfig(admin, resource, operation);
         intendedTimesMs.forEach(acknowledged::addCompletion);
@@ -119,59 +137,49 @@ final class ConfigProbes {
     }
   }
 
-  private void pollBroker(Node broker) throws IOException {
-    var request =
-        new DescribeConfigsRequest(
-            IntStream.range(0, TOPIC_COUNT)
-                .mapToObj(index ->
-                    new DescribeConfigsRequest.Resource(
-                        ConfigResource.Type.TOPIC.id(), TOPIC_PREFIX + index, List.of(KEY)))
-                .toList(),
-            false,
-            false);
-    int intervalMs = target.workload.getInt("poll.interval.ms");
-    long[] seenValues = new long[TOPIC_COUNT];
-    try (WireConnection connection = target.openConnection(broker)) {
-      while (!pollers.isStopping()) {
-        long sentMs = System.currentTimeMillis();
-        for (var result : connection.send(request, 4).results()) {
-          int topicIndex = Integer.parseInt(result.resourceName().substring(TOPIC_PREFIX.length()));
-          // A broker that does not know the topic yet lists no config.
-          long value =
-              result.configs().isEmpty()
-                  ? 0
-                  : Long.parseLong(Objects.requireNonNull(result.configs().getFirst().value()));
-          recordValue(broker.id(), topicIndex, seenValues[topicIndex], value);
-          seenValues[topicIndex] = Math.max(seenValues[topicIndex], value);
-        }
-        Threads.sleepUntil(sentMs + intervalMs);
-      }
-    }
+  private Poller startPoller(Node broker) throws IOException {
+    int portOffset = target.workload.getInt("poller.port.offset");
+    return portOffset == 0
+        ? new DirectPoller(
+            target.openConnection(broker), target.workload.getInt("poll.interval.ms"))
+        : new RemotePoller(new InetSocketAddress(broker.host(), broker.port() + portOffset));
   }
 
-  private void recordValue(int brokerId, int topicIndex, long previousValue, long value) {
-    if (value < previousValue) {
-      // After a partition, stock applies changes that had timed out and were since superseded.
-      if (target.workload.getBoolean("allow.reverted.configs")) {
-        revertedPollCount.incrementAndGet();
-        return;
+  private void printClockOffsets() {
+    long maxOffsetMicros = 0;
+    long maxRoundTripMicros = 0;
+    for (Poller poller : pollersByBrokerId.values()) {
+      if (poller instanceof RemotePoller remote) {
+        ClockOffset offset = remote.getStartOffset();
+        maxOffsetMicros = Math.max(maxOffsetMicros, Math.abs(offset.offsetMicros()));
+        maxRoundTripMicros = Math.max(maxRoundTripMicros, offset.roundTripMicros());
       }
-      throw new IllegalStateException(
-          "Broker %d went back from %s=%d to %d".formatted(brokerId, KEY, previousValue, value));
     }
-    var counts = brokerCounts.get(topicIndex);
-    counts
-        .subMap(previousValue, false, value, true)
-        .forEach((intendedMs, counter) -> {
-          int brokerCount = counter.incrementAndGet();
-          if (brokerCount == brokers.size() / 2 + 1) {
-            medianBroker.addCompletion(intendedMs);
-          }
-          if (brokerCount == brokers.size()) {
-            lastBroker.addCompletion(intendedMs);
-            lastCountsByBrokerId.merge(brokerId, 1L, Long::sum);
-            counts.remove(intendedMs);
-          }
+    System.out.printf(
+        "  largest clock offset: %d us; largest error bound: %d us%n",
+        maxOffsetMicros, maxRoundTripMicros / 2);
+  }
+
+  private ProbeVisibility waitForProbes(int brokerId, Poller poller) {
+    int probeCount = probesBySender.stream().mapToInt(TreeSet::size).sum();
+    var latest = new AtomicReference<ProbeVisibility>();
+    Waits.waitUntil(
+        "every probe on broker " + brokerId,
+        () -> {
+          var joined = ProbeVisibility.joinObservations(probesBySender, poller.readObservations());
+          latest.set(joined);
+          return joined.microsByProbe().size() == probeCount;
         });
+    ProbeVisibility visibility = Objects.requireNonNull(latest.get());
+    if (visibility.revertedCount() > 0) {
+      String message =
+          "Broker %d showed %d reverted values".formatted(brokerId, visibility.revertedCount());
+      // After a partition, stock applies changes that had timed out and were since superseded.
+      if (!target.workload.getBoolean("allow.reverted.configs")) {
+        throw new IllegalStateException(message);
+      }
+      System.out.println("  " + message);
+    }
+    return visibility;
   }
 }

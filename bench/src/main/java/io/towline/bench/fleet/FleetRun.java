@@ -26,7 +26,7 @@ record FleetRun(Target target, @Nullable LocalNodes nodes, Path directory) {
     var windows = new ArrayList<Window>();
     var samplesByName = new TreeMap<String, Samples>();
     if (hasPhases) {
-      windows.add(createPartitions(topics));
+      windows.addAll(createPartitions(topics));
       createMarker(START_TOPIC);
     }
     waitForMarker(START_TOPIC);
@@ -44,15 +44,13 @@ record FleetRun(Target target, @Nullable LocalNodes nodes, Path directory) {
     producers.verifyRecords();
   }
 
-  private Window createPartitions(LoadTopics topics) throws Exception {
+  private List<Window> createPartitions(LoadTopics topics) throws Exception {
     int brokerCount = target.workload.getInt("broker.count");
     Waits.waitUntil(brokerCount + " brokers", () -> target.listBrokers().size() >= brokerCount);
-    return Window.timeAction(
-        "creation",
-        () -> {
-          topics.createTopics();
-          topics.writeInitialRecords();
-        });
+    return List.of(
+        Window.timeAction("creation", topics::createTopics),
+        Window.timeAction("first_write", () -> topics.writeRecords(1)),
+        Window.timeAction("upload", topics::writeInitialRecords));
   }
 
   private List<Window> runPhases(Phases phases, Map<String, Samples> samplesByName)

@@ -49,9 +49,13 @@ record LoadTopics(Target target, String prefix, int topicCount) {
     }
   }
 
-  /** Writes one record to every partition. Each writer has its own topics. */
   void writeInitialRecords() throws InterruptedException {
-    byte[] value = new byte[target.workload.getInt("initial.record.bytes")];
+    writeRecords(target.workload.getInt("initial.record.bytes"));
+  }
+
+  /** Writes one record to every partition. Each writer has its own topics. */
+  void writeRecords(int sizeBytes) throws InterruptedException {
+    byte[] value = new byte[sizeBytes];
     new Random(1).nextBytes(value);
     int writerCount = target.workload.getInt("initial.writer.count");
     Threads.runInParallel(

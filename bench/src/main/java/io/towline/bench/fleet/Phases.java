@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.common.Node;
@@ -20,6 +21,7 @@ record Phases(Target target, LoadTopics topics, @Nullable LocalNodes nodes) {
           Window.timeAction(
               name, () -> Thread.sleep(1000L * target.workload.getInt("steady.seconds")));
       case "rebalance" -> runRebalance(name);
+      case "concurrent_rebalance" -> runConcurrentRebalance(name);
       case "throttled_rebalance" -> runThrottledRebalance(name);
       case "election" -> runElection(name);
       case "refresh" -> runRefresh(name);
@@ -33,6 +35,20 @@ record Phases(Target target, LoadTopics topics, @Nullable LocalNodes nodes) {
     var reassignments = new Reassignments(target, topics);
     var moves = reassignments.planMoves(target.workload.getInt("move.count"));
     return Window.timeAction(name, () -> reassignments.executeMoves(moves));
+  }
+
+  private Window runConcurrentRebalance(String name) throws Exception {
+    List<Admin> admins =
+        Stream.generate(target::createAdmin)
+            .limit(target.workload.getInt("move.concurrency"))
+            .toList();
+    try {
+      var reassignments = new Reassignments(target, topics);
+      var moves = reassignments.planMoves(target.workload.getInt("move.count"));
+      return Window.timeAction(name, () -> reassignments.executeMoves(moves, admins));
+    } finally {
+      admins.forEach(Admin::close);
+    }
   }
 
   private Window runThrottledRebalance(String name) throws Exception {

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.KafkaFuture;
@@ -69,11 +70,18 @@ record Reassignments(Target target, LoadTopics topics) {
 
   /** Returns when no reassignment is listed. */
   void executeMoves(List<Move> moves) throws ExecutionException, InterruptedException {
-    for (KafkaFuture<Void> response :
-        moves.stream()
-            .gather(Gatherers.windowFixed(MOVES_PER_REQUEST))
-            .map(this::sendMoves)
-            .toList()) {
+    executeMoves(moves, List.of(target.admin));
+  }
+
+  /** Sends the requests round-robin through {@code admins}, each of which has one in flight. */
+  void executeMoves(List<Move> moves, List<Admin> admins)
+      throws ExecutionException, InterruptedException {
+    var responses = new ArrayList<KafkaFuture<Void>>();
+    for (List<Move> chunk :
+        moves.stream().gather(Gatherers.windowFixed(MOVES_PER_REQUEST)).toList()) {
+      responses.add(sendMoves(admins.get(responses.size() % admins.size()), chunk));
+    }
+    for (KafkaFuture<Void> response : responses) {
       response.get();
     }
     Set<TopicPartition> pending = Set.of();
@@ -100,9 +108,8 @@ record Reassignments(Target target, LoadTopics topics) {
     }
   }
 
-  private KafkaFuture<Void> sendMoves(List<Move> moves) {
-    return target
-        .admin
+  private static KafkaFuture<Void> sendMoves(Admin admin, List<Move> moves) {
+    return admin
         .alterPartitionReassignments(
             moves.stream()
                 .collect(

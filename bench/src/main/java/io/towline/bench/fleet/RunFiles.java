@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -64,17 +65,30 @@ final class RunFiles {
         samplesByName.computeIfAbsent(name, _ -> new Samples()).addFile(file);
       }
     }
-    return windows.stream().map(window -> computeFigures(window, samplesByName)).toList();
+    var figures = new ArrayList<Map<String, Double>>();
+    for (Window window : windows) {
+      figures.add(
+          Map.of(window.name() + ".duration_ms", (double) (window.endMs() - window.startMs())));
+      figures.add(computeLatencies(window.name(), List.of(window), samplesByName));
+    }
+    windows.stream()
+        .collect(Collectors.groupingBy(Window::name, TreeMap::new, Collectors.toList()))
+        .forEach((name, repeated) -> {
+          if (repeated.size() > 1) {
+            figures.add(computeLatencies(name + ".pooled", repeated, samplesByName));
+          }
+        });
+    return figures;
   }
 
-  private static Map<String, Double> computeFigures(
-      Window window, Map<String, Samples> samplesByName) {
+  private static Map<String, Double> computeLatencies(
+      String phaseName, List<Window> windows, Map<String, Samples> samplesByName) {
     var figures = new LinkedHashMap<String, Double>();
-    figures.put(window.name() + ".duration_ms", (double) (window.endMs() - window.startMs()));
     samplesByName.forEach((name, samples) -> {
-      long[] sortedMs = samples.getLatenciesMs(window);
+      long[] sortedMs = samples.getLatenciesMs(windows);
       if (sortedMs.length > 0) {
-        String prefix = window.name() + "." + name;
+        String prefix = phaseName + "." + name;
+        figures.put(prefix + "_count", (double) sortedMs.length);
         figures.put(prefix + "_p50_ms", (double) sortedMs[sortedMs.length / 2]);
         figures.put(prefix + "_p99_ms", (double) sortedMs[(int) (sortedMs.length * 0.99)]);
         figures.put(prefix + "_max_ms", (double) sortedMs[sortedMs.length - 1]);

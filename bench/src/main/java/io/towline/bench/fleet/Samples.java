@@ -9,6 +9,7 @@ import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.LongStream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
@@ -26,11 +27,12 @@ final class Samples {
     addSample(intendedMs, System.currentTimeMillis() - intendedMs);
   }
 
-  /** Returns the sorted latencies of the requests that were due in {@code window}. */
-  synchronized long[] getLatenciesMs(Window window) {
+  /** Returns the sorted latencies of the requests that were due in one of {@code windows}. */
+  synchronized long[] getLatenciesMs(List<Window> windows) {
     LongStream.Builder selectedMs = LongStream.builder();
     for (int index = 0; index < latenciesMs.size(); index++) {
-      if (window.contains(intendedTimesMs.getLong(index))) {
+      long intendedMs = intendedTimesMs.getLong(index);
+      if (windows.stream().anyMatch(window -> window.contains(intendedMs))) {
         selectedMs.add(latenciesMs.getLong(index));
       }
     }
@@ -59,7 +61,7 @@ final class Samples {
     }
   }
 
-  private synchronized void addSample(long intendedMs, long latencyMs) {
+  synchronized void addSample(long intendedMs, long latencyMs) {
     intendedTimesMs.add(intendedMs);
     latenciesMs.add(latencyMs);
   }

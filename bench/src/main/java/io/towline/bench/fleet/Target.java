@@ -33,14 +33,17 @@ final class Target implements AutoCloseable {
 
   Target(WorkloadProperties workload, String bootstrapServers) throws IOException {
     this.workload = workload;
-    String configFile = workload.getString("command.config");
-    Map<String, String> security =
-        configFile.isEmpty() ? Map.of() : Utils.propsToStringMap(Utils.loadProps(configFile));
+    Map<String, String> security = loadSecurity(workload.getString("command.config"));
     credentials = WireCredentials.load(security);
     clientSettings.putAll(security);
     clientSettings.put("bootstrap.servers", bootstrapServers);
     clientSettings.put("enable.metrics.push", false);
     admin = createAdmin();
+  }
+
+  /** Returns the client settings in {@code configFile}, or none if that name is empty. */
+  static Map<String, String> loadSecurity(String configFile) throws IOException {
+    return configFile.isEmpty() ? Map.of() : Utils.propsToStringMap(Utils.loadProps(configFile));
   }
 
   Admin createAdmin() {

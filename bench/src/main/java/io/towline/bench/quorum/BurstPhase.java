@@ -46,6 +46,9 @@ final class BurstPhase {
               simulation.getBusiestLoopCpuNanos(startLoopCpuNanos),
               simulation.controlLoop.getCpuNanos() - startLoopCpuNanos[0]));
       links.endInterval();
+      System.out.printf(
+          "  burst %d: %d ms, %d records%n",
+          samples.size(), (endNanos - startNanos) / 1_000_000, samples.getLast().recordCount());
       probeCount +=
           simulation.controlLoop.call(() -> probes.getChangesBetween(startNanos, endNanos).size());
     }

@@ -101,14 +101,7 @@ final class Quorum {
       return;
     }
     if (links.isEnabled()) {
-      var listeners = new TreeMap<>(voterAddresses);
-      for (int index = 0; index < workload.getInt("broker.count"); index++) {
-        int id = Simulation.FIRST_BROKER_ID + index;
-        if (!workload.isStockBroker(id)) {
-          listeners.put(id, files.getListenerAddress(id));
-        }
-      }
-      links.createQueues(listeners, files.outputDirectory());
+      links.enableLoopback();
     }
     Runtime.getRuntime().addShutdownHook(new Thread(this::close));
     formatNodes(getVoterIds());
@@ -119,6 +112,19 @@ final class Quorum {
             files.getAdvertisedAddress(id), files.getListenerAddress(id), roundTripNanos / 2);
       }
       startNode(id);
+    }
+  }
+
+  void shapeLinks() throws IOException {
+    if (links.isEnabled()) {
+      var listeners = new TreeMap<>(voterAddresses);
+      for (int index = 0; index < workload.getInt("broker.count"); index++) {
+        int id = Simulation.FIRST_BROKER_ID + index;
+        if (!workload.isStockBroker(id)) {
+          listeners.put(id, files.getListenerAddress(id));
+        }
+      }
+      links.createQueues(listeners, files.outputDirectory());
     }
   }
 

@@ -95,7 +95,13 @@ public final class QuorumRun {
       simulation.startBrokers();
       System.out.printf(
           "Quorum and brokers are ready after %.1f s%n", (System.nanoTime() - startNanos) / 1e9);
-      measurePhase("load");
+      if (workload.getBoolean("link.shapes.load")) {
+        simulation.quorum.shapeLinks();
+        measurePhase("load");
+      } else {
+        measurePhase("load");
+        simulation.quorum.shapeLinks();
+      }
       FailoverPhase.selectLeader(simulation);
       workload.getList("phases").forEach(this::measurePhase);
     } catch (IllegalArgumentException e) {

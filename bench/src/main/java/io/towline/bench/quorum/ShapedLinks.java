@@ -100,7 +100,24 @@ record ShapedLinks(Workload workload) {
     return new Meter();
   }
 
-  /** Creates the queues. The process must be in a new network namespace. */
+  /**
+   * Brings the loopback device up. It must be down, which shows that the network namespace is new.
+   */
+  void enableLoopback() {
+    if (!runCommand("ip", "-json", "link", "show", "lo")
+        .at("/0/operstate")
+        .asText()
+        .equals("DOWN")) {
+      throw new IllegalArgumentException(
+          "link.mbit.s=%d needs a new network namespace; use bench/quorum-load"
+              .formatted(workload.getInt("link.mbit.s")));
+    }
+    runCommand("ip", "link", "set", "lo", "up", "mtu", "60000");
+  }
+
+  /**
+   * Creates the queues, which also apply to open connections. Call {@link #enableLoopback} first.
+   */
   void createQueues(Map<Integer, InetSocketAddress> listeners, Path outputDirectory)
       throws IOException {
     int rateMbit = workload.getInt("link.mbit.s");
@@ -109,14 +126,6 @@ record ShapedLinks(Workload workload) {
       throw new IllegalArgumentException(
           "link.packet.us equals %d bytes at link.mbit.s=%d; the maximum is %d"
               .formatted(overheadBytes, rateMbit, MAX_OVERHEAD_BYTES));
-    }
-    if (!runCommand("ip", "-json", "link", "show", "lo")
-        .at("/0/operstate")
-        .asText()
-        .equals("DOWN")) {
-      throw new IllegalArgumentException(
-          "link.mbit.s=%d needs a new network namespace; use bench/quorum-load"
-              .formatted(rateMbit));
     }
     var commands = new ArrayList<>(List.of("qdisc add dev lo root handle 1: htb"));
     String filter = "filter add dev lo parent 1: protocol ip prio 1 ";
@@ -144,7 +153,6 @@ record ShapedLinks(Workload workload) {
               + "u32 ht 2:%x: match ip dst %s match ip dport %d 0xffff flowid 1:%x"
                   .formatted(bucket, host, listener.getPort(), nodeId));
     });
-    runCommand("ip", "link", "set", "lo", "up", "mtu", "60000");
     runCommand(
         "tc", "-batch", Files.write(outputDirectory.resolve("links.tc"), commands).toString());
   }
