@@ -49,7 +49,7 @@ record FleetRun(Target target, @Nullable LocalNodes nodes, Path directory) {
     Waits.waitUntil(brokerCount + " brokers", () -> target.listBrokers().size() >= brokerCount);
     return List.of(
         Window.timeAction("creation", topics::createTopics),
-        Window.timeAction("first_write", () -> topics.writeRecords(1)),
+        Window.timeAction("first_write", () -> topics.writeRecords(Long.BYTES)),
         Window.timeAction("upload", topics::writeInitialRecords));
   }
 

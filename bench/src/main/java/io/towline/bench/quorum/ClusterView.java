@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster state that the committed log describes. Confined to the control loop. */
@@ -39,6 +40,9 @@ final class ClusterView {
   @Nullable Batch appliedBatch;
   long appliedOffset;
   long fenceCount;
+
+  /** Receives each broker that leaves an ISR without a request of the leader. */
+  ObjIntConsumer<Partition> isrRemovalListener = (_, _) -> {};
 
   private final ChangeTracker tracker;
 
@@ -95,6 +99,7 @@ final class ClusterView {
         && Arrays.equals(replicas, partition.replicas)) {
       tracker.recordEpochBump(partition, batch);
     }
+    int[] previousIsr = partition.isr;
     partition.isr = isr;
     partition.replicas = replicas;
     partition.partitionEpoch++;
@@ -111,6 +116,12 @@ final class ClusterView {
     Change change = partition.pendingChange;
     if (change != null && change.batch == null && partition.reflectsChange(change)) {
       tracker.recordCommit(change, batch);
+      return;
+    }
+    for (int brokerId : previousIsr) {
+      if (!Partition.containsBroker(isr, brokerId)) {
+        isrRemovalListener.accept(partition, brokerId);
+      }
     }
   }
 }

@@ -45,6 +45,14 @@ final class IsrRecovery {
     simulation.waitUntilVisible(simulation.log.getCommittedEndOffset());
   }
 
+  /** Proposes a running broker that the controller has removed, as a real leader would. */
+  void restoreLiveBroker(Partition partition, int brokerId) {
+    if (simulation.isBrokerActive(brokerId)) {
+      pendingCount++;
+      scheduleRetry(partition, brokerId);
+    }
+  }
+
   private void expandForUnfencedBrokers() {
     for (var entries = partitionsByFencedBroker.entrySet().iterator(); entries.hasNext(); ) {
       var entry = entries.next();
@@ -60,11 +68,15 @@ final class IsrRecovery {
   }
 
   private void expandIsr(Partition partition, int brokerId) {
-    if (Partition.containsBroker(partition.isr, brokerId)) {
+    if (Partition.containsBroker(partition.isr, brokerId)
+        || !Partition.containsBroker(partition.replicas, brokerId)
+        || simulation.getBroker(brokerId).state != Broker.State.RUNNING) {
       pendingCount--;
       return;
     }
-    if (partition.pendingChange != null || !simulation.isBrokerActive(partition.leaderId)) {
+    if (partition.pendingChange != null
+        || partition.reassigning
+        || !simulation.isBrokerActive(partition.leaderId)) {
       scheduleRetry(partition, brokerId);
       return;
     }

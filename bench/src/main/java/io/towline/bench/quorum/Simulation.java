@@ -78,6 +78,7 @@ final class Simulation {
     for (int index = 0; index < workload.getInt("observer.thread.count"); index++) {
       observerLoops.add(new EventLoop("observer-" + index, checks));
     }
+    view.isrRemovalListener = new IsrRecovery(this, List.of())::restoreLiveBroker;
     var pages = new PagePool();
     for (int index = 0; index < workload.getInt("broker.count"); index++) {
       int id = FIRST_BROKER_ID + index;
