@@ -28,6 +28,7 @@ time at which it was written. [docs/](../docs) describes today's product.
 ### Metadata delivery
 
 - [The cost of a burst with TLS or many observers](decisions/delivery/burst-fan-out-cost.md)
+- [The fan-out takes its threads and its log as arguments](decisions/delivery/fan-out-source.md)
 - [A burst on a 1 Gbit/s link](decisions/delivery/limited-link.md)
 - [Compressing the metadata log](decisions/delivery/metadata-compression.md)
 - [Sending the log to 300 observers](decisions/delivery/observer-fan-out.md)
@@ -42,9 +43,11 @@ time at which it was written. [docs/](../docs) describes today's product.
 - [Bounding the backlog of small changes](decisions/controller/controller-backlog-limit.md)
 - [Pacing bulk writes, and the controller thread](decisions/controller/controller-bulk-pacing.md)
 - [Whom the controller may elect](decisions/controller/controller-elections.md)
+- [The order of a stock broker's Envelopes](decisions/controller/envelope-order.md)
 - [A forwarded change takes effect at most once](decisions/controller/forwarding-at-most-once.md)
 - [Comparing logs instead of trusting a disk](decisions/controller/log-comparison.md)
 - [The metadata image](decisions/controller/metadata-image.md)
+- [A barrier before a topic's name is reused](decisions/controller/name-reuse-barrier.md)
 - [Telling overload from a faulty machine](decisions/controller/overload-and-suspicion.md)
 - [A registered peer version](decisions/controller/peer-version.md)
 - [Ordering a broker's registrations](decisions/controller/registration-order.md)
@@ -61,10 +64,13 @@ time at which it was written. [docs/](../docs) describes today's product.
 - [Threads, locks and wake-ups in the data plane](decisions/replication/data-plane-threading.md)
 - [Starting to follow a partition](decisions/replication/follower-poll-interrupt.md)
 - [Reads from followers](decisions/replication/follower-reads.md)
+- [A replica without the producer state of removed batches](decisions/replication/incomplete-producer-state.md)
 - [Confirming a partition's leadership](decisions/replication/leadership-confirmation.md)
 - [Replicas that miss a tombstone](decisions/replication/missed-tombstones.md)
 - [Transaction state in a partition](decisions/replication/partition-transactions.md)
 - [Producers that a partition does not know](decisions/replication/producer-state.md)
+- [Racks and distance in the exclusion of slow followers](decisions/replication/racks-and-distance.md)
+- [Telling a retry from other records](decisions/replication/retry-classification.md)
 - [Keeping stock brokers safe](decisions/replication/stock-broker-safety.md)
 
 ### Storage
@@ -72,7 +78,9 @@ time at which it was written. [docs/](../docs) describes today's product.
 - [Swapping brokers in place](decisions/storage/broker-swap.md)
 - [What the batch cache holds](decisions/storage/cache-ownership.md)
 - [One sync for many logs](decisions/storage/checkpoint-syncs.md)
+- [Gaps in a converted log](decisions/storage/conversion-gaps.md)
 - [Checksums for base offsets that follow a gap](decisions/storage/gap-checksums.md)
+- [A log with a lost segment leads only by an unclean election](decisions/storage/lost-segment-election.md)
 - [A second clock from another host](decisions/storage/second-clock.md)
 - [Repairing a damaged segment without a restart](decisions/storage/segment-repair.md)
 - [Data that recovery cannot place](decisions/storage/unknown-data.md)
@@ -82,6 +90,8 @@ time at which it was written. [docs/](../docs) describes today's product.
 
 - [Requests that arrive after their own retry](decisions/coordinators/delayed-requests.md)
 - [Keeping coordinator state consistent with its log](decisions/coordinators/group-coordinator.md)
+- [Pairing the requests of a listing](decisions/coordinators/listing-pairs.md)
+- [Transactions of a member that has regained a partition](decisions/coordinators/regained-partitions.md)
 - [Features that only stock brokers serve](decisions/coordinators/stock-broker-features.md)
 - [The transaction coordinator](decisions/coordinators/transaction-coordinator.md)
 
@@ -102,6 +112,7 @@ time at which it was written. [docs/](../docs) describes today's product.
 
 ### Testing
 
+- [The benchmark runs production's broker code on shaped links](decisions/testing/benchmark-brokers.md)
 - [The benchmark's log check raced with its own probes](decisions/testing/benchmark-log-check.md)
 - [Simulating the whole cluster](decisions/testing/cluster-simulation.md)
 - [A failing test for each defect of release 0.1.0](decisions/testing/defect-tests.md)
@@ -116,12 +127,14 @@ time at which it was written. [docs/](../docs) describes today's product.
 - [The cost of a small request in the network layer](measurements/network-cost-per-request.md)
 - [Floors and remaining gaps on real brokers](measurements/real-broker-rooflines.md)
 - [Towline 0.3.0 (3a880973) beside stock 4.4.0](measurements/release-0.3.0-at-scale.md)
+- [Metadata delivery on shaped links, before relays](measurements/shaped-link-baseline.md)
 
 ## Checks and reviews
 
 - [Adapted reproductions](checks/adapted-reproductions.md)
 - [Tests that changed since 0.2.0](checks/changed-tests.md)
 - [Contradictions between the documents of 0.2.0](checks/contradictions.md)
+- [Independent test of listings, regained partitions and stock-only features](checks/groups-0.4.0.md)
 - [Known failures and their tests](checks/known-failures.md)
 - [Leads about producers, limits and security](checks/leads-clients.md)
 - [Leads about groups and transactions](checks/leads-coordinators.md)
@@ -131,10 +144,11 @@ time at which it was written. [docs/](../docs) describes today's product.
 - [Leads about the quorum](checks/leads-quorum.md)
 - [Leads about storage](checks/leads-storage.md)
 - [Promise check](checks/promise-check.md)
+- [Independent test of swaps and rollbacks](checks/swap-0.4.0.md)
 
 ## Bugs
 
-Each bug has one file, whose name starts with its id.
+Each bug has one file, whose name starts with its id. [docs/known-issues.md](../docs/known-issues.md) lists the open ones.
 
 | Ids | Directory |
 |---|---|
