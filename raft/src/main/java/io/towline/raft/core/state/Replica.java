@@ -224,9 +224,13 @@ public final class Replica {
       return;
     }
     if (leaderId == config.localId() && (isNewEpoch || getElection().leaderId() != leaderId)) {
-      beginRecovery(
-          "a peer knows this node as the leader of epoch " + hint.epoch(),
-          Witness.Status.INCOMPLETE);
+      String reason = "a peer knows this node as the leader of epoch " + hint.epoch();
+      if (isNewEpoch || getElection().getVotedId() != leaderId) {
+        beginRecovery(reason, Witness.Status.INCOMPLETE);
+      } else if (!recoveryPhase.isRecovering()) {
+        // The fan-out names a leader before its role is durable, so a crash can explain this too.
+        beginRecovery(reason, Witness.Status.UNVERIFIED);
+      }
     }
     Follower follower = isNewEpoch ? null : findFollower();
     List<Endpoint> endpoints = leaderId == config.localId() ? List.of() : resolveEndpoints(hint);
