@@ -8,6 +8,7 @@ time at which it was written. [docs/](../docs) describes today's product.
 - [Suspicions and checks that are still open](open/checks.md)
 - [What each remaining limit needs](open/remaining-limits.md)
 - [Speed targets that are still missed](open/speed-gaps.md)
+- [Targets of release 0.4.0](open/targets.md)
 
 ## Design decisions
 

@@ -12,3 +12,9 @@ The `leads-*.md` files have the verdicts on the other suspicions, and [changed-t
 | R-62 | Once after a heal, a former leader's Metadata returned to its earlier leader epoch for 0.1 s | No client failed; not traced |
 
 `RandomFaultTest` runs no transactions with stock brokers, because of T-36.
+
+## Since 0.3.0
+
+- `history/paused_follower_stays_throttled` failed twice at f7925fb0 and passed on 0.3.0: ISRs lack a resumed follower after 25 s. It is not traced, and has no project test.
+- `mixed/all-stock-brokers-crash` left a partition offline once under load, and passed on an idle machine.
+- `RandomFaultTest` with stock brokers failed once under load: an outage outlasted `delivery.timeout.ms`, and later batches got sequence errors.

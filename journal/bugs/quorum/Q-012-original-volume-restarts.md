@@ -11,16 +11,15 @@
 - **Cost:** One new file, which every voter writes at each recovery of any of them. One probe to each voter at a start. A restarted static
   voter that can reach no majority does not vote. A voter with a stalled disk does not answer a recovery.
 - **Same kind:** The former disk of a static voter that was replaced on another host; the same test covers it.
-- **Not covered:** Stock and 0.2.0 voters store no generation, and `quorum trust` on the copy skips the survey. A virtual machine
+- **Not covered:** Stock and 0.2.0 voters store no generation, and `quorum trust` on the copy skips the survey. An old dynamic log may have
+  no running voter's address, and only a leader can replace it, so its check ends 4 s after a request for a vote, unless that candidate
+  answers a probe with the same voter ids. Without that timeout, a voter that was down during a change of voters or addresses would never vote. A virtual machine
   that is restored with its memory does not start again, and has the same generation.
   Beside a stock voter no fix is possible: it and the original have the disks and messages of a plain restart of both, after which they must elect.
-- **Expected to fail:** `KnownQuorumBugsTest.supersededDirectoryElectsNoLaggingStockVoter`.
-- **Second fix:** In a dynamic quorum the check passed 4 s after a request for a vote, unless that candidate answered a probe with the same voter ids, because
-  an old log may have no running voter's address. A superseded directory equals a voter that was merely down during a change of addresses or voters, so only
-  an operator can tell them apart. The timeout now applies only after `towline quorum trust`, for which the node asks in its log. That command had no effect on this
-  check. It now stores the log end in `towline-trusted-end`, and its statement ends when the log changes
-  (`OutdatedWitnessTest.supersededDynamicDirectoryElectsNoCandidateThatItCannotReach` and `.dynamicVoterThatReachesNoVoterVotesOnceItIsTrusted`).
-  The cost is an operator's command if such a voter reaches no majority of its old voters, and no leader can be elected without it.
+  The same holds in a dynamic quorum if no probe reaches the candidate, or it has other voters: the original then equals a voter that was merely down
+  during a change of addresses or voters, whose vote the candidate needs. Only the absent voters know the later generation.
+- **Expected to fail:** `KnownQuorumBugsTest.supersededDirectoryElectsNoLaggingStockVoter` and
+  `.supersededDynamicDirectoryElectsNoCandidateThatItCannotReach`.
 
 Checks of the fix found six gaps. `OutdatedWitnessTest` has a test for each.
 
@@ -32,3 +31,6 @@ Checks of the fix found six gaps. `OutdatedWitnessTest` has a test for each.
 | A voter that was upgraded from 0.2.0 knew no generation | It stores those in the answers to its own check |
 | A voter of five that recovered from a lost disk while the copy was down did not learn the copy's generation | An answer to a probe has every generation that its sender knows |
 | The 4 s timeout of a dynamic quorum also ran while the candidate was reachable and had the same voters | Its answer cancels the timeout. [Q-38](Q-038-four-voters-beside-rebooted-one.md) therefore applies to dynamic quorums too |
+
+**Failed attempt:** 75ae68a6 applied the dynamic timeout only after `quorum trust`. After `quorum recover --voters`, the other voters then never voted, which
+broke the procedure for changed host names (`QuorumRecoveryTest`). It is undone. Left to try: exempt a vote for a candidate with a forced log.

@@ -105,7 +105,6 @@ public final class QuorumChecker {
         stored.logControlBatches(),
         stored.committedOffset(),
         stored.ownAdditionOffset(),
-        stored.isTrusted(),
         stored.committedVoters(),
         stored.generations(),
         witness == null ? null : witness.withStatus(Witness.Status.UNVERIFIED));

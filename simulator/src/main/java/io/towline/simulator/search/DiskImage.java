@@ -48,7 +48,6 @@ record DiskImage(
         batches.stream().filter(batch -> RecordBatch.wrap(batch).isControl()).toList(),
         /* committedOffset= */ 0,
         /* ownAdditionOffset= */ 0,
-        /* isTrusted= */ false,
         CommittedVoters.STATIC,
         generations,
         witness);

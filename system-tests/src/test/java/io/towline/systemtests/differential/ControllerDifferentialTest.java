@@ -19,10 +19,12 @@ import io.towline.protocol.message.topic.DeleteTopicsRequest;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.testkit.Distribution;
 import io.towline.testkit.Node;
+import io.towline.testkit.Waits;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -30,6 +32,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.StreamSupport;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -44,6 +47,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ControllerDifferentialTest {
   private static final long SEED = Long.getLong("differential.seed", 1);
   private static final int STEP_COUNT = Integer.getInteger("differential.steps", 1_000);
+  private static final String TOMBSTONE_KEY = "name=towline.deleted.";
   private static final int STEPS_BETWEEN_FAILOVERS = 400;
   private static final List<Function<RequestChoices, Call>> GENERATORS = new ArrayList<>();
 
@@ -146,7 +150,10 @@ class ControllerDifferentialTest {
           "%n%s%n  expected: %s%n  Towline:  %s".formatted(description, expected, actual));
     }
     List<String> stockState = stock.printState(compared::hasDifference);
-    List<String> towlineState = towline.printState(compared::hasDifference);
+    List<String> towlineState =
+        towline.printState(compared::hasDifference).stream()
+            .filter(line -> !line.contains(TOMBSTONE_KEY))
+            .toList();
     assertThat(towlineState)
         .withFailMessage(() ->
             "%s%nafter %s%nwith %s"
@@ -169,10 +176,38 @@ class ControllerDifferentialTest {
             towline);
       }
     }
+    if (call.request() instanceof DeleteTopicsRequest
+        && StreamSupport.stream(before.getTopics().spliterator(), false)
+            .anyMatch(topic -> stock.getImage().getTopic(topic.name()) == null)) {
+      waitUntilNamesAreReusable(step, stock, towline);
+    }
     if (!before.acls().equals(stock.getImage().acls())
         || !before.credentials().equals(stock.getImage().credentials())) {
       stock.waitUntilPublished();
       towline.waitUntilPublished();
+    }
+  }
+
+  /**
+   * Reports every broker's progress until Towline has removed its tombstones, which stock lacks.
+   */
+  private void waitUntilNamesAreReusable(
+      int step, ControllerUnderTest stock, ControllerUnderTest towline) throws IOException {
+    for (int round = 0;
+        round < 3
+            || towline.printState((_, _) -> false).stream()
+                .anyMatch(line -> line.contains(TOMBSTONE_KEY));
+        round++) {
+      assertThat(round).as("heartbeat rounds with a tombstone").isLessThan(600);
+      for (Broker broker : stock.getImage().getBrokers()) {
+        compareStep(
+            step,
+            choices -> BrokerRequests.reportProgress(choices, broker.id()),
+            0,
+            stock,
+            towline);
+      }
+      Waits.sleep(Duration.ofMillis(50));
     }
   }
 

@@ -116,11 +116,19 @@ class ForwardedChangeTest {
     Node leader = cluster.findLeader();
     Impairment responses = holdBytes(network, new Link(leader, broker));
     Future<ErrorCode> deletion = deleteTopic(broker);
-    cluster.waitUntil("the deletion", () -> createTopic(leader) == ErrorCode.NONE);
+    // Towline reuses no name before the broker knows of its deletion. A resend then finds no topic.
+    boolean isRecreated = leader.getDistribution().isStock();
+    cluster.waitUntil(
+        "the deletion",
+        () ->
+            isRecreated
+                ? createTopic(leader) == ErrorCode.NONE
+                : createTopic(leader) != ErrorCode.TOPIC_ALREADY_EXISTS);
     leader.kill();
     network.closeListeners(leader);
     ErrorCode deletionError = deletion.get();
-    assertThat(createTopic(broker)).isEqualTo(ErrorCode.TOPIC_ALREADY_EXISTS);
+    assertThat(createTopic(broker))
+        .isEqualTo(isRecreated ? ErrorCode.TOPIC_ALREADY_EXISTS : ErrorCode.NONE);
     assertThat(deletionError).isEqualTo(ErrorCode.REQUEST_TIMED_OUT);
     network.removeImpairment(responses);
     network.openListeners(leader);

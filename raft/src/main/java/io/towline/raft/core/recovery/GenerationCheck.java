@@ -7,7 +7,6 @@ import io.towline.raft.core.model.Voter;
 import io.towline.raft.core.model.VoterSet;
 import io.towline.raft.core.model.Witness;
 import io.towline.raft.core.runtime.RequestTracker;
-import io.towline.raft.core.runtime.WarningTimer;
 import io.towline.raft.core.state.Replica;
 import io.towline.raft.core.state.ReplicaContext;
 import io.towline.raft.core.wire.ProbeAnswer;
@@ -15,21 +14,16 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a voter that matches its witness out of elections until a majority, itself included, knows
  * no later generation of it. A recovery on another directory has reached a voter of every majority.
  */
 final class GenerationCheck {
-  private static final Logger LOG = LoggerFactory.getLogger(GenerationCheck.class);
-  private static final int CANDIDATE_TIMEOUT_MS = 4000;
+  private static final int DYNAMIC_TIMEOUT_MS = 4000;
 
   private final ReplicaContext context;
   private final Replica replica;
-  private final boolean isTrusted;
-  private final WarningTimer warningTimer = new WarningTimer();
   private final Set<Integer> confirmingIds = new HashSet<>();
 
   /** Also has the recovering voters, which may have lost a generation that they had stored. */
@@ -41,10 +35,9 @@ final class GenerationCheck {
   /** By id, the deadline of each candidate that has not since confirmed the local voter set. */
   private final Map<Integer, Long> candidateDeadlinesMs = new HashMap<>();
 
-  GenerationCheck(ReplicaContext context, Replica replica, boolean isTrusted) {
+  GenerationCheck(ReplicaContext context, Replica replica) {
     this.context = context;
     this.replica = replica;
-    this.isTrusted = isTrusted;
     requests = context.createTracker(OutboundRequest.Lane.FETCH);
     confirmingIds.add(context.config().localId());
     answeredIds.add(context.config().localId());
@@ -54,21 +47,13 @@ final class GenerationCheck {
   /** Returns whether the check has ended. A later answer can still begin a recovery. */
   boolean poll() {
     VoterSet voterSet = context.getVoterSet();
-    boolean mayHaveOldVoters =
-        candidateDeadlinesMs.values().stream().anyMatch(context.clock()::hasExpired);
     if (replica.getRecoveryPhase().isRecovering()
-        || (mayHaveOldVoters && isTrusted)
+        || candidateDeadlinesMs.values().stream().anyMatch(context.clock()::hasExpired)
         || (voterSet.size() > 0 && answeredIds.containsAll(voterSet.listIds()))
         || voterSet.listIds().stream().filter(confirmingIds::contains).count()
             >= voterSet.getMajoritySize()) {
       replica.setGenerationConfirmed(true);
       return true;
-    }
-    if (mayHaveOldVoters && warningTimer.tryAcquire(context.clock())) {
-      LOG.warn(
-          "Not voting: of voters {}, only {} have confirmed that this node has not run on another directory. Start the others. If the voters or their addresses changed while this node was down, and this is its latest directory, stop it and run towline quorum trust",
-          voterSet.listIds(),
-          confirmingIds);
     }
     for (Voter voter : voterSet.voters()) {
       int voterId = voter.nodeId();
@@ -90,14 +75,14 @@ final class GenerationCheck {
 
   /**
    * Notes that a candidate needs this node's vote. An old dynamic log may lack the address of every
-   * running voter, and only a leader can replace it, so the check of a trusted directory then has a
-   * timeout, unless the candidate answers a probe and has the same voters.
+   * running voter, and only a leader can replace it, so the check then has a timeout, unless the
+   * candidate answers a probe and has the same voters.
    */
   void handleVoteRequest(int candidateId) {
     requests.clearDelays();
     if (context.log().getVoterHistory().kraftVersion() > 0 || !context.isVoter()) {
       candidateDeadlinesMs.putIfAbsent(
-          candidateId, context.clock().getNowMs() + CANDIDATE_TIMEOUT_MS);
+          candidateId, context.clock().getNowMs() + DYNAMIC_TIMEOUT_MS);
     }
   }
 

@@ -53,7 +53,7 @@ public final class Recovery {
       context.disk().submit(new DiskTask.SetWitnessStatus(Witness.Status.CURRENT));
       replica.setRecoveryPhase(RecoveryPhase.VERIFYING, null);
       state = new Verifying(new StartupCheck(context, replica));
-      generationCheck = new GenerationCheck(context, replica, stored.isTrusted());
+      generationCheck = new GenerationCheck(context, replica);
     }
   }
 
