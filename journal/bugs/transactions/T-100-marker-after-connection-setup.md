@@ -2,7 +2,11 @@
 
 - **Found by:** a seeded run of the simulator's `shared-epochs` scenario. It was not reproduced on real processes.
 - **Symptom:** below `transaction.version` 2, an aborted transaction was committed.
-- **Cause:** `PeerClient` checks a marker's cancellation only before the connection is set up. A commit marker can therefore be sent after its retry has reached
+- **Cause:** `PeerClient` checked a marker's cancellation only before the connection is set up. A commit marker could therefore be sent after its retry has reached
   another leader. If the first leader is elected again, the marker commits the producer's next transaction.
-- **Open:** no test is expected to fail yet. Left to try: check the cancellation again in `ClientConnection.releaseHeldCalls`. That cannot recall a marker that the
-  network delays after it was written. The simulator transmits the setup and the first request as one message, so it must separate them to show the difference.
+- **Fix:** `ClientConnection.releaseHeldCalls` checks the cancellation again after the handshake. A marker that is written thus has a connection that was accepted
+  before its retry was sent, and `MarkerOrder` refuses it after a later election. The other markers of a dropped request are retried.
+- **Tests:** `SenderTest.dropsARequestThatIsCancelledDuringConnectionSetup` and `PeerClientTest`.
+- **Open:** a leader still admits such a marker from a coordinator without this check, such as 0.3.0's (expected to fail: `KnownMarkerOrderBugsTest`).
+  Not tried: refuse the first marker of every connection. A stock leader applies a marker that the network delays after it was written.
+- **Simulator:** it transmits the setup and the first request as one message, so it does not run this check, and a seed can still show the symptom.

@@ -5,6 +5,7 @@ import io.towline.protocol.Response;
 import io.towline.protocol.message.common.ApiVersionsResponse;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /**
  * Sends requests to one destination over one connection, in call order, connecting and negotiating
@@ -23,6 +24,15 @@ public interface RequestSender extends AutoCloseable {
   /** Sends {@code request} in the highest common version within {@code versions}. */
   <R extends Response> CompletableFuture<R> send(
       Request<R> request, VersionRange versions, int timeoutMs);
+
+  /**
+   * Like {@code send}, but a request that waits for connection setup or authentication fails unsent
+   * if {@code isCancelled} is true at its end. A sender that holds requests must override this.
+   */
+  default <R extends Response> CompletableFuture<R> sendUnlessCancelled(
+      Request<R> request, VersionRange versions, int timeoutMs, BooleanSupplier isCancelled) {
+    return send(request, versions, timeoutMs);
+  }
 
   /**
    * Returns whether bytes of an incomplete response have arrived within {@code maxAgeMs}. For the

@@ -148,8 +148,11 @@ public final class PeerClient<E, R extends Response> {
       long senderEpoch = brokerEpoch;
       inFlightCount++;
       Futures.handleResult(
-          sender.send(
-              requestFactory.apply(calls.stream().map(Call::entry).toList()), versions, timeoutMs),
+          sender.sendUnlessCancelled(
+              requestFactory.apply(calls.stream().map(Call::entry).toList()),
+              versions,
+              timeoutMs,
+              () -> calls.stream().anyMatch(call -> call.isCancelled.getAsBoolean())),
           (response, _) -> {
             inFlightCount--;
             if (senderEpoch == brokerEpoch) {

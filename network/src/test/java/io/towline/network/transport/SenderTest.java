@@ -129,6 +129,25 @@ final class SenderTest {
   }
 
   @Test
+  void dropsARequestThatIsCancelledDuringConnectionSetup() {
+    try (var node = new TestNode(Map.of())) {
+      var produces = node.collectExchanges(ProduceRequest.class);
+      var addresses = new CompletableFuture<InetAddress[]>();
+      RequestSender sender = createSender(node.start(), _ -> addresses.join(), _ -> {});
+      var response =
+          sender.sendUnlessCancelled(PRODUCE, VersionRange.ALL, 10_000, addresses::isDone);
+      // The timeout of a later request proves that the first one is waiting for the setup.
+      TestNode.getFailure(sender.send(PRODUCE, 1));
+
+      addresses.complete(new InetAddress[] {InetAddress.ofLiteral(TestNode.HOST)});
+
+      assertThat(TestNode.getFailure(response).isUnsent()).isTrue();
+      assertThat(TestNode.getPrincipal(sender)).isEqualTo("User:ANONYMOUS");
+      assertThat(produces).isEmpty();
+    }
+  }
+
+  @Test
   void triesTheNextAddressAfterOneThatAcceptsAndDoesNotServe() throws Exception {
     InetAddress[] addresses = {
       InetAddress.ofLiteral("127.0.0.2"), InetAddress.ofLiteral(TestNode.HOST)

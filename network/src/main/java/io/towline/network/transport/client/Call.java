@@ -14,6 +14,7 @@ import io.towline.protocol.WireReader;
 import io.towline.protocol.WireWriter;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /** An outbound request and its future. Deadlines are in {@link System#nanoTime} terms. */
 final class Call<R extends Response> {
@@ -21,15 +22,21 @@ final class Call<R extends Response> {
   private final Request<R> request;
   private final VersionRange acceptedVersions;
   private final long deadlineNanos;
+  private final BooleanSupplier isCancelled;
   private final CompletableFuture<R> future = new CompletableFuture<>();
   private short version;
   private int correlationId;
 
-  Call(Request<R> request, VersionRange versions, long timeoutMs) {
+  Call(Request<R> request, VersionRange versions, long timeoutMs, BooleanSupplier isCancelled) {
+    this.isCancelled = isCancelled;
     this.request = request;
     api = Api.forRequest(request);
     acceptedVersions = versions.intersect(new VersionRange(api.minVersion(), api.maxVersion()));
     deadlineNanos = System.nanoTime() + MILLISECONDS.toNanos(timeoutMs);
+  }
+
+  boolean isCancelled() {
+    return isCancelled.getAsBoolean();
   }
 
   ApiKey api() {

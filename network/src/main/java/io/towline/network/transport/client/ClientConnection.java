@@ -172,7 +172,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
   <R extends Response> void sendHandshake(
       Request<R> request, VersionRange versions, Consumer<R> handler) {
-    var call = new Call<>(request, versions, client.options().setupTimeoutMs());
+    var call = new Call<>(request, versions, client.options().setupTimeoutMs(), () -> false);
     call.getFuture()
         .thenAccept(handler)
         .exceptionally(failure -> {
@@ -282,7 +282,13 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private void releaseHeldCalls() {
     // A call that a completion submits meanwhile queues behind these, which keeps the order.
     while (!heldCalls.isEmpty()) {
-      write(heldCalls.removeFirst());
+      Call<?> call = heldCalls.removeFirst();
+      if (call.isCancelled()) {
+        String message = "%s to %s:%d was cancelled".formatted(call.api(), host, port);
+        call.fail(new ConnectionException(Reason.CLOSED, message).toUnsent());
+      } else {
+        write(call);
+      }
     }
     isReady = true;
     hasBeenReady = true;

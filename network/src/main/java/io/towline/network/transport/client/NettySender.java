@@ -15,6 +15,7 @@ import io.towline.protocol.message.common.ApiVersionsResponse;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -55,7 +56,13 @@ final class NettySender implements RequestSender {
   @Override
   public <R extends Response> CompletableFuture<R> send(
       Request<R> request, VersionRange versions, int timeoutMs) {
-    var call = new Call<>(request, versions, timeoutMs);
+    return sendUnlessCancelled(request, versions, timeoutMs, () -> false);
+  }
+
+  @Override
+  public <R extends Response> CompletableFuture<R> sendUnlessCancelled(
+      Request<R> request, VersionRange versions, int timeoutMs, BooleanSupplier isCancelled) {
+    var call = new Call<>(request, versions, timeoutMs, isCancelled);
     if (eventLoop.inEventLoop()) {
       submit(call);
     } else if (!Futures.tryExecute(eventLoop, () -> submit(call))) {
