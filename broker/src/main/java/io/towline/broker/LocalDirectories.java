@@ -2,7 +2,7 @@ package io.towline.broker;
 
 import io.towline.broker.directory.DataDirectory;
 import io.towline.broker.directory.LogDirectories;
-import io.towline.broker.partition.DeletedProducers;
+import io.towline.broker.producer.DeletedProducers;
 import io.towline.config.Config;
 import io.towline.config.resource.MemoryOwner;
 import io.towline.config.resource.ResourceBudget;

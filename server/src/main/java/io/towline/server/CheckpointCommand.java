@@ -2,8 +2,8 @@ package io.towline.server;
 
 import io.towline.broker.directory.DataDirectory;
 import io.towline.broker.directory.LogDirectories;
-import io.towline.broker.partition.DeletedProducers;
 import io.towline.broker.partition.TopicPolicy;
+import io.towline.broker.producer.DeletedProducers;
 import io.towline.config.Config;
 import io.towline.config.ConfigFile;
 import io.towline.config.NodeSettings;

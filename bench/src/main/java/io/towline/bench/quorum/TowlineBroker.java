@@ -2,8 +2,8 @@ package io.towline.bench.quorum;
 
 import static java.util.Objects.requireNonNull;
 
-import io.towline.broker.partition.IsrProposal;
 import io.towline.broker.partition.PartitionId;
+import io.towline.broker.partition.leader.IsrProposal;
 import io.towline.broker.replication.AlterPartitionSender;
 import io.towline.config.Config;
 import io.towline.protocol.ErrorCode;

@@ -5,10 +5,10 @@ import static java.util.Objects.requireNonNull;
 
 import io.towline.broker.client.ClientRecognition;
 import io.towline.broker.manager.DataPlane;
-import io.towline.broker.partition.LeadershipConfirmer;
 import io.towline.broker.partition.LeadershipListener;
 import io.towline.broker.partition.LocalBroker;
 import io.towline.broker.partition.PartitionReplica;
+import io.towline.broker.partition.leader.LeadershipConfirmer;
 import io.towline.config.concurrent.Scheduler;
 import io.towline.coordinator.shard.Coordinator;
 import io.towline.coordinator.shard.Shard;

@@ -3,11 +3,11 @@ package io.towline.broker.coordinator;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.broker.manager.DataPlane;
-import io.towline.broker.partition.LeadershipConfirmer;
 import io.towline.broker.partition.LocalBroker;
 import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.Replicas;
+import io.towline.broker.partition.leader.LeadershipConfirmer;
 import io.towline.config.Config;
 import io.towline.config.concurrent.Scheduler;
 import io.towline.coordinator.GroupCoordinator;

@@ -1,9 +1,9 @@
 package io.towline.broker.coordinator;
 
 import io.towline.broker.partition.AppendRequest;
-import io.towline.broker.partition.LeaderView;
-import io.towline.broker.partition.LeadershipConfirmer;
 import io.towline.broker.partition.PartitionReplica;
+import io.towline.broker.partition.leader.LeaderView;
+import io.towline.broker.partition.leader.LeadershipConfirmer;
 import io.towline.config.concurrent.Scheduler;
 import io.towline.coordinator.record.LatestRecords;
 import io.towline.coordinator.shard.CoordinatorLog;

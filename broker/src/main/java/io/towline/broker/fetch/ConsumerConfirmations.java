@@ -3,12 +3,12 @@ package io.towline.broker.fetch;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import io.towline.broker.partition.ConfirmedLeaders;
 import io.towline.broker.partition.DeadlineTimer;
 import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.ReadBounds;
 import io.towline.broker.partition.Replicas;
+import io.towline.broker.partition.leader.ConfirmedLeaders;
 import io.towline.config.concurrent.Scheduler;
 import io.towline.network.MemoryLimitException;
 import io.towline.network.RequestMemory;

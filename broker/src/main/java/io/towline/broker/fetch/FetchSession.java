@@ -2,9 +2,9 @@ package io.towline.broker.fetch;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.broker.partition.DeadlineTimer;
-import io.towline.broker.partition.FollowerSession;
 import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.Replicas;
+import io.towline.broker.partition.leader.FollowerSession;
 import io.towline.config.concurrent.Scheduler;
 import io.towline.config.resource.MemoryPool;
 import io.towline.network.Caller;

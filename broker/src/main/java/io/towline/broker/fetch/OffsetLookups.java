@@ -1,9 +1,9 @@
 package io.towline.broker.fetch;
 
-import io.towline.broker.partition.ConfirmedLeaders;
-import io.towline.broker.partition.LeaderView;
 import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.Replicas;
+import io.towline.broker.partition.leader.ConfirmedLeaders;
+import io.towline.broker.partition.leader.LeaderView;
 import io.towline.network.Caller;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;

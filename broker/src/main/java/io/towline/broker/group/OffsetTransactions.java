@@ -6,7 +6,7 @@ import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.Replicas;
 import io.towline.broker.partition.TransactionWatch;
-import io.towline.broker.partition.VerificationGuard;
+import io.towline.broker.partition.leader.VerificationGuard;
 import io.towline.broker.produce.TransactionVerifier;
 import io.towline.config.concurrent.Scheduler;
 import io.towline.coordinator.GroupCoordinator;

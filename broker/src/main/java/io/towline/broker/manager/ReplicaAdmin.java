@@ -1,8 +1,8 @@
 package io.towline.broker.manager;
 
-import io.towline.broker.partition.ConfirmedLeaders;
 import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.Replicas;
+import io.towline.broker.partition.leader.ConfirmedLeaders;
 import io.towline.config.concurrent.Scheduler;
 import io.towline.metadata.TopicNames;
 import io.towline.network.Caller;

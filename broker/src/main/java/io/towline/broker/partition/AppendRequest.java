@@ -1,6 +1,7 @@
 package io.towline.broker.partition;
 
 import io.towline.broker.client.ClientProfile;
+import io.towline.broker.producer.BatchComparison;
 import io.towline.protocol.ErrorCode;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;

@@ -1,6 +1,7 @@
 package io.towline.broker.partition;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.towline.broker.partition.leader.BatchComparator;
 import io.towline.protocol.MalformedInputException;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordChecksum;
@@ -19,7 +20,7 @@ import org.slf4j.LoggerFactory;
  * that a retry can still be compared with it. An active producer's batches leave the cache first,
  * so appends and replication compute nothing. Thread-safe.
  */
-final class BatchChecksummer {
+public final class BatchChecksummer {
   private static final Logger LOG = LoggerFactory.getLogger(BatchChecksummer.class);
 
   /** While this many deletions wait for the disk, a further one leaves no checksums. */
@@ -68,7 +69,7 @@ final class BatchChecksummer {
   }
 
   /** Blocks until the batches of all earlier deletions have been read. */
-  void completeDeletions() {
+  public void completeDeletions() {
     synchronized (readLock) {
       for (Runnable deletion = pollDeletion(); deletion != null; deletion = pollDeletion()) {
         deletion.run();
@@ -98,7 +99,7 @@ final class BatchChecksummer {
     Exception failure = null;
     for (long offset : offsets) {
       try {
-        RecordBatch batch = BatchComparison.findCompleteBatch(source.readBatch(offset), offset);
+        RecordBatch batch = BatchComparator.findCompleteBatch(source.readBatch(offset), offset);
         if (batch != null) {
           long checksum = RecordChecksum.computeChecksum(batch, batch.recordCount());
           synchronized (replicaLock) {

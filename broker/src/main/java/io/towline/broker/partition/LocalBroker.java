@@ -1,6 +1,8 @@
 package io.towline.broker.partition;
 
 import io.towline.broker.latency.LatencyMonitor;
+import io.towline.broker.partition.follower.FollowerReads;
+import io.towline.broker.partition.leader.DeferredBatches;
 import io.towline.config.concurrent.Scheduler;
 import io.towline.coordinator.shard.RemoteClocks;
 import io.towline.metadata.Broker;
@@ -170,7 +172,7 @@ public final class LocalBroker {
   /**
    * Returns the size of a partition's transaction state above which it refuses new transactions.
    */
-  long getMaxTransactionBytes() {
+  public long getMaxTransactionBytes() {
     return maxTransactionBytes;
   }
 
@@ -178,7 +180,7 @@ public final class LocalBroker {
     maxTransactionBytes = sizeBytes;
   }
 
-  boolean isStopping() {
+  public boolean isStopping() {
     return isStopping;
   }
 

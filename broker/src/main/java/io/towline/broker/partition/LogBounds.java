@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.Optional;
 
 /** Compares fetch positions with a replica's log. The caller holds the replica's lock. */
-final class LogBounds {
+public final class LogBounds {
   private LogBounds() {}
 
   /** Returns the largest epoch up to {@code epoch} in a leader's log and its end, if defined. */
@@ -56,7 +56,7 @@ final class LogBounds {
   }
 
   /** Returns what a follower or a consumer may read at {@code position}, or why it may not. */
-  static ReadBounds computeReadBounds(
+  public static ReadBounds computeReadBounds(
       ReplicaLog replicaLog, FetchRequest.Partition position, int leaderEpoch, boolean isFollower) {
     PartitionLog log = replicaLog.get();
     long startOffset = log.getStartOffset();

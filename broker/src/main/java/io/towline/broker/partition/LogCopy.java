@@ -1,15 +1,13 @@
 package io.towline.broker.partition;
 
-import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.EpochCache;
-import io.towline.storage.segment.FillerSegments;
 
 /**
  * Decides which gaps in its leader's log a follower may pass. A gap may have held the tombstone or
  * the marker of a record that the follower has, unless the follower is making a copy from an empty
  * log, within one leader epoch.
  */
-final class LogCopy {
+public final class LogCopy {
   /**
    * Lets a copy end with {@code delete.retention.ms=0}. Stock still needs two passes to remove a
    * tombstone.
@@ -24,29 +22,21 @@ final class LogCopy {
   /** Whether the log has not reached the leader's high watermark since it was empty. */
   private boolean isRunning;
 
-  /**
-   * Returns whether a record is missing between {@code offset} and the batch's end. A restored
-   * marker replaces one.
-   */
-  static boolean hasGap(long offset, RecordBatch batch) {
-    return batch.endOffset() - offset > batch.recordCount() || FillerSegments.isFiller(batch);
-  }
-
-  boolean isRunning() {
+  public boolean isRunning() {
     return isRunning;
   }
 
-  boolean hasStartedIn(int leaderEpoch) {
+  public boolean hasStartedIn(int leaderEpoch) {
     return epoch == leaderEpoch;
   }
 
-  void start(int leaderEpoch, long nowMs) {
+  public void start(int leaderEpoch, long nowMs) {
     epoch = leaderEpoch;
     startMs = nowMs;
     isRunning = true;
   }
 
-  void recordProgress(long endOffset, long leaderHighWatermark) {
+  public void recordProgress(long endOffset, long leaderHighWatermark) {
     isRunning &= endOffset < leaderHighWatermark;
   }
 
@@ -65,7 +55,7 @@ final class LogCopy {
    * Returns whether a gap may follow {@code endOffset}. One above {@code leaderHighWatermark},
    * which a crash has set back, is older than the leader epoch and thus than the copy.
    */
-  boolean allowsGap(long endOffset, int leaderEpoch, long leaderHighWatermark) {
+  public boolean allowsGap(long endOffset, int leaderEpoch, long leaderHighWatermark) {
     return epoch == leaderEpoch && (isRunning || endOffset >= leaderHighWatermark);
   }
 }

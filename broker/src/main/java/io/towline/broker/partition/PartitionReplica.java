@@ -2,6 +2,16 @@ package io.towline.broker.partition;
 
 import static java.util.Objects.requireNonNull;
 
+import io.towline.broker.partition.follower.FetchOutcome;
+import io.towline.broker.partition.follower.FollowerRole;
+import io.towline.broker.partition.leader.IsrProposal;
+import io.towline.broker.partition.leader.LeaderRole;
+import io.towline.broker.partition.leader.LeaderView;
+import io.towline.broker.partition.leader.LeadershipClaim;
+import io.towline.broker.partition.leader.LeadershipConfirmer;
+import io.towline.broker.partition.leader.VerificationGuard;
+import io.towline.broker.producer.AppendResult;
+import io.towline.broker.producer.ProducerStates;
 import io.towline.metadata.BrokerIds;
 import io.towline.metadata.Partition;
 import io.towline.protocol.ApiException;
@@ -133,7 +143,7 @@ public final class PartitionReplica {
   }
 
   /** Whether acknowledgements wait until the followers have received the high watermark. */
-  boolean isAtMinIsr() {
+  public boolean isAtMinIsr() {
     return isAtMinIsr;
   }
 
@@ -163,7 +173,7 @@ public final class PartitionReplica {
     return Math.min(backlogEndOffset, getLog().getEndOffset());
   }
 
-  void recordBacklogEnd(long endOffset) {
+  public void recordBacklogEnd(long endOffset) {
     backlogEndOffset = endOffset;
   }
 
@@ -180,7 +190,7 @@ public final class PartitionReplica {
     return pendingTraffic;
   }
 
-  boolean isLeaderIn(int epoch) {
+  public boolean isLeaderIn(int epoch) {
     return isLeader() && leaderEpoch == epoch;
   }
 
@@ -556,7 +566,7 @@ public final class PartitionReplica {
   }
 
   /** Applies {@code action} to the producer state under this replica's lock. */
-  synchronized long accessProducers(ToLongFunction<ProducerStates> action) {
+  public synchronized long accessProducers(ToLongFunction<ProducerStates> action) {
     return action.applyAsLong(log.getProducers());
   }
 
@@ -572,11 +582,11 @@ public final class PartitionReplica {
   /**
    * Returns what {@link LeadershipConfirmer} has to prove, or null if this replica does not lead.
    */
-  synchronized @Nullable LeadershipClaim createClaim() {
+  public synchronized @Nullable LeadershipClaim createClaim() {
     return leader == null ? null : leader.createClaim();
   }
 
-  synchronized void recordConfirmation(
+  public synchronized void recordConfirmation(
       int epoch, LeadershipClaim.Verdict verdict, Set<Integer> missingFollowerIds) {
     if (leader != null && epoch == leaderEpoch) {
       leader.recordConfirmation(verdict, missingFollowerIds);
@@ -589,34 +599,34 @@ public final class PartitionReplica {
   }
 
   synchronized boolean isUnconfirmedLeader() {
-    return leader != null && leader.getLeadership().isUnconfirmed;
+    return leader != null && leader.isUnconfirmed();
   }
 
   synchronized boolean needsConfirmation() {
     return leader != null && leader.needsConfirmation();
   }
 
-  int getMinIsrSize() {
+  public int getMinIsrSize() {
     return Math.min(policy.minInSyncReplicas(), minIsrCap);
   }
 
-  void sendProposal(@Nullable IsrProposal proposal) {
+  public void sendProposal(@Nullable IsrProposal proposal) {
     if (proposal != null) {
       proposalSender.accept(this, proposal);
     }
   }
 
-  void notifyWatchers(ReplicaWatcher.Change change) {
+  public void notifyWatchers(ReplicaWatcher.Change change) {
     for (ReplicaWatcher watcher : watchers) {
       watcher.handleChange(change);
     }
   }
 
-  void setAtMinIsr(boolean value) {
+  public void setAtMinIsr(boolean value) {
     isAtMinIsr = value;
   }
 
-  void scheduleLatencyReview() {
+  public void scheduleLatencyReview() {
     if (!isLatencyReviewed && broker.getLatencies().isEnabled()) {
       isLatencyReviewed = true;
       broker.getLatencies().addReview(this::reviewLatency);

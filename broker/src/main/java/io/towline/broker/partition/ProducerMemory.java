@@ -1,5 +1,6 @@
 package io.towline.broker.partition;
 
+import io.towline.broker.producer.ProducerStates;
 import io.towline.config.resource.MemoryPool;
 import java.util.Arrays;
 import java.util.function.ToLongFunction;

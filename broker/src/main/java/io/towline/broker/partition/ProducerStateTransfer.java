@@ -97,7 +97,7 @@ public final class ProducerStateTransfer {
   }
 
   /** Handles a restart of the log, which has replaced the merged state. */
-  void forgetSources() {
+  public void forgetSources() {
     mergedOffsets.clear();
   }
 
@@ -113,7 +113,7 @@ public final class ProducerStateTransfer {
    * that stays in the ISR without answering stops writes for no longer than a failed follower
    * would.
    */
-  void requireMergedSources(long electionTimeMs) {
+  public void requireMergedSources(long electionTimeMs) {
     if (getMissingEndOffset() == 0
         || broker.getScheduler().getNowMs() - electionTimeMs > broker.getMaxLagMs()) {
       return;

@@ -22,7 +22,7 @@ public record ReadBounds(
   }
 
   /** Limits a consumer to the last stable offset if {@code readsCommitted}. */
-  ReadBounds applyIsolation(boolean readsCommitted) {
+  public ReadBounds applyIsolation(boolean readsCommitted) {
     return !readsCommitted || maxOffset <= lastStableOffset
         ? this
         : new ReadBounds(

@@ -1,5 +1,6 @@
 package io.towline.broker.partition;
 
+import io.towline.broker.partition.leader.ConfirmedLeaders;
 import io.towline.network.Futures;
 import io.towline.storage.compaction.CleanupGuard;
 import io.towline.storage.log.LogPolicy;

@@ -1,5 +1,14 @@
 package io.towline.broker.partition;
 
+import io.towline.broker.partition.follower.DiscardedLog;
+import io.towline.broker.partition.follower.FetchOutcome;
+import io.towline.broker.producer.MissingBatches;
+import io.towline.broker.producer.MissingMarkers;
+import io.towline.broker.producer.PartitionTransactions;
+import io.towline.broker.producer.ProducerRecovery;
+import io.towline.broker.producer.ProducerSnapshots;
+import io.towline.broker.producer.ProducerStates;
+import io.towline.broker.producer.TransactionRebuild;
 import io.towline.config.resource.MemoryPool;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Records;
@@ -214,17 +223,17 @@ public final class ReplicaLog {
     return producers.getSizeBytes();
   }
 
-  ProducerStates getProducers() {
+  public ProducerStates getProducers() {
     return producers;
   }
 
-  long getLastStableOffset() {
+  public long getLastStableOffset() {
     return Math.max(
         log.getStartOffset(),
         producers.getTransactions().advanceFirstUnstableOffset(log.getHighWatermark()));
   }
 
-  BatchChecksummer getChecksummer() {
+  public BatchChecksummer getChecksummer() {
     return Objects.requireNonNull(checksummer, "The log is not attached to a replica");
   }
 
@@ -251,7 +260,7 @@ public final class ReplicaLog {
     });
   }
 
-  void append(RecordBatch batch, long highWatermark, long wallClockMs) {
+  public void append(RecordBatch batch, long highWatermark, long wallClockMs) {
     long startOffset = log.getStartOffset();
     if (startOffset > 0 && startOffset == log.getEndOffset()) {
       // If the directory is lost, the write-ahead log restores this log as intact, so it needs the
@@ -300,7 +309,7 @@ public final class ReplicaLog {
     }
   }
 
-  void advanceStartOffset(long offset, Executor diskExecutor) {
+  public void advanceStartOffset(long offset, Executor diskExecutor) {
     if (offset > log.getStartOffset()) {
       getChecksummer().prepareDeletion(offset, diskExecutor);
       deletePrefix(offset, encodeStateBefore(offset));
@@ -341,7 +350,7 @@ public final class ReplicaLog {
   }
 
   /** Applies a leader's answer to a fetch at the log end. */
-  FetchOutcome applyFetch(
+  public FetchOutcome applyFetch(
       FetchResponse.Partition response,
       List<RecordBatch> batches,
       int leaderId,
@@ -419,7 +428,7 @@ public final class ReplicaLog {
         keepDiscardedLogs(former -> former.mayHaveOnlyCopy(batch, log.getEndOffset()));
       }
       if (overlaps
-          || (LogCopy.hasGap(log.getEndOffset(), batch)
+          || (FillerSegments.hasGap(log.getEndOffset(), batch)
               && !logCopy.allowsGap(log.getEndOffset(), leaderEpoch, response.highWatermark()))) {
         if (!saveLogBeforeNewCopy(batch, leaderEpoch)) {
           return new FetchOutcome.Unapplied("the log is being saved as a stray before a new copy");
@@ -438,7 +447,7 @@ public final class ReplicaLog {
       if (log.getStartOffset() == log.getEndOffset()) {
         producers.getTransactions().markBatchesDeleted();
       }
-      if (LogCopy.hasGap(log.getEndOffset(), batch)) {
+      if (FillerSegments.hasGap(log.getEndOffset(), batch)) {
         producers.getTransactions().removeOpenWithoutBatches();
       }
       if (batch.baseOffset() > log.getEndOffset() && broker.isStockBroker(leaderId)) {

@@ -5,7 +5,7 @@ import io.towline.protocol.ErrorCode;
 import java.util.concurrent.Executor;
 
 /** What waits for one replica's records to become durable or committed. Its lock guards this. */
-final class ReplicaWaiters {
+public final class ReplicaWaiters {
   private final PartitionReplica lock;
   private final LocalBroker broker;
   private final OffsetWaiters durabilityWaiters = new OffsetWaiters();
@@ -18,7 +18,7 @@ final class ReplicaWaiters {
   }
 
   /** Answers {@code request} once its watermark reaches {@code endOffset}, or at its timeout. */
-  void addAppend(AppendRequest request, long endOffset, Scheduler scheduler, long nowMs) {
+  public void addAppend(AppendRequest request, long endOffset, Scheduler scheduler, long nowMs) {
     OffsetWaiters waiters = request.waitsForReplicas() ? commitWaiters : durabilityWaiters;
     long deadlineMs = nowMs + request.timeoutMs();
     waiters.add(endOffset, deadlineMs, request.executor(), request.callback());
@@ -31,11 +31,11 @@ final class ReplicaWaiters {
   }
 
   /** Returns whether any request has completed. */
-  boolean completeDurable(long durableOffset) {
+  public boolean completeDurable(long durableOffset) {
     return durabilityWaiters.completeUpTo(durableOffset);
   }
 
-  void completeCommitted(long committedOffset) {
+  public void completeCommitted(long committedOffset) {
     commitWaiters.completeUpTo(committedOffset);
   }
 

@@ -1,5 +1,6 @@
 package io.towline.broker.partition;
 
+import io.towline.broker.partition.leader.LeadershipConfirmer;
 import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Partition;

@@ -132,7 +132,7 @@ public final class TrafficCounters {
     drainCounts(replica);
   }
 
-  void recordReplication(PartitionReplica replica, List<RecordBatch> batches) {
+  public void recordReplication(PartitionReplica replica, List<RecordBatch> batches) {
     long sizeBytes = 0;
     for (RecordBatch batch : batches) {
       sizeBytes += batch.sizeBytes();

@@ -3,18 +3,19 @@ package io.towline.broker.produce;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.broker.partition.AppendRequest;
-import io.towline.broker.partition.AppendResult;
-import io.towline.broker.partition.BatchComparison;
 import io.towline.broker.partition.LeaderHint;
 import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.PartitionReplica;
-import io.towline.broker.partition.RefusedRetries;
 import io.towline.broker.partition.Replicas;
-import io.towline.broker.partition.SequenceGaps;
 import io.towline.broker.partition.TopicPolicy;
 import io.towline.broker.partition.TrafficCounters;
 import io.towline.broker.partition.TransactionWatch;
-import io.towline.broker.partition.VerificationGuard;
+import io.towline.broker.partition.leader.BatchComparator;
+import io.towline.broker.partition.leader.RefusedRetries;
+import io.towline.broker.partition.leader.SequenceGaps;
+import io.towline.broker.partition.leader.VerificationGuard;
+import io.towline.broker.producer.AppendResult;
+import io.towline.broker.producer.BatchComparison;
 import io.towline.config.concurrent.Scheduler;
 import io.towline.metadata.Topic;
 import io.towline.metadata.TopicNames;
@@ -262,7 +263,7 @@ public final class ProduceHandler {
 
       /** Starts again once the batch has been compared with the one at {@code offset}. */
       private void restartOnceCompared(PartitionReplica replica, RecordBatch batch, long offset) {
-        BatchComparison identical = BatchComparison.tryCompareBytes(replica, offset, batch);
+        BatchComparison identical = BatchComparator.tryCompareBytes(replica, offset, batch);
         if (identical != null) {
           comparison = identical;
           executor.execute(() -> restart(replica));
@@ -274,7 +275,7 @@ public final class ProduceHandler {
             .execute(() -> {
               try {
                 comparison =
-                    BatchComparison.compareRecords(
+                    BatchComparator.compareRecords(
                         replica,
                         offset,
                         batch,

@@ -6,7 +6,7 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.TransactionWatch;
-import io.towline.broker.partition.VerificationGuard;
+import io.towline.broker.partition.leader.VerificationGuard;
 import io.towline.config.concurrent.Scheduler;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;

@@ -1,7 +1,7 @@
 package io.towline.broker.replication;
 
-import io.towline.broker.partition.IsrProposal;
 import io.towline.broker.partition.PartitionId;
+import io.towline.broker.partition.leader.IsrProposal;
 import io.towline.config.concurrent.Scheduler;
 import io.towline.metadata.Partition;
 import io.towline.network.Futures;

@@ -1,9 +1,9 @@
 package io.towline.broker.replication;
 
-import io.towline.broker.partition.IsrProposal;
 import io.towline.broker.partition.LocalBroker;
 import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.PartitionReplica;
+import io.towline.broker.partition.leader.IsrProposal;
 import io.towline.node.ControllerChannel;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.cluster.AlterPartitionResponse;

@@ -2,10 +2,10 @@ package io.towline.broker.replication;
 
 import io.towline.broker.fetch.Fetches;
 import io.towline.broker.partition.DeadlineTimer;
-import io.towline.broker.partition.FetchOutcome;
 import io.towline.broker.partition.LocalBroker;
 import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.PartitionReplica;
+import io.towline.broker.partition.follower.FetchOutcome;
 import io.towline.broker.replication.stock.StockLookups;
 import io.towline.config.concurrent.Scheduler;
 import io.towline.metadata.Broker;

@@ -3,7 +3,7 @@ package io.towline.simulator.dataplane;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.towline.broker.partition.DeletedProducers;
+import io.towline.broker.producer.DeletedProducers;
 import io.towline.protocol.Records;
 import io.towline.protocol.message.data.DescribeProducersResponse;
 import io.towline.protocol.record.RecordBatch;

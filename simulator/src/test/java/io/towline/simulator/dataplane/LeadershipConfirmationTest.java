@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.towline.broker.fetch.ConsumerConfirmations;
 import io.towline.broker.fetch.OffsetLookups;
 import io.towline.broker.manager.ReplicaAdmin;
-import io.towline.broker.partition.LeadershipConfirmer;
+import io.towline.broker.partition.leader.LeadershipConfirmer;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.data.DeleteRecordsRequest;
 import io.towline.protocol.message.data.DeleteRecordsResponse;

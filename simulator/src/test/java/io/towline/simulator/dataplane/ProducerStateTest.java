@@ -3,7 +3,7 @@ package io.towline.simulator.dataplane;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.towline.broker.partition.DescribedProducers;
+import io.towline.broker.producer.DescribedProducers;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Records;
 import io.towline.protocol.message.data.DescribeProducersResponse;

@@ -2,7 +2,7 @@ package io.towline.simulator.dataplane;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.towline.broker.partition.DeletedProducers;
+import io.towline.broker.producer.DeletedProducers;
 import io.towline.protocol.WireWriter;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.TransactionMarker;

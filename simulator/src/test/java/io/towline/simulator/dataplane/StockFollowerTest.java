@@ -5,9 +5,9 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.broker.fetch.OffsetLookups;
-import io.towline.broker.partition.ConfirmedLeaders;
-import io.towline.broker.partition.LeadershipConfirmer;
 import io.towline.broker.partition.PartitionReplica;
+import io.towline.broker.partition.leader.ConfirmedLeaders;
+import io.towline.broker.partition.leader.LeadershipConfirmer;
 import io.towline.metadata.TopicNames;
 import io.towline.network.Futures;
 import io.towline.protocol.ErrorCode;

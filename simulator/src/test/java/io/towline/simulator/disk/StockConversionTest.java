@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.towline.broker.partition.DeletedProducers;
+import io.towline.broker.producer.DeletedProducers;
 import io.towline.config.Config;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.record.RecordBatch;

@@ -15,8 +15,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The transaction checks can fail: random seeds catch each of these bugs. */
 class PlantedTransactionBugTest {
-  private static final String PARTITION_PACKAGE = "io.towline.broker.partition.";
-
   /** Returns the first failure among the seeds, or an empty string. */
   public static final class SeedSearch implements Supplier<String> {
     @Override
@@ -137,12 +135,14 @@ class PlantedTransactionBugTest {
                 "serve open transactions",
                 "Aborted read:|Atomicity:",
                 new Mutation(
-                    PARTITION_PACKAGE + "ReadBounds", "maxOffset <= lastStableOffset", "true")),
+                    "io.towline.broker.partition.ReadBounds",
+                    "maxOffset <= lastStableOffset",
+                    "true")),
             new PlantedBug(
                 "keep a transaction closed after the truncation of its marker",
                 "Aborted read:|Atomicity:",
                 new Mutation(
-                    PARTITION_PACKAGE + "PartitionTransactions",
+                    "io.towline.broker.producer.PartitionTransactions",
                     "List<Open> remaining = listOpenAt(endOffset);",
                     "ending.removeIf(entry -> entry.markerOffset >= endOffset); List<Open> remaining = listOpenAt(endOffset);")),
             new PlantedBug(

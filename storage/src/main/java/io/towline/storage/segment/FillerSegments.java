@@ -74,6 +74,14 @@ public final class FillerSegments {
         && (batch.isControl() || (batch.recordCount() == 0 && batch.producerId() < 0));
   }
 
+  /**
+   * Returns whether a record is missing between {@code offset} and the batch's end. A restored
+   * marker replaces one.
+   */
+  public static boolean hasGap(long offset, RecordBatch batch) {
+    return batch.endOffset() - offset > batch.recordCount() || isFiller(batch);
+  }
+
   /** Returns whether {@code batch} is a filler for which no compaction is known as the cause. */
   public static boolean replacesLostRecords(RecordBatch batch) {
     return isFiller(batch) && EmptyBatches.getPrecedingSequenceCount(batch) != COMPACTED_FLAG;

@@ -1,8 +1,8 @@
 package io.towline.broker.replication.stock;
 
-import io.towline.broker.partition.DescribedProducers;
 import io.towline.broker.partition.LocalBroker;
 import io.towline.broker.partition.PartitionReplica;
+import io.towline.broker.producer.DescribedProducers;
 import io.towline.network.RequestSender;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Records;

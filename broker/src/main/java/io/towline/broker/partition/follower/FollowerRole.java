@@ -1,0 +1,188 @@
+package io.towline.broker.partition.follower;
+
+import io.towline.broker.partition.LocalBroker;
+import io.towline.broker.partition.LogBounds;
+import io.towline.broker.partition.PartitionReplica;
+import io.towline.broker.partition.ReadBounds;
+import io.towline.broker.partition.ReplicaWatcher;
+import io.towline.broker.producer.ProducerStates;
+import io.towline.metadata.BrokerIds;
+import io.towline.metadata.Partition;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.message.fetch.FetchRequest;
+import io.towline.protocol.message.fetch.FetchResponse;
+import io.towline.protocol.message.fetch.FetchResponseBuilder;
+import io.towline.protocol.record.RecordBatch;
+import io.towline.storage.log.PartitionLog;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a {@link PartitionReplica} does while it does not lead: it applies its leader's responses,
+ * and serves committed records to the consumers in its rack. The replica's lock guards it.
+ */
+public final class FollowerRole {
+  private final PartitionReplica replica;
+  private final LocalBroker broker;
+  private int leaderId = -1;
+  private int leaderEpoch = -1;
+
+  /** Whether the leader's last response has shown this log to be a prefix of its own. */
+  private boolean matchesLeader;
+
+  /** The log's end after this epoch's latest {@link LastRecordCheck}, or -1. */
+  private long checkedEndOffset = -1;
+
+  private @Nullable LastRecordCheck lastRecordCheck;
+  private boolean hasServedConsumer;
+  private volatile long lag;
+
+  public FollowerRole(PartitionReplica replica, LocalBroker broker) {
+    this.replica = replica;
+    this.broker = broker;
+  }
+
+  public void startEpoch(Partition state) {
+    // A stock leader need not list an idle partition again after a change of only its epoch.
+    matchesLeader &= state.leader() == leaderId && state.leaderEpoch() == leaderEpoch + 1;
+    leaderId = state.leader();
+    lag = 0;
+    checkedEndOffset = -1;
+    lastRecordCheck = null;
+    leaderEpoch = state.leaderEpoch();
+  }
+
+  public boolean matchesLeader() {
+    return matchesLeader;
+  }
+
+  /** Needs no lock. */
+  public long getLag() {
+    return lag;
+  }
+
+  /** See {@link PartitionReplica#applyFetch}. */
+  public FetchOutcome applyFetch(FetchResponse.Partition response, List<RecordBatch> batches) {
+    PartitionLog log = replica.getLog();
+    long highWatermark = log.getHighWatermark();
+    ProducerStates producers = replica.getReplicaLog().getProducers();
+    FetchOutcome outcome =
+        replica.getReplicaLog().applyFetch(response, batches, leaderId, leaderEpoch, broker);
+    matchesLeader =
+        outcome instanceof FetchOutcome.Applied
+            && response.errorCode() == ErrorCode.NONE.code()
+            && response.divergingEpoch().endOffset() < 0;
+    if (!producers.equals(replica.getReplicaLog().getProducers())) {
+      replica.getStateTransfer().forgetSources();
+    }
+    if (response.highWatermark() >= 0) {
+      lag = Math.max(0, response.highWatermark() - log.getEndOffset());
+    }
+    broker.getTraffic().recordReplication(replica, batches);
+    if (hasServedConsumer && log.getHighWatermark() != highWatermark) {
+      replica.notifyWatchers(ReplicaWatcher.Change.COMMITTED);
+    }
+    return outcome;
+  }
+
+  /** Returns {@code endPosition}, or that of a {@link LastRecordCheck} which must precede it. */
+  public FetchRequest.Partition choosePosition(FetchRequest.Partition endPosition) {
+    // The position has a high watermark if a Towline leader is to make this check.
+    boolean needsCheck =
+        endPosition.highWatermark() < endPosition.fetchOffset()
+            && endPosition.fetchOffset() != checkedEndOffset
+            && endPosition.lastFetchedEpoch() < leaderEpoch
+            && broker.isStockBroker(leaderId)
+            && !isElectable();
+    LastRecordCheck.Step step =
+        lastRecordCheck == null ? LastRecordCheck.Step.FIRST_READ : lastRecordCheck.step();
+    lastRecordCheck = needsCheck ? new LastRecordCheck(endPosition, step) : null;
+    return lastRecordCheck == null ? endPosition : lastRecordCheck.getPosition();
+  }
+
+  public boolean isCheckingLastRecord() {
+    return lastRecordCheck != null;
+  }
+
+  /**
+   * Like {@link #applyFetch}. After a truncation, the next fetch meets the gap and starts a new
+   * copy.
+   */
+  public boolean applyLastRecordCheck(
+      FetchRequest.Partition position,
+      FetchResponse.Partition response,
+      List<RecordBatch> batches) {
+    if (lastRecordCheck == null || !lastRecordCheck.getPosition().equals(position)) {
+      return false;
+    }
+    LastRecordCheck.Result result = lastRecordCheck.evaluateResponse(response, batches);
+    boolean isComplete =
+        switch (result) {
+          case UNKNOWN, PENDING -> false;
+          case COMPARABLE -> true;
+          case COMPACTED ->
+              truncateLog(position.lastFetchedEpoch(), lastRecordCheck.getCheckedOffset());
+        };
+    if (isComplete) {
+      checkedEndOffset = replica.getLog().getEndOffset();
+      lastRecordCheck = null;
+    } else if (result == LastRecordCheck.Result.PENDING) {
+      lastRecordCheck = lastRecordCheck.createNextStep();
+    }
+    // A backoff would miss the short periods in which the leader is below its throttled rate.
+    return isComplete || result == LastRecordCheck.Result.PENDING;
+  }
+
+  /** An electable replica has every record that compaction can remove, and must keep them. */
+  private boolean isElectable() {
+    Partition state =
+        broker.getImage().getPartition(replica.getId().topicId(), replica.getId().index());
+    return state == null
+        || state.isInIsr(broker.getId())
+        || BrokerIds.contains(state.elr(), broker.getId());
+  }
+
+  /** Returns false if the truncation must wait for a stray or a read. */
+  private boolean truncateLog(int lastEpoch, long endOffset) {
+    return applyFetch(
+            new FetchResponseBuilder.Partition()
+                .setHighWatermark(-1)
+                .setDivergingEpoch(new FetchResponse.DivergingEpoch(lastEpoch, endOffset))
+                .build(),
+            List.of())
+        instanceof FetchOutcome.Applied;
+  }
+
+  /**
+   * Only a leader may refuse a position, because a consumer then resets it or reports data loss.
+   */
+  public ReadBounds startConsumerRead(FetchRequest.Partition position) {
+    if (isCurrent()) {
+      hasServedConsumer = true;
+      ReadBounds bounds =
+          LogBounds.computeReadBounds(
+              replica.getReplicaLog(), position, leaderEpoch, /* isFollower= */ false);
+      if (!bounds.isRefusal()) {
+        return bounds;
+      }
+    }
+    return ReadBounds.ofError(ErrorCode.NOT_LEADER_OR_FOLLOWER);
+  }
+
+  /** Ends the polls of the consumers if this replica may no longer receive new records. */
+  public void reviewConsumers() {
+    if (hasServedConsumer && !isCurrent()) {
+      hasServedConsumer = false;
+      replica.notifyWatchers(ReplicaWatcher.Change.STATE);
+    }
+  }
+
+  private boolean isCurrent() {
+    long nowMs = broker.getScheduler().getNowMs();
+    // Without a lease, this broker and the leader may both be cut off from a successor.
+    return matchesLeader
+        && broker.isInIsr(replica.getId(), broker.getId())
+        && broker.getLease().isValid(nowMs)
+        && broker.getFollowerReads().hasContact(leaderId, nowMs);
+  }
+}

@@ -1,0 +1,119 @@
+package io.towline.broker.partition.leader;
+
+import io.towline.broker.partition.LocalBroker;
+import io.towline.broker.partition.PartitionId;
+import io.towline.broker.partition.leader.LeadershipClaim.Verdict;
+import io.towline.metadata.BrokerIds;
+import io.towline.metadata.Partition;
+import io.towline.network.Futures;
+import io.towline.node.ControllerChannel;
+import io.towline.node.IncarnationIds;
+import io.towline.protocol.ControllerResponse;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Uuid;
+import io.towline.protocol.message.cluster.AllocateProducerIdsRequest;
+import io.towline.protocol.message.cluster.AlterPartitionRequest;
+import io.towline.protocol.message.cluster.AlterPartitionResponse;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * Asks the active controller whether leader epochs are current.
+ *
+ * <p>The request is an AlterPartition with an outdated partition epoch. A controller checks that
+ * epoch only after the leader and the leader epoch, so INVALID_UPDATE_VERSION confirms both. A
+ * Towline controller responds only after a later commit has confirmed its own leadership. A stock
+ * one answers from its own state, even if it is deposed, so it must first commit a producer id
+ * block.
+ */
+record ControllerProbe(LocalBroker broker, ControllerChannel controller) {
+  /** The controller paces a request of 1,000 partitions as bulk work. */
+  static final int MAX_CLAIM_COUNT = 999;
+
+  private static final int OUTDATED_PARTITION_EPOCH = -1;
+
+  /** Calls back, on any thread, with the verdict on each of {@code claims}. */
+  void verifyClaims(
+      List<LeadershipClaim> claims, Consumer<Function<LeadershipClaim, Verdict>> callback) {
+    if (IncarnationIds.hasOnlyTowlineControllers(broker.getImage().cluster())) {
+      sendProbe(claims, callback);
+      return;
+    }
+    Futures.handleResult(
+        controller.send(
+            new AllocateProducerIdsRequest(broker.getId(), broker.getEpoch()),
+            ControllerResponse::isNotController,
+            LeadershipConfirmer.TIMEOUT_MS),
+        (response, _) -> {
+          // The probe goes to the same controller or a successor, which both have every earlier
+          // commit.
+          if (response != null && response.errorCode() == ErrorCode.NONE.code()) {
+            sendProbe(claims, callback);
+          } else {
+            callback.accept(_ -> Verdict.UNKNOWN);
+          }
+        });
+  }
+
+  private void sendProbe(
+      List<LeadershipClaim> claims, Consumer<Function<LeadershipClaim, Verdict>> callback) {
+    Map<PartitionId, Integer> epochs = new LinkedHashMap<>();
+    claims.forEach(claim -> epochs.merge(claim.replica().getId(), claim.leaderEpoch(), Math::max));
+    Futures.handleResult(
+        controller.send(
+            createRequest(epochs),
+            ControllerResponse::isNotController,
+            LeadershipConfirmer.TIMEOUT_MS),
+        (response, _) -> {
+          Map<PartitionId, Verdict> verdicts = response == null ? Map.of() : readVerdicts(response);
+          callback.accept(claim -> {
+            PartitionId id = claim.replica().getId();
+            return Objects.equals(epochs.get(id), claim.leaderEpoch())
+                ? verdicts.getOrDefault(id, Verdict.UNKNOWN)
+                : Verdict.REFUTED;
+          });
+        });
+  }
+
+  private AlterPartitionRequest createRequest(Map<PartitionId, Integer> epochs) {
+    Map<Uuid, AlterPartitionRequest.Topic> topics = new LinkedHashMap<>();
+    epochs.forEach((id, leaderEpoch) ->
+        topics
+            .computeIfAbsent(
+                id.topicId(),
+                topicId -> new AlterPartitionRequest.Topic(topicId, new ArrayList<>()))
+            .partitions()
+            .add(
+                new AlterPartitionRequest.Partition(
+                    id.index(),
+                    leaderEpoch,
+                    BrokerIds.NONE,
+                    List.of(),
+                    Partition.RECOVERED,
+                    OUTDATED_PARTITION_EPOCH)));
+    return new AlterPartitionRequest(
+        broker.getId(), broker.getEpoch(), List.copyOf(topics.values()));
+  }
+
+  private static Map<PartitionId, Verdict> readVerdicts(AlterPartitionResponse response) {
+    Map<PartitionId, Verdict> verdicts = new HashMap<>();
+    for (AlterPartitionResponse.Topic topic : response.topics()) {
+      for (AlterPartitionResponse.Partition result : topic.partitions()) {
+        verdicts.put(
+            new PartitionId(topic.topicId(), result.partitionIndex()),
+            switch (ErrorCode.forCode(result.errorCode())) {
+              case INVALID_UPDATE_VERSION -> Verdict.SUPPORTED;
+              case FENCED_LEADER_EPOCH, UNKNOWN_TOPIC_ID -> Verdict.REFUTED;
+              default -> Verdict.UNKNOWN;
+            });
+      }
+    }
+    return verdicts;
+  }
+}

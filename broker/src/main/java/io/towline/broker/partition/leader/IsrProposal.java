@@ -1,0 +1,17 @@
+package io.towline.broker.partition.leader;
+
+import io.towline.protocol.message.cluster.AlterPartitionRequest;
+import java.util.List;
+
+/** A change of the in-sync replicas, based on the state that the two epochs identify. */
+public record IsrProposal(
+    int leaderEpoch, int partitionEpoch, List<AlterPartitionRequest.BrokerState> members) {
+  boolean contains(int brokerId) {
+    for (var member : members) {
+      if (member.brokerId() == brokerId) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,63 @@
+package io.towline.broker.partition.leader;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.towline.broker.partition.PartitionId;
+import io.towline.broker.partition.PartitionReplica;
+import io.towline.protocol.record.RecordBatch;
+import io.towline.protocol.record.RecordChecksum;
+import java.util.LinkedHashMap;
+
+/**
+ * The batches that were refused as possible retries of a batch that cannot be read. Each takes the
+ * role of that batch in the next comparison, so that a client which reuses the sequence for other
+ * records continues. Thread-safe.
+ */
+public final class RefusedRetries {
+  /** Beyond this count the oldest refusal is forgotten, which costs its producer another one. */
+  private static final int MAX_COUNT = 10_000;
+
+  /** Any append of the producer changes {@code storedOffset}, or precedes a new leader epoch. */
+  private record Key(
+      PartitionId partitionId,
+      int leaderEpoch,
+      long producerId,
+      short producerEpoch,
+      int baseSequence,
+      long storedOffset) {}
+
+  private record Refusal(long baseTimestamp, long firstRecordChecksum) {}
+
+  @GuardedBy("this")
+  private final LinkedHashMap<Key, Refusal> refusals = new LinkedHashMap<>();
+
+  /**
+   * Whether {@code batch} has the sequence of a refused one, another first key or value and no
+   * earlier timestamp. The first batch with that sequence is recorded as refused.
+   */
+  boolean supersedesRefusal(PartitionReplica replica, long storedOffset, RecordBatch batch) {
+    var candidate = new Refusal(batch.baseTimestamp(), RecordChecksum.computeChecksum(batch, 1));
+    Refusal first = recordRefusal(createKey(replica, storedOffset, batch), candidate);
+    return first.baseTimestamp <= candidate.baseTimestamp
+        && !RecordChecksum.areEqual(
+            first.firstRecordChecksum, candidate.firstRecordChecksum, /* includesHeaders= */ false);
+  }
+
+  private static Key createKey(PartitionReplica replica, long storedOffset, RecordBatch batch) {
+    return new Key(
+        replica.getId(),
+        replica.getLeaderEpoch(),
+        batch.producerId(),
+        batch.producerEpoch(),
+        batch.baseSequence(),
+        storedOffset);
+  }
+
+  /** Returns the first refusal of {@code key}. */
+  private synchronized Refusal recordRefusal(Key key, Refusal refusal) {
+    Refusal first = refusals.computeIfAbsent(key, _ -> refusal);
+    if (refusals.size() > MAX_COUNT) {
+      refusals.pollFirstEntry();
+    }
+    return first;
+  }
+}

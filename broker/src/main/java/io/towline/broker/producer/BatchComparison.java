@@ -1,0 +1,52 @@
+package io.towline.broker.producer;
+
+import io.towline.protocol.ApiException;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.record.RecordBatch;
+
+/**
+ * How the records of a received batch relate to those that were stored at {@code offset}, apart
+ * from their timestamps and their compression.
+ *
+ * @param storedTimestamp the base timestamp of the stored batch, or else its maximum
+ * @param supersedesRefusal see {@code RefusedRetries.supersedesRefusal}
+ */
+public record BatchComparison(
+    long offset, Match match, long storedTimestamp, boolean supersedesRefusal) {
+  /** The offset that stands for no batch. */
+  static final long NO_OFFSET = -1;
+
+  /** The offset that stands for a batch that may be stored, but that this replica does not know. */
+  static final long UNKNOWN_OFFSET = -2;
+
+  public static final BatchComparison NONE =
+      new BatchComparison(NO_OFFSET, Match.UNKNOWN, -1, false);
+
+  public enum Match {
+    /** The records of one batch are those of the other, or a prefix of them. */
+    EQUAL,
+    DIFFERENT,
+    /** The stored batch is deleted or compacted, and no checksum decides. */
+    UNKNOWN
+  }
+
+  /** The append must be repeated with the comparison for {@link #getOffset}. */
+  public static final class RequiredException extends ApiException {
+    private static final long serialVersionUID = 1;
+
+    private final long offset;
+
+    public RequiredException(long offset) {
+      super(ErrorCode.REQUEST_TIMED_OUT);
+      this.offset = offset;
+    }
+
+    public long getOffset() {
+      return offset;
+    }
+  }
+
+  public static boolean hasAllRecords(RecordBatch batch) {
+    return batch.recordCount() == batch.lastOffsetDelta() + 1;
+  }
+}
