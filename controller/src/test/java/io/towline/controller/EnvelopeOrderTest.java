@@ -2,7 +2,7 @@ package io.towline.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.towline.node.EpochFence;
+import io.towline.protocol.extension.EpochFence;
 import org.junit.jupiter.api.Test;
 
 class EnvelopeOrderTest {

@@ -1,5 +1,6 @@
 package io.towline.metadata;
 
+import io.towline.protocol.extension.IncarnationIds;
 import io.towline.protocol.metadata.AbortTransactionRecord;
 import io.towline.protocol.metadata.AccessControlEntryRecord;
 import io.towline.protocol.metadata.BeginTransactionRecord;
@@ -145,7 +146,7 @@ public final class MetadataImageBuilder extends MetadataView {
    */
   private void removeOrphanedConfigs(String topicName) {
     Set<String> keys = configs.get(ConfigResource.ofTopic(topicName)).keySet();
-    if (!keys.isEmpty() && cluster.hasOnlyControllersMatching(IncarnationChecksum::isValid)) {
+    if (!keys.isEmpty() && cluster.hasOnlyControllersMatching(IncarnationIds::isFromTowline)) {
       keys.forEach(
           key -> changeState(new ConfigRecord(ConfigResource.TOPIC, topicName, key, null)));
     }

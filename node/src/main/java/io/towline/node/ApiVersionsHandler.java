@@ -7,6 +7,7 @@ import io.towline.network.Server;
 import io.towline.network.VersionRange;
 import io.towline.protocol.ApiKey;
 import io.towline.protocol.ErrorCode;
+import io.towline.protocol.extension.EpochFence;
 import io.towline.protocol.message.common.ApiVersionsRequest;
 import io.towline.protocol.message.common.ApiVersionsResponse;
 import io.towline.protocol.message.common.ApiVersionsResponseBuilder;

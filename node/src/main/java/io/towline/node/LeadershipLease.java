@@ -1,6 +1,9 @@
 package io.towline.node;
 
 import io.towline.protocol.Uuid;
+import io.towline.protocol.extension.BrokerCondition;
+import io.towline.protocol.extension.LeaseGrant;
+import io.towline.protocol.extension.SuspicionExemption;
 import io.towline.protocol.message.cluster.BrokerHeartbeatResponse;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -9,17 +12,11 @@ import java.util.concurrent.atomic.AtomicLong;
  * The time during which the controller does not replace a partition leader on suspicion.
  * Thread-safe.
  *
- * <p>It is granted in heartbeat responses, to brokers for which {@link
- * IncarnationIds#supportsLeases} holds. {@code throttleTimeMs} is the delay until the next
- * heartbeat, and {@code isCaughtUp} renews the lease for {@value #HEARTBEATS_PER_LEASE} such
- * delays. A controller that never suspects answers with a delay of 0, which counts as a long lease
- * of {@value #INTERVALS_PER_LONG_LEASE} heartbeat intervals. A heartbeat with a {@link
- * BrokerCondition} shows that the broker holds no long lease. An odd delay means that some broker
- * has a {@link SuspicionExemption}.
+ * <p>Each heartbeat response has a {@link LeaseGrant}. One from a controller that never suspects
+ * counts as a long lease of {@value #INTERVALS_PER_LONG_LEASE} heartbeat intervals. A heartbeat
+ * with a {@link BrokerCondition} shows that the broker holds no long lease.
  */
 public final class LeadershipLease {
-  private static final int HEARTBEATS_PER_LEASE = 5;
-
   /** With the default settings, a long lease ends 3 s before the broker's session. */
   private static final int INTERVALS_PER_LONG_LEASE = 3;
 
@@ -35,27 +32,6 @@ public final class LeadershipLease {
   private volatile boolean hasSuspectingController;
   private volatile BrokerCondition condition = BrokerCondition.NORMAL;
 
-  /** Returns {@code response} with a lease of {@code durationMs} at most, or with its refusal. */
-  public static BrokerHeartbeatResponse encodeLease(
-      BrokerHeartbeatResponse response, int durationMs, boolean isGranted) {
-    return encodeLease(response, durationMs, isGranted, false);
-  }
-
-  /** Also encodes whether some broker has a {@link SuspicionExemption}. */
-  public static BrokerHeartbeatResponse encodeLease(
-      BrokerHeartbeatResponse response,
-      int durationMs,
-      boolean isGranted,
-      boolean isAnyBrokerExempt) {
-    int evenDelayMs = durationMs / HEARTBEATS_PER_LEASE / 2 * 2;
-    return new BrokerHeartbeatResponse(
-        isAnyBrokerExempt ? evenDelayMs - 1 : evenDelayMs,
-        response.errorCode(),
-        response.isFenced() ? response.isCaughtUp() : isGranted,
-        response.isFenced(),
-        response.shouldShutDown());
-  }
-
   /**
    * Applies the successful response to a heartbeat that was first sent at {@code sentMs}.
    *
@@ -66,15 +42,15 @@ public final class LeadershipLease {
     if (!isValid(sentMs)) {
       gapCount.incrementAndGet();
     }
-    int delayMs = response.throttleTimeMs();
+    LeaseGrant grant = LeaseGrant.decode(response);
+    int delayMs = grant.heartbeatDelayMs();
     hasSuspectingController = delayMs > 0;
-    isAnyBrokerExempt = delayMs % 2 == 1;
+    isAnyBrokerExempt = grant.isAnyBrokerExempt();
     if (!hasSuspectingController) {
       expiryMs = sentMs + (response.isFenced() ? 0 : (long) intervalMs * INTERVALS_PER_LONG_LEASE);
       return intervalMs;
     }
-    boolean isGranted = response.isCaughtUp() && !response.isFenced();
-    expiryMs = sentMs + (isGranted ? (long) delayMs * HEARTBEATS_PER_LEASE : 0);
+    expiryMs = sentMs + grant.getDurationMs();
     return Math.min(delayMs, intervalMs);
   }
 

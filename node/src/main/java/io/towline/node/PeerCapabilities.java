@@ -2,38 +2,42 @@ package io.towline.node;
 
 import io.towline.metadata.Broker;
 import io.towline.metadata.Cluster;
+import io.towline.metadata.MetadataView;
 import io.towline.metadata.feature.Feature;
-import io.towline.protocol.Uuid;
+import io.towline.protocol.extension.EpochFence;
+import io.towline.protocol.extension.IncarnationIds;
+import io.towline.protocol.extension.PeerFeature;
+import io.towline.protocol.extension.PeerVersion;
 import io.towline.protocol.message.common.ApiVersionsResponse;
 import io.towline.protocol.metadata.RegisterControllerRecord;
 import io.towline.protocol.metadata.SupportedFeature;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
- * Registers and reads each node's {@link PeerVersion}, as the feature {@code towline.peer.version}.
- * Its range starts at 0 and it is never finalized, so every controller accepts it.
+ * Registers and reads each node's {@link PeerVersion} and other {@link PeerFeature}s.
  *
  * <p>A registration describes the latest process that registered. After a rollback, the node runs
  * an earlier version until its new registration commits. Controllers register only from {@code
  * metadata.version} 15. See journal/decisions/controller/peer-version.md.
  */
 public final class PeerCapabilities {
-  private static final SupportedFeature FEATURE =
-      new SupportedFeature("towline.peer.version", (short) 0, PeerVersion.CURRENT.level());
-  private static final List<PeerVersion> VERSIONS = List.of(PeerVersion.values());
+  private static final SupportedFeature FEATURE = PeerFeature.PEER_VERSION.getRange();
 
   private PeerCapabilities() {}
 
   /** Returns the features that a broker of this release registers. */
   public static List<SupportedFeature> listBrokerFeatures() {
-    return appendFeature(LeaderHandover.appendFeature(Feature.getSupportedRanges()));
+    return PeerFeature.PEER_VERSION.appendTo(
+        PeerFeature.LEADER_HANDOVER.appendTo(Feature.getSupportedRanges()));
   }
 
   /** Returns the features that a controller with {@code suspicionTimeoutMs} registers. */
   public static List<SupportedFeature> listControllerFeatures(int suspicionTimeoutMs) {
-    return appendFeature(LongLeases.listControllerFeatures(suspicionTimeoutMs));
+    List<SupportedFeature> features = Feature.getSupportedRanges();
+    return PeerFeature.PEER_VERSION.appendTo(
+        suspicionTimeoutMs > 0 ? features : PeerFeature.LONG_LEASES.appendTo(features));
   }
 
   /** Returns the feature by which a controller's ApiVersions response confirms its version. */
@@ -52,7 +56,7 @@ public final class PeerCapabilities {
   }
 
   public static PeerVersion getBrokerVersion(Broker broker) {
-    return decodeVersion(broker.incarnationId(), broker.features());
+    return PeerVersion.decode(broker.incarnationId(), broker.features());
   }
 
   public static PeerVersion getBrokerVersion(Cluster cluster, int brokerId) {
@@ -64,7 +68,7 @@ public final class PeerCapabilities {
     RegisterControllerRecord controller = cluster.controllers().get(controllerId);
     return controller == null
         ? PeerVersion.STOCK_OR_UNKNOWN
-        : decodeVersion(controller.incarnationId(), controller.features());
+        : PeerVersion.decode(controller.incarnationId(), controller.features());
   }
 
   /** Returns whether {@code voterIds} is not empty, and each has {@code minVersion} or later. */
@@ -86,17 +90,32 @@ public final class PeerCapabilities {
         minVersion);
   }
 
-  private static List<SupportedFeature> appendFeature(List<SupportedFeature> features) {
-    return Stream.concat(features.stream(), Stream.of(FEATURE)).toList();
+  /** Returns whether a registered controller has {@link PeerFeature#LONG_LEASES}. */
+  public static boolean hasLongLeases(Cluster cluster) {
+    return cluster
+        .controllers()
+        .streamValues()
+        .anyMatch(controller -> PeerFeature.LONG_LEASES.isRegisteredIn(controller.features()));
   }
 
-  /** A later release's level counts as {@link PeerVersion#CURRENT}. */
-  private static PeerVersion decodeVersion(Uuid incarnationId, List<SupportedFeature> features) {
-    if (!IncarnationIds.isFromTowline(incarnationId)) {
-      return PeerVersion.STOCK_OR_UNKNOWN;
+  /** Returns whether {@code broker} has {@link PeerFeature#LEADER_HANDOVER}. */
+  public static boolean supportsHandover(Broker broker) {
+    return PeerFeature.LEADER_HANDOVER.isRegisteredIn(broker.features());
+  }
+
+  /** Returns false below metadata.version 15, where no controller registers. */
+  public static boolean hasOnlyTowlineControllers(Cluster cluster) {
+    return cluster.hasOnlyControllersMatching(IncarnationIds::isFromTowline);
+  }
+
+  /** Returns the registered brokers, fenced or not, whose latest process is not Towline. */
+  public static List<Integer> listStockBrokerIds(MetadataView metadata) {
+    var ids = new ArrayList<Integer>();
+    for (Broker broker : metadata.getBrokers()) {
+      if (!IncarnationIds.isFromTowline(broker.incarnationId())) {
+        ids.add(broker.id());
+      }
     }
-    short level = Feature.findRange(features, FEATURE.name()).maxSupportedVersion();
-    return VERSIONS.get(
-        Math.clamp(level, PeerVersion.RELEASE_0_3.level(), PeerVersion.CURRENT.level()));
+    return ids;
   }
 }

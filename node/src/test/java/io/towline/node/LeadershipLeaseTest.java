@@ -2,6 +2,9 @@ package io.towline.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.towline.protocol.extension.BrokerCondition;
+import io.towline.protocol.extension.LeaseGrant;
+import io.towline.protocol.extension.SuspicionExemption;
 import io.towline.protocol.message.cluster.BrokerHeartbeatResponse;
 import io.towline.protocol.message.cluster.BrokerHeartbeatResponseBuilder;
 import java.util.List;
@@ -31,7 +34,7 @@ final class LeadershipLeaseTest {
 
   @Test
   void assumesNoFenceOfAnExemptBrokerForOneSessionAfterItsLease() {
-    lease.applyResponse(LeadershipLease.encodeLease(STOCK_RESPONSE, 600, true), 0, INTERVAL_MS);
+    lease.applyResponse(LeaseGrant.create(600, true, false).encode(STOCK_RESPONSE), 0, INTERVAL_MS);
     assertThat(lease.isExemptWithinSession(1_000)).isFalse();
     lease.renewExemption(0);
     assertThat(lease.isExemptWithinSession(9_599)).isTrue();
@@ -40,7 +43,7 @@ final class LeadershipLeaseTest {
 
   @Test
   void reportsAConditionOnlyWithoutALongLease() {
-    lease.applyResponse(LeadershipLease.encodeLease(STOCK_RESPONSE, 600, true), 0, INTERVAL_MS);
+    lease.applyResponse(LeaseGrant.create(600, true, false).encode(STOCK_RESPONSE), 0, INTERVAL_MS);
     assertThat(BrokerCondition.findIn(lease.appendCondition(List.of())))
         .isEqualTo(BrokerCondition.NORMAL);
     assertThat(lease.isValid(600)).isFalse();

@@ -7,6 +7,8 @@ import io.towline.metadata.MetadataImage;
 import io.towline.metadata.MetadataImageBuilder;
 import io.towline.metadata.feature.Feature;
 import io.towline.protocol.Uuid;
+import io.towline.protocol.extension.IncarnationIds;
+import io.towline.protocol.extension.PeerVersion;
 import io.towline.protocol.metadata.RegisterBrokerRecordBuilder;
 import io.towline.protocol.metadata.RegisterControllerRecordBuilder;
 import io.towline.protocol.metadata.SupportedFeature;

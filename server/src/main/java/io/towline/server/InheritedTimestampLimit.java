@@ -3,7 +3,7 @@ package io.towline.server;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
 import io.towline.metadata.Broker;
-import io.towline.node.IncarnationIds;
+import io.towline.protocol.extension.IncarnationIds;
 import io.towline.server.inspect.TimestampChecks;
 import io.towline.storage.disk.Disk;
 import java.io.IOException;

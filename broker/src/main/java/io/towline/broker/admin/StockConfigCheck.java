@@ -9,9 +9,10 @@ import io.towline.network.Client;
 import io.towline.network.Network;
 import io.towline.network.RequestSender;
 import io.towline.node.IgnoredDynamicKeys;
-import io.towline.node.IncarnationIds;
+import io.towline.node.PeerCapabilities;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
+import io.towline.protocol.extension.IncarnationIds;
 import io.towline.protocol.message.admin.AlterConfigsResult;
 import io.towline.protocol.message.admin.IncrementalAlterConfigsRequest;
 import io.towline.protocol.metadata.RegisteredEndpoint;
@@ -54,7 +55,7 @@ final class StockConfigCheck {
         break;
       }
     }
-    if (!IncarnationIds.listStockBrokerIds(image).isEmpty()) {
+    if (!PeerCapabilities.listStockBrokerIds(image).isEmpty()) {
       Map<String, String> stored = image.configs().get(ConfigResource.CLUSTER_DEFAULT);
       // AlterConfigs repeats every stored value.
       change.configs().stream()

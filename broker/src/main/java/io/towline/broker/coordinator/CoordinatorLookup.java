@@ -20,7 +20,7 @@ import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Topic;
 import io.towline.network.Exchange;
 import io.towline.network.Futures;
-import io.towline.node.IncarnationIds;
+import io.towline.node.PeerCapabilities;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.acl.AclOperation;
@@ -103,7 +103,7 @@ public final class CoordinatorLookup {
     if (topic == null) {
       // Under a stock controller, no replica would be added later.
       int safeReplicaCount =
-          IncarnationIds.hasOnlyTowlineControllers(image.cluster())
+          PeerCapabilities.hasOnlyTowlineControllers(image.cluster())
               ? image.cluster().getSafeReplicationFactor()
               : Cluster.SAFE_REPLICATION_FACTOR;
       topicCreator.accept(

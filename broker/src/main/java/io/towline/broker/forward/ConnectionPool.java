@@ -1,8 +1,8 @@
 package io.towline.broker.forward;
 
 import io.towline.network.RequestSender;
-import io.towline.node.EpochFence;
 import io.towline.node.QuorumLink;
+import io.towline.protocol.extension.EpochFence;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 

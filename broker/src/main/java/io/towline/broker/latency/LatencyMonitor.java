@@ -3,9 +3,9 @@ package io.towline.broker.latency;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import io.towline.node.BrokerCondition;
 import io.towline.node.LeadershipLease;
 import io.towline.node.TokenBucket;
+import io.towline.protocol.extension.BrokerCondition;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

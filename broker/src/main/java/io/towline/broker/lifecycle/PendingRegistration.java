@@ -1,8 +1,8 @@
 package io.towline.broker.lifecycle;
 
-import io.towline.node.IncarnationIds;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.WireReader;
+import io.towline.protocol.extension.IncarnationIds;
 import io.towline.storage.disk.ChecksummedFile;
 import io.towline.storage.disk.Disk;
 import java.io.IOException;

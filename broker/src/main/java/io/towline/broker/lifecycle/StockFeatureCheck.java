@@ -13,7 +13,7 @@ import io.towline.metadata.feature.Feature;
 import io.towline.network.Client;
 import io.towline.network.Network;
 import io.towline.network.RequestSender;
-import io.towline.node.IncarnationIds;
+import io.towline.node.PeerCapabilities;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.group.ListGroupsRequest;
 import io.towline.protocol.message.group.ListGroupsResponse;
@@ -50,7 +50,7 @@ public final class StockFeatureCheck {
    */
   public static List<Integer> requireAdmission(MetadataImage image, int brokerId, Network network)
       throws BrokerStartException {
-    List<Integer> stockIds = IncarnationIds.listStockBrokerIds(image);
+    List<Integer> stockIds = PeerCapabilities.listStockBrokerIds(image);
     if (stockIds.isEmpty() || (image.getBroker(brokerId) != null && !stockIds.contains(brokerId))) {
       return List.of();
     }

@@ -7,7 +7,7 @@ import io.towline.metadata.DirectoryIds;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Partition;
 import io.towline.node.PeerCapabilities;
-import io.towline.node.PeerVersion;
+import io.towline.protocol.extension.PeerVersion;
 import io.towline.storage.log.LogOrigin;
 import java.util.LinkedHashSet;
 import java.util.List;

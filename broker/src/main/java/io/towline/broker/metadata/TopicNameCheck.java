@@ -13,7 +13,7 @@ import io.towline.metadata.TopicNames;
 import io.towline.network.Connection;
 import io.towline.network.Futures;
 import io.towline.node.PeerCapabilities;
-import io.towline.node.PeerVersion;
+import io.towline.protocol.extension.PeerVersion;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;

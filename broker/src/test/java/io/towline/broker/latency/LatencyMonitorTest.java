@@ -2,9 +2,10 @@ package io.towline.broker.latency;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.towline.node.BrokerCondition;
 import io.towline.node.LeadershipLease;
 import io.towline.node.Responsiveness;
+import io.towline.protocol.extension.BrokerCondition;
+import io.towline.protocol.extension.LeaseGrant;
 import io.towline.protocol.message.cluster.BrokerHeartbeatResponseBuilder;
 import java.util.Arrays;
 import java.util.List;
@@ -28,7 +29,7 @@ final class LatencyMonitorTest {
 
   LatencyMonitorTest() {
     lease.applyResponse(
-        LeadershipLease.encodeLease(new BrokerHeartbeatResponseBuilder().build(), 600, true),
+        LeaseGrant.create(600, true, false).encode(new BrokerHeartbeatResponseBuilder().build()),
         0,
         2_000);
   }

@@ -14,7 +14,7 @@ import io.towline.metadata.config.TopicConfigs;
 import io.towline.metadata.feature.Feature;
 import io.towline.metadata.feature.MetadataVersion;
 import io.towline.network.Futures;
-import io.towline.node.IncarnationIds;
+import io.towline.node.PeerCapabilities;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.acl.AclOperation;
@@ -179,7 +179,7 @@ final class UpdateFeaturesHandler
   }
 
   private static boolean hasMixedBrokers(MetadataView image) {
-    int stockCount = IncarnationIds.listStockBrokerIds(image).size();
+    int stockCount = PeerCapabilities.listStockBrokerIds(image).size();
     return stockCount > 0 && stockCount < image.cluster().brokers().size();
   }
 
@@ -242,7 +242,7 @@ final class UpdateFeaturesHandler
     if (!current.get(ConfigResource.CLUSTER_DEFAULT).containsKey(key)) {
       // Towline's higher default would stop acks=all writes that the stock brokers accept now.
       int minIsr =
-          hasMinIsrInFile || IncarnationIds.listStockBrokerIds(changes.getImage()).isEmpty()
+          hasMinIsrInFile || PeerCapabilities.listStockBrokerIds(changes.getImage()).isEmpty()
               ? configs.getStaticValue(TopicConfigs.MIN_INSYNC_REPLICAS)
               : STOCK_DEFAULT_MIN_ISR;
       changes.append(new ConfigRecord(ConfigResource.BROKER, "", key, Integer.toString(minIsr)));

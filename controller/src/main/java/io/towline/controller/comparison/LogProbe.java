@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.towline.controller.partition.PartitionKey;
 import io.towline.metadata.Broker;
-import io.towline.node.IncarnationIds;
+import io.towline.protocol.extension.IncarnationIds;
 import io.towline.raft.LogPosition;
 import java.util.HashMap;
 import java.util.Map;

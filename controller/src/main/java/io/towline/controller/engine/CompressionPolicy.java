@@ -3,7 +3,8 @@ package io.towline.controller.engine;
 import io.towline.config.Config;
 import io.towline.metadata.Broker;
 import io.towline.metadata.Cluster;
-import io.towline.node.IncarnationIds;
+import io.towline.node.PeerCapabilities;
+import io.towline.protocol.extension.IncarnationIds;
 import io.towline.raft.QuorumSettings;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +26,7 @@ final class CompressionPolicy {
     if (cluster != inspectedCluster) {
       inspectedCluster = cluster;
       hasOnlyTowlineNodes =
-          IncarnationIds.hasOnlyTowlineControllers(cluster)
+          PeerCapabilities.hasOnlyTowlineControllers(cluster)
               && cluster
                   .brokers()
                   .streamValues()

@@ -11,11 +11,11 @@ import io.towline.metadata.BrokerIds;
 import io.towline.metadata.MetadataView;
 import io.towline.metadata.Partition;
 import io.towline.metadata.Topic;
-import io.towline.node.IncarnationIds;
-import io.towline.node.LeaderHandover;
+import io.towline.node.PeerCapabilities;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.acl.AclOperation;
+import io.towline.protocol.extension.IncarnationIds;
 import io.towline.protocol.message.cluster.AlterPartitionRequest;
 import io.towline.protocol.message.cluster.AlterPartitionResponse;
 import java.util.ArrayList;
@@ -190,14 +190,14 @@ public final class AlterPartitionHandler
 
   /**
    * Returns whether {@code error} makes {@code sender} commit without a replica that an earlier
-   * copy of its request can still add. Stock and 0.2.0, which lack {@link LeaderHandover}, take
-   * these errors as final.
+   * copy of its request can still add. Stock and 0.2.0, which lack the leader handover, take these
+   * errors as final.
    */
   private static boolean leavesDelayedExpansionValid(
       Broker sender, Partition partition, int[] isr, ErrorCode error) {
     return (error == ErrorCode.INELIGIBLE_REPLICA || error == ErrorCode.OPERATION_NOT_ATTEMPTED)
         && !BrokerIds.containsAll(partition.isr(), isr)
-        && !LeaderHandover.isSupportedBy(sender);
+        && !PeerCapabilities.supportsHandover(sender);
   }
 
   private boolean extendsElr(MetadataView image, Topic topic, Partition partition, int[] isr) {

@@ -10,7 +10,7 @@ import io.towline.metadata.BrokerIds;
 import io.towline.metadata.MetadataView;
 import io.towline.metadata.Partition;
 import io.towline.metadata.PartitionEntry;
-import io.towline.node.LeaderHandover;
+import io.towline.node.PeerCapabilities;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.acl.AclOperation;
@@ -150,7 +150,7 @@ public final class AlterReassignmentsHandler
     Broker leader = changes.getImage().getBroker(partition.leader());
     if (leader != null
         && BrokerIds.contains(partition.addingReplicas(), leader.id())
-        && LeaderHandover.isSupportedBy(leader)) {
+        && PeerCapabilities.supportsHandover(leader)) {
       // A leader hands over its acks=1 records only to a target that is in sync.
       if (BrokerIds.containsAll(partition.isr(), replicas)) {
         // A stock controller never completes while a replica is both adding and removing.

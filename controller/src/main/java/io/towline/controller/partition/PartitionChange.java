@@ -10,8 +10,7 @@ import io.towline.metadata.MetadataView;
 import io.towline.metadata.Partition;
 import io.towline.metadata.PartitionEntry;
 import io.towline.metadata.Topic;
-import io.towline.node.IncarnationIds;
-import io.towline.node.LeaderHandover;
+import io.towline.node.PeerCapabilities;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.metadata.PartitionChangeRecord;
 import io.towline.raft.core.log.ForcedRecord;
@@ -332,7 +331,7 @@ final class PartitionChange {
         && BrokerIds.contains(removing, leaderId)
         && (preferredLeaderId == NO_BROKER || preferredLeaderId == leaderId)
         && isElectable(leaderId, isr)
-        && LeaderHandover.isSupportedBy(requireNonNull(image.getBroker(leaderId)));
+        && PeerCapabilities.supportsHandover(requireNonNull(image.getBroker(leaderId)));
   }
 
   /**
@@ -544,7 +543,7 @@ final class PartitionChange {
         ReplicaLists.filter(
             lastLeader,
             brokerId -> current.hasReplica(brokerId) && BrokerIds.contains(replicas, brokerId));
-    if (!allowsLastLeader() && IncarnationIds.hasOnlyTowlineControllers(image.cluster())) {
+    if (!allowsLastLeader() && PeerCapabilities.hasOnlyTowlineControllers(image.cluster())) {
       // After a ClearElrRecord, the first eligible replica is the last leader.
       boolean isCleared = brokerIds.length == 0 && unverifiedIds.length > 0 && elr.length > 0;
       return ReplicaLists.union(isCleared ? new int[] {elr[0]} : brokerIds, unverifiedIds);

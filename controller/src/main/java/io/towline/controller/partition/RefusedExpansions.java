@@ -4,10 +4,9 @@ import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataView;
 import io.towline.metadata.Partition;
 import io.towline.metadata.PartitionEntry;
-import io.towline.node.LeaderHandover;
 import io.towline.node.PeerCapabilities;
-import io.towline.node.PeerVersion;
 import io.towline.protocol.Uuid;
+import io.towline.protocol.extension.PeerVersion;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -25,7 +24,7 @@ public final class RefusedExpansions {
   public void activate(MetadataView image) {
     partitionEpochs.clear();
     for (Broker broker : image.getBrokers()) {
-      if (LeaderHandover.isSupportedBy(broker)) {
+      if (PeerCapabilities.supportsHandover(broker)) {
         continue;
       }
       for (PartitionEntry entry : image.getPartitionsOfBroker(broker.id())) {

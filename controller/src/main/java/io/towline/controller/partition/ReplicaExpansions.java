@@ -12,11 +12,11 @@ import io.towline.metadata.Topic;
 import io.towline.metadata.TopicNames;
 import io.towline.metadata.config.BrokerConfigs;
 import io.towline.metadata.config.ExpandableTopics;
-import io.towline.node.EpochFence;
-import io.towline.node.IncarnationIds;
+import io.towline.node.PeerCapabilities;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
+import io.towline.protocol.extension.EpochFence;
 import io.towline.protocol.metadata.ConfigRecord;
 import java.util.Arrays;
 import java.util.List;
@@ -117,7 +117,7 @@ public final class ReplicaExpansions {
       return;
     }
     // On a stock broker the cluster default breaks the kafka-configs of Kafka 3.9.
-    if (!IncarnationIds.listStockBrokerIds(image).isEmpty()) {
+    if (!PeerCapabilities.listStockBrokerIds(image).isEmpty()) {
       changes.append(ExpandableTopics.createFixedRecord(topic));
       return;
     }
@@ -143,6 +143,6 @@ public final class ReplicaExpansions {
 
   /** Only Towline brokers expand. */
   private static boolean hasTowlineBroker(MetadataView image) {
-    return IncarnationIds.listStockBrokerIds(image).size() < image.cluster().brokers().size();
+    return PeerCapabilities.listStockBrokerIds(image).size() < image.cluster().brokers().size();
   }
 }

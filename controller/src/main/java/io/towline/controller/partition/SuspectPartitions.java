@@ -11,10 +11,10 @@ import io.towline.metadata.PartitionCondition;
 import io.towline.metadata.PartitionEntry;
 import io.towline.metadata.Topic;
 import io.towline.metadata.config.TopicConfigs;
-import io.towline.node.IncarnationIds;
-import io.towline.node.LeaderHandover;
+import io.towline.node.PeerCapabilities;
 import io.towline.node.Responsiveness;
 import io.towline.protocol.Uuid;
+import io.towline.protocol.extension.IncarnationIds;
 import java.util.Iterator;
 import java.util.Set;
 
@@ -134,7 +134,7 @@ public final class SuspectPartitions {
         && IncarnationIds.isFromTowline(leader.incarnationId())
         // A 0.2.0 leader changes its ISR itself. Refusing its expansion raises the partition epoch,
         // upon which it proposes again without a backoff.
-        && (leaderId != partition.leader() || LeaderHandover.isSupportedBy(leader))
+        && (leaderId != partition.leader() || PeerCapabilities.supportsHandover(leader))
         && isMinIsrKnown(image, topic, leaderId)
         && isElectable(image, partition, leaderId)
         && state.isExcludedFrom(

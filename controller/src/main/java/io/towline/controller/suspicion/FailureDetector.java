@@ -11,12 +11,13 @@ import io.towline.controller.partition.SuspectPartitions;
 import io.towline.controller.partition.Suspects;
 import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataView;
-import io.towline.node.BrokerCondition;
-import io.towline.node.IncarnationIds;
 import io.towline.node.LeadershipLease;
-import io.towline.node.LongLeases;
+import io.towline.node.PeerCapabilities;
 import io.towline.node.Responsiveness;
-import io.towline.node.SuspicionExemption;
+import io.towline.protocol.extension.BrokerCondition;
+import io.towline.protocol.extension.IncarnationIds;
+import io.towline.protocol.extension.LeaseGrant;
+import io.towline.protocol.extension.SuspicionExemption;
 import io.towline.protocol.message.cluster.BrokerHeartbeatRequest;
 import io.towline.protocol.message.cluster.BrokerHeartbeatResponse;
 import java.util.ArrayList;
@@ -148,8 +149,8 @@ public final class FailureDetector implements Suspects {
     if (isGranted) {
       health.leaseEndMs = Math.max(health.leaseEndMs, nowMs + Math.min(timeoutMs, MAX_LEASE_MS));
     }
-    return LeadershipLease.encodeLease(
-        response, Math.min(timeoutMs, MAX_LEASE_MS), isGranted, isAnyBrokerExempt);
+    return LeaseGrant.create(Math.min(timeoutMs, MAX_LEASE_MS), isGranted, isAnyBrokerExempt)
+        .encode(response);
   }
 
   @Override
@@ -200,7 +201,7 @@ public final class FailureDetector implements Suspects {
     return image
             .cluster()
             .hasOnlyControllersMatching(id -> IncarnationIds.findBuild(id).isPresent())
-        && !LongLeases.isRegisteredIn(image.cluster());
+        && !PeerCapabilities.hasLongLeases(image.cluster());
   }
 
   private void checkBrokers(ChangeSet changes) {

@@ -3,9 +3,9 @@ package io.towline.controller.topic;
 import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataView;
 import io.towline.metadata.config.TopicConfigs;
-import io.towline.node.IncarnationIds;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
+import io.towline.protocol.extension.IncarnationIds;
 import java.util.Map;
 
 /**

@@ -7,7 +7,7 @@ import io.towline.controller.ControllerFixture;
 import io.towline.metadata.Partition;
 import io.towline.metadata.feature.Feature;
 import io.towline.metadata.feature.MetadataVersion;
-import io.towline.node.IncarnationIds;
+import io.towline.protocol.extension.IncarnationIds;
 import io.towline.protocol.message.cluster.ControllerRegistrationRequest;
 import io.towline.protocol.metadata.PartitionChangeRecordBuilder;
 import io.towline.protocol.metadata.RegisteredEndpoint;

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.controller.ControllerFixture;
 import io.towline.metadata.feature.MetadataVersion;
-import io.towline.node.IncarnationIds;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
+import io.towline.protocol.extension.IncarnationIds;
 import io.towline.protocol.message.cluster.AllocateProducerIdsRequest;
 import io.towline.protocol.message.topic.AlterPartitionReassignmentsRequest;
 import io.towline.protocol.message.topic.CreateTopicsRequest;

@@ -3,9 +3,9 @@ package io.towline.controller.partition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.controller.ControllerFixture;
-import io.towline.node.IncarnationIds;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
+import io.towline.protocol.extension.IncarnationIds;
 import io.towline.protocol.message.cluster.AlterPartitionRequest;
 import io.towline.protocol.message.cluster.AlterPartitionRequestBuilder;
 import io.towline.protocol.message.cluster.AlterPartitionResponse;

@@ -9,8 +9,8 @@ import io.towline.metadata.ConfigResource;
 import io.towline.metadata.Configs;
 import io.towline.metadata.Partition;
 import io.towline.metadata.feature.Feature;
-import io.towline.node.LeaderHandover;
 import io.towline.protocol.ErrorCode;
+import io.towline.protocol.extension.PeerFeature;
 import io.towline.protocol.message.topic.AlterPartitionReassignmentsRequest;
 import io.towline.protocol.message.topic.ListPartitionReassignmentsRequest;
 import io.towline.protocol.metadata.ConfigRecord;
@@ -340,7 +340,7 @@ class ReassignmentTest {
         controller
             .beginRegistration(brokerId)
             .setIncarnationId(controller.getBroker(brokerId).incarnationId())
-            .setFeatures(LeaderHandover.appendFeature(Feature.getSupportedRanges()))
+            .setFeatures(PeerFeature.LEADER_HANDOVER.appendTo(Feature.getSupportedRanges()))
             .build());
   }
 }

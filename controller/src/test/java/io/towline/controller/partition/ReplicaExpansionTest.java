@@ -5,13 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.controller.ControllerFixture;
 import io.towline.metadata.ConfigResource;
-import io.towline.metadata.IncarnationChecksum;
 import io.towline.metadata.config.BrokerConfigs;
 import io.towline.metadata.config.ExpandableTopics;
-import io.towline.node.EpochFence;
-import io.towline.node.IncarnationIds;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
+import io.towline.protocol.extension.EpochFence;
+import io.towline.protocol.extension.IncarnationChecksum;
+import io.towline.protocol.extension.IncarnationIds;
 import io.towline.protocol.message.topic.AlterPartitionReassignmentsRequest;
 import io.towline.protocol.message.topic.CreateTopicsRequest;
 import io.towline.protocol.message.topic.DeleteTopicsRequest;

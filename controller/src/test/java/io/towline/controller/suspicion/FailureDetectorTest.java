@@ -9,14 +9,14 @@ import io.towline.metadata.ConfigResource;
 import io.towline.metadata.PartitionCondition;
 import io.towline.metadata.feature.Feature;
 import io.towline.metadata.feature.MetadataVersion;
-import io.towline.node.BrokerCondition;
-import io.towline.node.IncarnationIds;
-import io.towline.node.LeaderHandover;
 import io.towline.node.LeadershipLease;
-import io.towline.node.RegistrationOrder;
-import io.towline.node.SuspicionExemption;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
+import io.towline.protocol.extension.BrokerCondition;
+import io.towline.protocol.extension.IncarnationIds;
+import io.towline.protocol.extension.PeerFeature;
+import io.towline.protocol.extension.RegistrationOrder;
+import io.towline.protocol.extension.SuspicionExemption;
 import io.towline.protocol.message.cluster.BrokerHeartbeatResponse;
 import io.towline.protocol.metadata.ConfigRecord;
 import io.towline.protocol.metadata.FeatureLevelRecord;
@@ -483,7 +483,7 @@ class FailureDetectorTest {
         controller
             .beginRegistration(brokerId)
             .setRack(rack)
-            .setFeatures(LeaderHandover.appendFeature(Feature.getSupportedRanges()))
+            .setFeatures(PeerFeature.LEADER_HANDOVER.appendTo(Feature.getSupportedRanges()))
             .setIncarnationId(incarnationId)
             .setPreviousBrokerEpoch(RegistrationOrder.encodeObservedEpoch(observedEpoch))
             .build());

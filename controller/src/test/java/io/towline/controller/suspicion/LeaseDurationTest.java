@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.towline.controller.ControllerFixture;
 import io.towline.metadata.feature.Feature;
 import io.towline.metadata.feature.MetadataVersion;
-import io.towline.node.IncarnationIds;
 import io.towline.node.LeadershipLease;
-import io.towline.node.LongLeases;
+import io.towline.node.PeerCapabilities;
+import io.towline.protocol.extension.IncarnationIds;
 import io.towline.protocol.metadata.RegisterControllerRecordBuilder;
 import io.towline.protocol.metadata.SupportedFeature;
 import java.util.List;
@@ -23,7 +23,7 @@ class LeaseDurationTest {
   @ParameterizedTest
   @CsvSource({"5000, 600", "600, 250", "0, 600"})
   void successorOutwaitsItsPredecessorsLease(int previousTimeoutMs, int timeoutMs) {
-    List<SupportedFeature> features = LongLeases.listControllerFeatures(previousTimeoutMs);
+    List<SupportedFeature> features = PeerCapabilities.listControllerFeatures(previousTimeoutMs);
 
     assertThat(hasLeaseWhenReplaced(previousTimeoutMs, features, timeoutMs)).isFalse();
   }

@@ -15,7 +15,7 @@ import io.towline.metadata.config.EffectiveConfigs;
 import io.towline.metadata.config.GroupConfigs;
 import io.towline.metadata.config.TopicConfigs;
 import io.towline.network.Caller;
-import io.towline.node.IncarnationIds;
+import io.towline.node.PeerCapabilities;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.MemoryMeter;
@@ -180,7 +180,7 @@ final class ConfigDescriber {
           case BROKER_ID -> nodeId;
           case "default.replication.factor" -> image.cluster().getSafeReplicationFactor();
           case "offsets.topic.replication.factor", "transaction.state.log.replication.factor" ->
-              IncarnationIds.hasOnlyTowlineControllers(image.cluster())
+              PeerCapabilities.hasOnlyTowlineControllers(image.cluster())
                   ? image.cluster().getSafeReplicationFactor()
                   : Cluster.SAFE_REPLICATION_FACTOR;
           case "log.retention.hours", "log.roll.hours" -> Duration.ofDays(7).toHours();

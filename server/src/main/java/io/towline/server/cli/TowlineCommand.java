@@ -1,6 +1,6 @@
 package io.towline.server.cli;
 
-import io.towline.node.BuildId;
+import io.towline.protocol.extension.BuildId;
 import io.towline.server.CheckpointCommand;
 import io.towline.server.demo.DemoCommand;
 import io.towline.server.exit.Failures;

@@ -6,7 +6,7 @@ import io.towline.metadata.Topic;
 import io.towline.metadata.TopicNames;
 import io.towline.metadata.config.EffectiveConfigs;
 import io.towline.metadata.config.TopicConfigs;
-import io.towline.node.IncarnationIds;
+import io.towline.node.PeerCapabilities;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -70,7 +70,7 @@ final class DurabilityChecks {
 
   private static List<Integer> listStockCoordinatorIds(MetadataImage image) {
     Topic topic = image.getTopic(TopicNames.TRANSACTION_STATE);
-    return IncarnationIds.listStockBrokerIds(image).stream()
+    return PeerCapabilities.listStockBrokerIds(image).stream()
         .filter(brokerId ->
             topic != null
                 && IntStream.range(0, topic.partitionCount())

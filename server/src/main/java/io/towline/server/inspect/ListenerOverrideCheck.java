@@ -8,7 +8,7 @@ import io.towline.metadata.MetadataView;
 import io.towline.metadata.config.BrokerConfigs;
 import io.towline.metadata.config.NodeOverrides;
 import io.towline.node.IgnoredDynamicKeys;
-import io.towline.node.IncarnationIds;
+import io.towline.protocol.extension.IncarnationIds;
 import java.util.List;
 import java.util.Map;
 

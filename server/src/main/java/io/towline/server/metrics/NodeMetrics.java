@@ -6,7 +6,7 @@ import io.towline.config.resource.MemoryOwner;
 import io.towline.config.resource.MemoryPool;
 import io.towline.config.resource.ResourceBudget;
 import io.towline.network.NetworkStatus;
-import io.towline.node.BuildId;
+import io.towline.protocol.extension.BuildId;
 import io.towline.raft.QuorumSettings;
 import io.towline.server.status.NodeComponents;
 import io.towline.server.status.QuorumObservation;

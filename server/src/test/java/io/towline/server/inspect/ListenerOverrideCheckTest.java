@@ -8,7 +8,7 @@ import io.towline.config.Config;
 import io.towline.metadata.ConfigResource;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.MetadataImageBuilder;
-import io.towline.node.IncarnationIds;
+import io.towline.protocol.extension.IncarnationIds;
 import io.towline.protocol.metadata.ConfigRecord;
 import io.towline.protocol.metadata.RegisterBrokerRecordBuilder;
 import java.util.Map;

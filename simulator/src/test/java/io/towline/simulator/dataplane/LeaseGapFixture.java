@@ -11,10 +11,10 @@ import io.towline.config.concurrent.Scheduler;
 import io.towline.metadata.Broker;
 import io.towline.network.RequestSender;
 import io.towline.network.VersionRange;
-import io.towline.node.LeadershipLease;
 import io.towline.node.follower.MetadataUpdate;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
+import io.towline.protocol.extension.LeaseGrant;
 import io.towline.protocol.message.client.MetadataResponseBuilder;
 import io.towline.protocol.message.cluster.BrokerHeartbeatResponse;
 import io.towline.protocol.message.common.ApiVersionsRequest;
@@ -64,7 +64,7 @@ final class LeaseGapFixture implements Peers, RequestSender {
     broker
         .getLease()
         .applyResponse(
-            LeadershipLease.encodeLease(response, LEASE_DURATION_MS, true),
+            LeaseGrant.create(LEASE_DURATION_MS, true, false).encode(response),
             leader.getScheduler().getNowMs(),
             LEASE_DURATION_MS);
   }

@@ -4,9 +4,10 @@ import static io.towline.simulator.dataplane.Batches.createBatch;
 import static io.towline.simulator.dataplane.Batches.readValues;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.towline.node.BrokerCondition;
 import io.towline.node.LeadershipLease;
 import io.towline.protocol.ErrorCode;
+import io.towline.protocol.extension.BrokerCondition;
+import io.towline.protocol.extension.LeaseGrant;
 import io.towline.protocol.message.cluster.BrokerHeartbeatResponseBuilder;
 import java.io.IOException;
 import java.util.List;
@@ -232,7 +233,7 @@ class SlowFollowerTest {
     var response = new BrokerHeartbeatResponseBuilder().setIsFenced(false).build();
     LeadershipLease lease = leader.getPlane().getReplicas().getBroker().getLease();
     lease.applyResponse(
-        LeadershipLease.encodeLease(response, LEASE_MS, true),
+        LeaseGrant.create(LEASE_MS, true, false).encode(response),
         leader.getScheduler().getNowMs(),
         HEARTBEAT_INTERVAL_MS);
     return BrokerCondition.findIn(lease.appendCondition(List.of()));

@@ -4,7 +4,7 @@ import io.towline.metadata.BrokerIds;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Partition;
 import io.towline.metadata.Topic;
-import io.towline.node.IncarnationIds;
+import io.towline.node.PeerCapabilities;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.cluster.AlterPartitionRequest;
@@ -61,7 +61,7 @@ final class ProposalDifferences {
             && appliedMinIsrs.isLagging(request.brokerId(), topic.name());
     if (!isAccepted || isPrematureShrink) {
       boolean hasStockController =
-          !IncarnationIds.hasOnlyTowlineControllers(step.towlineImage.cluster());
+          !PeerCapabilities.hasOnlyTowlineControllers(step.towlineImage.cluster());
       requireRefusal(
           step,
           outcome,

@@ -7,7 +7,7 @@ import io.towline.metadata.BrokerIds;
 import io.towline.metadata.Partition;
 import io.towline.network.Futures;
 import io.towline.node.ControllerChannel;
-import io.towline.node.IncarnationIds;
+import io.towline.node.PeerCapabilities;
 import io.towline.protocol.ControllerResponse;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
@@ -41,7 +41,7 @@ record ControllerProbe(LocalBroker broker, ControllerChannel controller) {
   /** Calls back, on any thread, with the verdict on each of {@code claims}. */
   void verifyClaims(
       List<LeadershipClaim> claims, Consumer<Function<LeadershipClaim, Verdict>> callback) {
-    if (IncarnationIds.hasOnlyTowlineControllers(broker.getImage().cluster())) {
+    if (PeerCapabilities.hasOnlyTowlineControllers(broker.getImage().cluster())) {
       sendProbe(claims, callback);
       return;
     }

@@ -1,4 +1,4 @@
-package io.towline.node;
+package io.towline.protocol.extension;
 
 import java.util.HexFormat;
 

@@ -1,4 +1,4 @@
-package io.towline.metadata;
+package io.towline.protocol.extension;
 
 import io.towline.protocol.Uuid;
 

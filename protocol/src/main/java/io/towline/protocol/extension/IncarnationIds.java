@@ -1,14 +1,8 @@
-package io.towline.node;
+package io.towline.protocol.extension;
 
-import static io.towline.metadata.IncarnationChecksum.computeChecksum;
+import static io.towline.protocol.extension.IncarnationChecksum.computeChecksum;
 
-import io.towline.metadata.Broker;
-import io.towline.metadata.Cluster;
-import io.towline.metadata.IncarnationChecksum;
-import io.towline.metadata.MetadataView;
 import io.towline.protocol.Uuid;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
 
@@ -35,7 +29,7 @@ public final class IncarnationIds {
     return incarnationId.low() == computeLowBits(incarnationId.high());
   }
 
-  /** Returns an id for a broker that honors a {@link LeadershipLease}. */
+  /** Returns an id for a broker that honors a {@link LeaseGrant}. */
   public static Uuid generateWithLeases(RandomGenerator random) {
     long high = generateHighBits(random);
     return new Uuid(high, computeLeaseMarker(high) | computeChecksum(high));
@@ -49,22 +43,6 @@ public final class IncarnationIds {
 
   public static boolean isFromTowline(Uuid incarnationId) {
     return IncarnationChecksum.isValid(incarnationId);
-  }
-
-  /** Returns false below metadata.version 15, where no controller registers. */
-  public static boolean hasOnlyTowlineControllers(Cluster cluster) {
-    return cluster.hasOnlyControllersMatching(IncarnationIds::isFromTowline);
-  }
-
-  /** Returns the registered brokers, fenced or not, whose latest process is not Towline. */
-  public static List<Integer> listStockBrokerIds(MetadataView metadata) {
-    var ids = new ArrayList<Integer>();
-    for (Broker broker : metadata.getBrokers()) {
-      if (!isFromTowline(broker.incarnationId())) {
-        ids.add(broker.id());
-      }
-    }
-    return ids;
   }
 
   /** Returns nothing for stock and for release 0.1.0, whose ids carry no build. */

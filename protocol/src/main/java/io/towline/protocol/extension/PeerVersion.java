@@ -1,4 +1,8 @@
-package io.towline.node;
+package io.towline.protocol.extension;
+
+import io.towline.protocol.Uuid;
+import io.towline.protocol.metadata.SupportedFeature;
+import java.util.List;
 
 /**
  * What a node implements beyond stock's behavior. Each version includes the earlier ones. A release
@@ -15,10 +19,21 @@ public enum PeerVersion {
 
   public static final PeerVersion CURRENT = RELEASE_0_4;
 
+  private static final List<PeerVersion> VERSIONS = List.of(values());
+
   private final short level;
 
   PeerVersion(int level) {
     this.level = (short) level;
+  }
+
+  /** Returns the version of a registration. A later release's counts as {@link #CURRENT}. */
+  public static PeerVersion decode(Uuid incarnationId, List<SupportedFeature> features) {
+    if (!IncarnationIds.isFromTowline(incarnationId)) {
+      return STOCK_OR_UNKNOWN;
+    }
+    short level = PeerFeature.PEER_VERSION.findLevel(features);
+    return VERSIONS.get(Math.clamp(level, RELEASE_0_3.level, CURRENT.level));
   }
 
   public boolean isAtLeast(PeerVersion minVersion) {
