@@ -1,0 +1,23 @@
+package io.towline.node.relay;
+
+import java.util.Arrays;
+import java.util.Locale;
+
+/** The values of {@link RelaySettings#DELIVERY}. */
+public enum DeliveryMode {
+  /** {@link #DIRECT} in a small cluster, otherwise {@link #TREE}. */
+  AUTO,
+  DIRECT,
+  FOLLOWERS,
+  /** Falls back to {@link #FOLLOWERS} for a broker that has no relay. */
+  TREE;
+
+  static DeliveryMode parse(String text) {
+    return Arrays.stream(values())
+        .filter(mode -> mode.name().equalsIgnoreCase(text))
+        .findFirst()
+        .orElseThrow(() ->
+            new IllegalArgumentException(
+                "expected one of " + Arrays.toString(values()).toLowerCase(Locale.ROOT)));
+  }
+}
