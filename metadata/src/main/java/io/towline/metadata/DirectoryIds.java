@@ -1,4 +1,5 @@
 package io.towline.metadata;
+import org.jspecify.annotations.Nullable;
 
 import io.towline.protocol.Uuid;
 
@@ -14,4 +15,12 @@ public final class DirectoryIds {
   public static final Uuid LOST = new Uuid(0, 2);
 
   private DirectoryIds() {}
+
+  /** Returns the directory of a new replica. A broker with several reports its choice later. */
+  public static Uuid getInitialDirectory(@Nullable Broker broker) {
+    if (broker == null || broker.logDirs().isEmpty()) {
+      return MIGRATING;
+    }
+    return broker.logDirs().size() == 1 ? broker.logDirs().getFirst() : UNASSIGNED;
+  }
 }

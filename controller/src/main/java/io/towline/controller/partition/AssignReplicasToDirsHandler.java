@@ -1,4 +1,5 @@
 package io.towline.controller.partition;
+import io.towline.controller.election.Election;
 
 import io.towline.controller.operation.ChangeSet;
 import io.towline.controller.operation.Lookups;

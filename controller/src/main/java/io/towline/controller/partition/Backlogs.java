@@ -1,4 +1,5 @@
 package io.towline.controller.partition;
+import io.towline.controller.election.ReplicaLists;
 
 import io.towline.metadata.BrokerIds;
 import io.towline.metadata.Partition;

@@ -1,4 +1,5 @@
 package io.towline.controller.partition;
+import io.towline.controller.election.Election;
 
 import static java.util.Objects.requireNonNull;
 

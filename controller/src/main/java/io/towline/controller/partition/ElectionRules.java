@@ -1,4 +1,7 @@
 package io.towline.controller.partition;
+import io.towline.metadata.PartitionEntry;
+import io.towline.controller.election.UnlistedReplicas;
+import io.towline.controller.election.ElectionInputs;
 
 import io.towline.config.Config;
 import io.towline.metadata.Broker;
@@ -18,8 +21,8 @@ import java.util.function.IntFunction;
 import java.util.function.ToIntBiFunction;
 import org.jspecify.annotations.Nullable;
 
-/** The configuration that elections depend on, and counters of the exceptional ones. */
-public final class ElectionRules {
+/** The configuration and the state outside the log that elections depend on, and their counters. */
+public final class ElectionRules implements ElectionInputs {
   private final EffectiveConfigs topicConfigs;
   private final boolean electsLastKnownLeader;
   private final LongAdder uncleanElectionCount = new LongAdder();
@@ -65,23 +68,30 @@ public final class ElectionRules {
     hasAppliedMinIsr = check;
   }
 
-  /**
-   * Returns whether {@code brokerId} may apply a partition's next state under an earlier minimum
-   * ISR. Of the records that it fetches together, a stock broker applies the configs last.
-   */
-  boolean mayUseEarlierMinIsr(MetadataView image, Topic topic, int brokerId) {
+  @Override public boolean mayUseEarlierMinIsr(MetadataView image, Topic topic, int brokerId) {
     Broker broker = image.getBroker(brokerId);
     return broker != null
         && !IncarnationIds.isFromTowline(broker.incarnationId())
         && !hasAppliedMinIsr.test(topic, brokerId);
   }
 
-  /**
-   * Returns whether a suspicion would move the leadership from {@code candidateId} back in its next
-   * scan.
-   */
-  boolean isLessResponsive(int candidateId, int leaderId) {
+  @Override public boolean isLessResponsive(int candidateId, int leaderId) {
     return responsiveness.apply(leaderId).isBetterThan(responsiveness.apply(candidateId));
+  }
+
+  @Override
+  public boolean isSilent(int brokerId) {
+    return !silentBrokerIds.isEmpty() && silentBrokerIds.contains(brokerId);
+  }
+
+  @Override
+  public UnlistedReplicas getUnlistedReplicas(PartitionEntry entry) {
+    return unverifiedReplicas.getReplicas(PartitionKey.of(entry), entry.partition());
+  }
+
+  @Override
+  public int findLatestLog(MetadataView image, PartitionEntry entry) {
+    return latestLogFinder.applyAsInt(PartitionKey.of(entry), image);
   }
 
   int findLatestLog(PartitionKey key, MetadataView image) {
@@ -120,13 +130,14 @@ public final class ElectionRules {
     elrElectionCount.increment();
   }
 
-  boolean electsLastKnownLeader() {
+  @Override public boolean electsLastKnownLeader() {
     return electsLastKnownLeader;
   }
 
   /** Consecutive changes mostly concern one topic, so the last answer is kept. */
-  @SuppressWarnings("ReferenceEquality") // Configs.equals would compare the configs of every topic.
-  int getMinIsr(MetadataView image, Topic topic) {
+  @Override
+@SuppressWarnings("ReferenceEquality") // Configs.equals would compare the configs of every topic.
+  public int getMinIsr(MetadataView image, Topic topic) {
     if (image.configs() != cachedConfigs || !topic.name().equals(cachedTopicName)) {
       cachedConfigs = image.configs();
       cachedTopicName = topic.name();
@@ -136,7 +147,7 @@ public final class ElectionRules {
     return cachedMinIsr;
   }
 
-  boolean allowsUncleanElection(MetadataView image, Topic topic) {
+  @Override public boolean allowsUncleanElection(MetadataView image, Topic topic) {
     return topicConfigs.getTopicValue(
         image, topic.name(), TopicConfigs.UNCLEAN_LEADER_ELECTION_ENABLE);
   }

@@ -1,4 +1,6 @@
 package io.towline.controller.partition;
+import io.towline.controller.election.Election;
+import io.towline.controller.election.ReplicaLists;
 
 import static java.util.Objects.requireNonNull;
 

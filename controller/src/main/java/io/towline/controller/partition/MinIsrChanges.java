@@ -1,4 +1,5 @@
 package io.towline.controller.partition;
+import io.towline.controller.election.ReplicaLists;
 
 import static java.util.Objects.requireNonNull;
 

@@ -1,4 +1,6 @@
 package io.towline.controller.partition;
+import io.towline.controller.election.ReplicaLists;
+import io.towline.controller.election.UnlistedReplicas;
 
 import io.towline.metadata.BrokerIds;
 import io.towline.metadata.Partition;
@@ -24,6 +26,15 @@ final class UnverifiedReplicas {
   private record Entry(Partition state, int[] brokerIds, int[] eligibleIds) {}
 
   private final Map<PartitionKey, Entry> entries = new HashMap<>();
+
+  UnlistedReplicas getReplicas(PartitionKey key, Partition state) {
+    Entry entry = findEntry(key, state);
+    return entry == null ? UnlistedReplicas.NONE : new UnlistedReplicas(entry.brokerIds, entry.eligibleIds);
+  }
+
+  void setReplicas(PartitionKey key, Partition state, UnlistedReplicas replicas) {
+    setBrokerIds(key, state, replicas.brokerIds(), replicas.eligibleIds());
+  }
 
   boolean isEmpty() {
     return entries.isEmpty();

@@ -1,7 +1,7 @@
 package io.towline.controller.topic;
 
 import io.towline.controller.operation.ChangeSet;
-import io.towline.controller.partition.ReplicaLists;
+import io.towline.controller.election.ReplicaLists;
 import io.towline.controller.partition.ReplicaTargets;
 import io.towline.metadata.Broker;
 import io.towline.metadata.BrokerIds;

@@ -1,7 +1,7 @@
-package io.towline.controller.partition;
+package io.towline.controller.election;
 
 /** How a partition change chooses its leader. */
-enum Election {
+public enum Election {
   /** Keeps a valid leader, or else elects a replica that has every acknowledged record. */
   CLEAN,
   /** Like {@link #CLEAN}, but the first replica takes over if it is valid. */

@@ -1,4 +1,4 @@
-package io.towline.controller.partition;
+package io.towline.controller.election;
 
 import io.towline.metadata.BrokerIds;
 import java.util.Arrays;
@@ -28,23 +28,23 @@ public final class ReplicaLists {
     return result;
   }
 
-  static int[] subtract(int[] brokerIds, int[] removedIds) {
+  public static int[] subtract(int[] brokerIds, int[] removedIds) {
     return filter(brokerIds, brokerId -> !BrokerIds.contains(removedIds, brokerId));
   }
 
-  static int[] remove(int[] brokerIds, int removedId) {
+  public static int[] remove(int[] brokerIds, int removedId) {
     return filter(brokerIds, brokerId -> brokerId != removedId);
   }
 
   /** Returns {@code first}, followed by the ids of {@code second} that it lacks. */
-  static int[] union(int[] first, int[] second) {
+  public static int[] union(int[] first, int[] second) {
     int[] added = subtract(second, first);
     int[] result = Arrays.copyOf(first, first.length + added.length);
     System.arraycopy(added, 0, result, first.length, added.length);
     return result;
   }
 
-  static int[] sort(int[] brokerIds) {
+  public static int[] sort(int[] brokerIds) {
     if (brokerIds.length < 2) {
       return brokerIds;
     }

@@ -1,0 +1,32 @@
+package io.towline.controller.election;
+
+import io.towline.metadata.MetadataView;
+import io.towline.metadata.PartitionEntry;
+import io.towline.metadata.Topic;
+
+/** What an election depends on besides the metadata image. No method changes a later result. */
+public interface ElectionInputs {
+  int getMinIsr(MetadataView image, Topic topic);
+
+  boolean allowsUncleanElection(MetadataView image, Topic topic);
+
+  /** Returns whether a partition without any eligible replica elects its last leader. */
+  boolean electsLastKnownLeader();
+
+  /**
+   * Returns whether {@code brokerId} may apply a partition's next state under an earlier minimum
+   * ISR. Of the records that it fetches together, a stock broker applies the configs last.
+   */
+  boolean mayUseEarlierMinIsr(MetadataView image, Topic topic, int brokerId);
+
+  /** Returns whether a suspicion would move the leadership back from {@code candidateId}. */
+  boolean isLessResponsive(int candidateId, int leaderId);
+
+  /** Returns whether no clean election chooses {@code brokerId} before its next heartbeat. */
+  boolean isSilent(int brokerId);
+
+  /** Returns the live broker with the latest log of a leaderless partition, or -1 if unknown. */
+  int findLatestLog(MetadataView image, PartitionEntry entry);
+
+  UnlistedReplicas getUnlistedReplicas(PartitionEntry entry);
+}
