@@ -1,7 +1,7 @@
 package io.towline.metadata;
-import org.jspecify.annotations.Nullable;
 
 import io.towline.protocol.Uuid;
+import org.jspecify.annotations.Nullable;
 
 /** The reserved log directory ids. */
 public final class DirectoryIds {

@@ -2,7 +2,6 @@ package io.towline.controller.election;
 
 import static java.util.Objects.requireNonNull;
 
-import io.towline.controller.operation.ChangeSet;
 import io.towline.metadata.Broker;
 import io.towline.metadata.BrokerIds;
 import io.towline.metadata.DirectoryIds;
@@ -10,18 +9,14 @@ import io.towline.metadata.MetadataView;
 import io.towline.metadata.Partition;
 import io.towline.metadata.PartitionEntry;
 import io.towline.metadata.Topic;
-import io.towline.node.IncarnationIds;
-import io.towline.node.LeaderHandover;
+import io.towline.node.PeerCapabilities;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.metadata.PartitionChangeRecord;
 import io.towline.raft.core.log.ForcedRecord;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Computes the PartitionChangeRecord that follows from an event: it completes a reassignment,
@@ -270,8 +265,7 @@ public final class PartitionTransition {
     if (leaderSource == LeaderSource.UNCLEAN) {
       return BrokerIds.NONE;
     }
-    int[] completeIds =
-        unlisted.getCompleteReplicas(current, isElrEnabled && !current.hasLeader());
+    int[] completeIds = unlisted.getCompleteReplicas(current, isElrEnabled && !current.hasLeader());
     return ReplicaLists.filter(
         ReplicaLists.union(completeIds, getPreviousMembers()),
         brokerId ->
@@ -327,7 +321,7 @@ public final class PartitionTransition {
         && BrokerIds.contains(removing, leaderId)
         && (preferredLeaderId == NO_BROKER || preferredLeaderId == leaderId)
         && isElectable(leaderId, isr)
-        && LeaderHandover.isSupportedBy(requireNonNull(image.getBroker(leaderId)));
+        && PeerCapabilities.supportsHandover(requireNonNull(image.getBroker(leaderId)));
   }
 
   /**
@@ -369,9 +363,7 @@ public final class PartitionTransition {
     if (backlogBrokerId == NO_BROKER || leaderSource == LeaderSource.UNCLEAN) {
       return;
     }
-    int[] electableIds =
-        ReplicaLists.union(
-            getPreviousMembers(), unlisted.brokerIds());
+    int[] electableIds = ReplicaLists.union(getPreviousMembers(), unlisted.brokerIds());
     if (Arrays.stream(electableIds).allMatch(id -> id == backlogBrokerId || current.isInIsr(id))) {
       // No lagging replica is electable, so RECOVERING is unnecessary or from an unclean election.
       return;
@@ -397,7 +389,8 @@ public final class PartitionTransition {
       candidates = new int[] {backlogBrokerId};
     }
     if (Arrays.stream(candidates).anyMatch(inputs::isSilent) && !allowsAnyReplica(election)) {
-      candidates = ReplicaLists.filter(candidates, id -> !inputs.isSilent(id) || keepsLeadership(id));
+      candidates =
+          ReplicaLists.filter(candidates, id -> !inputs.isSilent(id) || keepsLeadership(id));
     }
     if (elr.length > 0 && !allowsAnyReplica(election)) {
       candidates = deferUnconfirmedCandidates(candidates);
@@ -439,8 +432,7 @@ public final class PartitionTransition {
 
   /** A silent leader may still hold its lease, so it is deposed only if the whole ISR is silent. */
   private boolean keepsLeadership(int brokerId) {
-    return brokerId == current.leader()
-        && Arrays.stream(isr).anyMatch(id -> !inputs.isSilent(id));
+    return brokerId == current.leader() && Arrays.stream(isr).anyMatch(id -> !inputs.isSilent(id));
   }
 
   private boolean allowsAnyReplica(Election election) {
@@ -527,7 +519,7 @@ public final class PartitionTransition {
         ReplicaLists.filter(
             lastLeader,
             brokerId -> current.hasReplica(brokerId) && BrokerIds.contains(replicas, brokerId));
-    if (!allowsLastLeader() && IncarnationIds.hasOnlyTowlineControllers(image.cluster())) {
+    if (!allowsLastLeader() && PeerCapabilities.hasOnlyTowlineControllers(image.cluster())) {
       // After a ClearElrRecord, the first eligible replica is the last leader.
       boolean isCleared = brokerIds.length == 0 && unverifiedIds.length > 0 && elr.length > 0;
       return ReplicaLists.union(isCleared ? new int[] {elr[0]} : brokerIds, unverifiedIds);

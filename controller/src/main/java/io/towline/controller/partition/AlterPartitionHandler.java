@@ -1,8 +1,8 @@
 package io.towline.controller.partition;
-import io.towline.controller.election.Election;
 
 import static java.util.Objects.requireNonNull;
 
+import io.towline.controller.election.PartitionEvent;
 import io.towline.controller.operation.ChangeSet;
 import io.towline.controller.operation.Lookups;
 import io.towline.controller.operation.RequestContext;
@@ -11,6 +11,7 @@ import io.towline.metadata.Broker;
 import io.towline.metadata.BrokerIds;
 import io.towline.metadata.MetadataView;
 import io.towline.metadata.Partition;
+import io.towline.metadata.PartitionEntry;
 import io.towline.metadata.Topic;
 import io.towline.node.PeerCapabilities;
 import io.towline.protocol.ErrorCode;
@@ -149,14 +150,16 @@ public final class AlterPartitionHandler
       return createError(index, ErrorCode.INVALID_UPDATE_VERSION);
     }
     // A Towline leader proposes an unchanged ISR to invalidate its unanswered proposals.
-    new PartitionChange(rules, changes, topic, index, partition)
-        .setBumpsPartitionEpoch(IncarnationIds.isFromTowline(sender.incarnationId()))
-        .setApprovedByLeader(BrokerIds.containsAll(isr, partition.isr()))
-        .setIsr(isr)
-        .setRecoveryState(proposal.leaderRecoveryState())
-        .append(Election.CONFIGURED);
-    Partition result = requireNonNull(image.getPartition(topicId, index));
-
+    var entry = new PartitionEntry(topic, index, partition);
+    Partition result =
+        PartitionWriter.applyEvent(
+            rules,
+            changes,
+            entry,
+            new PartitionEvent.AlterIsr(
+                isr,
+                proposal.leaderRecoveryState(),
+                IncarnationIds.isFromTowline(sender.incarnationId())));
     if (result.leader() != senderId) {
       return createError(index, ErrorCode.NEW_LEADER_ELECTED);
     }
@@ -171,9 +174,8 @@ public final class AlterPartitionHandler
   }
 
   private void bumpPartitionEpoch(ChangeSet changes, Topic topic, int index, Partition partition) {
-    new PartitionChange(rules, changes, topic, index, partition)
-        .setBumpsPartitionEpoch(true)
-        .append(Election.CLEAN);
+    var entry = new PartitionEntry(topic, index, partition);
+    PartitionWriter.applyEvent(rules, changes, entry, new PartitionEvent.BumpPartitionEpoch());
   }
 
   /** Returns the reason to refuse a valid proposal of {@code isr} for now, or NONE. */

@@ -1,7 +1,8 @@
 package io.towline.controller.partition;
-import io.towline.controller.election.Election;
-import io.towline.controller.election.ReplicaLists;
 
+import io.towline.controller.election.Election;
+import io.towline.controller.election.PartitionEvent;
+import io.towline.controller.election.ReplicaLists;
 import io.towline.controller.operation.ChangeSet;
 import io.towline.controller.operation.Lookups;
 import io.towline.controller.operation.Priority;
@@ -118,9 +119,16 @@ public final class AlterReassignmentsHandler
       retained = ReplicaLists.union(established, partition.isr());
     }
     int[] removing = ReplicaLists.sort(ReplicaLists.subtract(retained, target));
-    new PartitionChange(rules, changes, entry)
-        .setAssignment(ReplicaLists.union(target, removing), adding, removing)
-        .append(Election.CLEAN);
+    PartitionWriter.applyEvent(
+        rules,
+        changes,
+        entry,
+        new PartitionEvent.Assign(
+            ReplicaLists.union(target, removing),
+            adding,
+            removing,
+            partition.isr(),
+            Election.CLEAN));
   }
 
   private void cancelReassignment(ChangeSet changes, PartitionEntry entry) {
@@ -157,10 +165,16 @@ public final class AlterReassignmentsHandler
       if (BrokerIds.containsAll(partition.isr(), replicas)) {
         // A stock controller never completes while a replica is both adding and removing.
         int[] leaderIds = {leader.id()};
-        new PartitionChange(rules, changes, entry)
-            .setAssignment(ReplicaLists.union(replicas, leaderIds), BrokerIds.NONE, leaderIds)
-            .setIsr(ReplicaLists.union(isr, leaderIds))
-            .append(Election.CLEAN);
+        PartitionWriter.applyEvent(
+            rules,
+            changes,
+            entry,
+            new PartitionEvent.Assign(
+                ReplicaLists.union(replicas, leaderIds),
+                BrokerIds.NONE,
+                leaderIds,
+                ReplicaLists.union(isr, leaderIds),
+                Election.CLEAN));
         return;
       }
       if (!rules.allowsUncleanElection(changes.getImage(), entry.topic())) {
@@ -169,10 +183,12 @@ public final class AlterReassignmentsHandler
                 .formatted(leader.id(), Arrays.toString(replicas)));
       }
     }
-    new PartitionChange(rules, changes, entry)
-        .setAssignment(replicas, BrokerIds.NONE, BrokerIds.NONE)
-        .setIsr(isr)
-        .append(Election.CONFIGURED);
+    PartitionWriter.applyEvent(
+        rules,
+        changes,
+        entry,
+        new PartitionEvent.Assign(
+            replicas, BrokerIds.NONE, BrokerIds.NONE, isr, Election.CONFIGURED));
   }
 
   /** Returns whether only the leader's removal remains, which stock would have completed. */

@@ -1,6 +1,6 @@
 package io.towline.controller.partition;
-import io.towline.controller.election.Election;
 
+import io.towline.controller.election.PartitionEvent;
 import io.towline.controller.operation.ChangeSet;
 import io.towline.controller.operation.Lookups;
 import io.towline.controller.operation.Priority;
@@ -8,6 +8,7 @@ import io.towline.controller.operation.RequestContext;
 import io.towline.controller.operation.RequestHandler;
 import io.towline.metadata.Broker;
 import io.towline.metadata.Partition;
+import io.towline.metadata.PartitionEntry;
 import io.towline.metadata.Topic;
 import io.towline.metadata.feature.MetadataVersion;
 import io.towline.protocol.ErrorCode;
@@ -89,13 +90,9 @@ public final class AssignReplicasToDirsHandler
     if (!partition.hasReplica(broker.id())) {
       return ErrorCode.NOT_LEADER_OR_FOLLOWER;
     }
-    var change =
-        new PartitionChange(rules, changes, topic, index, partition)
-            .setDirectory(broker.id(), directoryId);
-    if (!broker.isDirectoryOnline(directoryId)) {
-      change.removeBroker(broker.id());
-    }
-    change.append(Election.CONFIGURED);
+    var entry = new PartitionEntry(topic, index, partition);
+    PartitionWriter.applyEvent(
+        rules, changes, entry, new PartitionEvent.AssignDirectory(broker.id(), directoryId));
     return ErrorCode.NONE;
   }
 }

@@ -1,8 +1,7 @@
 package io.towline.controller.partition;
+
 import io.towline.controller.election.Election;
-
-import static java.util.Objects.requireNonNull;
-
+import io.towline.controller.election.PartitionEvent;
 import io.towline.controller.operation.ChangeSet;
 import io.towline.controller.operation.Lookups;
 import io.towline.controller.operation.Priority;
@@ -157,11 +156,9 @@ public final class ElectLeadersHandler
     if (isSatisfied(entry.partition(), election)) {
       throw new ApiException(ErrorCode.ELECTION_NOT_NEEDED);
     }
-    int previousRecordCount = changes.getRecordCount();
-    new PartitionChange(rules, changes, entry).append(election);
-    if (changes.getRecordCount() == previousRecordCount
-        || !requireNonNull(changes.getImage().getPartition(entry.topic().id(), entry.index()))
-            .hasLeader()) {
+    Partition next =
+        PartitionWriter.applyEvent(rules, changes, entry, new PartitionEvent.Elect(election));
+    if (next.equals(entry.partition()) || !next.hasLeader()) {
       throw new ApiException(
           election == Election.PREFERRED
               ? ErrorCode.PREFERRED_LEADER_NOT_AVAILABLE

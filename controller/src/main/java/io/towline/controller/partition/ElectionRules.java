@@ -1,13 +1,13 @@
 package io.towline.controller.partition;
-import io.towline.metadata.PartitionEntry;
-import io.towline.controller.election.UnlistedReplicas;
-import io.towline.controller.election.ElectionInputs;
 
 import io.towline.config.Config;
+import io.towline.controller.election.ElectionInputs;
+import io.towline.controller.election.UnlistedReplicas;
 import io.towline.metadata.Broker;
 import io.towline.metadata.Configs;
 import io.towline.metadata.MetadataView;
 import io.towline.metadata.Partition;
+import io.towline.metadata.PartitionEntry;
 import io.towline.metadata.Topic;
 import io.towline.metadata.config.EffectiveConfigs;
 import io.towline.metadata.config.TopicConfigs;
@@ -68,14 +68,16 @@ public final class ElectionRules implements ElectionInputs {
     hasAppliedMinIsr = check;
   }
 
-  @Override public boolean mayUseEarlierMinIsr(MetadataView image, Topic topic, int brokerId) {
+  @Override
+  public boolean mayUseEarlierMinIsr(MetadataView image, Topic topic, int brokerId) {
     Broker broker = image.getBroker(brokerId);
     return broker != null
         && !IncarnationIds.isFromTowline(broker.incarnationId())
         && !hasAppliedMinIsr.test(topic, brokerId);
   }
 
-  @Override public boolean isLessResponsive(int candidateId, int leaderId) {
+  @Override
+  public boolean isLessResponsive(int candidateId, int leaderId) {
     return responsiveness.apply(leaderId).isBetterThan(responsiveness.apply(candidateId));
   }
 
@@ -92,10 +94,6 @@ public final class ElectionRules implements ElectionInputs {
   @Override
   public int findLatestLog(MetadataView image, PartitionEntry entry) {
     return latestLogFinder.applyAsInt(PartitionKey.of(entry), image);
-  }
-
-  int findLatestLog(PartitionKey key, MetadataView image) {
-    return latestLogFinder.applyAsInt(key, image);
   }
 
   UnverifiedReplicas getUnverifiedReplicas() {
@@ -130,13 +128,14 @@ public final class ElectionRules implements ElectionInputs {
     elrElectionCount.increment();
   }
 
-  @Override public boolean electsLastKnownLeader() {
+  @Override
+  public boolean electsLastKnownLeader() {
     return electsLastKnownLeader;
   }
 
   /** Consecutive changes mostly concern one topic, so the last answer is kept. */
   @Override
-@SuppressWarnings("ReferenceEquality") // Configs.equals would compare the configs of every topic.
+  @SuppressWarnings("ReferenceEquality") // Configs.equals would compare the configs of every topic.
   public int getMinIsr(MetadataView image, Topic topic) {
     if (image.configs() != cachedConfigs || !topic.name().equals(cachedTopicName)) {
       cachedConfigs = image.configs();
@@ -147,7 +146,8 @@ public final class ElectionRules implements ElectionInputs {
     return cachedMinIsr;
   }
 
-  @Override public boolean allowsUncleanElection(MetadataView image, Topic topic) {
+  @Override
+  public boolean allowsUncleanElection(MetadataView image, Topic topic) {
     return topicConfigs.getTopicValue(
         image, topic.name(), TopicConfigs.UNCLEAN_LEADER_ELECTION_ENABLE);
   }

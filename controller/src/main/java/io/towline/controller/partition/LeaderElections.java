@@ -1,9 +1,11 @@
 package io.towline.controller.partition;
-import io.towline.controller.election.Election;
-import io.towline.controller.election.ReplicaLists;
 
 import static java.util.Objects.requireNonNull;
 
+import io.towline.controller.election.Election;
+import io.towline.controller.election.PartitionEvent;
+import io.towline.controller.election.ReplicaLists;
+import io.towline.controller.election.UnlistedReplicas;
 import io.towline.controller.engine.Task;
 import io.towline.controller.operation.ChangeSet;
 import io.towline.controller.operation.Priority;
@@ -49,20 +51,23 @@ public final class LeaderElections {
 
   /**
    * In each partition of {@code backlogTopicIds} whose ISR is below its minimum or has only {@code
-   * brokerId}, the replicas outside the ISR also wait for its last member. See {@link Backlogs}.
+   * brokerId}, the replicas outside the ISR also wait for its last member. See {@link
+   * UnlistedReplicas#findBacklogBroker}.
    */
   public void removeFromIsrs(
       ChangeSet changes, int brokerId, int[] departingIds, Set<Uuid> backlogTopicIds) {
     for (PartitionEntry entry : changes.getImage().getPartitionsOfBroker(brokerId)) {
       if (entry.partition().isInIsr(brokerId)) {
-        new PartitionChange(rules, changes, entry)
-            .removeBroker(brokerId)
-            .setHasBacklog(
-                backlogTopicIds.contains(entry.topic().id())
-                    && entry.partition().isr().length
-                        < Math.max(2, rules.getMinIsr(changes.getImage(), entry.topic())))
-            .setDepartingBrokers(departingIds)
-            .append(Election.CONFIGURED);
+        int[] isr = entry.partition().isr();
+        boolean hasBacklog =
+            backlogTopicIds.contains(entry.topic().id())
+                && isr.length < Math.max(2, rules.getMinIsr(changes.getImage(), entry.topic()));
+        PartitionWriter.applyEvent(
+            rules,
+            changes,
+            entry,
+            new PartitionEvent.ShrinkIsr(
+                ReplicaLists.remove(isr, brokerId), departingIds, hasBacklog));
       }
     }
   }
@@ -95,10 +100,11 @@ public final class LeaderElections {
       }
       Arrays.stream(ReplicaLists.remove(isr, brokerId)).forEach(rules.getSilentBrokerIds()::add);
       if (image.features().isElrEnabled() && rules.getMinIsr(image, entry.topic()) > 1) {
-        new PartitionChange(rules, changes, entry)
-            .setIsr(BrokerIds.NONE)
-            .setDepartingBrokers(departingIds)
-            .append(Election.CONFIGURED);
+        PartitionWriter.applyEvent(
+            rules,
+            changes,
+            entry,
+            new PartitionEvent.ShrinkIsr(BrokerIds.NONE, departingIds, /* hasBacklog= */ false));
       }
     }
   }
@@ -110,15 +116,16 @@ public final class LeaderElections {
    */
   public void removeFromIsrsAndElrs(ChangeSet changes, int brokerId, Predicate<Uuid> isLost) {
     for (PartitionEntry entry : changes.getImage().getPartitionsOfBroker(brokerId)) {
-      var key = new PartitionKey(entry.topic().id(), entry.index());
+
       if (entry.partition().isInIsr(brokerId)
           || BrokerIds.contains(
-              rules.getUnverifiedReplicas().getEligibleReplicas(key, entry.partition()),
-              brokerId)) {
-        new PartitionChange(rules, changes, entry)
-            .removeBroker(brokerId)
-            .setUntrustedBroker(brokerId, isLost.test(entry.partition().getDirectory(brokerId)))
-            .append(Election.CONFIGURED);
+              rules.getUnlistedReplicas(entry).getEligibleReplicas(entry.partition()), brokerId)) {
+        PartitionWriter.applyEvent(
+            rules,
+            changes,
+            entry,
+            new PartitionEvent.DistrustReplica(
+                brokerId, isLost.test(entry.partition().getDirectory(brokerId))));
       }
     }
   }
@@ -128,9 +135,14 @@ public final class LeaderElections {
     for (PartitionEntry entry : changes.getImage().getPartitionsOfBroker(brokerId)) {
       if (entry.partition().isInIsr(brokerId)
           && directoryIds.contains(entry.partition().getDirectory(brokerId))) {
-        new PartitionChange(rules, changes, entry)
-            .removeBroker(brokerId)
-            .append(Election.CONFIGURED);
+        PartitionWriter.applyEvent(
+            rules,
+            changes,
+            entry,
+            new PartitionEvent.ShrinkIsr(
+                ReplicaLists.remove(entry.partition().isr(), brokerId),
+                new int[] {brokerId},
+                /* hasBacklog= */ false));
       }
     }
   }
@@ -162,7 +174,8 @@ public final class LeaderElections {
     }
     for (PartitionEntry entry : changes.getImage().getPartitionsOfBroker(brokerId)) {
       if (!entry.partition().hasLeader()) {
-        new PartitionChange(rules, changes, entry).append(Election.CONFIGURED);
+        PartitionWriter.applyEvent(
+            rules, changes, entry, new PartitionEvent.Elect(Election.CONFIGURED));
       }
     }
   }
@@ -174,13 +187,14 @@ public final class LeaderElections {
   public int[] getCompleteReplicas(MetadataView image, PartitionKey key, Partition partition) {
     return rules
         .getUnverifiedReplicas()
-        .getCompleteReplicas(key, partition, image.features().isElrEnabled());
+        .getReplicas(key, partition)
+        .getCompleteReplicas(partition, image.features().isElrEnabled());
   }
 
   /** Returns whether a leaderless partition waits for a broker with an {@code acks=1} backlog. */
   public boolean awaitsBacklog(MetadataView image, PartitionKey key, Partition partition) {
     return image.features().isElrEnabled()
-        && Backlogs.findBroker(key, partition, rules.getUnverifiedReplicas())
+        && rules.getUnverifiedReplicas().getReplicas(key, partition).findBacklogBroker(partition)
             != Partition.NO_LEADER;
   }
 
@@ -192,9 +206,8 @@ public final class LeaderElections {
   /** Elects {@code brokerId}, whose log a comparison has shown to have every committed record. */
   public void electComparedReplica(ChangeSet changes, PartitionKey key, int brokerId) {
     Topic topic = requireNonNull(changes.getImage().getTopic(key.topicId()));
-    new PartitionChange(rules, changes, topic, key.index(), topic.requirePartition(key.index()))
-        .setComparedLeader(brokerId)
-        .append(Election.CLEAN);
+    var entry = new PartitionEntry(topic, key.index(), topic.requirePartition(key.index()));
+    PartitionWriter.applyEvent(rules, changes, entry, new PartitionEvent.ElectCompared(brokerId));
   }
 
   /**
@@ -274,8 +287,8 @@ public final class LeaderElections {
         Topic topic = image.getTopic(candidate.topic().id());
         if (topic != null) {
           int index = candidate.index();
-          new PartitionChange(rules, changes, topic, index, topic.requirePartition(index))
-              .append(election);
+          var entry = new PartitionEntry(topic, index, topic.requirePartition(index));
+          PartitionWriter.applyEvent(rules, changes, entry, new PartitionEvent.Elect(election));
         }
       }
       return candidates.hasNext();

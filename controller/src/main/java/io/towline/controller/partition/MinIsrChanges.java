@@ -1,8 +1,9 @@
 package io.towline.controller.partition;
-import io.towline.controller.election.ReplicaLists;
 
 import static java.util.Objects.requireNonNull;
 
+import io.towline.controller.election.ReplicaLists;
+import io.towline.controller.election.UnlistedReplicas;
 import io.towline.controller.operation.ChangeSet;
 import io.towline.metadata.BrokerIds;
 import io.towline.metadata.ConfigResource;
@@ -170,26 +171,23 @@ public final class MinIsrChanges {
     MetadataView image = changes.getImage();
     UnverifiedReplicas unverified = rules.getUnverifiedReplicas();
     // A leaderless partition commits nothing under any minimum, so its replicas keep their status.
-    record Members(int[] completeIds, int[] eligibleIds) {}
-    var members = new HashMap<PartitionKey, Members>();
+
+    var members = new HashMap<PartitionKey, UnlistedReplicas>();
     for (PartitionEntry entry : image.getPartitions(PartitionCondition.LEADERLESS)) {
       if (isAffected.test(entry.topic().id())) {
         var key = new PartitionKey(entry.topic().id(), entry.index());
         members.put(
             key,
-            new Members(
-                unverified.getCompleteReplicas(key, entry.partition(), isElrValid),
+            new UnlistedReplicas(
+                rules.getUnlistedReplicas(entry).getCompleteReplicas(entry.partition(), isElrValid),
                 isElrValid ? listEligibleReplicas(key, entry.partition()) : BrokerIds.NONE));
       }
     }
     unverified.removeTopics(isAffected);
     topicNames.forEach(topicName -> changes.append(new ClearElrRecord(topicName)));
     members.forEach((key, kept) ->
-        unverified.setBrokerIds(
-            key,
-            requireNonNull(image.getPartition(key.topicId(), key.index())),
-            kept.completeIds(),
-            kept.eligibleIds()));
+        unverified.setReplicas(
+            key, requireNonNull(image.getPartition(key.topicId(), key.index())), kept));
   }
 
   /**
@@ -199,7 +197,8 @@ public final class MinIsrChanges {
     if (partition.isr().length > 0) {
       return BrokerIds.NONE;
     }
-    int[] eligibleIds = rules.getUnverifiedReplicas().getEligibleReplicas(key, partition);
+    int[] eligibleIds =
+        rules.getUnverifiedReplicas().getReplicas(key, partition).getEligibleReplicas(partition);
     return ReplicaLists.filter(
         ReplicaLists.union(partition.lastKnownElr(), eligibleIds),
         brokerId -> BrokerIds.contains(eligibleIds, brokerId));

@@ -1,6 +1,6 @@
 package io.towline.controller.partition;
-import io.towline.metadata.PartitionEntry;
 
+import io.towline.metadata.PartitionEntry;
 import io.towline.protocol.Uuid;
 
 /** Identifies a partition across images. */

@@ -2,7 +2,6 @@ package io.towline.controller.partition;
 
 import io.towline.metadata.Broker;
 import io.towline.metadata.BrokerIds;
-import io.towline.metadata.DirectoryIds;
 import io.towline.metadata.MetadataView;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
@@ -24,15 +23,6 @@ public final class ReplicaTargets {
         && !cordoned.isEmpty()
         && !broker.logDirs().isEmpty()
         && cordoned.containsAll(broker.logDirs());
-  }
-
-  /** Returns the directory of a new replica. A broker with several reports its choice later. */
-  public static Uuid getInitialDirectory(MetadataView image, int brokerId) {
-    Broker broker = image.getBroker(brokerId);
-    if (broker == null || broker.logDirs().isEmpty()) {
-      return DirectoryIds.MIGRATING;
-    }
-    return broker.logDirs().size() == 1 ? broker.logDirs().getFirst() : DirectoryIds.UNASSIGNED;
   }
 
   /**

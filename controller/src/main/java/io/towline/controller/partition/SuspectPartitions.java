@@ -1,7 +1,7 @@
 package io.towline.controller.partition;
-import io.towline.controller.election.Election;
-import io.towline.controller.election.ReplicaLists;
 
+import io.towline.controller.election.PartitionEvent;
+import io.towline.controller.election.ReplicaLists;
 import io.towline.controller.operation.ChangeSet;
 import io.towline.metadata.Broker;
 import io.towline.metadata.BrokerIds;
@@ -186,9 +186,6 @@ public final class SuspectPartitions {
   }
 
   private void appendChange(ChangeSet changes, PartitionEntry entry, int leaderId, int[] isr) {
-    new PartitionChange(rules, changes, entry)
-        .setIsr(isr)
-        .setPreferredLeader(leaderId)
-        .append(Election.PREFERRED);
+    PartitionWriter.applyEvent(rules, changes, entry, new PartitionEvent.MoveLeader(leaderId, isr));
   }
 }

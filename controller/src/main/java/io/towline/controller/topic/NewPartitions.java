@@ -1,10 +1,11 @@
 package io.towline.controller.topic;
 
-import io.towline.controller.operation.ChangeSet;
 import io.towline.controller.election.ReplicaLists;
+import io.towline.controller.operation.ChangeSet;
 import io.towline.controller.partition.ReplicaTargets;
 import io.towline.metadata.Broker;
 import io.towline.metadata.BrokerIds;
+import io.towline.metadata.DirectoryIds;
 import io.towline.metadata.MetadataView;
 import io.towline.metadata.Partition;
 import io.towline.protocol.ApiException;
@@ -83,7 +84,7 @@ final class NewPartitions {
       int[] isr = getActiveReplicas(replicas);
       var directories = new ArrayList<Uuid>(replicas.length);
       for (int brokerId : replicas) {
-        directories.add(ReplicaTargets.getInitialDirectory(image, brokerId));
+        directories.add(DirectoryIds.getInitialDirectory(image.getBroker(brokerId)));
       }
       changes.append(
           new PartitionRecord(

@@ -5,6 +5,7 @@ import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.leader.LeaderRole;
 import io.towline.broker.produce.ProduceHandler;
 import io.towline.controller.cluster.BrokerRegistrationHandler;
+import io.towline.controller.election.PartitionTransition;
 import io.towline.controller.engine.ControllerEngine;
 import io.towline.simulator.Scenario;
 import io.towline.simulator.cluster.ClusterScenario;
@@ -43,7 +44,7 @@ class PlantedClusterBugTest {
 
   @Test
   void catchesEveryPlantedBug(@TempDir Path directory) throws Exception {
-    Class<?> partitionChange = Class.forName("io.towline.controller.partition.PartitionChange");
+
     List<PlantedBug> bugs =
         List.of(
             new PlantedBug(
@@ -86,9 +87,10 @@ class PlantedClusterBugTest {
             new PlantedBug(
                 "keep every former ISR member eligible",
                 "Records:",
-                new Mutation(partitionChange, "&& isr.length < getMinIsr(replicas, adding);", ";"),
                 new Mutation(
-                    partitionChange,
+                    PartitionTransition.class, "&& isr.length < getMinIsr(replicas, adding);", ";"),
+                new Mutation(
+                    PartitionTransition.class,
                     "getMinIsr(current.replicas(), current.addingReplicas())",
                     "Integer.MAX_VALUE")),
             new PlantedBug(
@@ -105,11 +107,14 @@ class PlantedClusterBugTest {
             new PlantedBug(
                 "elect outside the ISR",
                 "Records:",
-                new Mutation(partitionChange, "election == Election.UNCLEAN", "true")),
+                new Mutation(PartitionTransition.class, "election == Election.UNCLEAN", "true")),
             new PlantedBug(
                 "complete a reassignment at once",
                 "Records:|inconsistent",
-                new Mutation(partitionChange, "if (isComplete && !awaitsLeader) {", "if (true) {")),
+                new Mutation(
+                    PartitionTransition.class,
+                    "if (isComplete && !awaitsLeader) {",
+                    "if (true) {")),
             new PlantedBug(
                 "commit below the minimum ISR",
                 "Records:",
