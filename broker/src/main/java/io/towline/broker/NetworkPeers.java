@@ -7,6 +7,7 @@ import io.towline.network.Client;
 import io.towline.network.EventLoopScheduler;
 import io.towline.network.Network;
 import io.towline.network.RequestSender;
+import io.towline.protocol.extension.ClientIds;
 import io.towline.protocol.metadata.RegisteredEndpoint;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -20,8 +21,7 @@ final class NetworkPeers implements Peers {
 
   NetworkPeers(Network network, int brokerId) {
     this.network = network;
-    client =
-        network.createClient(NodeSettings.Role.BROKER, "broker-%d-fetcher".formatted(brokerId));
+    client = network.createClient(NodeSettings.Role.BROKER, ClientIds.formatBroker(brokerId));
   }
 
   @Override

@@ -35,12 +35,12 @@ import io.towline.protocol.Request;
 import io.towline.protocol.Response;
 import io.towline.protocol.extension.EpochFence;
 import io.towline.protocol.extension.IncarnationIds;
+import io.towline.protocol.extension.StatusKeys;
 import io.towline.protocol.message.client.DescribeClusterRequest;
 import io.towline.protocol.message.cluster.BrokerHeartbeatRequest;
 import io.towline.protocol.message.cluster.BrokerHeartbeatResponse;
 import io.towline.protocol.message.cluster.BrokerRegistrationRequest;
 import io.towline.protocol.message.cluster.BrokerRegistrationResponse;
-import io.towline.raft.Handovers;
 import io.towline.raft.MonotonicClock;
 import io.towline.raft.RaftNode;
 import io.towline.storage.MetaProperties;
@@ -139,13 +139,13 @@ public final class ControllerServer implements AutoCloseable {
         .getStatusValues()
         .addValue(
             identity.nodeId(),
-            Suspicion.STATUS_KEY,
+            StatusKeys.SUSPECTED_BROKERS,
             () -> Suspicion.formatReasons(core.getFailureDetector().getSuspicions()));
     localAdmin
         .getStatusValues()
         .addValue(
             identity.nodeId(),
-            Handovers.STATUS_KEY,
+            StatusKeys.HANDOVER,
             () -> raft.getStatus().handovers().describeLastHandover(MonotonicClock.getMs()));
     var describeHandler =
         new DescribeControllersHandler(

@@ -5,6 +5,7 @@ import io.towline.metadata.Broker;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
+import io.towline.protocol.extension.ReservedValues;
 import io.towline.protocol.message.data.ListOffsetsRequest;
 import io.towline.protocol.message.data.ListOffsetsResponse;
 import io.towline.protocol.message.fetch.FetchRequest;
@@ -121,7 +122,7 @@ public final class ScriptedLogs implements BrokerChannel {
             : prefix.isEmpty() ? queryEpoch : prefix.getLast();
     return result
         .setLogStartOffset(
-            lacksSegments ? FetchResponse.MISSING_SEGMENTS_START_OFFSET : log.startOffset)
+            lacksSegments ? ReservedValues.MISSING_SEGMENTS_START_OFFSET : log.startOffset)
         .setSnapshotId(endsAfterGap.getOrDefault(brokerId, FetchResponse.SnapshotId.NONE))
         .setHighWatermark(log.highWatermark)
         .setDivergingEpoch(

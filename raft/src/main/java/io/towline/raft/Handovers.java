@@ -12,9 +12,6 @@ import java.util.Map;
 public record Handovers(Map<Cause, Integer> counts, String lastReason, long lastMonotonicMs) {
   public static final Handovers NONE = new Handovers(Map.of(), "", 0);
 
-  /** The status value that holds {@link #describeLastHandover}. */
-  public static final String STATUS_KEY = "towline.status.handover";
-
   private static final long MAX_DESCRIBED_AGE_MS = 3_600_000;
 
   /** What was wrong with the leader. */

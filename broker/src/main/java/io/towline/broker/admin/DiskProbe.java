@@ -12,6 +12,7 @@ import io.towline.network.Exchange;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
 import io.towline.protocol.Uuid;
+import io.towline.protocol.extension.ClientIds;
 import io.towline.storage.MetaProperties;
 import io.towline.storage.disk.Disk;
 import io.towline.storage.disk.DiskFile;
@@ -35,12 +36,6 @@ import org.slf4j.LoggerFactory;
  * while the broker is idle. A probe changes no state of the broker. Thread-safe.
  */
 public final class DiskProbe {
-  /**
-   * An authenticated ApiVersions request with this client id gets a response only after a
-   * successful probe.
-   */
-  public static final String CLIENT_ID = "towline-disk-probe";
-
   private static final Logger LOG = LoggerFactory.getLogger(DiskProbe.class);
   private static final Disk DISK = LocalDisk.INSTANCE;
   private static final String FILE_NAME = "towline-probe";
@@ -81,7 +76,10 @@ public final class DiskProbe {
     }
   }
 
-  /** Returns a view of {@code registry} whose handlers await a probe for {@link #CLIENT_ID}. */
+  /**
+   * Returns a view of {@code registry} whose handlers await a probe for {@link
+   * ClientIds#DISK_PROBE}.
+   */
   ApiRegistry wrapRegistry(ApiRegistry registry) {
     return new ApiRegistry() {
       @Override
@@ -94,7 +92,8 @@ public final class DiskProbe {
 
   private <Q extends Request<R>, R extends Response> void handleRequest(
       Exchange<Q, R> exchange, Consumer<Exchange<Q, R>> handler) {
-    if (!CLIENT_ID.equals(exchange.clientId()) || !exchange.connection().isAuthenticated()) {
+    if (!ClientIds.DISK_PROBE.equals(exchange.clientId())
+        || !exchange.connection().isAuthenticated()) {
       handler.accept(exchange);
       return;
     }

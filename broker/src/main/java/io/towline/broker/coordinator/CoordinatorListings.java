@@ -27,6 +27,7 @@ import io.towline.protocol.Request;
 import io.towline.protocol.Response;
 import io.towline.protocol.acl.AclOperation;
 import io.towline.protocol.extension.IncarnationIds;
+import io.towline.protocol.extension.ListingSelectors;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -52,16 +53,6 @@ import java.util.stream.Collectors;
  * @param <S> the state of one partition
  */
 public final class CoordinatorListings<S extends Shard> implements LeadershipListener {
-  /** Followed by an index in a broker's state filter, it selects a whole partition. */
-  private static final String PARTITION_PREFIX = "towline-partition-";
-
-  /** Followed by the hash of the id of the client whose listing the selectors serve. */
-  private static final String CLIENT_PREFIX = PARTITION_PREFIX + "client-";
-
-  // The flags of ListingHistory.mayBeOmitted.
-  private static final String RETURNED_SELECTOR = PARTITION_PREFIX + "returned";
-  private static final String CURRENT_BROKERS_SELECTOR = PARTITION_PREFIX + "current-brokers";
-
   private static final int CLIENT_HASH_BOUND = 1_000_000_000;
   private static final int BARRIER_TIMEOUT_MS = 1_000;
   private static final int PEER_TIMEOUT_MS = 2 * LeadershipConfirmer.TIMEOUT_MS;
@@ -103,21 +94,7 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
     if (!caller.isAllowedOnCluster(AclOperation.CLUSTER_ACTION)) {
       return List.of();
     }
-    return parseNumbers(states, PARTITION_PREFIX);
-  }
-
-  private static List<Integer> parseNumbers(List<String> states, String prefix) {
-    return states.stream()
-        .filter(state -> state.startsWith(prefix))
-        .map(state -> state.substring(prefix.length()))
-        .filter(digits -> digits.matches("[0-9]{1,9}"))
-        .map(Integer::valueOf)
-        .distinct()
-        .toList();
-  }
-
-  public static List<String> removeSelectors(List<String> states) {
-    return states.stream().filter(state -> !state.startsWith(PARTITION_PREFIX)).toList();
+    return ListingSelectors.decode(states).partitionIndexes();
   }
 
   /** Call it when the broker starts to accept connections. */
@@ -263,15 +240,13 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
    */
   public <T> CompletableFuture<List<T>> listOmitted(
       List<Integer> indexes, List<String> states, Function<S, List<T>> query) {
-    int clientHash = parseNumbers(states, CLIENT_PREFIX).stream().findFirst().orElse(0);
+    ListingSelectors selectors = ListingSelectors.decode(states);
     return CompletableFuture.completedFuture(indexes)
         .thenComposeAsync(
             requested -> {
               Map<Boolean, List<Integer>> indexesByOmission =
                   requested.stream()
-                      .collect(
-                          Collectors.partitioningBy(
-                              index -> mayBeOmitted(clientHash, index, states)));
+                      .collect(Collectors.partitioningBy(index -> mayBeOmitted(selectors, index)));
               // Reading the others confirms that they have no later coordinator that omitted them.
               return coordinator
                   .collectAll(requireNonNull(indexesByOmission.get(true)), query)
@@ -283,7 +258,7 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
             scheduler);
   }
 
-  private boolean mayBeOmitted(int clientHash, int index, List<String> states) {
+  private boolean mayBeOmitted(ListingSelectors selectors, int index) {
     Topic topic = broker.getImage().getTopic(coordinator.getTopicName());
     boolean hasMoved =
         topic != null
@@ -291,10 +266,10 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
             && topic.requirePartition(index).leaderEpoch() > 0;
     return hasMoved
         && history.mayBeOmitted(
-            clientHash,
+            selectors.clientHash(),
             index,
-            states.contains(RETURNED_SELECTOR),
-            states.contains(CURRENT_BROKERS_SELECTOR),
+            selectors.hasReceiverReturned(),
+            selectors.hasCurrentBrokers(),
             scheduler.getNowMs());
   }
 
@@ -335,17 +310,14 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
     if (successor == null || IncarnationIds.findBuild(successor.incarnationId()).isEmpty()) {
       return List.of();
     }
-    var selectors = new ArrayList<>(List.of(CLIENT_PREFIX + clientHash));
-    indexes.forEach(index -> selectors.add(PARTITION_PREFIX + index));
     long unfencingTimeMs = unfencingTimesMs.getOrDefault(successorId, Long.MIN_VALUE);
-    if (unfencingTimeMs > scheduler.getNowMs() - OVERLAP_MS) {
-      selectors.add(RETURNED_SELECTOR);
-    }
-    if (brokerListTimeMs > unfencingTimeMs
-        && !history.isClientIdShared(clientHash, scheduler.getNowMs())) {
-      selectors.add(CURRENT_BROKERS_SELECTOR);
-    }
-    return selectors;
+    long nowMs = scheduler.getNowMs();
+    return new ListingSelectors(
+            indexes,
+            clientHash,
+            unfencingTimeMs > nowMs - OVERLAP_MS,
+            brokerListTimeMs > unfencingTimeMs && !history.isClientIdShared(clientHash, nowMs))
+        .encode();
   }
 
   private <T> List<T> filterEntries(

@@ -1,10 +1,10 @@
 package io.towline.broker.forward;
 
 import io.towline.network.ConnectionException;
-import io.towline.network.Envelopes;
 import io.towline.network.Futures;
 import io.towline.node.QuorumLink;
 import io.towline.protocol.Response;
+import io.towline.protocol.extension.EnvelopeSignals;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -85,7 +85,7 @@ final class Attempt<R extends Response> {
     if (answer != null && change.isNotController().test(answer)) {
       outcomeWithoutEffect = Outcome.NOT_APPLIED;
       check.handleAnswer();
-      if (Envelopes.isFinalRefusal(answer)) {
+      if (EnvelopeSignals.isFinalRefusal(answer)) {
         outcome.complete(Outcome.NOT_APPLIED);
       }
     } else if (!(failure instanceof ConnectionException e)

@@ -28,6 +28,7 @@ import io.towline.protocol.Request;
 import io.towline.protocol.Response;
 import io.towline.protocol.WireReader;
 import io.towline.protocol.WireWriter;
+import io.towline.protocol.extension.EnvelopeSignals;
 import io.towline.protocol.message.common.ApiVersionsRequest;
 import io.towline.protocol.message.common.EnvelopeRequest;
 import io.towline.protocol.message.common.EnvelopeResponse;
@@ -147,7 +148,7 @@ public final class Forwarder implements AutoCloseable {
             .thenCompose(response -> {
               ByteBuffer body = readBody(response, api, version);
               OptionalLong endOffset =
-                  Envelopes.readCommitOffset(
+                  EnvelopeSignals.readCommitOffset(
                       wrapped,
                       requireNonNull(response.responseData()),
                       commits.getImage().endOffset());

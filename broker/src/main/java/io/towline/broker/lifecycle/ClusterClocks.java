@@ -8,6 +8,7 @@ import io.towline.network.RequestSender;
 import io.towline.node.admin.StatusValues;
 import io.towline.node.follower.MetadataListener;
 import io.towline.node.follower.MetadataUpdate;
+import io.towline.protocol.extension.StatusKeys;
 import io.towline.protocol.message.admin.DescribeConfigsResponse;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -120,8 +121,7 @@ public final class ClusterClocks implements RemoteClocks, MetadataListener {
     }
     isRequestInFlight = true;
     Futures.handleResult(
-        sender.send(
-            StatusValues.buildRequest(peer.nodeId(), StatusValues.CLOCK_KEY), REQUEST_TIMEOUT_MS),
+        sender.send(StatusValues.buildRequest(peer.nodeId(), StatusKeys.CLOCK), REQUEST_TIMEOUT_MS),
         (response, _) ->
             scheduler.execute(() -> {
               sender.close();

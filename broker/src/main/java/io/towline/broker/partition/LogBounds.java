@@ -1,8 +1,8 @@
 package io.towline.broker.partition;
 
 import io.towline.protocol.ErrorCode;
+import io.towline.protocol.extension.ReservedValues;
 import io.towline.protocol.message.fetch.FetchRequest;
-import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.message.fetch.FetchResponse.DivergingEpoch;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.EpochCache;
@@ -112,7 +112,7 @@ public final class LogBounds {
                 PartitionReplica.ANY_EPOCH,
                 new DivergingEpoch(end.epoch(), end.endOffset()));
         return log.getOrigin() == LogOrigin.MISSING_SEGMENTS
-            ? bounds.withStartOffset(FetchResponse.MISSING_SEGMENTS_START_OFFSET)
+            ? bounds.withStartOffset(ReservedValues.MISSING_SEGMENTS_START_OFFSET)
             : bounds;
       }
     }

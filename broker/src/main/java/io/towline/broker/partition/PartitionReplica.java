@@ -17,6 +17,7 @@ import io.towline.metadata.Partition;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Records;
+import io.towline.protocol.extension.ReservedValues;
 import io.towline.protocol.message.cluster.AlterPartitionResponse;
 import io.towline.protocol.message.data.DescribeProducersResponse;
 import io.towline.protocol.message.fetch.FetchRequest;
@@ -408,7 +409,7 @@ public final class PartitionReplica {
    * {@code lastFetchedEpoch}, the diverging epoch reports where that epoch ends in this log.
    */
   public synchronized ReadBounds getLogBounds(FetchRequest.Partition position) {
-    if (position.logStartOffset() == FetchRequest.PRODUCER_STATE_START_OFFSET) {
+    if (position.logStartOffset() == ReservedValues.PRODUCER_STATE_START_OFFSET) {
       return stateTransfer.computeBounds(position);
     }
     ErrorCode error = checkLeadership(position.currentLeaderEpoch());

@@ -8,6 +8,7 @@ import io.towline.node.PeerCapabilities;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.extension.PeerVersion;
+import io.towline.protocol.extension.ReservedValues;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchRequestBuilder;
 import io.towline.protocol.record.RecordBatch;
@@ -73,7 +74,7 @@ public final class ProducerStateTransfer {
           .setPartition(replica.getId().index())
           .setCurrentLeaderEpoch(epoch)
           .setFetchOffset(offset)
-          .setLogStartOffset(FetchRequest.PRODUCER_STATE_START_OFFSET)
+          .setLogStartOffset(ReservedValues.PRODUCER_STATE_START_OFFSET)
           .build();
     }
   }

@@ -11,6 +11,7 @@ import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.acl.AclOperation;
 import io.towline.protocol.acl.ResourceType;
+import io.towline.protocol.extension.ListingSelectors;
 import io.towline.protocol.message.transaction.ListTransactionsRequest;
 import io.towline.protocol.message.transaction.ListTransactionsRequestBuilder;
 import io.towline.protocol.message.transaction.ListTransactionsResponse;
@@ -46,7 +47,7 @@ record ListTransactionsHandler(
           new TransactionFilter(
               indexes.isEmpty()
                   ? request
-                  : replaceStates(request, CoordinatorListings.removeSelectors(states)));
+                  : replaceStates(request, ListingSelectors.removeFrom(states)));
     } catch (ApiException e) {
       return CompletableFuture.failedFuture(e);
     }

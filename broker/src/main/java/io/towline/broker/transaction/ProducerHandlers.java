@@ -22,6 +22,7 @@ import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Response;
 import io.towline.protocol.acl.AclOperation;
 import io.towline.protocol.acl.ResourceType;
+import io.towline.protocol.extension.ClientIds;
 import io.towline.protocol.message.data.InitProducerIdRequest;
 import io.towline.protocol.message.data.InitProducerIdResponse;
 import io.towline.protocol.message.transaction.AddOffsetsToTxnRequest;
@@ -33,13 +34,10 @@ import io.towline.protocol.message.transaction.AddPartitionsToTxnResponseBuilder
 import io.towline.protocol.message.transaction.EndTxnRequest;
 import io.towline.protocol.message.transaction.EndTxnResponse;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -53,10 +51,6 @@ record ProducerHandlers(
   private static final int FENCED_ERROR_INIT_VERSION = 4;
   private static final int FENCED_ERROR_VERSION = 2;
   private static final int EPOCH_BUMP_END_VERSION = 5;
-
-  /** The client id of a Towline broker, or of a stock one. */
-  private static final Pattern BROKER_CLIENT_ID =
-      Pattern.compile("(?:broker|AddPartitionsManager-client)-(\\d{1,9})(?:-fetcher)?");
 
   /** The heap that a partition index in a request needs until the response is sent. */
   private static final int PARTITION_BYTES = 96;
@@ -161,7 +155,7 @@ record ProducerHandlers(
       return completedFuture(
           response.setErrorCode(ErrorCode.CLUSTER_AUTHORIZATION_FAILED.code()).build());
     }
-    int leaderId = parseBrokerId(Objects.requireNonNullElse(exchange.clientId(), ""));
+    int leaderId = ClientIds.parseBrokerId(exchange.clientId());
     return Responses.mapAll(
             exchange.request().transactions(),
             transaction ->
@@ -172,12 +166,6 @@ record ProducerHandlers(
                             transaction.transactionalId(),
                             PartitionAdditions.createResults(transaction, errors))))
         .thenApply(results -> response.setResultsByTransaction(results).build());
-  }
-
-  /** Returns -1 if {@code clientId} is not a broker's. */
-  static int parseBrokerId(String clientId) {
-    Matcher matcher = BROKER_CLIENT_ID.matcher(clientId);
-    return matcher.matches() ? Integer.parseInt(matcher.group(1)) : -1;
   }
 
   private CompletableFuture<AddPartitionsToTxnResponse> addForClient(

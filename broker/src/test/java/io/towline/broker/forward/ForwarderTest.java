@@ -13,7 +13,6 @@ import io.towline.metadata.log.MetadataBatchBuilder;
 import io.towline.network.Authorizer;
 import io.towline.network.Caller;
 import io.towline.network.ConnectionException;
-import io.towline.network.Envelopes;
 import io.towline.node.PeerCapabilities;
 import io.towline.node.follower.MetadataUpdate;
 import io.towline.protocol.Api;
@@ -23,6 +22,7 @@ import io.towline.protocol.Request;
 import io.towline.protocol.Response;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.WireWriter;
+import io.towline.protocol.extension.EnvelopeSignals;
 import io.towline.protocol.extension.EpochFence;
 import io.towline.protocol.extension.IncarnationIds;
 import io.towline.protocol.message.admin.AlterClientQuotasRequest;
@@ -225,7 +225,7 @@ final class ForwarderTest {
         .response()
         .completeExceptionally(
             new ConnectionException(ConnectionException.Reason.REFUSED, "refused").toUnsent());
-    takeRequest().response().complete(Envelopes.createFinalRefusal());
+    takeRequest().response().complete(EnvelopeSignals.createFinalRefusal());
     assertThat(takeRequest().request()).isInstanceOf(EnvelopeRequest.class);
   }
 
@@ -322,7 +322,7 @@ final class ForwarderTest {
     var response = forwarder.relayRequest(DELETION, (short) 6, encodeFrame(DELETION), CALLER);
     Sent first = takeRequest();
     response.cancel(false);
-    first.response().complete(Envelopes.createFinalRefusal());
+    first.response().complete(EnvelopeSignals.createFinalRefusal());
     assertThat(link.takeRequests(STEP_MS)).isEmpty();
   }
 
@@ -343,7 +343,7 @@ final class ForwarderTest {
     forwarder.getLogListener().handleReplay(List.of(), image);
     var response = forwardRequest(DELETION);
     byte[] frame = encodeResponse(DELETION, new DeleteTopicsResponse(0, List.of()));
-    Envelopes.writeCommitOffset(frame, startOffset + 2);
+    EnvelopeSignals.writeCommitOffset(frame, startOffset + 2);
     takeRequest().response().complete(new EnvelopeResponse(frame, ErrorCode.NONE.code()));
     commitRecord(1, new NoOpRecord());
     assertThat(link.takeRequests(STEP_MS)).isEmpty();
@@ -387,7 +387,7 @@ final class ForwarderTest {
             false);
     var response = forwardRequest(request);
     byte[] frame = encodeResponse(request, new IncrementalAlterConfigsResponse(0, List.of()));
-    Envelopes.writeCommitOffset(frame, image.endOffset() + 1);
+    EnvelopeSignals.writeCommitOffset(frame, image.endOffset() + 1);
     takeRequest().response().complete(new EnvelopeResponse(frame, ErrorCode.NONE.code()));
     commitRecord(1, new ConfigRecord(ConfigResource.TOPIC, "a", "max.message.bytes", "1"));
     assertThat(response.isDone()).isEqualTo(!isLeader);

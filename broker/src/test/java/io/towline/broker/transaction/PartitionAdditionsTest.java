@@ -14,6 +14,7 @@ import io.towline.metadata.MetadataImage;
 import io.towline.metadata.MetadataImageBuilder;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
+import io.towline.protocol.extension.ClientIds;
 import io.towline.protocol.message.transaction.AddPartitionsToTxnRequest;
 import io.towline.protocol.message.transaction.WriteTxnMarkersRequest;
 import io.towline.protocol.message.transaction.WriteTxnMarkersResponse;
@@ -91,7 +92,7 @@ class PartitionAdditionsTest implements ClusterAccess {
     var transaction =
         new AddPartitionsToTxnRequest.Transaction("writer", 5, (short) 0, false, List.of(topic));
 
-    var errors = additions.serveLeader(transaction, ProducerHandlers.parseBrokerId(clientId));
+    var errors = additions.serveLeader(transaction, ClientIds.parseBrokerId(clientId));
     link.advanceTime(5_000);
     return errors.resultNow().apply(new NamedPartition(topic.name(), 0));
   }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
+import io.towline.protocol.extension.ReservedValues;
 import io.towline.protocol.message.data.ListOffsetsRequest;
 import io.towline.protocol.message.data.ListOffsetsResponse;
 import io.towline.protocol.message.fetch.FetchRequest;
@@ -111,7 +112,7 @@ final class ProbeBatch {
     FetchResponse.DivergingEpoch end = result.divergingEpoch();
     if (error == ErrorCode.NONE && end.endOffset() >= 0) {
       probe.startOffset = result.logStartOffset();
-      probe.lacksSegments = result.logStartOffset() == FetchResponse.MISSING_SEGMENTS_START_OFFSET;
+      probe.lacksSegments = result.logStartOffset() == ReservedValues.MISSING_SEGMENTS_START_OFFSET;
       FetchResponse.SnapshotId wholeEnd = result.snapshotId();
       if (wholeEnd.endOffset() >= 0 && wholeEnd.epoch() <= probe.getQueryEpoch()) {
         // A broker of release 0.3.0 reports a gap in a converted log as its end.

@@ -10,9 +10,6 @@ import java.util.stream.Collectors;
  * @param reason the evidence, as one line for an operator
  */
 public record Suspicion(Responsiveness responsiveness, String reason) {
-  /** The controller's status value that holds the result of {@link #formatReasons}. */
-  public static final String STATUS_KEY = "towline.status.suspected.brokers";
-
   /** Returns one line for each broker, with its id, a space and the reason. */
   public static String formatReasons(Map<Integer, Suspicion> suspicions) {
     return suspicions.entrySet().stream()

@@ -9,6 +9,7 @@ import io.towline.network.RequestSender;
 import io.towline.network.sasl.CredentialStore;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Principal;
+import io.towline.protocol.extension.EnvelopeSignals;
 import io.towline.protocol.message.client.DescribeClusterRequestBuilder;
 import io.towline.protocol.message.common.EnvelopeRequest;
 import io.towline.protocol.message.common.EnvelopeRequestBuilder;
@@ -73,11 +74,11 @@ final class EnvelopeTest {
       requests.take().sendNotController(new CreateTopicsResponse(0, List.of()));
       assertThat(response.join().errorCode()).isEqualTo(ErrorCode.NOT_CONTROLLER.code());
       assertThat(response.join().responseData()).isNull();
-      assertThat(Envelopes.isFinalRefusal(response.join())).isFalse();
+      assertThat(EnvelopeSignals.isFinalRefusal(response.join())).isFalse();
 
       response = sender.send(wrapFrame(CREATE_TOPICS), TestNode.TIMEOUT_MS);
       requests.take().sendFinalRefusal(new CreateTopicsResponse(0, List.of()));
-      assertThat(Envelopes.isFinalRefusal(response.join())).isTrue();
+      assertThat(EnvelopeSignals.isFinalRefusal(response.join())).isTrue();
     }
   }
 

@@ -5,6 +5,7 @@ import io.towline.metadata.config.ConfigSource;
 import io.towline.network.Caller;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.acl.AclOperation;
+import io.towline.protocol.extension.StatusKeys;
 import io.towline.protocol.message.admin.DescribeConfigsRequest;
 import io.towline.protocol.message.admin.DescribeConfigsResponse;
 import io.towline.protocol.message.admin.DescribeConfigsResponseBuilder;
@@ -22,9 +23,6 @@ import org.jspecify.annotations.Nullable;
  * shows it. Thread-safe.
  */
 public final class StatusValues {
-  /** A node's wall clock, in milliseconds since the Unix epoch. */
-  public static final String CLOCK_KEY = "towline.status.clock";
-
   private final Map<DescribeConfigsRequest, Map.Entry<String, Supplier<String>>> values =
       new ConcurrentHashMap<>();
 
@@ -48,7 +46,7 @@ public final class StatusValues {
   }
 
   public void addClock(int nodeId, LongSupplier wallClockMs) {
-    addValue(nodeId, CLOCK_KEY, () -> Long.toString(wallClockMs.getAsLong()));
+    addValue(nodeId, StatusKeys.CLOCK, () -> Long.toString(wallClockMs.getAsLong()));
   }
 
   /** Returns null unless {@code request} reads a value that {@code caller} may see. */

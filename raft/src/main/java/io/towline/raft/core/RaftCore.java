@@ -51,9 +51,6 @@ import org.jspecify.annotations.Nullable;
  * topic, and polls those handlers in a fixed order.
  */
 public final class RaftCore extends AbstractReplica {
-  /** See {@link EpochHandler#TRANSFER_LEADER_ID}. */
-  public static final int TRANSFER_LEADER_ID = EpochHandler.TRANSFER_LEADER_ID;
-
   private final RaftEffects effects;
   private final Replica replica;
   private final Recovery recovery;

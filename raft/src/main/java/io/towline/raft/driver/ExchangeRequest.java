@@ -5,21 +5,15 @@ import io.towline.protocol.Api;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
+import io.towline.protocol.extension.ClientIds;
 import io.towline.protocol.message.quorum.DescribeQuorumResponse;
 import io.towline.raft.core.io.InboundRequest;
-import java.util.Objects;
 
 /** Presents a network exchange to the consensus core. */
 record ExchangeRequest<Q extends Request<R>, R extends Response>(
     Exchange<Q, R> exchange, boolean isFromClient) implements InboundRequest {
-  /** Starts the client id of a consensus core, stock's or Towline's. */
-  static final String REPLICA_CLIENT_ID_PREFIX = "raft-client-";
-
   ExchangeRequest(Exchange<Q, R> exchange) {
-    this(
-        exchange,
-        !Objects.requireNonNullElse(exchange.peerClientId(), "")
-            .startsWith(REPLICA_CLIENT_ID_PREFIX));
+    this(exchange, !ClientIds.isQuorumReplica(exchange.peerClientId()));
   }
 
   @Override

@@ -6,6 +6,7 @@ import io.towline.config.NodeSettings;
 import io.towline.network.ApiRegistry;
 import io.towline.network.Network;
 import io.towline.protocol.Api;
+import io.towline.protocol.extension.ClientIds;
 import io.towline.protocol.message.quorum.DescribeQuorumResponse;
 import io.towline.protocol.message.quorum.Listener;
 import io.towline.raft.Handovers;
@@ -120,8 +121,7 @@ public final class RaftDriver implements RaftNode {
     peers =
         new PeerConnections(
             network.createClient(
-                NodeSettings.Role.CONTROLLER,
-                ExchangeRequest.REPLICA_CLIENT_ID_PREFIX + raftConfig.localId()),
+                NodeSettings.Role.CONTROLLER, ClientIds.formatQuorumReplica(raftConfig.localId())),
             raftThread);
 
     fanOut =

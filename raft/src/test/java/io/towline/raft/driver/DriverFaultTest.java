@@ -8,6 +8,7 @@ import io.towline.protocol.Api;
 import io.towline.protocol.MalformedInputException;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.WireWriter;
+import io.towline.protocol.extension.ReservedValues;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchRequestBuilder;
 import io.towline.protocol.message.quorum.DescribeQuorumResponse;
@@ -15,7 +16,6 @@ import io.towline.protocol.message.quorum.EndQuorumEpochRequest;
 import io.towline.raft.LogPosition;
 import io.towline.raft.RaftStatus;
 import io.towline.raft.TestBatches;
-import io.towline.raft.core.RaftCore;
 import io.towline.raft.core.wire.MetadataPartition;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -222,7 +222,7 @@ class DriverFaultTest {
     var partition =
         new EndQuorumEpochRequest.Partition(
             0,
-            RaftCore.TRANSFER_LEADER_ID,
+            ReservedValues.TRANSFER_LEADER_ID,
             leader.ledEpoch,
             new int[0],
             List.of(new EndQuorumEpochRequest.Candidate(target.id, Uuid.ZERO)));

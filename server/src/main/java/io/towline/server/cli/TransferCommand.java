@@ -4,10 +4,10 @@ import io.towline.config.ConfigException;
 import io.towline.metadata.MetadataImage;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
+import io.towline.protocol.extension.ReservedValues;
 import io.towline.protocol.message.quorum.DescribeQuorumResponse;
 import io.towline.protocol.message.quorum.EndQuorumEpochRequest;
 import io.towline.protocol.message.quorum.EndQuorumEpochResponse;
-import io.towline.raft.core.election.EpochHandler;
 import io.towline.raft.core.wire.MetadataPartition;
 import io.towline.server.client.QuorumClient;
 import io.towline.server.client.QuorumClient.Description;
@@ -97,7 +97,11 @@ final class TransferCommand implements Callable<Integer> {
     Leader leader = description.leader();
     short errorCode =
         sendEndEpoch(
-            quorum, leader.address(), EpochHandler.TRANSFER_LEADER_ID, leader.epoch(), target.id());
+            quorum,
+            leader.address(),
+            ReservedValues.TRANSFER_LEADER_ID,
+            leader.epoch(),
+            target.id());
     // Stock refuses a negative leader id and changes nothing.
     if (errorCode == ErrorCode.INVALID_REQUEST.code()) {
       if (target.kind().equals("stock")) {

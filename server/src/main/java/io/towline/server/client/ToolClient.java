@@ -11,6 +11,7 @@ import io.towline.network.transport.ClientNetwork;
 import io.towline.network.transport.NettyNetwork;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
+import io.towline.protocol.extension.ClientIds;
 import io.towline.protocol.message.common.ApiVersionsRequest;
 import io.towline.protocol.metadata.RegisteredEndpoint;
 import java.io.IOException;
@@ -46,7 +47,7 @@ public final class ToolClient implements AutoCloseable {
   public static ToolClient openWithClientConfig(Config config) {
     var network = new ClientNetwork(config);
     Client client = network.createClient(CLIENT_ID);
-    Client probeClient = network.createClient(DiskProbe.CLIENT_ID);
+    Client probeClient = network.createClient(ClientIds.DISK_PROBE);
     return new ToolClient(client, _ -> probeClient, network::close);
   }
 
@@ -60,7 +61,7 @@ public final class ToolClient implements AutoCloseable {
     Network network = new NettyNetwork(config);
     return new ToolClient(
         network.createClient(NodeSettings.Role.CONTROLLER, CLIENT_ID),
-        protocol -> network.findBrokerClient(protocol, DiskProbe.CLIENT_ID),
+        protocol -> network.findBrokerClient(protocol, ClientIds.DISK_PROBE),
         network::close);
   }
 

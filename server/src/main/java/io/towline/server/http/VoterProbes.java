@@ -4,6 +4,7 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.config.NodeSettings.Role;
 import io.towline.network.RequestSender;
 import io.towline.node.admin.StatusValues;
+import io.towline.protocol.extension.StatusKeys;
 import io.towline.protocol.message.common.ApiVersionsRequest;
 import io.towline.protocol.message.quorum.Listener;
 import io.towline.raft.Handovers;
@@ -81,7 +82,7 @@ final class VoterProbes {
         .send(ApiVersionsRequest.DEFAULT, TIMEOUT_MS)
         .thenCompose(_ ->
             sender
-                .send(StatusValues.buildRequest(voterId, Handovers.STATUS_KEY), TIMEOUT_MS)
+                .send(StatusValues.buildRequest(voterId, StatusKeys.HANDOVER), TIMEOUT_MS)
                 .thenApply(StatusValues::readValue)
                 .exceptionally(_ -> Optional.empty()))
         .thenApply(handover ->

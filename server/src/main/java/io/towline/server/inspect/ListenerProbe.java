@@ -7,6 +7,7 @@ import io.towline.metadata.Broker;
 import io.towline.network.SecurityProtocol;
 import io.towline.node.PeerCapabilities;
 import io.towline.protocol.ApiKey;
+import io.towline.protocol.extension.ClientIds;
 import io.towline.protocol.extension.PeerVersion;
 import io.towline.protocol.metadata.RegisteredEndpoint;
 import java.io.IOException;
@@ -94,7 +95,7 @@ final class ListenerProbe {
 
   /** Version 0 has an empty body, and precedes SASL authentication. */
   private static ByteBuffer createApiVersionsRequest() {
-    byte[] clientId = DiskProbe.CLIENT_ID.getBytes(UTF_8);
+    byte[] clientId = ClientIds.DISK_PROBE.getBytes(UTF_8);
     int headerBytes = 10 + clientId.length;
     return ByteBuffer.allocate(Integer.BYTES + headerBytes)
         .putInt(headerBytes)

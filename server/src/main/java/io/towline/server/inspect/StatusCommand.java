@@ -1,7 +1,7 @@
 package io.towline.server.inspect;
 
 import io.towline.controller.suspicion.Suspicion;
-import io.towline.raft.Handovers;
+import io.towline.protocol.extension.StatusKeys;
 import io.towline.server.client.QuorumClient;
 import io.towline.server.client.RemoteLogReader;
 import io.towline.server.client.RequestException;
@@ -86,7 +86,8 @@ public final class StatusCommand implements Callable<Integer> {
               .formatted(leader.id(), leader.epoch()));
     }
     var reader = new StatusValueReader(quorum.getClient());
-    String reasons = reader.readValue(leader.address(), leader.id(), Suspicion.STATUS_KEY).join();
+    String reasons =
+        reader.readValue(leader.address(), leader.id(), StatusKeys.SUSPECTED_BROKERS).join();
     ClusterStatus status =
         ClusterStatus.create(
             description.partition(),
@@ -107,8 +108,8 @@ public final class StatusCommand implements Callable<Integer> {
         description.partition().currentVoters().stream()
             .map(voter ->
                 CompletableFuture.completedFuture(voter.replicaId())
-                    .thenCompose(id ->
-                        reader.readValue(description.getAddress(id), id, Handovers.STATUS_KEY))
+                    .thenCompose(
+                        id -> reader.readValue(description.getAddress(id), id, StatusKeys.HANDOVER))
                     .thenAccept(value -> {
                       if (!value.isEmpty()) {
                         handovers.put(voter.replicaId(), value);

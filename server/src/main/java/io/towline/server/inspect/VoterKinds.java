@@ -1,7 +1,7 @@
 package io.towline.server.inspect;
 
 import io.towline.node.admin.StatusValues;
-import io.towline.raft.Handovers;
+import io.towline.protocol.extension.StatusKeys;
 import io.towline.server.client.QuorumClient;
 import io.towline.server.client.ToolClient;
 import java.net.InetSocketAddress;
@@ -37,7 +37,7 @@ final class VoterKinds {
   private static CompletableFuture<String> readKind(
       ToolClient client, InetSocketAddress address, int voterId) {
     return client
-        .sendAsync(address, StatusValues.buildRequest(voterId, Handovers.STATUS_KEY))
+        .sendAsync(address, StatusValues.buildRequest(voterId, StatusKeys.HANDOVER))
         .thenApply(response -> StatusValues.readValue(response).isPresent() ? "towline" : "stock");
   }
 }

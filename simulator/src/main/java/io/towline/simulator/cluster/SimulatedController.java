@@ -18,7 +18,6 @@ import io.towline.metadata.ConfigResource;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.config.TopicConfigs;
 import io.towline.network.Endpoint;
-import io.towline.network.Envelopes;
 import io.towline.network.SecurityProtocol;
 import io.towline.node.ActiveControllerChannel;
 import io.towline.node.follower.MetadataListener;
@@ -30,6 +29,7 @@ import io.towline.protocol.RequestHeader;
 import io.towline.protocol.Response;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.WireReader;
+import io.towline.protocol.extension.EnvelopeSignals;
 import io.towline.protocol.extension.EpochFence;
 import io.towline.protocol.extension.IncarnationIds;
 import io.towline.protocol.message.common.EnvelopeRequest;
@@ -191,11 +191,11 @@ final class SimulatedController implements MetadataListener, BrokerChannel {
         (response, error) -> {
           byte[] frame = Messages.encodeResponseFrame(request, response);
           if (commitOffset.get() >= 0) {
-            Envelopes.writeCommitOffset(frame, commitOffset.get());
+            EnvelopeSignals.writeCommitOffset(frame, commitOffset.get());
           }
           EnvelopeResponse refusal =
               enforcesFence && EpochFence.parseEpoch(call.getClientId()) != EpochFence.ANY_EPOCH
-                  ? Envelopes.createFinalRefusal()
+                  ? EnvelopeSignals.createFinalRefusal()
                   : new EnvelopeResponse(null, ErrorCode.NOT_CONTROLLER.code());
           call.sendResponse(
               error == ErrorCode.NOT_CONTROLLER

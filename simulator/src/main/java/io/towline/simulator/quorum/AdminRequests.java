@@ -1,9 +1,9 @@
 package io.towline.simulator.quorum;
 
+import io.towline.protocol.extension.ReservedValues;
 import io.towline.protocol.message.quorum.AddRaftVoterRequest;
 import io.towline.protocol.message.quorum.EndQuorumEpochRequest;
 import io.towline.protocol.message.quorum.RemoveRaftVoterRequest;
-import io.towline.raft.core.RaftCore;
 import io.towline.raft.core.model.ReplicaKey;
 import io.towline.raft.core.wire.Listeners;
 import io.towline.raft.core.wire.MetadataPartition;
@@ -31,7 +31,7 @@ public final class AdminRequests {
     var partition =
         new EndQuorumEpochRequest.Partition(
             MetadataPartition.INDEX,
-            RaftCore.TRANSFER_LEADER_ID,
+            ReservedValues.TRANSFER_LEADER_ID,
             epoch,
             new int[] {successorId},
             List.of());

@@ -11,6 +11,7 @@ import io.towline.node.PeerCapabilities;
 import io.towline.protocol.ControllerResponse;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
+import io.towline.protocol.extension.ReservedValues;
 import io.towline.protocol.message.cluster.AllocateProducerIdsRequest;
 import io.towline.protocol.message.cluster.AlterPartitionRequest;
 import io.towline.protocol.message.cluster.AlterPartitionResponse;
@@ -35,8 +36,6 @@ import java.util.function.Function;
 record ControllerProbe(LocalBroker broker, ControllerChannel controller) {
   /** The controller paces a request of 1,000 partitions as bulk work. */
   static final int MAX_CLAIM_COUNT = 999;
-
-  private static final int OUTDATED_PARTITION_EPOCH = -1;
 
   /** Calls back, on any thread, with the verdict on each of {@code claims}. */
   void verifyClaims(
@@ -96,7 +95,7 @@ record ControllerProbe(LocalBroker broker, ControllerChannel controller) {
                     BrokerIds.NONE,
                     List.of(),
                     Partition.RECOVERED,
-                    OUTDATED_PARTITION_EPOCH)));
+                    ReservedValues.PROBE_PARTITION_EPOCH)));
     return new AlterPartitionRequest(
         broker.getId(), broker.getEpoch(), List.copyOf(topics.values()));
   }

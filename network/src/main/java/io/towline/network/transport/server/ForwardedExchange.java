@@ -18,6 +18,7 @@ import io.towline.protocol.Response;
 import io.towline.protocol.WireReader;
 import io.towline.protocol.WireWriter;
 import io.towline.protocol.acl.AclOperation;
+import io.towline.protocol.extension.EnvelopeSignals;
 import io.towline.protocol.message.common.EnvelopeRequest;
 import io.towline.protocol.message.common.EnvelopeResponse;
 import java.nio.ByteBuffer;
@@ -187,7 +188,7 @@ final class ForwardedExchange<Q extends Request<R>, R extends Response>
 
   @Override
   public void sendFinalRefusal(R response) {
-    envelope.sendResponse(Envelopes.createFinalRefusal());
+    envelope.sendResponse(EnvelopeSignals.createFinalRefusal());
   }
 
   @Override
@@ -214,7 +215,7 @@ final class ForwardedExchange<Q extends Request<R>, R extends Response>
     byte[] content = new byte[writer.sizeBytes()];
     writer.toBuffer().get(content);
     if (commitOffset >= 0) {
-      Envelopes.writeCommitOffset(content, commitOffset);
+      EnvelopeSignals.writeCommitOffset(content, commitOffset);
     }
     envelope.sendResponse(new EnvelopeResponse(content, ErrorCode.NONE.code()));
   }

@@ -27,12 +27,6 @@ public record FetchRequest(
   /** The replica id of a reader that any replica answers, whether it leads or not. */
   public static final int ANY_REPLICA_READER_ID = -2;
 
-  /**
-   * The {@code logStartOffset} with which such a reader requests a Towline replica's producer state
-   * at {@code fetchOffset}. It gets that as the records of an OFFSET_OUT_OF_RANGE response.
-   */
-  public static final long PRODUCER_STATE_START_OFFSET = -3;
-
   /** Returns the sender's node id from whichever field its version has, or -1 for a consumer. */
   public int getSenderId() {
     return replicaId != -1 ? replicaId : replicaState.replicaId();

@@ -18,11 +18,6 @@ public record FetchResponse(
     List<Topic> responses,
     @Field(since = 16, tag = 0) List<NodeEndpoint> nodeEndpoints)
     implements Response {
-  /**
-   * The {@code logStartOffset} with which a replica tells a log comparison that it lacks segments.
-   */
-  public static final long MISSING_SEGMENTS_START_OFFSET = -2;
-
   public int countRecordBytes() {
     int sizeBytes = 0;
     for (Topic topic : responses) {

@@ -2,6 +2,7 @@ package io.towline.raft.core.election;
 
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
+import io.towline.protocol.extension.ReservedValues;
 import io.towline.protocol.message.quorum.BeginQuorumEpochRequest;
 import io.towline.protocol.message.quorum.BeginQuorumEpochResponse;
 import io.towline.protocol.message.quorum.EndQuorumEpochRequest;
@@ -23,12 +24,6 @@ import java.util.List;
 
 /** Answers BeginQuorumEpoch and EndQuorumEpoch. */
 public final class EpochHandler {
-  /**
-   * The leader id of an EndQuorumEpoch that asks the receiver itself to hand over, to the first
-   * preferred candidate if there is one. Stock rejects a negative id and changes nothing.
-   */
-  public static final int TRANSFER_LEADER_ID = -2;
-
   private final ReplicaContext context;
   private final RaftConfig config;
   private final Replica replica;
@@ -82,7 +77,7 @@ public final class EpochHandler {
       return new EndQuorumEpochResponse(error.code(), List.of(), List.of());
     }
     List<ReplicaKey> successors = listSuccessors(end);
-    boolean isTransfer = end.leaderId() == TRANSFER_LEADER_ID;
+    boolean isTransfer = end.leaderId() == ReservedValues.TRANSFER_LEADER_ID;
     if (!isTransfer && !forkCheck.checkResignedLeader(end.leaderEpoch())) {
       return new EndQuorumEpochResponse(
           ErrorCode.BROKER_NOT_AVAILABLE.code(), List.of(), List.of());

@@ -1,12 +1,12 @@
 package io.towline.raft.core.handover;
 
+import io.towline.protocol.extension.HealthReport;
 import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.raft.core.model.Endpoint;
 import io.towline.raft.core.model.Voter;
 import io.towline.raft.core.model.VoterSet;
 import io.towline.raft.core.runtime.RequestTracker;
 import io.towline.raft.core.state.ReplicaContext;
-import io.towline.raft.core.wire.HealthReport;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.ToLongFunction;

@@ -1,5 +1,6 @@
 package io.towline.raft.core.handover;
 
+import io.towline.protocol.extension.HealthReport;
 import io.towline.raft.core.election.Leadership;
 import io.towline.raft.core.io.ObserverContacts;
 import io.towline.raft.core.io.OutboundRequest;
@@ -10,7 +11,6 @@ import io.towline.raft.core.state.Follower;
 import io.towline.raft.core.state.Leader;
 import io.towline.raft.core.state.Replica;
 import io.towline.raft.core.state.ReplicaContext;
-import io.towline.raft.core.wire.HealthReport;
 import org.jspecify.annotations.Nullable;
 
 /**

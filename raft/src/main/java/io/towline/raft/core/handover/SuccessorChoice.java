@@ -1,10 +1,10 @@
 package io.towline.raft.core.handover;
 
+import io.towline.protocol.extension.HealthReport;
 import io.towline.raft.Handovers;
 import io.towline.raft.core.io.ObserverContacts;
 import io.towline.raft.core.state.Leader;
 import io.towline.raft.core.state.ReplicaContext;
-import io.towline.raft.core.wire.HealthReport;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.Optional;

@@ -1,6 +1,7 @@
 package io.towline.raft.core.recovery;
 
 import io.towline.protocol.Uuid;
+import io.towline.protocol.extension.ReservedValues;
 import io.towline.protocol.message.quorum.VoteRequest;
 import io.towline.protocol.message.quorum.VoteResponse;
 import io.towline.raft.LogPosition;
@@ -16,7 +17,6 @@ import io.towline.raft.core.state.ReplicaContext;
 import io.towline.raft.core.wire.LeaderHint;
 import io.towline.raft.core.wire.MetadataPartition;
 import io.towline.raft.core.wire.ProbeAnswer;
-import io.towline.raft.core.wire.QuorumRequests;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -143,7 +143,7 @@ final class LogSurvey {
   void recordVoteRequest(VoteRequest.Partition vote) {
     boolean isFromOtherLog =
         vote.lastOffset() > 0
-            && !vote.replicaDirectoryId().equals(QuorumRequests.FORCED_LOG_DIRECTORY_ID)
+            && !vote.replicaDirectoryId().equals(ReservedValues.FORCED_LOG_DIRECTORY_ID)
             && !scope
                 .getAllVoters()
                 .contains(new ReplicaKey(vote.replicaId(), vote.replicaDirectoryId()));
@@ -154,7 +154,7 @@ final class LogSurvey {
     if (vote.preVote()) {
       leaderlessIds.add(vote.replicaId());
     }
-    if (vote.replicaDirectoryId().equals(QuorumRequests.FORCED_LOG_DIRECTORY_ID)) {
+    if (vote.replicaDirectoryId().equals(ReservedValues.FORCED_LOG_DIRECTORY_ID)) {
       // The operator has stopped every voter.
       leaderlessIds.addAll(voterIds);
       if (vote.replicaEpoch() > epochFloor) {

@@ -1,5 +1,6 @@
 package io.towline.raft.core.wire;
 
+import io.towline.protocol.extension.HealthReport;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.raft.core.model.ReplicaKey;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,8 @@
 package io.towline.raft.core.wire;
 
 import io.towline.protocol.Uuid;
+import io.towline.protocol.extension.HealthReport;
+import io.towline.protocol.extension.ReservedValues;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.quorum.BeginQuorumEpochRequest;
 import io.towline.protocol.message.quorum.DescribeQuorumRequest;
@@ -29,12 +31,6 @@ public final class QuorumRequests {
   /** The key of a Fetch that acknowledges nothing, because no leader tracks it. */
   public static final ReplicaKey ANONYMOUS = new ReplicaKey(-1, Uuid.ZERO);
 
-  /**
-   * Replaces the sender's directory id in a pre-vote, where no receiver reads it, to report that an
-   * operator has chosen the sender's log. It is in the reserved range, so no directory has it.
-   */
-  public static final Uuid FORCED_LOG_DIRECTORY_ID = new Uuid(0, 99);
-
   public static final DescribeQuorumRequest DESCRIBE_QUORUM =
       new DescribeQuorumRequest(
           List.of(
@@ -44,9 +40,6 @@ public final class QuorumRequests {
 
   private static final Pattern SENDER_ADDRESS = Pattern.compile("([\\w.:%-]{1,255}):(\\d{1,5})");
   private static final int MAX_PORT = 65_535;
-
-  /** No voter has this id, so the receiver takes the request for no voter's report of its log. */
-  private static final int KEY_CHECK_SENDER_ID = Integer.MAX_VALUE;
 
   private final RaftConfig config;
   private final Supplier<@Nullable CommittedVoters> committedVoters;
@@ -96,7 +89,7 @@ public final class QuorumRequests {
 
   /** Returns the pre-vote of a log that ends with the record of a forced recovery. */
   public VoteRequest buildForcedPreVote(ReplicaKey voter, int epoch, LogPosition logEnd) {
-    var sender = new ReplicaKey(config.localId(), FORCED_LOG_DIRECTORY_ID);
+    var sender = new ReplicaKey(config.localId(), ReservedValues.FORCED_LOG_DIRECTORY_ID);
     return buildVote(sender, voter, epoch, logEnd, true);
   }
 
@@ -108,7 +101,7 @@ public final class QuorumRequests {
    */
   public VoteRequest buildKeyCheck(
       ReplicaKey voter, int epoch, LogPosition logEnd, boolean isPreVote) {
-    var sender = new ReplicaKey(KEY_CHECK_SENDER_ID, Uuid.ZERO);
+    var sender = new ReplicaKey(ReservedValues.KEY_CHECK_SENDER_ID, Uuid.ZERO);
     return buildVote(sender, voter, epoch, logEnd, isPreVote);
   }
 

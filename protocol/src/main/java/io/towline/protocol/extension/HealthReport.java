@@ -1,10 +1,10 @@
-package io.towline.raft.core.wire;
+package io.towline.protocol.extension;
 
 import io.towline.protocol.message.fetch.FetchRequest;
 
 /**
- * How well a voter would lead. It travels in two fields of {@link QuorumRequests#buildHealthProbe}
- * that no other quorum code reads.
+ * How well a voter would lead. It travels in two fields of a quorum probe that no other quorum code
+ * reads.
  *
  * @param delayMs the sender's round trip to a majority or its disk write, whichever takes longer;
  *     -1 if it does not offer to replace a slow leader

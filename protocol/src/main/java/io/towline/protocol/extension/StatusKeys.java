@@ -1,0 +1,15 @@
+package io.towline.protocol.extension;
+
+/** The config keys under which DescribeConfigs reads a node's state. No listing shows them. */
+public final class StatusKeys {
+  /** A node's wall clock, in milliseconds since the Unix epoch. */
+  public static final String CLOCK = "towline.status.clock";
+
+  /** The brokers that the active controller suspects, with the reasons. */
+  public static final String SUSPECTED_BROKERS = "towline.status.suspected.brokers";
+
+  /** A voter's latest handover of the quorum's leadership. */
+  public static final String HANDOVER = "towline.status.handover";
+
+  private StatusKeys() {}
+}
