@@ -1,5 +1,7 @@
 package io.towline.network;
 
+import io.towline.protocol.ApiKey;
+import java.util.Set;
 import io.netty.channel.EventLoop;
 import java.util.function.Consumer;
 
@@ -19,4 +21,10 @@ public interface Client {
 
   /** Returns a sender on one of the shared event loops. */
   RequestSender createSender(String host, int port);
+
+  /**
+   * Returns a client that sends {@code apis} although the peer's ApiVersions response omits them,
+   * in the highest version that the caller accepts.
+   */
+  Client withUnadvertisedApis(Set<ApiKey> apis);
 }

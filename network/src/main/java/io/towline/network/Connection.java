@@ -53,6 +53,13 @@ public interface Connection {
    */
   default void readAhead(Runnable listener) {}
 
+  /**
+   * Declares that the peer's requests of the current API are independent of each other. They are
+   * then handled while earlier ones are unanswered, and their responses share writes. Call it from
+   * a handler.
+   */
+  default void allowPipelining() {}
+
   /** Returns the position of the current request on the connection. Call it from a handler. */
   default long getRequestIndex() {
     return 0;

@@ -34,6 +34,11 @@ public interface RequestSender extends AutoCloseable {
     return send(request, versions, timeoutMs);
   }
 
+  /** Runs {@code sends}, whose requests share one write. For the sender's event loop only. */
+  default void sendBatch(Runnable sends) {
+    sends.run();
+  }
+
   /**
    * Returns whether bytes of an incomplete response have arrived within {@code maxAgeMs}. For the
    * sender's event loop only.

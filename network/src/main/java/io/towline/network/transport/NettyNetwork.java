@@ -194,7 +194,8 @@ public final class NettyNetwork implements Network {
         new Dialer(blockingExecutor),
         options,
         tls,
-        sasl);
+        sasl,
+        Set.of());
   }
 
   @Override

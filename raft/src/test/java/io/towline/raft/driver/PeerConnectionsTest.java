@@ -1,5 +1,7 @@
 package io.towline.raft.driver;
 
+import io.towline.protocol.ApiKey;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.EventLoop;
@@ -80,6 +82,11 @@ class PeerConnectionsTest {
 
   /** Records the life cycle of its senders, which all get {@link #response}. */
   private final class RecordingClient implements Client {
+    @Override
+    public Client withUnadvertisedApis(Set<ApiKey> apis) {
+      return this;
+    }
+
     @Override
     public RequestSender createSender(
         String host, int port, EventLoop eventLoop, Consumer<ConnectionException> listener) {

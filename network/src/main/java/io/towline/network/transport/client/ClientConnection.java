@@ -67,6 +67,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private boolean isReady;
   private boolean hasBeenReady;
   private boolean hasFailed;
+  private boolean isBatching;
   private boolean isFrameIncomplete;
   private long lastReadNanos;
 
@@ -110,6 +111,19 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       write(call);
     } else {
       heldCalls.add(call);
+    }
+  }
+
+  /** Runs {@code writes}, and flushes their frames together. */
+  void writeBatch(Runnable writes) {
+    isBatching = true;
+    try {
+      writes.run();
+    } finally {
+      isBatching = false;
+    }
+    if (channel != null) {
+      channel.flush();
     }
   }
 
@@ -295,7 +309,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void write(Call<?> call) {
-    VersionRange offered = peerVersions.get(call.api());
+    VersionRange offered =
+        client.unadvertisedApis().contains(call.api())
+            ? VersionRange.ALL
+            : peerVersions.get(call.api());
     VersionRange common = offered == null ? null : offered.intersect(call.acceptedVersions());
     if (common == null || common.isEmpty()) {
       call.fail(
@@ -323,6 +340,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       return;
     }
 
-    requireNonNull(channel).flush();
+    if (!isBatching) {
+      requireNonNull(channel).flush();
+    }
   }
 }

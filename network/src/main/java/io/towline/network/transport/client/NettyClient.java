@@ -1,5 +1,7 @@
 package io.towline.network.transport.client;
 
+import io.towline.protocol.ApiKey;
+import java.util.Set;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.towline.network.Client;
@@ -20,7 +22,8 @@ public record NettyClient(
     Dialer dialer,
     SocketOptions options,
     @Nullable TlsContext tls,
-    @Nullable SaslClientConfig sasl)
+    @Nullable SaslClientConfig sasl,
+ Set<ApiKey> unadvertisedApis)
     implements Client {
   @Override
   public RequestSender createSender(
@@ -29,6 +32,12 @@ public record NettyClient(
       EventLoop eventLoop,
       Consumer<ConnectionException> disconnectListener) {
     return new NettySender(this, host, port, eventLoop, disconnectListener);
+  }
+
+  @Override
+  public Client withUnadvertisedApis(Set<ApiKey> apis) {
+    return new NettyClient(
+        clientId, nextCorrelationId, eventLoops, dialer, options, tls, sasl, Set.copyOf(apis));
   }
 
   @Override

@@ -72,6 +72,15 @@ final class NettySender implements RequestSender {
   }
 
   @Override
+  public void sendBatch(Runnable sends) {
+    if (connection == null) {
+      sends.run();
+    } else {
+      connection.writeBatch(sends);
+    }
+  }
+
+  @Override
   public boolean isReceivingResponse(int maxAgeMs) {
     return connection != null && connection.isReceivingResponse(MILLISECONDS.toNanos(maxAgeMs));
   }

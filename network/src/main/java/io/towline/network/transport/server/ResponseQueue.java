@@ -50,9 +50,9 @@ final class ResponseQueue {
     return needsFlush;
   }
 
-  /** Whether a Produce may be handled while the earlier requests are unanswered. */
-  boolean canPipelineProduce(int maxRequestCount) {
-    return unanswered.getLast().api() == ApiKey.PRODUCE
+  /** Whether a request of {@code apiId} may be handled while earlier ones of it are unanswered. */
+  boolean canPipeline(short apiId, int maxRequestCount) {
+    return unanswered.getLast().api().id() == apiId
         && unanswered.size() < maxRequestCount
         && unansweredBytes < MAX_PIPELINED_BYTES
         && !memory.isBacklogged();

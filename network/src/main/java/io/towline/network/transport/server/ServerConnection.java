@@ -76,6 +76,9 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
 
   private static final int MAX_READ_AHEAD_FRAMES = 1_000;
 
+  /** After {@link #allowPipelining}, a response waits this long at most for the later ones. */
+  private static final int MAX_COALESCING_DELAY_MS = 2;
+
   private final EpollSocketChannel channel;
   private final Listener listener;
 
@@ -95,6 +98,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
   private boolean isReading;
   private boolean isDispatching;
   private boolean isFlushScheduled;
+  private boolean isPipelining;
   private volatile boolean isInputClosed;
   private long receivedFrameCount;
   private int turnRequestCount;
@@ -264,6 +268,11 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
   @Override
   public void readAhead(Runnable overflowListener) {
     backlogListener = overflowListener;
+  }
+
+  @Override
+  public void allowPipelining() {
+    isPipelining = true;
   }
 
   @Override
@@ -476,8 +485,11 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
     }
     // Any other request may depend on the effect of the one before it.
     short apiId = frame.getShort(0);
+    if (isPipelining) {
+      return responses.canPipeline(apiId, MAX_READ_AHEAD_FRAMES);
+    }
     return apiId == ApiKey.PRODUCE.id()
-        ? responses.canPipelineProduce(listener.options().maxPipelinedRequests())
+        ? responses.canPipeline(apiId, listener.options().maxPipelinedRequests())
         : apiId == ApiKey.LEAVE_GROUP.id() && responses.canPipelineLeave();
   }
 
@@ -570,15 +582,19 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
   }
 
   private void requestFlush() {
-    if (isReading || isFlushScheduled) {
+    if (isReading || (isFlushScheduled && !isPipelining)) {
       return;
     }
     if (!hasUnansweredRequests() && !isDispatching) {
       flush();
-    } else {
+    } else if (!isFlushScheduled) {
       // More responses may complete in the current task, and can share one system call.
       isFlushScheduled = true;
-      execute(flushTask);
+      if (isPipelining) {
+        schedule(flushTask, MAX_COALESCING_DELAY_MS);
+      } else {
+        execute(flushTask);
+      }
     }
   }
 
