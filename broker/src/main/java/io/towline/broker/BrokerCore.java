@@ -24,6 +24,7 @@ import io.towline.broker.partition.LocalBroker;
 import io.towline.broker.partition.SafetyChecks;
 import io.towline.broker.produce.DeletedTopicCheck;
 import io.towline.broker.produce.ProducerIdAllocator;
+import io.towline.broker.replication.ProposalChannels;
 import io.towline.broker.transaction.BrokerClusterAccess;
 import io.towline.broker.transaction.TransactionApis;
 import io.towline.config.Config;
@@ -37,7 +38,9 @@ import io.towline.network.ApiRegistry;
 import io.towline.network.Endpoint;
 import io.towline.node.LeadershipLease;
 import io.towline.node.follower.MetadataListener;
+import io.towline.node.upstream.BrokerUpstream;
 import io.towline.protocol.Uuid;
+import io.towline.protocol.extension.RelayClientId.Lane;
 import io.towline.protocol.message.group.FindCoordinatorRequest;
 import io.towline.storage.witness.WitnessLocation;
 import java.io.IOException;
@@ -55,6 +58,7 @@ import java.util.function.Supplier;
 public final class BrokerCore {
   private final BrokerEnvironment environment;
   private final Forwarder forwarder;
+  private final BrokerUpstream upstream;
   private final BrokerLifecycle lifecycle;
   private final DataPlane plane;
   private final TopicCreator topicCreator;
@@ -76,15 +80,26 @@ public final class BrokerCore {
     Supplier<CompletableFuture<Void>> metadataBarrier =
         () -> metadataCheck.get().thenAccept(_ -> {});
     topicCreator = new TopicCreator(config, forwarder);
+    upstream =
+        new BrokerUpstream(
+            config, environment.lifecycle().link(), environment.images(), environment.voters());
     lifecycle =
         new BrokerLifecycle(
-            config, environment.clusterId(), environment.lifecycle(), applier, new Member());
+            config,
+            environment.clusterId(),
+            environment.lifecycle(),
+            upstream,
+            applier,
+            new Member());
     ClusterClocks clocks = createClocks(brokerId);
     plane =
         new DataPlane(
             config,
             environment.directories(),
             environment.dataPlane(),
+            new ProposalChannels(
+                upstream.createChannel(Lane.URGENT, environment.dataPlane().controller()),
+                upstream.createChannel(Lane.EXPANSIONS, environment.expansionChannel())),
             new SafetyChecks(clocks, metadataCheck),
             lifecycle::triggerHeartbeat);
 
@@ -144,7 +159,7 @@ public final class BrokerCore {
     return metadataListeners;
   }
 
-  /** Registers the APIs of the partitions and the coordinators. */
+  /** Registers the APIs of the partitions, the coordinators and the relay. */
   public void registerApis(ApiRegistry registry) {
     var recorder = new ExemptionRecorder(registry, getBroker());
     new DataPlaneApis(
@@ -156,6 +171,7 @@ public final class BrokerCore {
     recorder.register(FindCoordinatorRequest.class, lookup::handle);
     transactions.registerApis(recorder, producerIds, lookup);
     groups.registerApis(recorder);
+    upstream.registerApis(registry);
   }
 
   public BrokerLifecycle getLifecycle() {

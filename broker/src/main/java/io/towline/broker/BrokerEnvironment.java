@@ -7,6 +7,7 @@ import io.towline.broker.manager.Environment;
 import io.towline.config.Config;
 import io.towline.config.concurrent.Scheduler;
 import io.towline.metadata.MetadataImage;
+import io.towline.node.ControllerChannel;
 import io.towline.node.QuorumLink;
 import io.towline.storage.store.LogStore;
 import io.towline.storage.witness.WitnessLocation;
@@ -23,6 +24,7 @@ import java.util.function.Supplier;
  * All that a {@link BrokerCore} takes from its process: threads, clocks, disks and connections.
  *
  * @param directories the recovered log directories
+ * @param expansionChannel carries the ISR expansions that may wait, unless a relay does
  * @param forwarderLink carries forwarded requests and queries of the quorum
  * @param metadataWorker applies the images, one task at a time
  * @param coordinatorThreads creates a thread with the given name
@@ -38,6 +40,7 @@ public record BrokerEnvironment(
     LogDirectories directories,
     Environment dataPlane,
     LifecycleEnvironment lifecycle,
+    ControllerChannel expansionChannel,
     QuorumLink forwarderLink,
     Executor metadataWorker,
     Function<String, Scheduler> coordinatorThreads,

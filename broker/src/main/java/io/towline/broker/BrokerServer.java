@@ -27,7 +27,6 @@ import io.towline.node.ControllerChannel;
 import io.towline.node.NetworkQuorumLink;
 import io.towline.node.admin.LocalAdminApis;
 import io.towline.node.follower.MetadataPublisher;
-import io.towline.protocol.message.quorum.Listener;
 import io.towline.raft.RaftNode;
 import io.towline.storage.MetaProperties;
 import io.towline.storage.disk.LocalDisk;
@@ -35,10 +34,8 @@ import io.towline.storage.store.LogStore;
 import io.towline.storage.witness.WitnessLocation;
 import java.io.Closeable;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -61,6 +58,7 @@ public final class BrokerServer implements Closeable {
 
   private final LogDirectories directories;
   private final ControllerChannel dataPlaneChannel;
+  private final ControllerChannel expansionChannel;
   private final Server server;
   private final BrokerCore core;
   private final AdminApis admin;
@@ -90,10 +88,9 @@ public final class BrokerServer implements Closeable {
       throws IOException {
     String clusterId = identities.values().iterator().next().clusterId();
     int brokerId = config.get(NodeSettings.NODE_ID);
-    dataPlaneChannel =
-        new ActiveControllerChannel(
-            new NetworkQuorumLink(network, raft, network.clusterEventLoops().next()),
-            Integer.toString(brokerId));
+    var dataPlaneLink = new NetworkQuorumLink(network, raft, network.clusterEventLoops().next());
+    dataPlaneChannel = new ActiveControllerChannel(dataPlaneLink, Integer.toString(brokerId));
+    expansionChannel = new ActiveControllerChannel(dataPlaneLink, Integer.toString(brokerId));
     directories = LocalDirectories.openAll(config, identities, network.resources());
     server = network.createServer(Role.BROKER, authorizer);
     Function<String, EventLoop> eventLoops = name -> network.createEventLoops(name, 1).next();
@@ -117,6 +114,7 @@ public final class BrokerServer implements Closeable {
                     LocalDisk.INSTANCE,
                     new SecureRandom(),
                     network.listeners().getAdvertised(Role.BROKER)),
+                expansionChannel,
                 // On a thread of its own, so that no response waits behind produce traffic.
                 new NetworkQuorumLink(network, raft, eventLoops.apply("forwarder")),
                 // The worker ends with the process, because the publisher outlives this server.
@@ -126,7 +124,7 @@ public final class BrokerServer implements Closeable {
                 this::executeOnLoader,
                 publisher::getImage,
                 () -> raft.getStatus().confirmedLeaderId(),
-                () -> getVoterAddresses(raft, network.listeners().getOutboundName(Role.CONTROLLER)),
+                dataPlaneLink::getVoterAddresses,
                 new Host(config, network, server)));
     admin =
         new AdminApis(
@@ -187,24 +185,11 @@ public final class BrokerServer implements Closeable {
     // An interrupt would close the segment file that a loader is reading.
     loaderThreads.shutdown();
     dataPlaneChannel.close();
+    expansionChannel.close();
     core.getDataPlane().close();
     diskExecutor.shutdown();
     clientDiskExecutor.shutdown();
     LocalDirectories.closeAll(directories, core.getBroker().getEpoch());
-  }
-
-  private static Map<Integer, InetSocketAddress> getVoterAddresses(
-      RaftNode raft, String listenerName) {
-    var addresses = new HashMap<Integer, InetSocketAddress>();
-    for (var voter : raft.getStatus().voters().entrySet()) {
-      for (Listener listener : voter.getValue()) {
-        if (listener.name().equals(listenerName)) {
-          addresses.put(
-              voter.getKey(), InetSocketAddress.createUnresolved(listener.host(), listener.port()));
-        }
-      }
-    }
-    return addresses;
   }
 
   private void executeOnLoader(Runnable task) {

@@ -91,6 +91,16 @@ public final class ScriptedLink implements QuorumLink {
   }
 
   @Override
+  public String getBrokerListenerName() {
+    return "PLAINTEXT";
+  }
+
+  @Override
+  public RequestSender connectToBroker(InetSocketAddress address, String clientId) {
+    return connect(address, clientId);
+  }
+
+  @Override
   public RequestSender connect(InetSocketAddress address, String clientId) {
     return new RequestSender() {
       @Override

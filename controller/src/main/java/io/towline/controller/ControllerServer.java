@@ -30,12 +30,15 @@ import io.towline.node.admin.LocalAdminApis;
 import io.towline.node.follower.MetadataListener;
 import io.towline.node.follower.MetadataPublisher;
 import io.towline.node.follower.MetadataUpdate;
+import io.towline.node.upstream.UpstreamRelay;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
+import io.towline.protocol.acl.AclOperation;
 import io.towline.protocol.extension.EpochFence;
 import io.towline.protocol.extension.IncarnationIds;
 import io.towline.protocol.extension.StatusKeys;
+import io.towline.protocol.extension.RelayClientId;
 import io.towline.protocol.message.client.DescribeClusterRequest;
 import io.towline.protocol.message.cluster.BrokerHeartbeatRequest;
 import io.towline.protocol.message.cluster.BrokerHeartbeatResponse;
@@ -72,6 +75,7 @@ public final class ControllerServer implements AutoCloseable {
   private final Server server;
   private final EnvelopeOrder envelopeOrder = new EnvelopeOrder();
   private final ControllerChannel registrationChannel;
+  private final UpstreamRelay relay;
   private final @Nullable BrokerExitDetector exitDetector;
   private final LongAdder leaderChangeCount = new LongAdder();
   private volatile boolean isActive;
@@ -130,6 +134,8 @@ public final class ControllerServer implements AutoCloseable {
         envelopeOrder.handleLeaderChange(
             raft.getStatus().leaderId() == identity.nodeId(), MonotonicClock.getMs()));
     raft.registerApis(envelopeOrder.wrapRegistry(server));
+    var link = new NetworkQuorumLink(network, raft, network.clusterEventLoops().next());
+    relay = new UpstreamRelay(link, identity.nodeId(), _ -> true);
     core.getHandlers().forEach(this::registerHandler);
     AdminHandlers.create(config, raft, core.getMinIsrChanges(), localAdmin.getLoggers())
         .forEach(this::registerHandler);
@@ -166,7 +172,6 @@ public final class ControllerServer implements AutoCloseable {
         });
     new ApiVersionsHandler(publisher::getImage, raft).register(server);
 
-    var link = new NetworkQuorumLink(network, raft, network.clusterEventLoops().next());
     registrationChannel = new ActiveControllerChannel(link, Integer.toString(identity.nodeId()));
     publisher.addListener(new LogListener());
     if (exitDetector != null) {
@@ -253,6 +258,9 @@ public final class ControllerServer implements AutoCloseable {
         .register(
             handler.getRequestType(),
             exchange -> {
+              if (relay.tryForward(exchange) || !admitRelayed(handler, exchange)) {
+                return;
+              }
               long nowMs = MonotonicClock.getMs();
               RequestContext context = createContext(exchange);
               R localResponse = handler.answerLocally(exchange.request(), context);
@@ -275,6 +283,25 @@ public final class ControllerServer implements AutoCloseable {
                     () -> submitRequest(prepared, exchange, context, MonotonicClock.getMs()));
               });
             });
+  }
+
+  /** Lets a relay pipeline its requests. Returns false if it has refused {@code exchange}. */
+  private <Q extends Request<R>, R extends Response> boolean admitRelayed(
+      RequestHandler<Q, R> handler, Exchange<Q, R> exchange) {
+    if (!RelayClientId.APIS.contains(exchange.api())
+        || !RelayClientId.isRelayed(exchange.clientId())
+        || !exchange.caller().isAllowedOnCluster(AclOperation.CLUSTER_ACTION)) {
+      return true;
+    }
+    exchange.connection().allowPipelining();
+    if (exitDetector != null
+        && exchange.request() instanceof BrokerHeartbeatRequest heartbeat
+        && !exitDetector.acceptRelayedHeartbeat(heartbeat.brokerId(), heartbeat.brokerEpoch())) {
+      exchange.sendResponse(
+          handler.createErrorResponse(exchange.request(), ErrorCode.NOT_CONTROLLER, null));
+      return false;
+    }
+    return true;
   }
 
   private <Q extends Request<R>, R extends Response> void submitRequest(
@@ -313,7 +340,8 @@ public final class ControllerServer implements AutoCloseable {
     if (exitDetector != null
         && exchange.request() instanceof BrokerHeartbeatRequest heartbeat
         && response instanceof BrokerHeartbeatResponse result
-        && !result.isFenced()) {
+        && !result.isFenced()
+        && !RelayClientId.isRelayed(exchange.clientId())) {
       exitDetector.handleHeartbeat(
           heartbeat.brokerId(), heartbeat.brokerEpoch(), exchange.connection());
     }

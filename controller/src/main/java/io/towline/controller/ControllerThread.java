@@ -14,7 +14,9 @@ import org.HdrHistogram.Recorder;
 final class ControllerThread implements Executor, AutoCloseable {
   private static final long MAX_POLL_INTERVAL_MS = 1_000;
 
-  /** A connection has one request here at most, so the connection limit bounds the queue. */
+  /**
+   * A connection has a limited number of requests here, so the connection limit bounds the queue.
+   */
   private final SerialExecutor<Runnable> executor =
       new SerialExecutor<>("controller", this::runEventsAndPoll);
 

@@ -1,8 +1,8 @@
 package io.towline.network;
 
+import io.netty.channel.EventLoop;
 import io.towline.protocol.ApiKey;
 import java.util.Set;
-import io.netty.channel.EventLoop;
 import java.util.function.Consumer;
 
 /** Creates senders that share a client id and one sequence of correlation ids. */

@@ -20,4 +20,10 @@ public interface QuorumLink extends Scheduler {
 
   /** Returns a sender whose futures complete on the link's thread. */
   RequestSender connect(InetSocketAddress address, String clientId);
+
+  /** Returns the name of the listener through which brokers connect to each other. */
+  String getBrokerListenerName();
+
+  /** Like {@link #connect} for a broker's listener. The sender may use the APIs of a relay. */
+  RequestSender connectToBroker(InetSocketAddress address, String clientId);
 }

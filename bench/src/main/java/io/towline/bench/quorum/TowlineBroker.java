@@ -98,13 +98,13 @@ final class TowlineBroker extends Broker {
             .mapToObj(brokerId -> new BrokerState(brokerId, simulation.getBroker(brokerId).epoch))
             .toList();
     requireNonNull(node)
-        .proposals
-        .submit(
+        .submitProposal(
             new PendingChange(
                 this,
                 change,
                 new PartitionId(topicId, partition.index),
-                new IsrProposal(change.leaderEpoch, change.partitionEpoch, members)));
+                new IsrProposal(
+                    change.leaderEpoch, change.partitionEpoch, members, !change.isExpansion)));
   }
 
   /**

@@ -8,6 +8,7 @@ import io.towline.broker.lifecycle.BrokerLifecycle;
 import io.towline.broker.lifecycle.LifecycleEnvironment;
 import io.towline.broker.lifecycle.MetadataApplier;
 import io.towline.broker.replication.AlterPartitionSender;
+import io.towline.broker.replication.ProposalChannels;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
 import io.towline.config.NodeSettings.Role;
@@ -19,10 +20,11 @@ import io.towline.network.sasl.CredentialStore;
 import io.towline.network.transport.NettyNetwork;
 import io.towline.node.ActiveControllerChannel;
 import io.towline.node.ApiVersionsHandler;
-import io.towline.node.ControllerChannel;
 import io.towline.node.LeadershipLease;
 import io.towline.node.NetworkQuorumLink;
+import io.towline.node.upstream.BrokerUpstream;
 import io.towline.protocol.Uuid;
+import io.towline.protocol.extension.RelayClientId.Lane;
 import io.towline.raft.RaftNode;
 import io.towline.raft.driver.RaftDriver;
 import io.towline.storage.MetaProperties;
@@ -41,7 +43,6 @@ import java.util.concurrent.CompletableFuture;
  */
 final class TowlineNode implements BrokerLifecycle.Member {
   final BrokerLifecycle lifecycle;
-  final AlterPartitionSender proposals;
 
   private final TowlineBroker broker;
   private final Map<Path, Uuid> directoryIds;
@@ -50,7 +51,9 @@ final class TowlineNode implements BrokerLifecycle.Member {
   private final RaftNode raft;
   private final Server server;
   private final MetadataApplier applier;
-  private final ControllerChannel proposalChannel;
+  private final ProposalChannels channels;
+  private final AlterPartitionSender urgentSender;
+  private final AlterPartitionSender expansionSender;
   private final LeadershipLease lease = new LeadershipLease();
 
   TowlineNode(TowlineBroker broker, Config config, MetaProperties identity, Disk disk)
@@ -70,11 +73,26 @@ final class TowlineNode implements BrokerLifecycle.Member {
     var environment =
         new LifecycleEnvironment(
             link, disk, new Random(), network.listeners().getAdvertised(Role.BROKER));
-    lifecycle = new BrokerLifecycle(config, identity.clusterId(), environment, applier, this);
-    proposalChannel = new ActiveControllerChannel(link, Integer.toString(broker.id));
-    proposals = new AlterPartitionSender(broker.id, () -> broker.epoch, link, proposalChannel);
+    var upstream =
+        new BrokerUpstream(
+            config, link, applier.getReceivedImage()::getImage, link::getVoterAddresses);
+    lifecycle =
+        new BrokerLifecycle(config, identity.clusterId(), environment, upstream, applier, this);
+    String clientId = Integer.toString(broker.id);
+    channels =
+        new ProposalChannels(
+            upstream.createChannel(Lane.URGENT, new ActiveControllerChannel(link, clientId)),
+            upstream.createChannel(Lane.EXPANSIONS, new ActiveControllerChannel(link, clientId)));
+    urgentSender = new AlterPartitionSender(broker.id, () -> broker.epoch, link, channels.urgent());
+    expansionSender =
+        new AlterPartitionSender(broker.id, () -> broker.epoch, link, channels.expansions());
     server = network.createServer(Role.BROKER, Authorizer.DISABLED);
     new ApiVersionsHandler(applier.getReceivedImage()::getImage, raft).register(server);
+    upstream.registerApis(server);
+  }
+
+  void submitProposal(AlterPartitionSender.Pending pending) {
+    (pending.proposal().isUrgent() ? urgentSender : expansionSender).submit(pending);
   }
 
   /** Blocks until the broker is unfenced. */
@@ -92,7 +110,8 @@ final class TowlineNode implements BrokerLifecycle.Member {
   /** Blocks until the threads have ended. The lifecycle must have stopped. */
   void close() {
     server.close();
-    proposalChannel.close();
+    channels.urgent().close();
+    channels.expansions().close();
     raft.close();
     network.close();
   }

@@ -20,6 +20,7 @@ import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Principal;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
+import io.towline.protocol.extension.RelayClientId;
 import io.towline.protocol.message.admin.AlterConfigsRequest;
 import io.towline.protocol.message.admin.CreateDelegationTokenRequest;
 import io.towline.protocol.message.admin.CreateDelegationTokenResponse;
@@ -203,6 +204,7 @@ public final class AdminApis implements AutoCloseable {
     var advertised = new EnumMap<ApiKey, VersionRange>(ApiKey.class);
     local.forEach((api, range) ->
         forwarder.limitVersions(api, range).ifPresent(limited -> advertised.put(api, limited)));
+    advertised.keySet().removeAll(RelayClientId.APIS);
     // Older librdkafka compresses only if Produce v0 is listed, though it never sends that version.
     advertised.computeIfPresent(ApiKey.PRODUCE, (_, range) -> new VersionRange(0, range.max()));
     return advertised;

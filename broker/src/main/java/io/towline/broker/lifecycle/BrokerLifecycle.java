@@ -14,8 +14,10 @@ import io.towline.node.ActiveControllerChannel;
 import io.towline.node.ControllerChannel;
 import io.towline.node.LeadershipLease;
 import io.towline.node.QuorumLink;
+import io.towline.node.upstream.BrokerUpstream;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.extension.RegistrationOrder;
+import io.towline.protocol.extension.RelayClientId.Lane;
 import io.towline.storage.witness.WitnessLocation;
 import java.io.File;
 import java.io.IOException;
@@ -123,6 +125,7 @@ public final class BrokerLifecycle {
       Config config,
       String clusterId,
       LifecycleEnvironment environment,
+      BrokerUpstream upstream,
       MetadataApplier applier,
       Member member) {
     this.config = config;
@@ -131,10 +134,11 @@ public final class BrokerLifecycle {
     this.applier = applier;
     this.member = member;
     brokerId = config.get(NodeSettings.NODE_ID);
-    channel =
+    var direct =
         new ActiveControllerChannel(
             link, Integer.toString(brokerId), config.get(LifecycleSettings.HEARTBEAT_INTERVAL_MS));
-    registrar = new Registrar(config, clusterId, environment.endpoints(), link, channel);
+    channel = upstream.createChannel(Lane.HEARTBEATS, direct);
+    registrar = new Registrar(config, clusterId, environment.endpoints(), link, direct);
     // A new leader knows neither the broker's offset nor its connection.
     link.addLeaderListener(this::triggerHeartbeat);
   }

@@ -9,6 +9,7 @@ import io.towline.node.QuorumLink;
 import io.towline.protocol.ControllerResponse;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
+import io.towline.protocol.extension.HeartbeatPhase;
 import io.towline.protocol.message.cluster.BrokerHeartbeatRequest;
 import io.towline.protocol.message.cluster.BrokerHeartbeatResponse;
 import java.util.List;
@@ -214,7 +215,11 @@ public final class Heartbeats implements AutoCloseable {
     }
     boolean isInTransition =
         requested == Goal.SHUT_DOWN || (requested == Goal.UNFENCED && isFenced);
-    int delayMs = lease.applyResponse(response, sentMs, intervalMs);
+    HeartbeatPhase phase = HeartbeatPhase.decode(response);
+    int delayMs = lease.applyResponse(phase.response(), sentMs, intervalMs);
+    if (phase.delayMs() > 0) {
+      delayMs = Math.min(delayMs, phase.delayMs());
+    }
     return isInTransition ? Math.min(delayMs, TRANSITION_INTERVAL_MS) : delayMs;
   }
 }

@@ -22,6 +22,7 @@ import io.towline.broker.produce.TransactionVerifier;
 import io.towline.broker.replication.FetchLimits;
 import io.towline.broker.replication.PeerCopy;
 import io.towline.broker.replication.Peers;
+import io.towline.broker.replication.ProposalChannels;
 import io.towline.broker.replication.ReplicaFetchers;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
@@ -67,6 +68,7 @@ public final class DataPlane {
       Config config,
       LogDirectories directories,
       Environment environment,
+      ProposalChannels proposalChannels,
       SafetyChecks checks,
       Runnable directoryFailureListener) {
     this.directoryFailureListener = directoryFailureListener;
@@ -110,6 +112,7 @@ public final class DataPlane {
             configs,
             new ReplicaFetchers(broker, environment.peers(), limits),
             environment,
+            proposalChannels,
             fetchHandler::expectFollower);
   }
 

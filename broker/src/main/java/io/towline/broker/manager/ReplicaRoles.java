@@ -15,6 +15,7 @@ import io.towline.broker.partition.Replicas;
 import io.towline.broker.partition.TopicPolicy;
 import io.towline.broker.replication.IsrProposals;
 import io.towline.broker.replication.Peers;
+import io.towline.broker.replication.ProposalChannels;
 import io.towline.broker.replication.ReplicaFetchers;
 import io.towline.config.ConfigException;
 import io.towline.metadata.Broker;
@@ -74,6 +75,7 @@ final class ReplicaRoles {
       DynamicConfigs configs,
       ReplicaFetchers fetchers,
       Environment environment,
+      ProposalChannels proposalChannels,
       IntConsumer followerNotifier) {
     this.replicas = replicas;
     this.directories = directories;
@@ -88,8 +90,7 @@ final class ReplicaRoles {
             (id, epoch) -> checkIncompleteLog(id, epoch, environment.peers()));
     incompleteLogs = new IncompleteLogs(broker.getId());
     directoryReports = new DirectoryReports(broker, directories, environment.controller());
-    proposals =
-        new IsrProposals(broker, environment.controller(), directoryReports::withdrawDirectory);
+    proposals = new IsrProposals(broker, proposalChannels, directoryReports::withdrawDirectory);
     moves = new ReplicaMoves(replicas, directories, directoryReports, environment.diskExecutor());
   }
 

@@ -9,9 +9,13 @@ import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.cluster.AlterPartitionResponse;
 import java.util.function.Consumer;
 
-/** Connects the local leaders to the broker's {@link AlterPartitionSender}. */
+/**
+ * Connects the local leaders to one {@link AlterPartitionSender} for each of the broker's {@link
+ * ProposalChannels}. A partition has one proposal at a time, so the two reorder none of an epoch.
+ */
 public final class IsrProposals {
-  private final AlterPartitionSender sender;
+  private final AlterPartitionSender urgentSender;
+  private final AlterPartitionSender expansionSender;
   private final Consumer<PartitionId> epochRaiser;
 
   /**
@@ -19,16 +23,21 @@ public final class IsrProposals {
    * controller writes no record for an unchanged ISR of one.
    */
   public IsrProposals(
-      LocalBroker broker, ControllerChannel controller, Consumer<PartitionId> epochRaiser) {
+      LocalBroker broker, ProposalChannels channels, Consumer<PartitionId> epochRaiser) {
     this.epochRaiser = epochRaiser;
-    sender =
-        new AlterPartitionSender(
-            broker.getId(), broker::getEpoch, broker.getScheduler(), controller);
+    urgentSender = createSender(broker, channels.urgent());
+    expansionSender = createSender(broker, channels.expansions());
   }
 
   /** Queues a proposal. It may be called from any thread, and under the replica's lock. */
   public void submit(PartitionReplica replica, IsrProposal proposal) {
-    sender.submit(new ReplicaProposal(replica, proposal, epochRaiser));
+    (proposal.isUrgent() ? urgentSender : expansionSender)
+        .submit(new ReplicaProposal(replica, proposal, epochRaiser));
+  }
+
+  private static AlterPartitionSender createSender(LocalBroker broker, ControllerChannel channel) {
+    return new AlterPartitionSender(
+        broker.getId(), broker::getEpoch, broker.getScheduler(), channel);
   }
 
   private record ReplicaProposal(

@@ -117,9 +117,13 @@ public final class BrokerExitDetector implements MetadataListener {
       }
     }
 
-    void probeForExit(Set<RegisteredEndpoint> endpoints, Runnable retry) {
+    boolean isConnected() {
       Connection latest = connection;
-      if (!isLeader || !isCurrent() || (latest != null && latest.isOpen())) {
+      return latest != null && latest.isOpen();
+    }
+
+    void probeForExit(Set<RegisteredEndpoint> endpoints, Runnable retry) {
+      if (!isLeader || !isCurrent() || isConnected()) {
         return;
       }
       CompletableFuture<Boolean> allRefuse = CompletableFuture.completedFuture(true);
@@ -264,6 +268,19 @@ public final class BrokerExitDetector implements MetadataListener {
       watch.connection = connection;
       connection.addCloseListener(() -> watch.checkExit(FIRST_RETRY_DELAY_MS));
     }
+  }
+
+  /**
+   * Notes a heartbeat that a relay has forwarded. Returns false if the broker must send it directly
+   * instead, since no connection would show its exit.
+   */
+  public boolean acceptRelayedHeartbeat(int brokerId, long brokerEpoch) {
+    Watch watch = watches.get(brokerId);
+    if (watch == null || watch.broker.epoch() != brokerEpoch || !watch.isConnected()) {
+      return false;
+    }
+    heartbeatCount.incrementAndGet();
+    return true;
   }
 
   /**

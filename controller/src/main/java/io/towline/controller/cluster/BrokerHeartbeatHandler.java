@@ -12,9 +12,11 @@ import io.towline.controller.partition.LeaderElections;
 import io.towline.controller.suspicion.FailureDetector;
 import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataView;
+import io.towline.node.upstream.HeartbeatStates;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.acl.AclOperation;
+import io.towline.protocol.extension.RelayClientId;
 import io.towline.protocol.message.cluster.BrokerHeartbeatRequest;
 import io.towline.protocol.message.cluster.BrokerHeartbeatResponse;
 import io.towline.protocol.message.cluster.BrokerHeartbeatResponseBuilder;
@@ -68,7 +70,8 @@ public final class BrokerHeartbeatHandler
 
   @Override
   public void handleArrival(BrokerHeartbeatRequest request, RequestContext context, long nowMs) {
-    if (context.caller().isAllowedOnCluster(AclOperation.CLUSTER_ACTION)) {
+    if (!RelayClientId.isRelayed(context.clientId())
+        && context.caller().isAllowedOnCluster(AclOperation.CLUSTER_ACTION)) {
       sessions.renewLease(request.brokerId(), request.brokerEpoch(), nowMs);
     }
   }
@@ -77,6 +80,11 @@ public final class BrokerHeartbeatHandler
   public BrokerHeartbeatResponse handle(
       BrokerHeartbeatRequest request, RequestContext context, ChangeSet changes) {
     context.requireClusterAccess(AclOperation.CLUSTER_ACTION);
+    if (RelayClientId.isRelayed(context.clientId()) && !isRenewal(changes.getImage(), request)) {
+      // The broker then sends it directly.
+      changes.skipConfirmation();
+      return createErrorResponse(request, ErrorCode.NOT_CONTROLLER, null);
+    }
     changes.allowSplit();
     Broker broker =
         Lookups.requireBroker(changes.getImage(), request.brokerId(), request.brokerEpoch());
@@ -85,6 +93,9 @@ public final class BrokerHeartbeatHandler
     session.appliedOffset = request.currentMetadataOffset();
     session.highestAppliedOffset = Math.max(session.highestAppliedOffset, session.appliedOffset);
     session.hasExited = false;
+    if (!RelayClientId.isRelayed(context.clientId())) {
+      session.directHeartbeat = request;
+    }
     elections.recordHeartbeat(changes, broker.id());
     if (!broker.isFenced()) {
       engine.recordAppliedOffset(broker.id(), request.currentMetadataOffset() + 1);
@@ -111,6 +122,21 @@ public final class BrokerHeartbeatHandler
   public BrokerHeartbeatResponse createErrorResponse(
       BrokerHeartbeatRequest request, ErrorCode error, @Nullable String message) {
     return new BrokerHeartbeatResponseBuilder().setErrorCode(error.code()).build();
+  }
+
+  /**
+   * A relay can delay a heartbeat without limit, so it counts only if it repeats the state that the
+   * broker has reported directly in this term, and lowers no applied offset.
+   */
+  private boolean isRenewal(MetadataView image, BrokerHeartbeatRequest request) {
+    Broker broker = image.getBroker(request.brokerId());
+    if (broker == null || !broker.isActive()) {
+      return false;
+    }
+    BrokerSession session = sessions.getSession(broker);
+    return !session.hasExited
+        && request.currentMetadataOffset() >= session.appliedOffset
+        && HeartbeatStates.isRenewal(session.directHeartbeat, request);
   }
 
   /** Returns whether the broker may shut down now. */

@@ -1,6 +1,8 @@
 package io.towline.controller.cluster;
 
+import io.towline.protocol.message.cluster.BrokerHeartbeatRequest;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the active controller keeps in memory about one broker registration. The lease is renewed on
@@ -19,6 +21,9 @@ final class BrokerSession {
 
   /** The offset that the other brokers must have applied before this one may shut down. */
   long shutdownOffset = -1;
+
+  /** The latest heartbeat that came without a relay. */
+  @Nullable BrokerHeartbeatRequest directHeartbeat;
 
   boolean hasExited;
 

@@ -14,6 +14,7 @@ import io.towline.network.tls.TlsContext;
 import io.towline.network.transport.channel.SocketOptions;
 import io.towline.network.transport.client.Dialer;
 import io.towline.network.transport.client.NettyClient;
+import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -52,7 +53,8 @@ public final class ClientNetwork implements AutoCloseable {
         new Dialer(blockingExecutor),
         options,
         tls,
-        sasl);
+        sasl,
+        Set.of());
   }
 
   @Override

@@ -19,6 +19,7 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
@@ -224,7 +225,8 @@ final class SenderTest {
             new Dialer(base.dialer().blockingExecutor(), resolver),
             base.options(),
             null,
-            null)
+            null,
+            Set.of())
         .createSender("node.test", node.port, base.eventLoops().next(), disconnectListener);
   }
 }

@@ -1,9 +1,9 @@
 package io.towline.node.upstream;
 
-import io.towline.node.relay.RelayTopology;
 import io.towline.network.ConnectionException;
 import io.towline.node.ControllerChannel;
 import io.towline.node.QuorumLink;
+import io.towline.node.relay.RelayTopology;
 import io.towline.node.upstream.HedgedRequest.Call;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;

@@ -20,7 +20,6 @@ import io.towline.protocol.message.cluster.BrokerHeartbeatResponseBuilder;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -33,9 +32,6 @@ import org.jspecify.annotations.Nullable;
  * response, and the child then sends directly. See journal/decisions/relay/upstream.md.
  */
 public final class UpstreamRelay {
-  /** The APIs that a broker serves for its children, and omits from its ApiVersions response. */
-  public static final Set<ApiKey> APIS = Set.of(ApiKey.BROKER_HEARTBEAT, ApiKey.ALTER_PARTITION);
-
   private final QuorumLink link;
   private final int nodeId;
   private final Predicate<String> isRelayListener;
@@ -56,7 +52,10 @@ public final class UpstreamRelay {
     link.addLeaderListener(this::closeConnections);
   }
 
-  /** Serves {@link #APIS} on a broker, which like stock's disconnects any other sender of them. */
+  /**
+   * Serves {@link RelayClientId#APIS} on a broker, which like stock's disconnects any other sender
+   * of them.
+   */
   public void registerApis(ApiRegistry registry) {
     registry.register(BrokerHeartbeatRequest.class, this::forwardOrDisconnect);
     registry.register(AlterPartitionRequest.class, this::forwardOrDisconnect);
@@ -66,7 +65,9 @@ public final class UpstreamRelay {
   @SuppressWarnings("unchecked") // The API determines both type arguments.
   public boolean tryForward(Exchange<?, ?> exchange) {
     RelayClientId child =
-        APIS.contains(exchange.api()) ? RelayClientId.decode(exchange.clientId(), Hop.CHILD) : null;
+        RelayClientId.APIS.contains(exchange.api())
+            ? RelayClientId.decode(exchange.clientId(), Hop.CHILD)
+            : null;
     if (child == null) {
       return false;
     }

@@ -14,7 +14,7 @@ public final class EpochFence {
   public static final int ANY_EPOCH = -1;
 
   private static final String PREFIX = "towline-broker-";
-  private static final Pattern CLIENT_ID = Pattern.compile(PREFIX + "\\d+-epoch-(\\d{1,10})");
+  private static final Pattern CLIENT_ID = Pattern.compile(PREFIX + "\\d+-epoch-(\\d{1,10})(/.*)?");
 
   private EpochFence() {}
 

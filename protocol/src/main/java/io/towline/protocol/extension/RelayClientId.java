@@ -1,5 +1,7 @@
 package io.towline.protocol.extension;
 
+import io.towline.protocol.ApiKey;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  * extends the id of an {@link EpochFence}, so its requests execute only in {@code epoch}.
  */
 public record RelayClientId(int epoch, Hop hop, Lane lane) {
+  /** The APIs that a broker serves for its children, and omits from its ApiVersions response. */
+  public static final Set<ApiKey> APIS = Set.of(ApiKey.BROKER_HEARTBEAT, ApiKey.ALTER_PARTITION);
+
   private static final Pattern SUFFIX =
       Pattern.compile("/(CHILD|RELAY)-(HEARTBEATS|EXPANSIONS|URGENT)");
 

@@ -1,7 +1,5 @@
 package io.towline.raft.driver;
 
-import io.towline.protocol.ApiKey;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.EventLoop;
@@ -11,6 +9,7 @@ import io.towline.network.ConnectionException;
 import io.towline.network.RequestSender;
 import io.towline.network.VersionRange;
 import io.towline.protocol.Api;
+import io.towline.protocol.ApiKey;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
@@ -23,6 +22,7 @@ import io.towline.raft.core.model.Endpoint;
 import io.towline.raft.core.wire.QuorumRequests;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;

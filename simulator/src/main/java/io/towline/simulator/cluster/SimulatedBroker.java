@@ -23,6 +23,7 @@ import io.towline.network.Futures;
 import io.towline.network.RequestSender;
 import io.towline.network.SecurityProtocol;
 import io.towline.node.ActiveControllerChannel;
+import io.towline.node.ControllerChannel;
 import io.towline.node.follower.MetadataListener;
 import io.towline.node.follower.MetadataUpdate;
 import io.towline.protocol.Api;
@@ -245,9 +246,6 @@ final class SimulatedBroker implements MetadataListener, Peers {
     var directories =
         new LogDirectories(
             openDirectories(disk, config), thread.getWallClockMs(), new MemoryPool(Long.MAX_VALUE));
-    var controller =
-        new ActiveControllerChannel(
-            new SimulatedLink(host, thread), "data-plane", SimulatedCluster.ATTEMPT_TIMEOUT_MS);
     var endpoint =
         new Endpoint(
             LISTENER_NAME,
@@ -266,11 +264,12 @@ final class SimulatedBroker implements MetadataListener, Peers {
                     thread,
                     thread,
                     this,
-                    controller,
+                    createChannel("data-plane"),
                     random,
                     new ResourceBudget(1 << 30, 1 << 30, 65_536),
                     () -> false),
                 new LifecycleEnvironment(createLink(), disk, random, List.of(endpoint)),
+                createChannel("expansions"),
                 createLink(),
                 thread,
                 _ -> thread,
@@ -350,6 +349,11 @@ final class SimulatedBroker implements MetadataListener, Peers {
       addresses.put(voter.nodeId(), InetSocketAddress.createUnresolved(hostName, 0));
     }
     return addresses;
+  }
+
+  private ControllerChannel createChannel(String clientId) {
+    return new ActiveControllerChannel(
+        new SimulatedLink(host, thread), clientId, SimulatedCluster.ATTEMPT_TIMEOUT_MS);
   }
 
   private SimulatedLink createLink() {

@@ -20,8 +20,10 @@ import io.towline.metadata.config.TopicConfigs;
 import io.towline.network.Endpoint;
 import io.towline.network.SecurityProtocol;
 import io.towline.node.ActiveControllerChannel;
+import io.towline.node.PeerCapabilities;
 import io.towline.node.follower.MetadataListener;
 import io.towline.node.follower.MetadataUpdate;
+import io.towline.node.upstream.UpstreamRelay;
 import io.towline.protocol.Api;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Request;
@@ -32,6 +34,8 @@ import io.towline.protocol.WireReader;
 import io.towline.protocol.extension.EnvelopeSignals;
 import io.towline.protocol.extension.EpochFence;
 import io.towline.protocol.extension.IncarnationIds;
+import io.towline.protocol.message.common.ApiVersionsRequest;
+import io.towline.protocol.message.common.ApiVersionsResponseBuilder;
 import io.towline.protocol.message.common.EnvelopeRequest;
 import io.towline.protocol.message.common.EnvelopeResponse;
 import io.towline.protocol.metadata.ConfigRecord;
@@ -39,8 +43,10 @@ import io.towline.raft.RaftListener;
 import io.towline.simulator.check.SafetyViolation;
 import io.towline.simulator.engine.Call;
 import io.towline.simulator.quorum.QuorumCluster;
+import io.towline.simulator.quorum.QuorumServer;
 import io.towline.simulator.quorum.ReplicaHost;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -59,6 +65,7 @@ final class SimulatedController implements MetadataListener, BrokerChannel {
   private final ProcessThread thread;
   private final ControllerCore core;
   private final ControllerRegistrar registrar;
+  private final UpstreamRelay relay;
   private final boolean enforcesFence;
   private long timerDeadlineMs = Long.MAX_VALUE;
   private Set<Integer> suspectedIds = Set.of();
@@ -81,11 +88,13 @@ final class SimulatedController implements MetadataListener, BrokerChannel {
             quorum,
             this,
             cluster.getScheduler().getRandom());
+    var link = new SimulatedLink(host, thread);
+    relay = new UpstreamRelay(link, host.getNode().getId(), _ -> true);
     core.getHandlers().forEach(this::registerHandler);
+    host.getServer().addHandler(ApiVersionsRequest.class, this::handleApiVersions);
     host.getServer().addHandler(EnvelopeRequest.class, this::handleEnvelope);
     enforcesFence = cluster.getOrDrawFenceSupport(host.getNode().getId());
     RandomGenerator random = cluster.getScheduler().getRandom();
-    var link = new SimulatedLink(host, thread);
     registrar =
         new ControllerRegistrar(
             host.getNode().getId(),
@@ -166,12 +175,21 @@ final class SimulatedController implements MetadataListener, BrokerChannel {
     host.getServer()
         .addHandler(
             handler.getRequestType(),
-            call ->
-                submitRequest(
-                    handler,
-                    call.getRequest(),
-                    call,
-                    (response, _) -> call.sendResponse(response)));
+            call -> {
+              Q request = handler.getRequestType().cast(call.getRequest());
+              var connection = new SocketConnection(call, thread);
+              if (!relay.tryForward(new SimulatedExchange<>(request, call, connection, thread))) {
+                submitRequest(handler, request, call, (response, _) -> call.sendResponse(response));
+              }
+            });
+  }
+
+  private void handleApiVersions(Call call) {
+    var features = new ArrayList<>(QuorumServer.API_VERSIONS.supportedFeatures());
+    if (enforcesFence && EpochFence.parseEpoch(call.getClientId()) != EpochFence.ANY_EPOCH) {
+      features.add(PeerCapabilities.getHandshakeFeature());
+    }
+    call.sendResponse(new ApiVersionsResponseBuilder().setSupportedFeatures(features).build());
   }
 
   private void handleEnvelope(Call call) {
@@ -213,7 +231,7 @@ final class SimulatedController implements MetadataListener, BrokerChannel {
         new RequestContext(
             Messages.CALLER,
             Api.forRequest(request).maxVersion(),
-            null,
+            call.getClientId(),
             LISTENER,
             call.getRequest() instanceof EnvelopeRequest);
     long nowMs = thread.getNowMs();

@@ -14,6 +14,7 @@ import io.towline.protocol.Request;
 import io.towline.protocol.Response;
 import io.towline.simulator.engine.Call;
 import java.nio.ByteBuffer;
+import java.util.Objects;
 
 /** A request to a production handler that needs no socket. */
 record SimulatedExchange<Q extends Request<R>, R extends Response>(
@@ -35,7 +36,7 @@ record SimulatedExchange<Q extends Request<R>, R extends Response>(
 
   @Override
   public String clientId() {
-    return "client";
+    return Objects.requireNonNullElse(call.getClientId(), "client");
   }
 
   @Override

@@ -30,6 +30,16 @@ record SimulatedLink(ReplicaHost host, Scheduler scheduler)
   }
 
   @Override
+  public String getBrokerListenerName() {
+    return SimulatedBroker.LISTENER_NAME;
+  }
+
+  @Override
+  public RequestSender connectToBroker(InetSocketAddress address, String clientId) {
+    return connect(address, clientId);
+  }
+
+  @Override
   public RequestSender connect(InetSocketAddress address, String clientId) {
     var connection =
         host.getCluster().getNetwork().connect(host.getProcess(), address.getHostString());

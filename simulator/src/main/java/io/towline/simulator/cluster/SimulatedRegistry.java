@@ -6,6 +6,8 @@ import io.towline.network.ApiRegistry;
 import io.towline.network.Exchange;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
+import io.towline.protocol.message.cluster.AlterPartitionRequest;
+import io.towline.protocol.message.cluster.BrokerHeartbeatRequest;
 import io.towline.protocol.message.data.InitProducerIdRequest;
 import io.towline.protocol.message.data.ListOffsetsRequest;
 import io.towline.protocol.message.data.ProduceRequest;
@@ -43,6 +45,8 @@ final class SimulatedRegistry implements ApiRegistry {
             EndTxnRequest.class,
             WriteTxnMarkersRequest.class,
             TxnOffsetCommitRequest.class,
+            BrokerHeartbeatRequest.class,
+            AlterPartitionRequest.class,
             OffsetFetchRequest.class)) {
       host.getServer()
           .addHandler(

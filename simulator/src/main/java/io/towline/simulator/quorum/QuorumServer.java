@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Receives the requests of one process, and checks the promises that its responses make. */
 public final class QuorumServer implements SimulatedProcess.Server {
-  private static final ApiVersionsResponse API_VERSIONS =
+  public static final ApiVersionsResponse API_VERSIONS =
       new ApiVersionsResponseBuilder()
           .setSupportedFeatures(
               List.of(

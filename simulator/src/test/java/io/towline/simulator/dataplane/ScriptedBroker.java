@@ -16,6 +16,7 @@ import io.towline.broker.partition.SafetyChecks;
 import io.towline.broker.produce.ProduceOrigin;
 import io.towline.broker.producer.DescribedProducers;
 import io.towline.broker.replication.Peers;
+import io.towline.broker.replication.ProposalChannels;
 import io.towline.config.Config;
 import io.towline.config.concurrent.Scheduler;
 import io.towline.config.resource.MemoryPool;
@@ -182,6 +183,7 @@ final class ScriptedBroker {
                 new Random(brokerEpoch),
                 new ResourceBudget(1 << 30, 1 << 30, 65_536),
                 () -> false),
+            new ProposalChannels(cluster.controller, cluster.controller),
             new SafetyChecks(() -> controllerClockMs.getAsLong(), () -> metadataCheck.get()),
             () -> {});
     plane.start(brokerEpoch);

@@ -3,9 +3,16 @@ package io.towline.broker.partition.leader;
 import io.towline.protocol.message.cluster.AlterPartitionRequest;
 import java.util.List;
 
-/** A change of the in-sync replicas, based on the state that the two epochs identify. */
+/**
+ * A change of the in-sync replicas, based on the state that the two epochs identify.
+ *
+ * @param isUrgent false only for the expansion of an ISR that already has the minimum size
+ */
 public record IsrProposal(
-    int leaderEpoch, int partitionEpoch, List<AlterPartitionRequest.BrokerState> members) {
+    int leaderEpoch,
+    int partitionEpoch,
+    List<AlterPartitionRequest.BrokerState> members,
+    boolean isUrgent) {
   boolean contains(int brokerId) {
     for (var member : members) {
       if (member.brokerId() == brokerId) {

@@ -334,7 +334,9 @@ public final class Leadership {
             && !follower.probe.tryAcquireRejoin(nowMs))) {
       return null;
     }
-    return createProposal(IntStream.concat(Arrays.stream(isr), IntStream.of(follower.brokerId)));
+    return createProposal(
+        IntStream.concat(Arrays.stream(isr), IntStream.of(follower.brokerId)),
+        isr.length < minIsrSize);
   }
 
   /**
@@ -517,13 +519,18 @@ public final class Leadership {
   }
 
   private IsrProposal createProposal(IntStream members) {
+    return createProposal(members, /* isUrgent= */ true);
+  }
+
+  private IsrProposal createProposal(IntStream members, boolean isUrgent) {
     proposal =
         new IsrProposal(
             epoch,
             partitionEpoch,
             members
                 .mapToObj(id -> new AlterPartitionRequest.BrokerState(id, getBrokerEpoch(id)))
-                .toList());
+                .toList(),
+            isUrgent);
     return proposal;
   }
 

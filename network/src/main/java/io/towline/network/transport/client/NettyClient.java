@@ -1,7 +1,5 @@
 package io.towline.network.transport.client;
 
-import io.towline.protocol.ApiKey;
-import java.util.Set;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.towline.network.Client;
@@ -10,6 +8,8 @@ import io.towline.network.RequestSender;
 import io.towline.network.sasl.SaslClientConfig;
 import io.towline.network.tls.TlsContext;
 import io.towline.network.transport.channel.SocketOptions;
+import io.towline.protocol.ApiKey;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +23,7 @@ public record NettyClient(
     SocketOptions options,
     @Nullable TlsContext tls,
     @Nullable SaslClientConfig sasl,
- Set<ApiKey> unadvertisedApis)
+    Set<ApiKey> unadvertisedApis)
     implements Client {
   @Override
   public RequestSender createSender(
