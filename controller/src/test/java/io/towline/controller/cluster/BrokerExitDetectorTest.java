@@ -153,6 +153,16 @@ class BrokerExitDetectorTest {
   }
 
   @Test
+  void acceptsRelayedHeartbeatsOnlyWhileTheDirectConnectionIsOpen() {
+    long epoch = requireNonNull(IMAGE.getBroker(1)).epoch();
+    assertThat(detector.acceptRelayedHeartbeat(1, epoch)).isFalse();
+    sendHeartbeat();
+    assertThat(detector.acceptRelayedHeartbeat(1, epoch)).isTrue();
+    connection.close();
+    assertThat(detector.acceptRelayedHeartbeat(1, epoch)).isFalse();
+  }
+
+  @Test
   void learnsOfAListenerThatOpensAfterTheUnfencing() {
     probeFailure = ConnectionException.Reason.REFUSED;
     sendHeartbeat();

@@ -40,7 +40,8 @@ final class PipeliningTest {
           });
       node.start();
       EventLoop loop = node.network.eventLoops().next();
-      RequestSender sender = createClient(node).createSender(TestNode.HOST, node.port, loop, _ -> {});
+      RequestSender sender =
+          createClient(node).createSender(TestNode.HOST, node.port, loop, _ -> {});
       // The first request moves the connection to another event loop.
       CompletableFuture<BrokerHeartbeatResponse> first = sendHeartbeat(sender, 0);
       answerWithBrokerId(exchanges.take());

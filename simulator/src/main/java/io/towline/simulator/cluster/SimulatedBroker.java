@@ -120,6 +120,10 @@ final class SimulatedBroker implements MetadataListener, Peers {
     return receivedImage;
   }
 
+  boolean hasLease() {
+    return core != null && core.getBroker().getLease().isValid(thread.getNowMs());
+  }
+
   long getBrokerEpoch() {
     return core == null ? -1 : core.getBroker().getEpoch();
   }

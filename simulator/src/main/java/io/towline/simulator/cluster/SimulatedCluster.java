@@ -151,6 +151,11 @@ final class SimulatedCluster {
     directoryIds.remove(brokerId);
   }
 
+  /** Decides {@link #getOrDrawFenceSupport} for all controllers. It must precede their start. */
+  void setFenceSupport(boolean isSupported) {
+    quorum.getNodes().forEach(node -> fenceSupport.put(node.getId(), isSupported));
+  }
+
   /** Returns false for a quarter of the controllers, which brokers must treat like stock ones. */
   boolean getOrDrawFenceSupport(int controllerId) {
     return fenceSupport.computeIfAbsent(controllerId, _ -> scheduler.getRandom().nextInt(4) > 0);

@@ -242,6 +242,10 @@ final class SimulatedController implements MetadataListener, BrokerChannel {
     return operation;
   }
 
+  boolean suspectsBroker(int brokerId) {
+    return core.getFailureDetector().getSuspicions().containsKey(brokerId);
+  }
+
   boolean suspectsAnyBroker() {
     return !core.getFailureDetector().getSuspicions().isEmpty();
   }
