@@ -1,0 +1,58 @@
+package io.towline.controller.balance.load;
+
+import io.towline.metadata.Topic;
+import java.util.Arrays;
+
+/**
+ * One broker's latest sample. It is immutable, so any thread may read it.
+ *
+ * @param timeMs the monotonic time of the sample
+ * @param totalBytes the capacity of the directories that accept replicas, or {@link #UNKNOWN}
+ * @param usableBytes the free space of those directories, or {@link #UNKNOWN}
+ * @param keys each replica's {@link #createKey}, sorted
+ * @param sizesBytes each replica's size
+ * @param byteRates each replica's smoothed growth in bytes per second, or {@link #UNKNOWN}
+ */
+public record BrokerLoad(
+    long timeMs,
+    long totalBytes,
+    long usableBytes,
+    Totals totals,
+    long[] keys,
+    long[] sizesBytes,
+    float[] byteRates) {
+  public static final int UNKNOWN = -1;
+
+  /**
+   * Sums over the broker's replicas.
+   *
+   * @param leaderByteRate the bytes per second that producers write to the partitions that it leads
+   * @param rackViolationCount how many of those partitions could use more racks
+   */
+  public record Totals(
+      long sizeBytes, long leaderByteRate, int leaderCount, int rackViolationCount) {}
+
+  /** Identifies a partition for one term of the controller, in which topics keep their slots. */
+  public static long createKey(Topic topic, int index) {
+    return ((long) topic.slot() << Integer.SIZE) | index;
+  }
+
+  public static int getTopicSlot(long key) {
+    return (int) (key >>> Integer.SIZE);
+  }
+
+  public static int getPartitionIndex(long key) {
+    return (int) key;
+  }
+
+  /** Returns the size of the replica with {@code key}, or 0 if the sample lacks it. */
+  public long getSizeBytes(long key) {
+    int index = Arrays.binarySearch(keys, key);
+    return index < 0 ? 0 : sizesBytes[index];
+  }
+
+  /** Returns the bytes that fit below {@code percent} of the capacity; negative above it. */
+  public long getHeadroomBytes(int percent) {
+    return totalBytes <= 0 ? Long.MAX_VALUE / 4 : usableBytes - totalBytes / 100 * (100 - percent);
+  }
+}

@@ -1,0 +1,87 @@
+package io.towline.controller.balance.plan;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+
+/** A broker in a {@link Placement}. */
+final class BrokerNode {
+  /** The rack index of a broker that is not registered. */
+  static final int NO_RACK = -1;
+
+  /** A broker that deviates from its target by more than this fraction starts moves. */
+  private static final double TOLERANCE = 0.08;
+
+  /** Moves continue to this fraction, so that noise does not start further ones. */
+  private static final double PRECISION = 0.04;
+
+  private static final int METRIC_COUNT = Metric.values().length;
+
+  final int id;
+  final int index;
+  final int rackIndex;
+  final BrokerRole role;
+  final boolean isTowline;
+  final boolean isExempt;
+
+  /** Every partition that has had a replica here during the planning, possibly repeated. */
+  final IntArrayList partitions = new IntArrayList();
+
+  /** The bytes that balancing may copy here. Space that the plan frees does not count. */
+  long headroomBytes;
+
+  /** What a drain or a rebuild may copy here beyond {@link #headroomBytes}. */
+  long reserveBytes;
+
+  private final long[] loads = new long[METRIC_COUNT];
+  private final double[] targets = new double[METRIC_COUNT];
+
+  BrokerNode(
+      int id, int index, int rackIndex, BrokerRole role, boolean isTowline, boolean isExempt) {
+    this.id = id;
+    this.index = index;
+    this.rackIndex = rackIndex;
+    this.role = role;
+    this.isTowline = isTowline;
+    this.isExempt = isExempt;
+  }
+
+  boolean isAvailable() {
+    return role == BrokerRole.AVAILABLE;
+  }
+
+  long getLoad(Metric metric) {
+    return loads[metric.getIndex()];
+  }
+
+  void addLoad(Metric metric, long amount) {
+    loads[metric.getIndex()] += amount;
+  }
+
+  void setTarget(Metric metric, double target) {
+    targets[metric.getIndex()] = target;
+  }
+
+  /** Returns the load above the target, which is negative below it. */
+  double getExcess(Metric metric) {
+    return loads[metric.getIndex()] - targets[metric.getIndex()];
+  }
+
+  double getTolerance(Metric metric) {
+    return metric.getMargin(targets[metric.getIndex()], TOLERANCE);
+  }
+
+  double getPrecision(Metric metric) {
+    return metric.getMargin(targets[metric.getIndex()], PRECISION);
+  }
+
+  boolean isOverloaded(Metric metric) {
+    return isAvailable() && getExcess(metric) > getTolerance(metric);
+  }
+
+  Plan.Load describeLoad() {
+    return new Plan.Load(
+        getLoad(Metric.BYTES),
+        getLoad(Metric.LEADER_TRAFFIC),
+        (int) getLoad(Metric.REPLICAS),
+        (int) getLoad(Metric.LEADERS));
+  }
+}

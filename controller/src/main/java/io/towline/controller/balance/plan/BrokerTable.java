@@ -1,0 +1,85 @@
+package io.towline.controller.balance.plan;
+
+import io.towline.controller.balance.load.BrokerLoad;
+import io.towline.metadata.Broker;
+import io.towline.protocol.extension.IncarnationIds;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** Numbers the brokers and the racks. All brokers without a rack share one. */
+final class BrokerTable {
+  final List<BrokerNode> all = new ArrayList<>();
+  final List<BrokerNode> available = new ArrayList<>();
+
+  /** How many brokers each rack retains once the evacuated ones are empty. */
+  final int[] rackSizes;
+
+  final boolean hasExemptBroker;
+
+  private final Int2ObjectOpenHashMap<BrokerNode> nodesById = new Int2ObjectOpenHashMap<>();
+  private final BrokerRole unregisteredRole;
+
+  BrokerTable(PlanInput input) {
+    unregisteredRole = input.unregisteredRole();
+    hasExemptBroker = !input.exemptBrokerIds().isEmpty();
+    var rackIndexes = new HashMap<String, Integer>();
+    for (Broker broker : input.image().getBrokers()) {
+      String rack = Objects.requireNonNullElse(broker.rack(), "");
+      rackIndexes.putIfAbsent(rack, rackIndexes.size());
+      var node =
+          new BrokerNode(
+              broker.id(),
+              all.size(),
+              Objects.requireNonNull(rackIndexes.get(rack)),
+              input.roles().getOrDefault(broker.id(), BrokerRole.UNAVAILABLE),
+              IncarnationIds.isFromTowline(broker.incarnationId()),
+              input.exemptBrokerIds().contains(broker.id()));
+      BrokerLoad load = input.loads().get(broker.id());
+      int percent = input.maxDiskPercent();
+      node.headroomBytes = load == null ? Long.MAX_VALUE / 4 : load.getHeadroomBytes(percent);
+      node.reserveBytes =
+          load == null
+              ? 0
+              : load.getHeadroomBytes(PlanInput.getEvacuationPercent(percent)) - node.headroomBytes;
+      addNode(node);
+    }
+    rackSizes = new int[rackIndexes.size()];
+    all.stream()
+        .filter(node -> !node.role.isEvacuated())
+        .forEach(node -> rackSizes[node.rackIndex]++);
+    input.roles().entrySet().stream()
+        .filter(entry -> !nodesById.containsKey((int) entry.getKey()))
+        .sorted(Map.Entry.comparingByKey())
+        .toList()
+        .forEach(entry -> addUnregistered(entry.getKey(), entry.getValue()));
+  }
+
+  BrokerNode getOrAddNode(int brokerId) {
+    BrokerNode node = nodesById.get(brokerId);
+    return node == null ? addUnregistered(brokerId, unregisteredRole) : node;
+  }
+
+  private BrokerNode addUnregistered(int brokerId, BrokerRole role) {
+    return addNode(
+        new BrokerNode(
+            brokerId,
+            all.size(),
+            BrokerNode.NO_RACK,
+            role.isEvacuated() ? role : BrokerRole.UNAVAILABLE,
+            /* isTowline= */ false,
+            /* isExempt= */ false));
+  }
+
+  private BrokerNode addNode(BrokerNode node) {
+    all.add(node);
+    nodesById.put(node.id, node);
+    if (node.isAvailable()) {
+      available.add(node);
+    }
+    return node;
+  }
+}

@@ -1,0 +1,127 @@
+package io.towline.controller.balance.plan;
+
+import io.towline.controller.balance.load.BrokerLoad;
+import io.towline.metadata.Partition;
+import io.towline.metadata.Topic;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntPredicate;
+
+/**
+ * Numbers an image's partitions by descending size, so that the planner's passes read memory
+ * sequentially, and holds each one's size and write rate.
+ */
+final class PartitionTable {
+  final long[] sizesBytes;
+  final long[] byteRates;
+  final BitSet manual = new BitSet();
+
+  /** The numbers in the order of the image, in which its objects are adjacent in memory. */
+  final int[] numbers;
+
+  /** The larger of the current and the requested replica count. */
+  final int[] maxReplicaCounts;
+
+  private final List<Topic> topics = new ArrayList<>();
+  private final int[] topicIndexes;
+  private final int[] partitionIndexes;
+  private final Partition[] states;
+
+  PartitionTable(PlanInput input) {
+    int count = input.image().partitionCount();
+    // A position counts the partitions in the order of the image.
+    int[] firstPositions = new int[input.image().topicCount() + 1];
+    var topicIndexesBySlot = new Int2IntOpenHashMap(input.image().topicCount());
+    topicIndexesBySlot.defaultReturnValue(-1);
+    for (Topic topic : input.image().getTopics()) {
+      topicIndexesBySlot.put(topic.slot(), topics.size());
+      firstPositions[topics.size() + 1] = firstPositions[topics.size()] + topic.partitionCount();
+      topics.add(topic);
+    }
+    long[] sizesAndRates = new long[2 * count];
+    for (BrokerLoad load : input.loads().values()) {
+      mergeSample(load, topicIndexesBySlot, firstPositions, sizesAndRates);
+    }
+    long[] keys = new long[count];
+    Arrays.setAll(keys, position -> createSortKey(sizesAndRates[2 * position], position));
+    int[] positions = sortDescending(keys);
+    numbers = new int[count];
+    maxReplicaCounts = new int[count];
+    sizesBytes = new long[count];
+    byteRates = new long[count];
+    for (int number = 0; number < count; number++) {
+      numbers[positions[number]] = number;
+      sizesBytes[number] = sizesAndRates[2 * positions[number]];
+      byteRates[number] = sizesAndRates[2 * positions[number] + 1];
+    }
+    topicIndexes = new int[count];
+    partitionIndexes = new int[count];
+    states = new Partition[count];
+    for (int topicIndex = 0; topicIndex < topics.size(); topicIndex++) {
+      Topic topic = topics.get(topicIndex);
+      int factor = input.replicationFactors().getOrDefault(topic.id(), 0);
+      IntPredicate isManual = input.manualPartitions().apply(topic);
+      for (int index = 0; index < topic.partitionCount(); index++) {
+        int number = numbers[firstPositions[topicIndex] + index];
+        topicIndexes[number] = topicIndex;
+        partitionIndexes[number] = index;
+        Partition state = topic.requirePartition(index);
+        states[number] = state;
+        maxReplicaCounts[number] = Math.max(factor, state.replicas().length);
+        if (isManual.test(index)) {
+          manual.set(number);
+        }
+      }
+    }
+  }
+
+  int getCount() {
+    return sizesBytes.length;
+  }
+
+  Topic getTopic(int number) {
+    return topics.get(topicIndexes[number]);
+  }
+
+  int getIndex(int number) {
+    return partitionIndexes[number];
+  }
+
+  Partition getPartition(int number) {
+    return states[number];
+  }
+
+  /** Combines a weight, rounded to 24 significant bits, with a partition number. */
+  static long createSortKey(long weight, int number) {
+    return ((long) Float.floatToRawIntBits((float) weight) << Integer.SIZE) | number;
+  }
+
+  /** Sorts {@code keys}, and returns their partition numbers by descending weight. */
+  static int[] sortDescending(long[] keys) {
+    Arrays.sort(keys);
+    int[] numbers = new int[keys.length];
+    Arrays.setAll(numbers, index -> (int) keys[keys.length - 1 - index]);
+    return numbers;
+  }
+
+  /** A partition has the values of its largest replica, since others may still be copying. */
+  private static void mergeSample(
+      BrokerLoad load, Int2IntOpenHashMap topicIndexesBySlot, int[] firstPositions, long[] values) {
+    long[] keys = load.keys();
+    for (int index = 0; index < keys.length; index++) {
+      int topicIndex = topicIndexesBySlot.get(BrokerLoad.getTopicSlot(keys[index]));
+      if (topicIndex < 0) {
+        continue;
+      }
+      int position = firstPositions[topicIndex] + BrokerLoad.getPartitionIndex(keys[index]);
+      if (position < firstPositions[topicIndex + 1]) {
+        values[2 * position] = Math.max(values[2 * position], load.sizesBytes()[index]);
+        values[2 * position + 1] =
+            Math.max(values[2 * position + 1], (long) load.byteRates()[index]);
+      }
+    }
+  }
+}

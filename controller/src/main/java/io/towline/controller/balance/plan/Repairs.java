@@ -1,0 +1,233 @@
+package io.towline.controller.balance.plan;
+
+import io.towline.controller.balance.load.BrokerLoad;
+import io.towline.controller.balance.plan.Move.Reason;
+import io.towline.metadata.Partition;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The moves that a hard rule demands: evacuations, changes of the replication factor, rack
+ * violations and filling disks. The largest partitions go first, each to the least loaded broker.
+ */
+final class Repairs {
+  final Map<Reason, Integer> blockedCounts = new EnumMap<>(Reason.class);
+
+  /** Each partition's most urgent reason, or null if no repair moves it. */
+  final @Nullable Reason[] reasons;
+
+  private final PlanInput input;
+  private final Placement placement;
+  private final BrokerRanking byteRanking;
+  private final BrokerRanking countRanking;
+
+  /** A smaller partition goes to the broker with the fewest replicas, whatever its bytes. */
+  private final double minRelevantSizeBytes;
+
+  Repairs(PlanInput input, Placement placement) {
+    this.input = input;
+    this.placement = placement;
+    reasons = new Reason[placement.partitions.getCount()];
+    byteRanking = new BrokerRanking(placement.brokers, Metric.BYTES, _ -> true);
+    countRanking = new BrokerRanking(placement.brokers, Metric.REPLICAS, _ -> true);
+    long totalBytes = placement.brokers.all.stream().mapToLong(b -> b.getLoad(Metric.BYTES)).sum();
+    minRelevantSizeBytes = Math.max(1 << 16, totalBytes / 30.0 / Math.max(1, reasons.length));
+    placement.setLoadListener(broker -> {
+      byteRanking.handleLoadChange(broker);
+      countRanking.handleLoadChange(broker);
+    });
+  }
+
+  void planMoves() {
+    boolean repairsRacks = input.goals().contains(PlanInput.Goal.REPAIR_RACKS);
+    for (int partition = 0; partition < reasons.length; partition++) {
+      if (!input.replicationFactors().isEmpty()) {
+        changeReplicationFactor(partition);
+      }
+      evacuateReplicas(partition);
+      if (repairsRacks) {
+        repairRacks(partition);
+      }
+    }
+    if (input.goals().contains(PlanInput.Goal.REPAIR_DISKS)) {
+      placement.brokers.available.forEach(this::repairDisks);
+    }
+  }
+
+  private void changeReplicationFactor(int partition) {
+    Integer factor = input.replicationFactors().get(placement.partitions.getTopic(partition).id());
+    if (factor == null || factor == placement.countReplicas(partition)) {
+      return;
+    }
+    int savepoint = placement.createSavepoint();
+    while (placement.countReplicas(partition) > factor) {
+      placement.removeReplica(partition, findLeastUsefulReplica(partition));
+    }
+    boolean isPlaced = true;
+    while (isPlaced && placement.countReplicas(partition) < factor) {
+      isPlaced = tryMove(partition, null, Reason.REPLICATION_FACTOR);
+    }
+    finishRepair(partition, savepoint, isPlaced, Reason.REPLICATION_FACTOR);
+  }
+
+  private BrokerNode findLeastUsefulReplica(int partition) {
+    Partition state = placement.partitions.getPartition(partition);
+    return IntStream.range(0, placement.countReplicas(partition))
+        .mapToObj(position -> placement.getReplica(partition, position))
+        .max(
+            Comparator.<BrokerNode, Boolean>comparing(broker -> !state.isInIsr(broker.id))
+                .thenComparing(broker -> broker.role.isEvacuated())
+                .thenComparingInt(
+                    broker -> placement.countReplicasInRack(partition, broker.rackIndex))
+                .thenComparing(broker -> broker.id != state.leader())
+                .thenComparingLong(broker -> broker.getLoad(Metric.BYTES))
+                .thenComparingLong(broker -> broker.getLoad(Metric.REPLICAS)))
+        .orElseThrow();
+  }
+
+  /** Replaces the lagging replicas first, since an in-sync one cannot leave while one lags. */
+  private void evacuateReplicas(int partition) {
+    for (int pass = 0; pass < 2; pass++) {
+      for (int position = placement.countReplicas(partition) - 1; position >= 0; position--) {
+        BrokerNode source = placement.getReplica(partition, position);
+        if (source.role.isEvacuated()
+            && placement.partitions.getPartition(partition).isInIsr(source.id) == (pass == 1)) {
+          repairReplica(
+              partition, source, source.role == BrokerRole.LOST ? Reason.REBUILD : Reason.DRAIN);
+        }
+      }
+    }
+  }
+
+  private void repairRacks(int partition) {
+    for (int position = placement.countReplicas(partition) - 1; position > 0; position--) {
+      BrokerNode source = placement.getReplica(partition, position);
+      if (source.isAvailable()
+          && placement.countReplicasInRack(partition, source.rackIndex) > 1
+          && countFewestRackReplicas(partition, source) == 0) {
+        repairReplica(partition, source, Reason.RACK);
+      }
+    }
+  }
+
+  /** Moves replicas off {@code source} until its disks are at the limit for balancing again. */
+  private void repairDisks(BrokerNode source) {
+    BrokerLoad load = input.loads().get(source.id);
+    int percent = input.maxDiskPercent();
+    if (load == null || load.getHeadroomBytes(PlanInput.getFillingPercent(percent)) >= 0) {
+      return;
+    }
+    // The sample includes the replicas that are already leaving.
+    long maxBytes = load.totals().sizeBytes() + load.getHeadroomBytes(percent);
+    long[] sizesBytes = placement.partitions.sizesBytes;
+    int[] partitions =
+        PartitionTable.sortDescending(
+            source
+                .partitions
+                .intStream()
+                .filter(partition -> sizesBytes[partition] > 0)
+                .mapToLong(
+                    partition -> PartitionTable.createSortKey(sizesBytes[partition], partition))
+                .toArray());
+    // The first pass takes no replica that is larger than the remainder; the second, the smallest.
+    for (int step = 0; step < 2 * partitions.length; step++) {
+      boolean isFirstPass = step < partitions.length;
+      int partition = partitions[isFirstPass ? step : 2 * partitions.length - 1 - step];
+      long excessBytes = source.getLoad(Metric.BYTES) - maxBytes;
+      if (excessBytes >= (isFirstPass ? sizesBytes[partition] : 1)
+          && placement.hasReplica(partition, source)) {
+        int savepoint = placement.createSavepoint();
+        keepIfValid(partition, savepoint, tryMove(partition, source, Reason.DISK), Reason.DISK);
+      }
+    }
+    if (source.getLoad(Metric.BYTES) > Math.max(0, maxBytes)) {
+      blockedCounts.merge(Reason.DISK, 1, Integer::sum);
+    }
+  }
+
+  private void repairReplica(int partition, BrokerNode source, Reason reason) {
+    int savepoint = placement.createSavepoint();
+    finishRepair(partition, savepoint, tryMove(partition, source, reason), reason);
+  }
+
+  private void finishRepair(int partition, int savepoint, boolean isPlaced, Reason reason) {
+    if (!keepIfValid(partition, savepoint, isPlaced, reason)) {
+      blockedCounts.merge(reason, 1, Integer::sum);
+    }
+  }
+
+  private boolean keepIfValid(int partition, int savepoint, boolean isPlaced, Reason reason) {
+    boolean isValid =
+        isPlaced
+            && !placement.frozen.get(partition)
+            && Move.canComplete(
+                placement.partitions.getPartition(partition), placement.listBrokerIds(partition));
+    placement.releaseSavepoint(savepoint, isValid);
+    Reason previous = reasons[partition];
+    if (isValid && (previous == null || reason.compareTo(previous) < 0)) {
+      reasons[partition] = reason;
+    }
+    return isValid;
+  }
+
+  /** Moves the replica on {@code source}, or adds one if that is null. Prefers the same kind. */
+  private boolean tryMove(int partition, @Nullable BrokerNode source, Reason reason) {
+    long sizeBytes = placement.partitions.sizesBytes[partition];
+    boolean usesReserve = reason == Reason.REBUILD || reason == Reason.DRAIN;
+    IntPredicate acceptsRack = createRackFilter(partition, source, reason);
+    BrokerRanking ranking = sizeBytes < minRelevantSizeBytes ? countRanking : byteRanking;
+    for (boolean mixesKinds : List.of(false, true)) {
+      BrokerNode destination =
+          ranking.findLeastLoaded(
+              Double.MAX_VALUE,
+              acceptsRack,
+              broker ->
+                  (mixesKinds || source == null || broker.isTowline == source.isTowline)
+                      && sizeBytes <= broker.headroomBytes + (usesReserve ? broker.reserveBytes : 0)
+                      && !placement.hasReplica(partition, broker));
+      if (destination != null) {
+        placement.moveReplica(partition, source, destination);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private IntPredicate createRackFilter(int partition, @Nullable BrokerNode source, Reason reason) {
+    if (reason == Reason.REBUILD && source != null && source.rackIndex != BrokerNode.NO_RACK) {
+      return rackIndex -> rackIndex == source.rackIndex;
+    }
+    int maxCount = countFewestRackReplicas(partition, source);
+    return rackIndex -> countOtherReplicas(partition, source, rackIndex) <= maxCount;
+  }
+
+  /**
+   * Returns the fewest replicas, apart from that on {@code source}, in a rack that has a broker for
+   * another. A rack whose brokers are only stopped or full counts, so that the move waits for it.
+   */
+  private int countFewestRackReplicas(int partition, @Nullable BrokerNode source) {
+    int[] rackSizes = placement.brokers.rackSizes;
+    int fewestCount = Integer.MAX_VALUE;
+    for (int rackIndex = 0; rackIndex < rackSizes.length && fewestCount > 0; rackIndex++) {
+      int count = countOtherReplicas(partition, source, rackIndex);
+      if (count < rackSizes[rackIndex]) {
+        fewestCount = Math.min(fewestCount, count);
+      }
+    }
+    return fewestCount;
+  }
+
+  private int countOtherReplicas(int partition, @Nullable BrokerNode source, int rackIndex) {
+    int count = 0;
+    for (int position = placement.countReplicas(partition) - 1; position >= 0; position--) {
+      BrokerNode broker = placement.getReplica(partition, position);
+      count += broker.rackIndex == rackIndex && !broker.equals(source) ? 1 : 0;
+    }
+    return count;
+  }
+}
