@@ -158,6 +158,36 @@ public abstract sealed class MetadataView permits MetadataImage, MetadataImageBu
     return freezeTopics().listPartitions(condition);
   }
 
+  /** Returns the partitions of {@code brokerId} that match {@code condition}. */
+  public final List<PartitionEntry> getPartitionsOfBroker(
+      int brokerId, PartitionCondition condition) {
+    return countPartitions(condition) == 0
+        ? List.of()
+        : freezeTopics().listPartitions(brokerId, condition);
+  }
+
+  /**
+   * Returns ascending keys for {@link #findEntry} that include every partition of {@code
+   * brokerIds}. They may repeat, and may include other partitions. Unlike a list of entries, they
+   * retain no image.
+   */
+  public final long[] listPartitionKeys(int[] brokerIds) {
+    return topicTable.listKeys(brokerIds);
+  }
+
+  /** Returns the ascending keys of the partitions that match {@code condition}. */
+  public final long[] listPartitionKeys(PartitionCondition condition) {
+    return topicTable.listKeys(condition);
+  }
+
+  /**
+   * Returns the partition with {@code key}, or null if it has been deleted. The key must be from
+   * this state or from one that it was built from.
+   */
+  public final @Nullable PartitionEntry findEntry(long key) {
+    return topicTable.findEntry(key);
+  }
+
   public final int countPartitions(PartitionCondition condition) {
     return topicTable.countPartitions(condition);
   }

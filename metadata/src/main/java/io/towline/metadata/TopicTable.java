@@ -10,6 +10,7 @@ import io.towline.protocol.metadata.PartitionChangeRecord;
 import io.towline.protocol.metadata.PartitionRecord;
 import io.towline.protocol.metadata.RemoveTopicRecord;
 import io.towline.protocol.metadata.TopicRecord;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -25,6 +26,11 @@ import org.jspecify.annotations.Nullable;
  * indexes hold {@code slot << 32 | partition index}.
  */
 final class TopicTable {
+  /**
+   * Above this fraction of all partitions, sorting keys costs more than visiting all partitions.
+   */
+  private static final int MAX_SORTED_DIVISOR = 8;
+
   private Owner owner = new Owner();
   private IntTrie<Topic> topicsBySlot = IntTrie.createEmpty();
   private HashTrie<Uuid, Integer> slotsById = HashTrie.createEmpty();
@@ -106,15 +112,61 @@ final class TopicTable {
     return getIndex(keysByBroker, brokerId).size();
   }
 
+  static long createKey(int slot, int index) {
+    return (long) slot << Integer.SIZE | Integer.toUnsignedLong(index);
+  }
+
+  @Nullable PartitionEntry findEntry(long key) {
+    Topic topic = topicsBySlot.get((int) (key >>> Integer.SIZE));
+    Partition partition = topic == null ? null : topic.getPartition((int) key);
+    return topic == null || partition == null
+        ? null
+        : new PartitionEntry(topic, (int) key, partition);
+  }
+
   List<PartitionEntry> listPartitions(int brokerId) {
-    return listPartitions(
-        getIndex(keysByBroker, brokerId).toArray(key -> hasReplica(key, brokerId)));
+    return listPartitions(listKeys(brokerId));
   }
 
   List<PartitionEntry> listPartitions(PartitionCondition condition) {
+    return listPartitions(listKeys(condition));
+  }
+
+  List<PartitionEntry> listPartitions(int brokerId, PartitionCondition condition) {
+    long[] keys =
+        countPartitions(condition) < countPartitions(brokerId)
+            ? listKeys(condition)
+            : listKeys(brokerId);
     return listPartitions(
-        getIndex(keysByCondition, condition.getCode())
-            .toArray(key -> matches(key, condition.getCode())));
+        Arrays.stream(keys)
+            .filter(key -> hasReplica(key, brokerId) && matches(key, condition.getCode()))
+            .toArray());
+  }
+
+  long[] listKeys(PartitionCondition condition) {
+    return getIndex(keysByCondition, condition.getCode())
+        .toArray(key -> matches(key, condition.getCode()));
+  }
+
+  long[] listKeys(int[] brokerIds) {
+    long replicaCount = Arrays.stream(brokerIds).mapToLong(this::countPartitions).sum();
+    if (replicaCount > partitionCount / MAX_SORTED_DIVISOR) {
+      var keys = new LongArrayList(partitionCount);
+      for (Topic topic : topicsBySlot) {
+        for (int index = 0; index < topic.partitionCount(); index++) {
+          keys.add(createKey(topic.slot(), index));
+        }
+      }
+      return keys.toLongArray();
+    }
+    var keys = new LongArrayList((int) replicaCount);
+    Arrays.stream(brokerIds).forEach(brokerId -> keys.addElements(keys.size(), listKeys(brokerId)));
+    keys.unstableSort(null);
+    return keys.toLongArray();
+  }
+
+  private long[] listKeys(int brokerId) {
+    return getIndex(keysByBroker, brokerId).toArray(key -> hasReplica(key, brokerId));
   }
 
   /** Returns a list that resolves each of {@code keys} against this table when it is read. */
@@ -122,10 +174,7 @@ final class TopicTable {
     return new AbstractList<>() {
       @Override
       public PartitionEntry get(int position) {
-        Topic topic =
-            Objects.requireNonNull(topicsBySlot.get((int) (keys[position] >>> Integer.SIZE)));
-        int index = (int) keys[position];
-        return new PartitionEntry(topic, index, topic.requirePartition(index));
+        return Objects.requireNonNull(findEntry(keys[position]));
       }
 
       @Override
@@ -227,7 +276,7 @@ final class TopicTable {
   private void updateIndexes(
       Topic topic, int index, @Nullable Partition previous, @Nullable Partition current) {
     sizeBytes += MetadataSize.estimatePartition(current) - MetadataSize.estimatePartition(previous);
-    long key = (long) topic.slot() << Integer.SIZE | Integer.toUnsignedLong(index);
+    long key = createKey(topic.slot(), index);
     int[] previousReplicas = previous == null ? BrokerIds.NONE : previous.replicas();
     int[] currentReplicas = current == null ? BrokerIds.NONE : current.replicas();
     if (!Arrays.equals(previousReplicas, currentReplicas)) {

@@ -3,22 +3,23 @@ package io.towline.controller.cluster;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.controller.engine.ControllerEngine;
-import io.towline.controller.engine.Task;
 import io.towline.controller.operation.ChangeSet;
-import io.towline.controller.operation.Priority;
+import io.towline.controller.partition.BrokerSweeps;
 import io.towline.controller.partition.LeaderElections;
 import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataView;
+import io.towline.metadata.PartitionEntry;
 import io.towline.protocol.metadata.BrokerRegistrationChangeRecord;
 import io.towline.protocol.metadata.BrokerRegistrationChangeRecordBuilder;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Fences brokers: on request, when their leases end, and when their processes are known to be gone.
- * Failed brokers are fenced one per step, so that other requests pass while a whole zone fails.
+ * The fence follows the partition changes, so that a successor repeats them if only a prefix
+ * commits.
  */
 public final class BrokerFencing {
   /** The period of {@link #checkLeases}. */
@@ -33,28 +34,30 @@ public final class BrokerFencing {
 
   private final BrokerSessions sessions;
   private final LeaderElections elections;
-  private final ControllerEngine engine;
+  private final BrokerSweeps sweeps;
 
   /**
    * The brokers that are yet to be fenced, by id. A late heartbeat does not remove one, because
    * elections have already passed it over; the heartbeat after the fence unfences it.
    */
-  private final LinkedHashMap<Integer, Failure> failures = new LinkedHashMap<>();
+  private final Int2ObjectMap<Failure> failures = new Int2ObjectOpenHashMap<>();
 
+  private final String expiryReason;
   private long lastCheckMs;
-  private boolean isTaskQueued;
 
   public BrokerFencing(
       BrokerSessions sessions, LeaderElections elections, ControllerEngine engine) {
     this.sessions = sessions;
     this.elections = elections;
-    this.engine = engine;
+    expiryReason = "no heartbeat for %d ms".formatted(sessions.getSessionTimeoutMs());
+    sweeps = new BrokerSweeps(engine, "fence failed brokers", new FailureVisitor());
   }
 
   /** Begins a term as the active controller, whose leases start at {@code nowMs}. */
   public void activate(long nowMs) {
     lastCheckMs = nowMs;
     failures.clear();
+    sweeps.clear();
   }
 
   /** Starts to fence every unfenced broker whose lease has ended. */
@@ -67,14 +70,10 @@ public final class BrokerFencing {
     lastCheckMs = nowMs;
     for (Broker broker : changes.getImage().cluster().brokers()) {
       if (!broker.isFenced() && !sessions.hasLease(broker, nowMs)) {
-        failures.putIfAbsent(
-            broker.id(),
-            new Failure(
-                broker.epoch(),
-                "no heartbeat for %d ms".formatted(sessions.getSessionTimeoutMs())));
+        addFailure(broker, expiryReason);
       }
     }
-    submitFencing();
+    sweeps.submitTasks();
   }
 
   /** Starts to fence a broker whose process has ended, and lets its successor register at once. */
@@ -82,29 +81,33 @@ public final class BrokerFencing {
     Broker broker = image.getBroker(brokerId);
     if (broker != null && broker.epoch() == brokerEpoch) {
       sessions.getSession(broker).releaseLease();
-      failures.put(
-          brokerId,
-          new Failure(
-              brokerEpoch, "it has no heartbeat connection and its listener refuses connections"));
-      submitFencing();
+      if (!broker.isFenced()) {
+        addFailure(broker, "it has no heartbeat connection and its listener refuses connections");
+        sweeps.submitTasks();
+      }
     }
   }
 
-  void fenceBroker(ChangeSet changes, Broker broker, String reason) {
-    fenceBroker(changes, broker, new int[] {broker.id()}, reason);
+  /** Returns whether {@code broker} is losing its partitions, and is yet to be fenced. */
+  boolean isFailed(Broker broker) {
+    Failure failure = failures.get(broker.id());
+    return failure != null && failure.brokerEpoch() == broker.epoch() && !broker.isFenced();
   }
 
-  /** The fence comes last, so that a successor repeats the work if only a prefix commits. */
-  private void fenceBroker(ChangeSet changes, Broker broker, int[] departingIds, String reason) {
-    int previousCount = changes.getRecordCount();
-    elections.removeFromIsrs(changes, broker.id(), departingIds);
+  void fenceBroker(ChangeSet changes, Broker broker, String reason) {
+    elections.removeFromIsrs(changes, broker.id());
+    appendFence(changes, broker, reason);
+  }
+
+  private void appendFence(ChangeSet changes, Broker broker, String reason) {
     LOG.info(
         "Fencing broker {} (epoch {}) and changing {} partitions: {}",
         broker.id(),
         broker.epoch(),
-        changes.getRecordCount() - previousCount,
+        changes.getRecordCount(),
         reason);
     changes.append(beginChange(broker).setFenced(BrokerRegistrationChangeRecord.FENCE).build());
+    failures.remove(broker.id());
   }
 
   static BrokerRegistrationChangeRecordBuilder beginChange(Broker broker) {
@@ -113,47 +116,54 @@ public final class BrokerFencing {
         .setBrokerEpoch(broker.epoch());
   }
 
-  private void submitFencing() {
-    if (!failures.isEmpty() && !isTaskQueued) {
-      isTaskQueued = true;
-      engine.submit(
-          new Task("fence failed brokers", Priority.FAILOVER, this::fenceNextBroker),
-          () -> isTaskQueued = false);
+  private void addFailure(Broker broker, String reason) {
+    if (!isFailed(broker)) {
+      failures.put(broker.id(), new Failure(broker.epoch(), reason));
+      sweeps.addFailedBroker(broker.id());
     }
   }
 
-  private boolean fenceNextBroker(ChangeSet changes) {
-    MetadataView image = changes.getImage();
-    failures
-        .entrySet()
-        .removeIf(entry -> {
-          Broker broker = image.getBroker(entry.getKey());
-          return broker == null
-              || broker.isFenced()
-              || broker.epoch() != entry.getValue().brokerEpoch();
-        });
-    // Leadership must not pass through a broker that is fenced a few steps later.
-    int[] departingIds = failures.keySet().stream().mapToInt(Integer::intValue).toArray();
-    Map.Entry<Integer, Failure> next = failures.pollFirstEntry();
-    if (next != null) {
-      elections.moveSilentIsrsToElrs(
-          changes,
-          next.getKey(),
-          departingIds,
-          brokerId -> sessions.isSilent(brokerId, changes.getMonotonicMs()));
-      if (changes.getRecordCount() > 0) {
-        LOG.info(
-            "Keeping the whole ISR of {} partitions of broker {} eligible: no member sends heartbeats",
-            changes.getRecordCount(),
-            next.getKey());
-      }
-      fenceBroker(
-          changes,
-          requireNonNull(image.getBroker(next.getKey())),
-          departingIds,
-          next.getValue().reason());
+  private final class FailureVisitor implements BrokerSweeps.Visitor {
+    @Override
+    public boolean isFailed(MetadataView image, int brokerId) {
+      Broker broker = failures.containsKey(brokerId) ? image.getBroker(brokerId) : null;
+      return broker != null && BrokerFencing.this.isFailed(broker);
     }
-    isTaskQueued = !failures.isEmpty();
-    return isTaskQueued;
+
+    @Override
+    public void visitPartition(ChangeSet changes, PartitionEntry entry) {
+      MetadataView image = changes.getImage();
+      elections.removeFailedBrokers(
+          changes,
+          entry,
+          brokerId -> isFailed(image, brokerId),
+          brokerId ->
+              sessions.isSilent(brokerId, changes.getMonotonicMs()) && isUnfenced(image, brokerId));
+    }
+
+    @Override
+    public void handleBroker(ChangeSet changes, int brokerId) {
+      try {
+        MetadataView image = changes.getImage();
+        if (isFailed(image, brokerId)) {
+          image.getPartitionsOfBroker(brokerId).forEach(entry -> visitPartition(changes, entry));
+          appendFence(
+              changes, requireNonNull(image.getBroker(brokerId)), failures.get(brokerId).reason());
+        }
+      } finally {
+        // After an error, the next check of the leases adds the broker again.
+        failures.remove(brokerId);
+      }
+    }
+
+    @Override
+    public void finishBroker(ChangeSet changes, int brokerId) {
+      handleBroker(changes, brokerId);
+    }
+  }
+
+  private static boolean isUnfenced(MetadataView image, int brokerId) {
+    Broker broker = image.getBroker(brokerId);
+    return broker != null && !broker.isFenced();
   }
 }

@@ -115,7 +115,8 @@ public final class BrokerHeartbeatHandler
     var response =
         new BrokerHeartbeatResponse(
             0, ErrorCode.NONE.code(), isCaughtUp, result.isFenced(), shouldShutDown);
-    return failureDetector.recordHeartbeat(changes, result, request, response);
+    return failureDetector.recordHeartbeat(
+        changes, result, request, response, fencing.isFailed(result));
   }
 
   @Override
@@ -175,8 +176,7 @@ public final class BrokerHeartbeatHandler
                 .build());
       }
       // A Towline broker adds the ids of its topics with an acks=1 backlog to offlineLogDirs.
-      elections.removeFromIsrs(
-          changes, broker.id(), new int[] {broker.id()}, Set.copyOf(request.offlineLogDirs()));
+      elections.removeFromIsrs(changes, broker.id(), Set.copyOf(request.offlineLogDirs()));
       session.shutdownOffset = image.endOffset() - 1;
       return false;
     }

@@ -112,7 +112,7 @@ public final class BrokerRegistrationHandler
             && request.logDirs().containsAll(previous.logDirs());
     // The registration comes last, so that a retry repeats the cleanup if only a prefix commits.
     if (isCleanRestart) {
-      elections.removeFromIsrs(changes, request.brokerId(), new int[] {request.brokerId()});
+      elections.removeFromIsrs(changes, request.brokerId());
     } else {
       elections.removeFromIsrsAndElrs(
           changes,

@@ -484,14 +484,16 @@ public final class PartitionTransition {
     return inputs.electsLastKnownLeader() || replicas.length == 1;
   }
 
-  /** Returns the first electable member of {@code candidates} in assignment order. */
+  /** Returns the electable member of {@code candidates} that responds best, in assignment order. */
   private int findElectable(int[] candidates) {
+    int leader = Partition.NO_LEADER;
     for (int brokerId : replicas) {
-      if (isElectable(brokerId, candidates)) {
-        return brokerId;
+      if ((leader == Partition.NO_LEADER || inputs.isLessResponsive(leader, brokerId))
+          && isElectable(brokerId, candidates)) {
+        leader = brokerId;
       }
     }
-    return Partition.NO_LEADER;
+    return leader;
   }
 
   private boolean isElectable(int brokerId, int[] candidates) {

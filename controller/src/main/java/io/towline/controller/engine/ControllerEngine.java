@@ -41,6 +41,11 @@ public final class ControllerEngine {
 
   private static final long STEP_DELAY_MS = 100;
 
+  /** A mass failover waits while the median broker lacks this many records, or this long. */
+  private static final int MAX_MASS_FAILOVER_BACKLOG = 30_000;
+
+  private static final long MAX_MASS_FAILOVER_DELAY_MS = 100;
+
   private record QueuedOperation(Operation operation, Consumer<ChangeSet> step, long arrivalMs) {}
 
   private final ReplicatedLog log;
@@ -51,6 +56,7 @@ public final class ControllerEngine {
   private final MetadataLimit metadataLimit;
   private final ArrayDeque<QueuedOperation> urgentQueue = new ArrayDeque<>();
   private final ArrayDeque<QueuedOperation> failoverQueue = new ArrayDeque<>();
+  private final ArrayDeque<QueuedOperation> massFailoverQueue = new ArrayDeque<>();
   private final ArrayDeque<QueuedOperation> registrationQueue = new ArrayDeque<>();
   private final ArrayDeque<QueuedOperation> normalQueue = new ArrayDeque<>();
   private final ArrayDeque<QueuedOperation> completionQueue = new ArrayDeque<>();
@@ -62,6 +68,7 @@ public final class ControllerEngine {
   private final DeposedWrites deposedWrites = new DeposedWrites();
   private final TaskSchedule schedule = new TaskSchedule();
   private final EngineStatistics statistics = new EngineStatistics();
+  private Consumer<ChangeSet> writeListener = _ -> {};
   private @Nullable WritePipeline pipeline;
   private long lastPollMs;
   private @Nullable AdmissionControl admission;
@@ -96,6 +103,11 @@ public final class ControllerEngine {
       }
     }
     return pipeline == null || !pipeline.needsNoOp();
+  }
+
+  /** Sets the receiver of each operation's written records, to which it must append none. */
+  public void setWriteListener(Consumer<ChangeSet> listener) {
+    writeListener = listener;
   }
 
   /** Runs a task of {@code taskFactory} every {@code periodMs} while this node is active. */
@@ -222,6 +234,7 @@ public final class ControllerEngine {
     }
     // Nothing signals the observers' progress, so paced work polls for it.
     return bulkQueue.isEmpty()
+            && massFailoverQueue.isEmpty()
             && normalQueue.isEmpty()
             && completionQueue.isEmpty()
             && !getAdmission().hasUnfetchedBulkBatch()
@@ -250,9 +263,20 @@ public final class ControllerEngine {
     }
     // One step a poll lets small changes pass while a whole zone is being fenced.
     boolean hasFailoverWork = !isQuorumBehind(active) && executeFirst(active, failoverQueue, time);
+    hasFailoverWork |=
+        canAdmitMassFailover(active, time) && executeFirst(active, massFailoverQueue, time);
     return repeatWithinLimits(active, () -> executeNormalOperation(active, time))
         || hasFailoverWork
         || hasRegistrations;
+  }
+
+  /** The median is a live broker even if a zone has just stopped fetching. */
+  private boolean canAdmitMassFailover(WritePipeline active, Instants time) {
+    return !massFailoverQueue.isEmpty()
+        && !isQuorumBehind(active)
+        && (active.getPendingEndOffset() - log.getObserverOffset(50) < MAX_MASS_FAILOVER_BACKLOG
+            || time.monotonicMs() - massFailoverQueue.element().arrivalMs()
+                >= MAX_MASS_FAILOVER_DELAY_MS);
   }
 
   /** Runs {@code step} until it returns false, and returns whether a limit ended that earlier. */
@@ -388,6 +412,7 @@ public final class ControllerEngine {
         refuseOperation(active, operation, e);
         return;
       }
+      writeListener.accept(changes);
     }
     Consumer<ChangeSet> nextStep = changes.getNextStep();
     if (nextStep != null && changes.isNextStepDelayed() && delayedSteps.size() < MAX_QUEUE_LENGTH) {
@@ -430,6 +455,7 @@ public final class ControllerEngine {
     return switch (priority) {
       case URGENT -> urgentQueue;
       case FAILOVER -> failoverQueue;
+      case MASS_FAILOVER -> massFailoverQueue;
       case REGISTRATION -> registrationQueue;
       case NORMAL -> normalQueue;
       case COMPLETION -> completionQueue;

@@ -8,6 +8,10 @@ public enum Priority {
   URGENT,
   /** Fencing and leader elections, on which partitions' availability depends. Never paced. */
   FAILOVER,
+  /**
+   * The failover of many brokers, which keeps the backlog short so that another can overtake it.
+   */
+  MASS_FAILOVER,
   /** Small changes, which wait only if they arrive faster than the brokers can fetch them. */
   NORMAL,
   /** ISR expansions that result from large changes, and are paced like them. */

@@ -3,6 +3,7 @@ package io.towline.controller.partition;
 import io.towline.metadata.BrokerIds;
 import io.towline.metadata.Partition;
 import io.towline.protocol.Uuid;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -12,26 +13,42 @@ import java.util.function.Predicate;
  * controller's term. It has taken part in no commit of a later epoch.
  */
 final class IsrDepartures {
-  private record Key(PartitionKey partition, int brokerId) {}
-
-  private final Map<Key, Integer> epochs = new HashMap<>();
+  /** By topic id and {@link #createKey}. A zone's failure adds an entry for every partition. */
+  private final Map<Uuid, Long2IntOpenHashMap> epochsByTopicId = new HashMap<>();
 
   void recordChange(PartitionKey key, Partition previous, int[] replicas, int[] isr) {
+    Long2IntOpenHashMap epochs = epochsByTopicId.get(key.topicId());
     for (int brokerId : previous.replicas()) {
       if (BrokerIds.contains(isr, brokerId) || !BrokerIds.contains(replicas, brokerId)) {
-        epochs.remove(new Key(key, brokerId));
+        if (epochs != null) {
+          epochs.remove(createKey(key, brokerId));
+        }
       } else if (previous.isInIsr(brokerId)) {
-        epochs.put(new Key(key, brokerId), previous.leaderEpoch());
+        if (epochs == null) {
+          epochs = new Long2IntOpenHashMap(1);
+          epochsByTopicId.put(key.topicId(), epochs);
+        }
+        epochs.put(createKey(key, brokerId), previous.leaderEpoch());
       }
+    }
+    if (epochs != null && epochs.isEmpty()) {
+      epochsByTopicId.remove(key.topicId());
     }
   }
 
   /** Returns {@link Integer#MAX_VALUE} if the epoch is unknown. */
   int getLastIsrEpoch(PartitionKey key, int brokerId) {
-    return epochs.getOrDefault(new Key(key, brokerId), Integer.MAX_VALUE);
+    Long2IntOpenHashMap epochs = epochsByTopicId.get(key.topicId());
+    return epochs == null
+        ? Integer.MAX_VALUE
+        : epochs.getOrDefault(createKey(key, brokerId), Integer.MAX_VALUE);
   }
 
   void removeTopics(Predicate<Uuid> topicIdFilter) {
-    epochs.keySet().removeIf(key -> topicIdFilter.test(key.partition.topicId()));
+    epochsByTopicId.keySet().removeIf(topicIdFilter);
+  }
+
+  private static long createKey(PartitionKey key, int brokerId) {
+    return (long) brokerId << Integer.SIZE | key.index();
   }
 }

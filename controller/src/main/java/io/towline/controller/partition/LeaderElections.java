@@ -17,8 +17,9 @@ import io.towline.metadata.PartitionCondition;
 import io.towline.metadata.PartitionEntry;
 import io.towline.metadata.Topic;
 import io.towline.protocol.Uuid;
+import it.unimi.dsi.fastutil.longs.LongIterator;
+import it.unimi.dsi.fastutil.longs.LongIterators;
 import java.util.Arrays;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
@@ -40,13 +41,9 @@ public final class LeaderElections {
         .anyMatch(entry -> entry.partition().leader() == brokerId);
   }
 
-  /**
-   * Takes {@code brokerId} out of every ISR and replaces it as leader.
-   *
-   * @param departingIds the brokers, this one included, that the same operation deactivates
-   */
-  public void removeFromIsrs(ChangeSet changes, int brokerId, int[] departingIds) {
-    removeFromIsrs(changes, brokerId, departingIds, Set.of());
+  /** Takes {@code brokerId} out of every ISR and replaces it as leader. */
+  public void removeFromIsrs(ChangeSet changes, int brokerId) {
+    removeFromIsrs(changes, brokerId, Set.of());
   }
 
   /**
@@ -54,8 +51,7 @@ public final class LeaderElections {
    * brokerId}, the replicas outside the ISR also wait for its last member. See {@link
    * UnlistedReplicas#findBacklogBroker}.
    */
-  public void removeFromIsrs(
-      ChangeSet changes, int brokerId, int[] departingIds, Set<Uuid> backlogTopicIds) {
+  public void removeFromIsrs(ChangeSet changes, int brokerId, Set<Uuid> backlogTopicIds) {
     for (PartitionEntry entry : changes.getImage().getPartitionsOfBroker(brokerId)) {
       if (entry.partition().isInIsr(brokerId)) {
         int[] isr = entry.partition().isr();
@@ -67,45 +63,53 @@ public final class LeaderElections {
             changes,
             entry,
             new PartitionEvent.ShrinkIsr(
-                ReplicaLists.remove(isr, brokerId), departingIds, hasBacklog));
+                ReplicaLists.remove(isr, brokerId), new int[] {brokerId}, hasBacklog));
       }
     }
   }
 
   /**
-   * Takes each ISR of {@code brokerId} whose members are all silent below its minimum in one
-   * record, so that all of them stay eligible. Removing them one by one would keep only the last
-   * {@code min.insync.replicas}, and a broker that does not return is always among those.
+   * Takes the brokers that match {@code isFailed} out of the ISR of {@code entry}, and elects none
+   * of them.
+   *
+   * <p>An ISR whose members all match {@code isSilent} goes below its minimum in one record, so
+   * that all of them stay eligible. Removing them one by one would keep only the last {@code
+   * min.insync.replicas}, and a broker that does not return is always among those.
    *
    * <p>The partition stays leaderless until a member sends a heartbeat, so that all of them count
    * in a log comparison. A leader may commit alone, and clears the {@code lastKnownElr}.
    */
-  public void moveSilentIsrsToElrs(
-      ChangeSet changes, int brokerId, int[] departingIds, IntPredicate isSilent) {
-    MetadataView image = changes.getImage();
-    int[] silentIds =
-        image.getBrokers().stream()
-            .filter(broker -> !broker.isFenced())
-            .mapToInt(Broker::id)
-            .filter(isSilent)
-            .toArray();
-    if (silentIds.length < 2) {
+  public void removeFailedBrokers(
+      ChangeSet changes, PartitionEntry entry, IntPredicate isFailed, IntPredicate isSilent) {
+    int[] isr = entry.partition().isr();
+    int[] failedIds = ReplicaLists.filter(isr, isFailed);
+    if (failedIds.length == 0) {
       return;
     }
-    for (PartitionEntry entry : image.getPartitionsOfBroker(brokerId)) {
-      int[] isr = entry.partition().isr();
-      if (!entry.partition().isInIsr(brokerId)
-          || ReplicaLists.filter(isr, id -> Arrays.binarySearch(silentIds, id) < 0).length > 0) {
-        continue;
-      }
-      Arrays.stream(ReplicaLists.remove(isr, brokerId)).forEach(rules.getSilentBrokerIds()::add);
+    // Leadership must not pass through a broker that is fenced a few steps later.
+    int[] departingIds = ReplicaLists.filter(entry.partition().replicas(), isFailed);
+    if (ReplicaLists.filter(isr, isSilent).length == isr.length) {
+      Arrays.stream(isr).forEach(rules.getSilentBrokerIds()::add);
+      MetadataView image = changes.getImage();
       if (image.features().isElrEnabled() && rules.getMinIsr(image, entry.topic()) > 1) {
         PartitionWriter.applyEvent(
             rules,
             changes,
             entry,
             new PartitionEvent.ShrinkIsr(BrokerIds.NONE, departingIds, /* hasBacklog= */ false));
+        return;
       }
+    }
+    PartitionEntry current = entry;
+    for (int brokerId : failedIds) {
+      int[] remainingIds = ReplicaLists.remove(current.partition().isr(), brokerId);
+      Partition next =
+          PartitionWriter.applyEvent(
+              rules,
+              changes,
+              current,
+              new PartitionEvent.ShrinkIsr(remainingIds, departingIds, /* hasBacklog= */ false));
+      current = new PartitionEntry(entry.topic(), entry.index(), next);
     }
   }
 
@@ -169,14 +173,10 @@ public final class LeaderElections {
 
   /** Elects for the leaderless partitions of a broker that has just been unfenced. */
   public void electAfterUnfencing(ChangeSet changes, int brokerId) {
-    if (changes.getImage().countPartitions(PartitionCondition.LEADERLESS) == 0) {
-      return;
-    }
-    for (PartitionEntry entry : changes.getImage().getPartitionsOfBroker(brokerId)) {
-      if (!entry.partition().hasLeader()) {
-        PartitionWriter.applyEvent(
-            rules, changes, entry, new PartitionEvent.Elect(Election.CONFIGURED));
-      }
+    for (PartitionEntry entry :
+        changes.getImage().getPartitionsOfBroker(brokerId, PartitionCondition.LEADERLESS)) {
+      PartitionWriter.applyEvent(
+          rules, changes, entry, new PartitionEvent.Elect(Election.CONFIGURED));
     }
   }
 
@@ -266,7 +266,7 @@ public final class LeaderElections {
   private final class PartitionScan {
     private final PartitionCondition condition;
     private final Election election;
-    private @Nullable Iterator<PartitionEntry> candidates;
+    private @Nullable LongIterator candidates;
 
     PartitionScan(PartitionCondition condition, Election election) {
       this.condition = condition;
@@ -279,15 +279,11 @@ public final class LeaderElections {
       if (candidates == null) {
         rules.getUnverifiedReplicas().removeTopics(topicId -> image.getTopic(topicId) == null);
         rules.getDepartures().removeTopics(topicId -> image.getTopic(topicId) == null);
-        candidates = image.getPartitions(condition).iterator();
+        candidates = LongIterators.wrap(image.listPartitionKeys(condition));
       }
       for (int count = 0; count < MAX_PARTITIONS_PER_STEP && candidates.hasNext(); count++) {
-        PartitionEntry candidate = candidates.next();
-        // Other operations have run since the first step.
-        Topic topic = image.getTopic(candidate.topic().id());
-        if (topic != null) {
-          int index = candidate.index();
-          var entry = new PartitionEntry(topic, index, topic.requirePartition(index));
+        PartitionEntry entry = image.findEntry(candidates.nextLong());
+        if (entry != null) {
           PartitionWriter.applyEvent(rules, changes, entry, new PartitionEvent.Elect(election));
         }
       }

@@ -9,29 +9,20 @@ import io.towline.metadata.ConfigResource;
 import io.towline.metadata.Configs;
 import io.towline.metadata.MetadataView;
 import io.towline.metadata.Partition;
-import io.towline.metadata.PartitionCondition;
 import io.towline.metadata.PartitionEntry;
 import io.towline.metadata.Topic;
 import io.towline.metadata.config.TopicConfigs;
 import io.towline.node.PeerCapabilities;
 import io.towline.node.Responsiveness;
-import io.towline.protocol.Uuid;
 import io.towline.protocol.extension.IncarnationIds;
-import java.util.Iterator;
-import java.util.Set;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The partition changes that follow from a suspicion. Each is a clean election or an ISR change
  * above the minimum, so a wrong suspicion costs no record and no availability.
  */
 public final class SuspectPartitions {
-  /**
-   * A partition whose leadership was taken from a suspected or fenced broker.
-   *
-   * @param preferredLeaderId its first replica at that time
-   */
-  public record MovedLeadership(Uuid topicId, int index, int preferredLeaderId) {}
-
   private final ElectionRules rules;
   private final Suspects suspects;
 
@@ -40,66 +31,50 @@ public final class SuspectPartitions {
     this.suspects = suspects;
   }
 
-  /** Replaces {@code brokerId} as leader and ISR member, and adds what it led to {@code moved}. */
-  public void excludeBroker(ChangeSet changes, int brokerId, Set<MovedLeadership> moved) {
-    MetadataView image = changes.getImage();
-    for (PartitionEntry entry : image.getPartitionsOfBroker(brokerId)) {
-      Partition partition = entry.partition();
-      if (!partition.isInIsr(brokerId) || !partition.hasLeader()) {
-        continue;
-      }
-      int leaderId =
-          partition.leader() == brokerId ? findBestLeader(image, entry) : partition.leader();
-      boolean isExcluded = isExcluded(image, entry.topic(), partition, leaderId, brokerId);
-      if (leaderId != partition.leader()) {
-        moved.add(new MovedLeadership(entry.topic().id(), entry.index(), partition.replicas()[0]));
-      } else if (!isExcluded) {
-        continue;
-      }
-      int[] isr = isExcluded ? ReplicaLists.remove(partition.isr(), brokerId) : partition.isr();
-      appendChange(changes, entry, leaderId, isr);
-    }
-  }
-
-  /** Adds to {@code moved} the partitions that prefer {@code brokerId} but have another leader. */
-  public static void addPreferredLeaderships(
-      MetadataView image, int brokerId, Set<MovedLeadership> moved) {
-    if (image.countPartitions(PartitionCondition.NOT_ON_PREFERRED_LEADER) == 0) {
-      return;
-    }
-    for (PartitionEntry entry : image.getPartitionsOfBroker(brokerId)) {
-      if (entry.partition().replicas()[0] == brokerId && !entry.partition().hasPreferredLeader()) {
-        moved.add(new MovedLeadership(entry.topic().id(), entry.index(), brokerId));
-      }
-    }
-  }
-
   /**
-   * Elects {@code brokerId} for up to {@code maxCount} of {@code moved}, and keeps in that set only
-   * the partitions that are still to be returned.
+   * Returns the change that replaces suspects as the leader and as ISR members, or null if none is
+   * possible.
+   *
+   * @param isReplaceable whether a broker is a suspect whose lease has ended
    */
-  public void restoreLeaderships(
-      ChangeSet changes, int brokerId, Set<MovedLeadership> moved, int maxCount) {
-    MetadataView image = changes.getImage();
-    int recordLimit = changes.getRecordCount() + maxCount;
-    Iterator<MovedLeadership> iterator = moved.iterator();
-    while (iterator.hasNext() && changes.getRecordCount() < recordLimit) {
-      MovedLeadership next = iterator.next();
-      Topic topic = image.getTopic(next.topicId());
-      Partition partition = topic == null ? null : topic.getPartition(next.index());
-      if (topic == null
-          || partition == null
-          || !partition.hasReplica(brokerId)
-          || partition.replicas()[0] != next.preferredLeaderId()
-          || partition.hasPreferredLeader()) {
-        // A return must not undo an operator's reassignment or election.
-        iterator.remove();
-      } else if (isElectable(image, partition, brokerId)) {
-        var entry = new PartitionEntry(topic, next.index(), partition);
-        appendChange(changes, entry, brokerId, partition.isr());
-        iterator.remove();
+  public PartitionEvent.@Nullable MoveLeader planExclusion(
+      MetadataView image, PartitionEntry entry, IntPredicate isReplaceable) {
+    Partition partition = entry.partition();
+    if (!partition.hasLeader()) {
+      return null;
+    }
+    int leaderId =
+        isReplaceable.test(partition.leader()) ? findBestLeader(image, entry) : partition.leader();
+    int[] isr = partition.isr();
+    for (int brokerId : partition.isr()) {
+      if (brokerId != leaderId
+          && isReplaceable.test(brokerId)
+          && isExcluded(image, entry.topic(), partition, leaderId, brokerId)) {
+        isr = ReplicaLists.remove(isr, brokerId);
       }
     }
+    return leaderId == partition.leader() && isr.length == partition.isr().length
+        ? null
+        : new PartitionEvent.MoveLeader(leaderId, isr);
+  }
+
+  /** Appends the result of {@link #planExclusion}, and returns the partition's next state. */
+  public Partition excludeSuspects(
+      ChangeSet changes, PartitionEntry entry, IntPredicate isReplaceable) {
+    PartitionEvent event = planExclusion(changes.getImage(), entry, isReplaceable);
+    return event == null
+        ? entry.partition()
+        : PartitionWriter.applyEvent(rules, changes, entry, event);
+  }
+
+  /** Elects {@code brokerId} if it is an electable ISR member, and returns whether it is. */
+  public boolean tryElectLeader(ChangeSet changes, PartitionEntry entry, int brokerId) {
+    if (!isElectable(changes.getImage(), entry.partition(), brokerId)) {
+      return false;
+    }
+    PartitionWriter.applyEvent(
+        rules, changes, entry, new PartitionEvent.MoveLeader(brokerId, entry.partition().isr()));
+    return true;
   }
 
   /**
@@ -183,9 +158,5 @@ public final class SuspectPartitions {
     return partition.isInIsr(brokerId)
         && broker != null
         && broker.canLeadReplica(partition.getDirectory(brokerId));
-  }
-
-  private void appendChange(ChangeSet changes, PartitionEntry entry, int leaderId, int[] isr) {
-    PartitionWriter.applyEvent(rules, changes, entry, new PartitionEvent.MoveLeader(leaderId, isr));
   }
 }

@@ -1,17 +1,16 @@
 package io.towline.controller.suspicion;
 
-import io.towline.controller.partition.SuspectPartitions.MovedLeadership;
 import io.towline.metadata.BrokerIds;
 import io.towline.metadata.MetadataView;
 import io.towline.metadata.Partition;
 import io.towline.metadata.PartitionEntry;
 import io.towline.node.Responsiveness;
 import io.towline.protocol.extension.BrokerCondition;
-import java.util.HashSet;
+import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.ints.IntSets;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The evidence about one broker process, and its suspicion. Only the controller thread uses it. */
@@ -33,17 +32,17 @@ final class BrokerHealth {
   /** After this long without a suspicion, the readmission delay starts at its minimum again. */
   private static final long DELAY_RESET_MS = 300_000;
 
+  private static final long MIN_SCAN_INTERVAL_MS = 250;
   private static final long NEVER_MS = Long.MIN_VALUE / 2;
 
   final int brokerId;
   final long brokerEpoch;
-  final Set<MovedLeadership> movedLeaderships;
 
   /** When each leader removed this broker from an ISR, unless it has proposed to add it since. */
-  private final Map<Integer, Long> removalTimesMs = new TreeMap<>();
+  private final Int2LongLinkedOpenHashMap removalTimesMs = new Int2LongLinkedOpenHashMap(0);
 
   /** When each leader last proposed to add this suspect to an ISR. */
-  private final Map<Integer, Long> proposalTimesMs = new TreeMap<>();
+  private final Int2LongLinkedOpenHashMap proposalTimesMs = new Int2LongLinkedOpenHashMap(0);
 
   long heartbeatMs;
   long leaseEndMs;
@@ -62,14 +61,27 @@ final class BrokerHealth {
   /** A lease requires this applied offset, before which the broker may have lost leaderships. */
   long minLeaseOffset;
 
+  /** The last offset that a heartbeat has reported as applied. */
+  long appliedOffset = -1;
+
+  /** The state for which {@link SuspectExclusion} has scheduled its changes. */
+  Responsiveness sweptState = Responsiveness.NORMAL;
+
+  /** Whether a partition of this broker has changed since {@link #scanPartitions}. */
+  boolean hasChangedPartitions = true;
+
+  long scanMs = NEVER_MS;
+
+  /** The leaders of the partitions whose ISR this broker could be in but was not, at the scan. */
+  private IntSet excludingLeaderIds = IntSets.emptySet();
+
   private @Nullable Suspicion suspicion;
   private long evidenceMs = NEVER_MS;
   private long readmissionDelayMs;
 
-  BrokerHealth(int brokerId, long brokerEpoch, Set<MovedLeadership> movedLeaderships) {
+  BrokerHealth(int brokerId, long brokerEpoch) {
     this.brokerId = brokerId;
     this.brokerEpoch = brokerEpoch;
-    this.movedLeaderships = movedLeaderships;
   }
 
   @Nullable Suspicion findSuspicion() {
@@ -86,8 +98,15 @@ final class BrokerHealth {
 
   /** Discards the removals and proposals that have exceeded their maximum age. */
   void expireEvidence(long nowMs) {
-    removalTimesMs.values().removeIf(removalMs -> nowMs - removalMs > MAX_REMOVAL_AGE_MS);
-    proposalTimesMs.values().removeIf(proposalMs -> nowMs - proposalMs > MAX_PROPOSAL_AGE_MS);
+    removeEntriesBefore(removalTimesMs, nowMs - MAX_REMOVAL_AGE_MS);
+    removeEntriesBefore(proposalTimesMs, nowMs - MAX_PROPOSAL_AGE_MS);
+  }
+
+  private static void removeEntriesBefore(Int2LongLinkedOpenHashMap ascendingTimesMs, long minMs) {
+    while (!ascendingTimesMs.isEmpty()
+        && ascendingTimesMs.get(ascendingTimesMs.firstIntKey()) < minMs) {
+      ascendingTimesMs.removeFirstLong();
+    }
   }
 
   void recordRemoval(int leaderId, long nowMs) {
@@ -97,7 +116,7 @@ final class BrokerHealth {
   void recordProposedAddition(int leaderId, long nowMs) {
     removalTimesMs.remove(leaderId);
     if (suspicion != null) {
-      proposalTimesMs.put(leaderId, nowMs);
+      proposalTimesMs.putAndMoveToLast(leaderId, nowMs);
     }
   }
 
@@ -111,17 +130,33 @@ final class BrokerHealth {
   /** Returns the leaders whose removal is old enough for them to have proposed the broker again. */
   List<Integer> listExcludingLeaders(boolean isAfterBurst, long nowMs) {
     long minAgeMs = isAfterBurst ? MIN_REMOVAL_AGE_AFTER_BURST_MS : MIN_REMOVAL_AGE_MS;
-    return removalTimesMs.entrySet().stream()
-        .filter(removal -> nowMs - removal.getValue() >= minAgeMs)
-        .map(Map.Entry::getKey)
+    return removalTimesMs
+        .keySet()
+        .intStream()
+        .filter(leaderId -> nowMs - removalTimesMs.get(leaderId) >= minAgeMs)
+        .sorted()
+        .boxed()
         .toList();
   }
 
-  /**
-   * Discards the removals whose leader can no longer revert them, since the partition has moved.
-   */
-  void discardObsoleteRemovals(MetadataView image) {
-    removalTimesMs.keySet().retainAll(listLeadersWithoutBroker(image));
+  /** Returns whether a decision about this broker may depend on {@link #scanPartitions}. */
+  boolean needsScan(int minRemovalCount, long nowMs) {
+    return hasChangedPartitions
+        && nowMs - scanMs >= MIN_SCAN_INTERVAL_MS
+        && (suspicion == null ? removalTimesMs.size() >= minRemovalCount : hasPassedDelay(nowMs));
+  }
+
+  /** Returns whether the last scan is recent enough for a decision. */
+  boolean isScanned(long nowMs) {
+    return !hasChangedPartitions || nowMs - scanMs < MIN_REMOVAL_AGE_MS;
+  }
+
+  /** Also discards the removals whose leader cannot revert them, since the partition has moved. */
+  void scanPartitions(MetadataView image, long nowMs) {
+    excludingLeaderIds = listLeadersWithoutBroker(image);
+    removalTimesMs.keySet().retainAll(excludingLeaderIds);
+    hasChangedPartitions = false;
+    scanMs = nowMs;
   }
 
   /** Starts or continues a suspicion. The readmission delay counts from the last call. */
@@ -137,26 +172,44 @@ final class BrokerHealth {
   }
 
   /** Ends the suspicion if its delay has passed and the leaders agree. Returns whether it did. */
-  boolean tryReadmit(MetadataView image, long nowMs) {
-    if (nowMs - evidenceMs < readmissionDelayMs || !isProposedByMostLeaders(image)) {
+  boolean tryReadmit(long nowMs) {
+    if (!hasPassedDelay(nowMs) || !isScanned(nowMs) || !isProposedByMostLeaders()) {
       return false;
     }
-    suspicion = null;
-    removalTimesMs.clear();
-    proposalTimesMs.clear();
+    endSuspicion();
     return true;
   }
 
-  /** A leader proposes a follower only once it has caught up and is no longer slow. */
-  private boolean isProposedByMostLeaders(MetadataView image) {
-    Set<Integer> leaderIds = listLeadersWithoutBroker(image);
-    return 4 * leaderIds.stream().filter(proposalTimesMs::containsKey).count()
-        >= 3L * leaderIds.size();
+  /**
+   * Notes a fence, which ends a first suspicion for silence: the broker returns like a restarted
+   * one. A broker that fails repeatedly still waits for its readmission.
+   */
+  void recordFence() {
+    isFenced = true;
+    if (getResponsiveness() == Responsiveness.SILENT
+        && readmissionDelayMs == MIN_READMISSION_DELAY_MS) {
+      endSuspicion();
+    }
   }
 
-  /** Returns the leaders of the partitions whose ISR this broker could be in, but is not. */
-  private Set<Integer> listLeadersWithoutBroker(MetadataView image) {
-    var leaderIds = new HashSet<Integer>();
+  void endSuspicion() {
+    suspicion = null;
+    removalTimesMs.clear();
+    proposalTimesMs.clear();
+  }
+
+  private boolean hasPassedDelay(long nowMs) {
+    return nowMs - evidenceMs >= readmissionDelayMs;
+  }
+
+  /** A leader proposes a follower only once it has caught up and is no longer slow. */
+  private boolean isProposedByMostLeaders() {
+    return 4 * excludingLeaderIds.intStream().filter(proposalTimesMs::containsKey).count()
+        >= 3L * excludingLeaderIds.size();
+  }
+
+  private IntSet listLeadersWithoutBroker(MetadataView image) {
+    var leaderIds = new IntOpenHashSet();
     for (PartitionEntry entry : image.getPartitionsOfBroker(brokerId)) {
       Partition partition = entry.partition();
       // A replica that a reassignment adds may be throttled for hours.

@@ -20,9 +20,11 @@ import io.towline.protocol.extension.LeaseGrant;
 import io.towline.protocol.extension.SuspicionExemption;
 import io.towline.protocol.message.cluster.BrokerHeartbeatRequest;
 import io.towline.protocol.message.cluster.BrokerHeartbeatResponse;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -45,13 +47,11 @@ public final class FailureDetector implements Suspects {
    */
   private static final int MAX_LEASE_MS = 600;
 
-  /** How often a suspect's partitions are scanned, since new ones and elections can involve it. */
-  private static final long SCAN_INTERVAL_MS = 250;
+  /** The period of readmissions, and of the rounds of {@link LeadershipReturns}. */
+  private static final long ROUND_INTERVAL_MS = 250;
 
-  /** Producers resend the batches in flight at an election, so leaderships return in steps. */
-  private static final int RESTORATION_DIVISOR = 20;
-
-  private static final int MIN_RESTORATIONS_PER_STEP = 4;
+  /** One check starts no further {@link BrokerHealth#scanPartitions} after this many replicas. */
+  private static final int MAX_SCANNED_REPLICA_COUNT = 20_000;
 
   /** One leader's removal may be due to that leader's own link. */
   private static final int MIN_REMOVAL_COUNT = 2;
@@ -61,14 +61,16 @@ public final class FailureDetector implements Suspects {
 
   private final int timeoutMs;
   private final boolean isAutoRebalanceEnabled;
-  private final ControllerEngine engine;
+  private final Suspicion silence;
+  private final LeadershipReturns returns;
+  private final SuspectExclusion exclusion;
   private final SuspectPartitions partitions;
-  private final Map<Integer, BrokerHealth> brokers = new HashMap<>();
+  private final Int2ObjectMap<BrokerHealth> brokers = new Int2ObjectOpenHashMap<>();
   private final LongAdder suspicionCount = new LongAdder();
   private ControllerHealth controller = new ControllerHealth(0, 0);
   private ReplicaBursts bursts = new ReplicaBursts();
   private ClusterOverload overload = new ClusterOverload();
-  private long nextScanMs;
+  private long nextRoundMs;
 
   /** Whether a heartbeat of this term has reported any {@link SuspicionExemption}. */
   private boolean hasReportedExemption;
@@ -79,10 +81,14 @@ public final class FailureDetector implements Suspects {
   public FailureDetector(
       int timeoutMs, boolean isAutoRebalanceEnabled, ControllerEngine engine, ElectionRules rules) {
     this.isAutoRebalanceEnabled = isAutoRebalanceEnabled;
-    this.engine = engine;
+
     this.timeoutMs = timeoutMs;
     partitions = new SuspectPartitions(rules, this);
+    silence = new Suspicion(Responsiveness.SILENT, "no heartbeat for %d ms".formatted(timeoutMs));
+    returns = new LeadershipReturns(engine, partitions);
+    exclusion = new SuspectExclusion(engine, partitions, returns);
     if (timeoutMs > 0) {
+      engine.setWriteListener(new PartitionChangeFeed(brokers, exclusion, returns));
       engine.scheduleTask(
           () -> Task.ofSingleStep("check responsiveness", Priority.URGENT, this::checkBrokers),
           Math.ceilDiv(timeoutMs, CHECKS_PER_TIMEOUT));
@@ -106,27 +112,35 @@ public final class FailureDetector implements Suspects {
   /** Discards all state, at the start and the end of a term. */
   public void resetState(long nowMs) {
     brokers.clear();
+    exclusion.clear();
+    returns.clear();
     suspicions = Map.of();
     controller = new ControllerHealth(timeoutMs / 2, nowMs);
     bursts = new ReplicaBursts();
     overload = new ClusterOverload();
-    nextScanMs = nowMs;
+    nextRoundMs = nowMs;
     hasReportedExemption = false;
     isAnyBrokerExempt = false;
   }
 
-  /** Records a heartbeat of {@code broker}, and returns {@code response} with its lease. */
+  /**
+   * Records a heartbeat of {@code broker}, and returns {@code response} with its lease.
+   *
+   * @param isBeingFenced whether the broker is losing its leaderships, so that it gets no lease
+   */
   public BrokerHeartbeatResponse recordHeartbeat(
       ChangeSet changes,
       Broker broker,
       BrokerHeartbeatRequest request,
-      BrokerHeartbeatResponse response) {
+      BrokerHeartbeatResponse response,
+      boolean isBeingFenced) {
     if (timeoutMs == 0 || !IncarnationIds.supportsLeases(broker.incarnationId())) {
       return response;
     }
     long nowMs = changes.getMonotonicMs();
     BrokerHealth health = getOrCreateHealth(changes, broker);
     health.heartbeatMs = nowMs;
+    health.appliedOffset = request.currentMetadataOffset();
     health.isExempt = SuspicionExemption.SENDER.isReportedIn(request.offlineLogDirs());
     hasReportedExemption |=
         health.isExempt || SuspicionExemption.ANY_BROKER.isReportedIn(request.offlineLogDirs());
@@ -137,12 +151,12 @@ public final class FailureDetector implements Suspects {
     }
     if (health.isFenced && broker.isActive() && isAutoRebalanceEnabled) {
       // The periodic election would return them later, and all at once.
-      SuspectPartitions.addPreferredLeaderships(
-          changes.getImage(), broker.id(), health.movedLeaderships);
+      returns.addPreferredLeaderships(broker.id());
     }
     health.isFenced = broker.isFenced();
     boolean isGranted =
         broker.isActive()
+            && !isBeingFenced
             && health.findSuspicion() == null
             && request.currentMetadataOffset() >= health.minLeaseOffset
             && controller.isCommitting(nowMs);
@@ -180,11 +194,10 @@ public final class FailureDetector implements Suspects {
     if (previous != null && previous.brokerEpoch == broker.epoch()) {
       return previous;
     }
-    var health =
-        new BrokerHealth(
-            broker.id(),
-            broker.epoch(),
-            previous == null ? new LinkedHashSet<>() : previous.movedLeaderships);
+    if (previous != null) {
+      previous.endSuspicion();
+    }
+    var health = new BrokerHealth(broker.id(), broker.epoch());
     // The previous controller may just have granted a lease, or have moved leaderships.
     health.heartbeatMs = changes.getMonotonicMs();
     health.leaseEndMs = changes.getMonotonicMs() + MAX_LEASE_MS;
@@ -220,16 +233,13 @@ public final class FailureDetector implements Suspects {
             .count();
     boolean isReliable =
         controller.checkReliability(changes, 2 * unresponsiveCount >= monitored.size());
-    boolean isScanDue = nowMs >= nextScanMs;
-    if (isScanDue) {
-      nextScanMs = nowMs + SCAN_INTERVAL_MS;
+    boolean isRoundDue = nowMs >= nextRoundMs;
+    if (isRoundDue) {
+      nextRoundMs = nowMs + ROUND_INTERVAL_MS;
       brokers.keySet().removeIf(brokerId -> changes.getImage().getBroker(brokerId) == null);
       bursts.recordImage(changes.getCommittedImage(), nowMs);
-      monitored.stream()
-          .filter(health ->
-              health.findSuspicion() == null && health.hasSlownessEvidence(minRemovalCount))
-          .forEach(health -> health.discardObsoleteRemovals(changes.getImage()));
     }
+    scanPartitions(changes.getImage(), monitored, minRemovalCount, nowMs);
     overload.recordSlowBrokers(
         monitored.stream()
             .filter(health ->
@@ -241,33 +251,46 @@ public final class FailureDetector implements Suspects {
         nowMs);
     var current = new TreeMap<Integer, Suspicion>();
     for (BrokerHealth health : monitored) {
-      Responsiveness previous = health.getResponsiveness();
+
       // A suspicion that precedes the exemption continues until the readmission.
       if (!health.mayHoldLongLease && (health.findSuspicion() != null || !isExempt(health))) {
         updateSuspicion(health, isReliable, minRemovalCount, nowMs);
       }
-      if (isScanDue
+      if (isRoundDue
           && health.getResponsiveness() == Responsiveness.SLOW
-          && health.tryReadmit(changes.getImage(), nowMs)) {
+          && health.tryReadmit(nowMs)) {
         LOG.info(
             "Broker {} is no longer suspected, and gets {} leaderships back",
             health.brokerId,
-            health.movedLeaderships.size());
+            returns.countLeaderships(health.brokerId));
       }
       Suspicion suspicion = health.findSuspicion();
       if (suspicion != null) {
         current.put(health.brokerId, suspicion);
       }
-      boolean hasWork = suspicion != null || !health.movedLeaderships.isEmpty();
-      if (previous.isBetterThan(health.getResponsiveness())
-          || (isScanDue && hasWork && controller.isCommitting(nowMs))) {
-        // One task for each broker lets small changes pass while a whole rack is excluded.
-        engine.submit(
-            Task.ofSingleStep(
-                "apply suspicion", Priority.FAILOVER, step -> changePartitions(step, health)));
-      }
     }
     suspicions = current;
+    exclusion.updateBrokers(monitored, nowMs);
+    if (isRoundDue && controller.isCommitting(nowMs)) {
+      returns.startRound(changes.getCommittedImage(), monitored);
+    }
+  }
+
+  /** Scans the brokers that have waited longest, up to {@link #MAX_SCANNED_REPLICA_COUNT}. */
+  private void scanPartitions(
+      MetadataView image, List<BrokerHealth> monitored, int minRemovalCount, long nowMs) {
+    Iterator<BrokerHealth> waiting =
+        monitored.stream()
+            .filter(health ->
+                nowMs - health.heartbeatMs <= timeoutMs / 2
+                    && health.needsScan(minRemovalCount, nowMs))
+            .sorted(Comparator.comparingLong(health -> health.scanMs))
+            .iterator();
+    for (int replicaCount = 0; replicaCount < MAX_SCANNED_REPLICA_COUNT && waiting.hasNext(); ) {
+      BrokerHealth health = waiting.next();
+      health.scanPartitions(image, nowMs);
+      replicaCount += image.countPartitionsOfBroker(health.brokerId);
+    }
   }
 
   /** A broker without a heartbeat in this term may be the one whose exemption others report. */
@@ -282,7 +305,7 @@ public final class FailureDetector implements Suspects {
         monitored.add(getOrCreateHealth(changes, broker));
       } else if (broker.isFenced() && brokers.containsKey(broker.id())) {
         // The first heartbeat after a pause unfences the broker, so none may see the fence.
-        requireNonNull(brokers.get(broker.id())).isFenced = true;
+        brokers.get(broker.id()).recordFence();
       }
     }
     return monitored;
@@ -293,8 +316,7 @@ public final class FailureDetector implements Suspects {
     Responsiveness state = health.getResponsiveness();
     if (nowMs - health.heartbeatMs > timeoutMs) {
       if (isReliable || state == Responsiveness.SILENT) {
-        String reason = "no heartbeat for %d ms".formatted(timeoutMs);
-        suspectBroker(health, new Suspicion(Responsiveness.SILENT, reason), nowMs);
+        suspectBroker(health, silence, nowMs);
       }
     } else if (state == Responsiveness.SILENT) {
       String reason =
@@ -310,7 +332,7 @@ public final class FailureDetector implements Suspects {
       if (health.condition == BrokerCondition.SLOW_DISK) {
         String reason = "its disk syncs much more slowly than its followers";
         suspectBroker(health, new Suspicion(Responsiveness.SLOW, reason), nowMs);
-      } else if (leaderIds.size() >= minRemovalCount) {
+      } else if (leaderIds.size() >= minRemovalCount && health.isScanned(nowMs)) {
         String reason = "it replicates slowly from brokers %s".formatted(leaderIds);
         suspectBroker(health, new Suspicion(Responsiveness.SLOW, reason), nowMs);
       }
@@ -327,20 +349,5 @@ public final class FailureDetector implements Suspects {
           suspicion.reason());
     }
     health.setSuspicion(suspicion, nowMs);
-  }
-
-  private void changePartitions(ChangeSet changes, BrokerHealth health) {
-    if (health.findSuspicion() == null) {
-      int maxCount = MIN_RESTORATIONS_PER_STEP;
-      if (health.condition != BrokerCondition.CPU_BOUND) {
-        maxCount += health.movedLeaderships.size() / RESTORATION_DIVISOR;
-      }
-      partitions.restoreLeaderships(changes, health.brokerId, health.movedLeaderships, maxCount);
-    } else if (changes.getMonotonicMs() > health.leaseEndMs) {
-      partitions.excludeBroker(changes, health.brokerId, health.movedLeaderships);
-      if (changes.getRecordCount() > 0) {
-        health.minLeaseOffset = changes.getImage().endOffset() - 1;
-      }
-    }
   }
 }

@@ -1,0 +1,74 @@
+package io.towline.controller.suspicion;
+
+import io.towline.controller.operation.ChangeSet;
+import io.towline.metadata.ConfigResource;
+import io.towline.metadata.MetadataView;
+import io.towline.metadata.PartitionEntry;
+import io.towline.metadata.Topic;
+import io.towline.metadata.config.TopicConfigs;
+import io.towline.protocol.metadata.ConfigRecord;
+import io.towline.protocol.metadata.FeatureLevelRecord;
+import io.towline.protocol.metadata.MetadataRecord;
+import io.towline.protocol.metadata.PartitionChangeRecord;
+import io.towline.protocol.metadata.PartitionRecord;
+import io.towline.protocol.metadata.RemoveTopicRecord;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Tells the failure detector's parts what each operation has changed, so that none rescans. */
+record PartitionChangeFeed(
+    Int2ObjectMap<BrokerHealth> brokers, SuspectExclusion exclusion, LeadershipReturns returns)
+    implements Consumer<ChangeSet> {
+  @Override
+  public void accept(ChangeSet changes) {
+    MetadataView image = changes.getImage();
+    boolean mayRemoveReplicas = false;
+    for (MetadataRecord record : changes.getRecords()) {
+      switch (record) {
+        case PartitionChangeRecord change -> {
+          recordChange(image, image.getTopic(change.topicId()), change.partitionId());
+          mayRemoveReplicas |= change.replicas() != null;
+        }
+        case PartitionRecord created ->
+            recordChange(image, image.getTopic(created.topicId()), created.partitionId());
+        case ConfigRecord config -> recordConfig(image, config);
+        case FeatureLevelRecord _ -> exclusion.recordClusterChange();
+        case RemoveTopicRecord _ -> mayRemoveReplicas = true;
+        default -> {}
+      }
+    }
+    if (mayRemoveReplicas) {
+      brokers.values().forEach(health -> health.hasChangedPartitions = true);
+    }
+  }
+
+  private void recordConfig(MetadataView image, ConfigRecord config) {
+    if (exclusion.isEmpty() || !config.name().equals(TopicConfigs.MIN_INSYNC_REPLICAS.name())) {
+      return;
+    }
+    if (config.resourceType() != ConfigResource.TOPIC) {
+      exclusion.recordClusterChange();
+      return;
+    }
+    Topic topic = image.getTopic(config.resourceName());
+    for (int index = 0; topic != null && index < topic.partitionCount(); index++) {
+      recordChange(image, topic, index);
+    }
+  }
+
+  private void recordChange(MetadataView image, @Nullable Topic topic, int index) {
+    if (topic == null) {
+      return;
+    }
+    var entry = new PartitionEntry(topic, index, topic.requirePartition(index));
+    for (int brokerId : entry.partition().replicas()) {
+      BrokerHealth health = brokers.get(brokerId);
+      if (health != null) {
+        health.hasChangedPartitions = true;
+        returns.recordChange(brokerId, entry);
+      }
+    }
+    exclusion.recordChange(image, entry);
+  }
+}
