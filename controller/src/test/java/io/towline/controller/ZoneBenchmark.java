@@ -1,0 +1,91 @@
+package io.towline.controller;
+
+import static java.util.Objects.requireNonNull;
+
+import io.towline.metadata.Broker;
+import io.towline.metadata.PartitionCondition;
+import java.lang.management.ManagementFactory;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+
+/**
+ * Prints the controller thread's CPU time and the live heap through a zone's failure and return,
+ * without a network. Its arguments are the broker count and the topic count.
+ */
+public final class ZoneBenchmark {
+  private static final long TIMEOUT_MS = 60_000;
+
+  private final ZoneCluster cluster;
+  private final int brokerCount;
+
+  private ZoneBenchmark(int brokerCount, int topicCount) {
+    this.brokerCount = brokerCount;
+    cluster = new ZoneCluster(brokerCount, topicCount);
+    cluster.isClockMeasured = true;
+  }
+
+  public static void main(String[] arguments) {
+    new ZoneBenchmark(Integer.parseInt(arguments[0]), Integer.parseInt(arguments[1])).runPhases();
+  }
+
+  private void runPhases() {
+    int partitionCount = cluster.image.partitionCount();
+    measurePhase("idle", () -> false, 3_000);
+    long startOffset = cluster.image.endOffset();
+    cluster.isSilent = brokerId -> brokerId % 3 == 0;
+    measurePhase(
+        "silence until half of the leaders have moved",
+        () -> countMovedLeaders() > partitionCount / 6,
+        TIMEOUT_MS);
+    cluster.killBroker(1);
+    measurePhase(
+        "another broker's failover",
+        () -> requireNonNull(cluster.image.getBroker(1)).isFenced(),
+        TIMEOUT_MS);
+    measurePhase("the other leaders", () -> countMovedLeaders() >= partitionCount / 3, TIMEOUT_MS);
+    measurePhase(
+        "followers", () -> cluster.image.endOffset() - startOffset >= partitionCount, TIMEOUT_MS);
+    measurePhase("suspected", () -> false, 3_000);
+    measurePhase("fences", () -> countFencedBrokers() > brokerCount / 3, TIMEOUT_MS);
+    cluster.isSilent = _ -> false;
+    measurePhase("unfencing", () -> countFencedBrokers() == 0, TIMEOUT_MS);
+    long returnOffset = cluster.image.endOffset();
+    long missingCount = cluster.countPartitions(partition -> partition.isr().length < 3);
+    IntStream.range(0, brokerCount).forEach(cluster::proposeFullIsrs);
+    measurePhase(
+        "ISRs", () -> cluster.image.endOffset() - returnOffset >= missingCount, TIMEOUT_MS);
+    measurePhase("leaderships", () -> countMovedLeaders() == 0, TIMEOUT_MS);
+    cluster.isSilent = _ -> true;
+    measurePhase("all brokers silent", () -> countFencedBrokers() == brokerCount, TIMEOUT_MS);
+    measurePhase("all brokers fenced", () -> false, 5_000);
+    cluster.isSilent = _ -> false;
+    measurePhase(
+        "all brokers return",
+        () -> cluster.image.countPartitions(PartitionCondition.LEADERLESS) == 0,
+        TIMEOUT_MS);
+  }
+
+  private int countMovedLeaders() {
+    return cluster.image.countPartitions(PartitionCondition.NOT_ON_PREFERRED_LEADER);
+  }
+
+  private long countFencedBrokers() {
+    return cluster.image.getBrokers().stream().filter(Broker::isFenced).count();
+  }
+
+  private void measurePhase(String name, BooleanSupplier isComplete, long timeoutMs) {
+    long startOffset = cluster.image.endOffset();
+    cluster.cpuNanos = 0;
+    cluster.longestPollNanos = 0;
+    long elapsedMs = cluster.runUntil(isComplete, timeoutMs);
+    System.gc();
+    System.out.printf(
+        "%-45s elapsed_ms=%5d cpu_ms=%5d longest_poll_ms=%4d records=%7d heap_mib=%d%n",
+        name,
+        elapsedMs,
+        cluster.cpuNanos / 1_000_000,
+        cluster.longestPollNanos / 1_000_000,
+        cluster.image.endOffset() - startOffset,
+        ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed() >> 20);
+  }
+}

@@ -1,0 +1,271 @@
+package io.towline.controller;
+
+import static java.util.Objects.requireNonNull;
+
+import io.towline.config.Config;
+import io.towline.controller.engine.RequestOperation;
+import io.towline.controller.engine.Task;
+import io.towline.controller.operation.Instants;
+import io.towline.controller.operation.Priority;
+import io.towline.controller.operation.RequestContext;
+import io.towline.controller.operation.RequestHandler;
+import io.towline.metadata.Broker;
+import io.towline.metadata.MetadataImage;
+import io.towline.metadata.Partition;
+import io.towline.metadata.PartitionEntry;
+import io.towline.metadata.Topic;
+import io.towline.metadata.feature.MetadataVersion;
+import io.towline.metadata.log.BootstrapRecords;
+import io.towline.metadata.log.MetadataBatchBuilder;
+import io.towline.network.Authorizer;
+import io.towline.network.Caller;
+import io.towline.network.Endpoint;
+import io.towline.network.SecurityProtocol;
+import io.towline.node.PeerCapabilities;
+import io.towline.protocol.Principal;
+import io.towline.protocol.Request;
+import io.towline.protocol.Response;
+import io.towline.protocol.Uuid;
+import io.towline.protocol.extension.BrokerCondition;
+import io.towline.protocol.extension.IncarnationIds;
+import io.towline.protocol.message.cluster.AlterPartitionRequest;
+import io.towline.protocol.message.cluster.BrokerHeartbeatRequestBuilder;
+import io.towline.protocol.message.cluster.BrokerRegistrationRequestBuilder;
+import io.towline.protocol.metadata.MetadataRecord;
+import io.towline.protocol.metadata.PartitionRecordBuilder;
+import io.towline.protocol.metadata.RegisteredEndpoint;
+import io.towline.protocol.metadata.TopicRecord;
+import io.towline.protocol.record.RecordBatch;
+import java.lang.management.ManagementFactory;
+import java.net.InetAddress;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/**
+ * An active controller with many Towline brokers in three racks, by {@code id % 3}. Unlike {@link
+ * ControllerFixture} it does not replay the log, so it holds a million partitions.
+ */
+final class ZoneCluster {
+  static final int PARTITIONS_PER_TOPIC = 100;
+  private static final int HEARTBEAT_INTERVAL_MS = 120;
+  private static final int NODE_ID = 100_000;
+  private static final RequestContext CONTEXT =
+      new RequestContext(
+          new Caller(Principal.ANONYMOUS, InetAddress.getLoopbackAddress(), Authorizer.DISABLED),
+          (short) 1,
+          "test",
+          new Endpoint("CONTROLLER", "localhost", 9093, SecurityProtocol.PLAINTEXT),
+          false);
+
+  final ControllerCore core;
+  final ManualLog log = new ManualLog();
+  IntPredicate isSilent = _ -> false;
+
+  /** Receives the image after each poll that has written records. */
+  Consumer<MetadataImage> imageListener = _ -> {};
+
+  /** Whether a poll takes its CPU time, instead of 1 ms and 2 microseconds for each record. */
+  boolean isClockMeasured;
+
+  long cpuNanos;
+  long longestPollNanos;
+  MetadataImage image = MetadataImage.EMPTY.withEndOffset(1);
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final long[] heartbeatTimesMs;
+  private long nowNanos;
+  private long committedOffset = 1;
+
+  ZoneCluster(int brokerCount, int topicCount) {
+    heartbeatTimesMs = random.longs(brokerCount, 0, HEARTBEAT_INTERVAL_MS).toArray();
+    ByteBuffer bootstrap =
+        MetadataBatchBuilder.encode(
+            BootstrapRecords.create(MetadataVersion.LATEST, Map.of(), List.of()),
+            MetadataVersion.LATEST,
+            0);
+    core =
+        new ControllerCore(
+            new Config(
+                "test.properties",
+                Map.of("node.id", Integer.toString(NODE_ID), "min.insync.replicas", "2")),
+            ControllerFixture.CLUSTER_ID,
+            new QuorumAccess(
+                log,
+                (_, pending) -> image = pending == null ? image : pending,
+                bootstrap::duplicate,
+                () -> 0),
+            new ScriptedLogs(),
+            random);
+    core.handleLeaderChange(NODE_ID, 1, image, getTime());
+    for (int brokerId = 0; brokerId < brokerCount; brokerId++) {
+      submitRequest(
+          new BrokerRegistrationRequestBuilder()
+              .setBrokerId(brokerId)
+              .setClusterId(ControllerFixture.CLUSTER_ID)
+              .setIncarnationId(IncarnationIds.generateWithLeases(random))
+              .setRack("rack" + brokerId % 3)
+              .setLogDirs(List.of(ControllerFixture.getDirectoryId(brokerId, 0)))
+              .setListeners(
+                  List.of(new RegisteredEndpoint("PLAINTEXT", "localhost", 9092, (short) 0)))
+              .setFeatures(PeerCapabilities.listBrokerFeatures())
+              .build());
+    }
+    runFor(brokerCount + 1_000);
+    for (int index = 0; index < topicCount; index++) {
+      createTopic("topic" + index);
+      runFor(1);
+    }
+    runFor(1_000);
+  }
+
+  long getNowMs() {
+    return nowNanos / 1_000_000;
+  }
+
+  /**
+   * Queues a topic with one replica of each partition in each rack, whatever the brokers' state.
+   */
+  void createTopic(String name) {
+    Uuid topicId = Uuid.generate(random);
+    var records = new ArrayList<MetadataRecord>(List.of(new TopicRecord(name, topicId)));
+    for (int index = 0; index < PARTITIONS_PER_TOPIC; index++) {
+      int[] replicas =
+          IntStream.range(index, index + 3)
+              .map(rack -> 3 * random.nextInt(heartbeatTimesMs.length / 3) + rack % 3)
+              .toArray();
+      records.add(
+          new PartitionRecordBuilder()
+              .setTopicId(topicId)
+              .setPartitionId(index)
+              .setReplicas(replicas)
+              .setIsr(replicas)
+              .setLeader(replicas[0])
+              .setLeaderEpoch(0)
+              .setPartitionEpoch(0)
+              .setDirectories(
+                  Arrays.stream(replicas)
+                      .mapToObj(id -> ControllerFixture.getDirectoryId(id, 0))
+                      .toList())
+              .build());
+    }
+    core.getEngine()
+        .submit(
+            Task.ofSingleStep(
+                "create topic", Priority.FAILOVER, changes -> records.forEach(changes::append)));
+  }
+
+  void killBroker(int brokerId) {
+    isSilent = isSilent.or(id -> id == brokerId);
+    long epoch = requireNonNull(image.getBroker(brokerId)).epoch();
+    core.handleImminentExit(brokerId, epoch);
+    core.handleBrokerExit(brokerId, epoch);
+  }
+
+  /** Queues the request in which {@code leaderId} proposes all replicas for its incomplete ISRs. */
+  void proposeFullIsrs(int leaderId) {
+    var topics = new ArrayList<AlterPartitionRequest.Topic>();
+    for (PartitionEntry entry : image.getPartitionsOfBroker(leaderId)) {
+      Partition partition = entry.partition();
+      if (partition.leader() == leaderId && partition.isr().length < partition.replicas().length) {
+        var proposal =
+            new AlterPartitionRequest.Partition(
+                entry.index(),
+                partition.leaderEpoch(),
+                partition.replicas(),
+                List.of(),
+                Partition.RECOVERED,
+                partition.partitionEpoch());
+        topics.add(new AlterPartitionRequest.Topic(entry.topic().id(), List.of(proposal)));
+      }
+    }
+    submitRequest(
+        new AlterPartitionRequest(
+            leaderId, requireNonNull(image.getBroker(leaderId)).epoch(), topics));
+  }
+
+  long countPartitions(Predicate<Partition> predicate) {
+    long count = 0;
+    for (Topic topic : image.getTopics()) {
+      count += topic.partitions().streamValues().filter(predicate).count();
+    }
+    return count;
+  }
+
+  void runFor(long durationMs) {
+    runUntil(() -> false, durationMs);
+  }
+
+  /**
+   * Returns the elapsed time in milliseconds, which is at least {@code timeoutMs} after a timeout.
+   */
+  long runUntil(BooleanSupplier condition, long timeoutMs) {
+    long startMs = getNowMs();
+    while (getNowMs() - startMs < timeoutMs && !condition.getAsBoolean()) {
+      sendHeartbeats();
+      poll();
+    }
+    return getNowMs() - startMs;
+  }
+
+  private void sendHeartbeats() {
+    for (int brokerId = 0; brokerId < heartbeatTimesMs.length; brokerId++) {
+      Broker broker = getNowMs() < heartbeatTimesMs[brokerId] ? null : image.getBroker(brokerId);
+      if (broker != null && !isSilent.test(brokerId)) {
+        heartbeatTimesMs[brokerId] = getNowMs() + HEARTBEAT_INTERVAL_MS;
+        submitRequest(
+            new BrokerHeartbeatRequestBuilder()
+                .setBrokerId(brokerId)
+                .setBrokerEpoch(broker.epoch())
+                .setCurrentMetadataOffset(committedOffset - 1)
+                .setOfflineLogDirs(BrokerCondition.NORMAL.appendTo(List.of()))
+                .build());
+      }
+    }
+  }
+
+  private void poll() {
+    long startOffset = committedOffset;
+    long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    core.getEngine().poll(getTime());
+    while (!log.uncommittedBatches.isEmpty()) {
+      RecordBatch batch = RecordBatch.wrap(log.uncommittedBatches.remove());
+      batch.setBaseOffset(committedOffset);
+      committedOffset = batch.endOffset();
+      core.getEngine().handleBatchCommit(1, committedOffset, getNowMs());
+    }
+    long pollNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos;
+    cpuNanos += pollNanos;
+    longestPollNanos = Math.max(longestPollNanos, pollNanos);
+    nowNanos +=
+        isClockMeasured
+            ? Math.max(1_000_000, pollNanos)
+            : 1_000_000 + 2_000 * (committedOffset - startOffset);
+    if (committedOffset > startOffset) {
+      imageListener.accept(image);
+    }
+  }
+
+  private <R extends Response> void submitRequest(Request<R> request) {
+    submitRequest(core.getHandler(request), request);
+  }
+
+  private <Q extends Request<R>, R extends Response> void submitRequest(
+      RequestHandler<Q, R> handler, Request<R> request) {
+    Q typedRequest = handler.getRequestType().cast(request);
+    handler.handleArrival(typedRequest, CONTEXT, getNowMs());
+    core.getEngine()
+        .submit(new RequestOperation<>(handler, typedRequest, CONTEXT, (_, _) -> {}), getNowMs());
+  }
+
+  private Instants getTime() {
+    return new Instants(getNowMs(), 1_700_000_000_000L + getNowMs());
+  }
+}
