@@ -72,7 +72,7 @@ public final class StorageSettings {
           "log.cleaner.dedupe.buffer.size",
           32L << 20,
           1,
-          "The heap for the keys of one compaction pass, per data directory. More keys take more passes.");
+          "The heap for the keys of one compaction pass, per data directory. Further keys go to a temporary file.");
 
   public static final Setting<Path> WITNESS_DIR =
       Setting.defineString(

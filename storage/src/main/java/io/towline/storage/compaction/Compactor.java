@@ -3,6 +3,7 @@ package io.towline.storage.compaction;
 import io.towline.protocol.MalformedInputException;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.batch.SequenceRun;
+import io.towline.storage.disk.Disk;
 import io.towline.storage.log.AbortScan;
 import io.towline.storage.log.BatchCursor;
 import io.towline.storage.log.CompactionProgress;
@@ -36,6 +37,7 @@ public final class Compactor {
   private static final long MAX_FOLLOWER_WAIT_MS = TimeUnit.HOURS.toMillis(1);
 
   private final PartitionLog log;
+  private final Disk disk;
   private final FollowerOffsets followers;
   private final LogPolicy policy;
   private final TransactionOutcomes transactions;
@@ -54,11 +56,13 @@ public final class Compactor {
   /** Periods start at {@code nowMs}. Those that protect records end by {@code expiryTimeMs}. */
   public Compactor(
       PartitionLog log,
+      Disk disk,
       long nowMs,
       long expiryTimeMs,
       long bufferBytes,
       BooleanSupplier isCanceled) {
     this.log = log;
+    this.disk = disk;
     this.nowMs = nowMs;
     this.expiryTimeMs = expiryTimeMs;
     this.bufferBytes = bufferBytes;
@@ -89,12 +93,6 @@ public final class Compactor {
     log.flushSegments();
     boolean removesTombstones = haveTombstonesExpired();
     Map<Long, SequenceRun> sequenceRuns = log.getSequenceRuns();
-    var filter =
-        new RecordFilter(
-            removesTombstones ? progress.tombstoneOffset() : 0,
-            sequenceRuns,
-            transactions.aborted());
-    filter.setLastVisibleOffset(getVisibleEndOffset() - 1);
     var markers =
         new MarkerFilter(
             sequenceRuns,
@@ -108,7 +106,24 @@ public final class Compactor {
       if (!AbortScan.verifyRange(log, transactions.aborted(), 0, endOffset, isCanceled)) {
         return false;
       }
-      long cleanOffset = readKeys(filter);
+      KeyScan.Result keys =
+          new KeyScan(
+                  log,
+                  disk,
+                  transactions.aborted(),
+                  progress.cleanOffset(),
+                  endOffset,
+                  bufferBytes,
+                  isCanceled)
+              .readKeys();
+      long cleanOffset = keys.endOffset();
+      var filter =
+          new RecordFilter(
+              keys.superseded(),
+              removesTombstones ? progress.tombstoneOffset() : 0,
+              sequenceRuns,
+              transactions.aborted());
+      filter.setLastVisibleOffset(getVisibleEndOffset() - 1);
       cleanable.removeIf(segment -> segment.getBaseOffset() >= cleanOffset);
       for (List<Segment> run : splitIntoRuns()) {
         if (!rewriteRun(run, filter, markers)) {
@@ -201,20 +216,6 @@ public final class Compactor {
     return progress.tombstoneOffset() > 0
         && progress.tombstoneOffset() <= followers.copiedOffset()
         && expiryTimeMs - progress.tombstoneTimeMs() >= policy.deleteRetentionMs();
-  }
-
-  /** Reads the dirty range until the buffer is full, and returns the offset that it reached. */
-  private long readKeys(RecordFilter filter) throws IOException {
-    long endOffset = cleanable.getLast().getEndOffset();
-    var batches = new BatchCursor(log, progress.cleanOffset(), endOffset);
-    for (ByteBuffer bytes = batches.next(); bytes != null; bytes = batches.next()) {
-      RecordBatch batch = RecordBatch.wrap(bytes);
-      filter.addBatch(batch);
-      if (filter.getSizeBytes() >= bufferBytes || isCanceled.getAsBoolean()) {
-        return batch.endOffset();
-      }
-    }
-    return endOffset;
   }
 
   /** Groups consecutive segments that fit in one, so that small ones are merged. */

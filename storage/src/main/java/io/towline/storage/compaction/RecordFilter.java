@@ -11,19 +11,15 @@ import io.towline.storage.batch.SequenceRun;
 import io.towline.storage.log.BatchCursor;
 import io.towline.storage.segment.FillerSegments;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Learns the latest offset of each key, then decides which records a compaction pass keeps. */
+/** Decides which records a compaction pass keeps. */
 public final class RecordFilter {
-  /** The heap that a key takes beyond its bytes. */
-  private static final int KEY_OVERHEAD_BYTES = 96;
-
-  private final Object2LongOpenHashMap<ByteBuffer> latestOffsets = new Object2LongOpenHashMap<>();
+  private final SupersededRecords superseded;
 
   /** By producer id, the offset of the last batch in the current segments that keeps no record. */
   private final Long2LongOpenHashMap lastEmptyOffsets = new Long2LongOpenHashMap();
@@ -31,7 +27,6 @@ public final class RecordFilter {
   private final long expiredTombstoneOffset;
   private final Map<Long, SequenceRun> sequenceRuns;
   private final AbortedTransactions aborted;
-  private long sizeBytes;
   private boolean hasKeptTombstone;
   private long lastVisibleOffset = -1;
 
@@ -40,9 +35,11 @@ public final class RecordFilter {
 
   /** Creates a filter that also removes the tombstones below {@code expiredTombstoneOffset}. */
   public RecordFilter(
+      SupersededRecords superseded,
       long expiredTombstoneOffset,
       Map<Long, SequenceRun> sequenceRuns,
       AbortedTransactions aborted) {
+    this.superseded = superseded;
     this.aborted = aborted;
     this.expiredTombstoneOffset = expiredTombstoneOffset;
     this.sequenceRuns = sequenceRuns;
@@ -56,40 +53,8 @@ public final class RecordFilter {
     lastVisibleOffset = offset;
   }
 
-  long getSizeBytes() {
-    return sizeBytes;
-  }
-
   boolean hasKeptTombstone() {
     return hasKeptTombstone;
-  }
-
-  /** Learns the keys of a batch. Batches must be added in offset order. */
-  public void addBatch(RecordBatch batch) {
-    readKeys(batch, /* addsKeys= */ true);
-  }
-
-  /** Does as {@link #addBatch}, but only for the keys that are known already. */
-  public void updateKnownKeys(RecordBatch batch) {
-    readKeys(batch, /* addsKeys= */ false);
-  }
-
-  private void readKeys(RecordBatch batch, boolean addsKeys) {
-    if (batch.isControl() || aborted.contains(batch)) {
-      return;
-    }
-    for (RecordCursor record = batch.openCursor(); record.next(); ) {
-      ByteBuffer key = record.key();
-      if (key == null || !(addsKeys || latestOffsets.containsKey(key))) {
-        continue;
-      }
-      if (!latestOffsets.containsKey(key)) {
-        // A slice would keep its whole batch in memory.
-        key = ByteBuffer.allocate(key.remaining()).put(key).flip();
-        sizeBytes += key.remaining() + KEY_OVERHEAD_BYTES;
-      }
-      latestOffsets.put(key, record.offset());
-    }
   }
 
   /** Prepares {@link #filterBatch} for {@code batches}, which will form one segment. */
@@ -105,7 +70,7 @@ public final class RecordFilter {
       RecordBatch batch = RecordBatch.wrap(bytes);
       if (!batch.isControl()
           && sequenceRuns.containsKey(batch.producerId())
-          && (aborted.contains(batch) || !keepsAnyRecord(batch))) {
+          && (isObsolete(batch) || !keepsAnyRecord(batch))) {
         lastEmptyOffsets.put(batch.producerId(), batch.baseOffset());
       }
     }
@@ -125,7 +90,7 @@ public final class RecordFilter {
     if (batch.isControl()) {
       return batch.toBuffer();
     }
-    if (aborted.contains(batch)) {
+    if (isObsolete(batch)) {
       return filterHeader(batch, keepsHeader);
     }
     RecordBatch plain =
@@ -163,6 +128,10 @@ public final class RecordFilter {
     return result.recompress(batch.compression(), Integer.MAX_VALUE).toBuffer();
   }
 
+  private boolean isObsolete(RecordBatch batch) {
+    return aborted.contains(batch) || superseded.containsAll(batch);
+  }
+
   private boolean keepsAnyRecord(RecordBatch batch) {
     for (RecordCursor record = batch.openCursor(); record.next(); ) {
       if (shouldKeep(record)) {
@@ -173,12 +142,11 @@ public final class RecordFilter {
   }
 
   private boolean shouldKeep(RecordCursor record) {
-    ByteBuffer key = record.key();
-    if (key == null) {
+    if (record.keySize() < 0) {
       // It was written before the topic became compacted, and no record supersedes it.
       return true;
     }
-    if (latestOffsets.getOrDefault(key, -1L) > record.offset()) {
+    if (superseded.contains(record)) {
       return false;
     }
     if (record.valueSize() >= 0) {

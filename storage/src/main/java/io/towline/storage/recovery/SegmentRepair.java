@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.towline.protocol.MalformedInputException;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.compaction.RecordFilter;
+import io.towline.storage.compaction.SupersededRecords;
 import io.towline.storage.disk.Disk;
 import io.towline.storage.log.CompactionProgress;
 import io.towline.storage.log.Log;
@@ -206,8 +207,10 @@ final class SegmentRepair {
         from -> readBatches(range.source, from), damagedOffset, cleanOffset)) {
       return List.of();
     }
-    var filter = new RecordFilter(0, log.getSequenceRuns(), transactions.getAborted());
-    clean.forEach(filter::addBatch);
+    var superseded =
+        new SupersededRecords(
+            transactions.getAborted(), clean.stream().mapToInt(RecordBatch::recordCount).sum());
+    clean.forEach(superseded::addBatch);
     for (long offset = clean.getLast().endOffset(); offset < cleanOffset; ) {
       List<RecordBatch> later = readBatches(range.source, offset);
       if (later.isEmpty()) {
@@ -215,9 +218,10 @@ final class SegmentRepair {
       }
       later.stream()
           .filter(batch -> batch.baseOffset() < cleanOffset)
-          .forEach(filter::updateKnownKeys);
+          .forEach(superseded::updateKnownKeys);
       offset = later.getLast().endOffset();
     }
+    var filter = new RecordFilter(superseded, 0, log.getSequenceRuns(), transactions.getAborted());
     return clean.stream()
         .map(transactions::filterBatch)
         .map(batch ->

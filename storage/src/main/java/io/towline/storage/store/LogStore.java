@@ -410,6 +410,7 @@ public final class LogStore implements Closeable {
         var compactor =
             new Compactor(
                 log,
+                files.getDisk(),
                 nowMs,
                 cleanupGuard.getExpiryTimeMs(nowMs),
                 config.compactionBufferBytes(),

@@ -21,8 +21,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
@@ -77,7 +79,7 @@ class CompactorTest {
         });
 
     assertThat(
-            new Compactor(log, 0, 0, 1 << 20, () -> false)
+            new Compactor(log, LocalDisk.INSTANCE, 0, 0, 1 << 20, () -> false)
                 .compact(new PolicyConfirmation(List.of(log), guard, () -> {})))
         .isFalse();
     assertThat(log.getStartOffset()).isEqualTo(2);
@@ -307,6 +309,35 @@ class CompactorTest {
             LocalDisk.INSTANCE, log.getSegments().getLast(), 3, _ -> 0);
 
     assertThat(LocalDisk.INSTANCE.getModifiedTimeMs(filler.getPath())).isEqualTo(5_000);
+  }
+
+  /**
+   * The buffer holds 1,024 keys, so each round spills, and the later ones over a compacted part.
+   */
+  @Test
+  void compactsInOnePassWhenKeysSpillToDisk() throws IOException {
+    createLog(32 << 10, 0, 100);
+    var random = new Random(1);
+    var expectedByKey = new LinkedHashMap<String, String>();
+    for (int round = 0; round < 3; round++) {
+      for (int batch = 0; batch < 300; batch++) {
+        String[] records = new String[50];
+        for (int index = 0; index < records.length; index++) {
+          // One key fills chunks of its bucket.
+          String key = "key" + (index % 5 == 0 ? 0 : random.nextInt(20_000));
+          records[index] = key + "=" + round;
+          expectedByKey.remove(key);
+          expectedByKey.put(key, (log.getEndOffset() + index) + ":" + records[index]);
+        }
+        TestLogs.append(log, 0, records);
+      }
+      sealSegments();
+
+      store.compact(101);
+
+      assertThat(TestLogs.readRecords(log)).isEqualTo(List.copyOf(expectedByKey.values()));
+    }
+    assertThat(root.resolve("data/towline-compaction-keys")).doesNotExist();
   }
 
   @Test

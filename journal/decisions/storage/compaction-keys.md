@@ -1,0 +1,18 @@
+# The keys of a compaction pass
+
+**Problem.** Compacting 500,000 keys ran at 0.28 times stock's rate. A hash map of key copies charged 96 bytes plus the key against 32 MiB, so a pass covered
+300,000 keys, and each of 13 passes rewrote the compacted prefix. The work was quadratic in the key count. That map also took 74% of the CPU.
+
+| Option | Result |
+|---|---|
+| A flat table of 128-bit SHA-256 digests | 32 bytes a key, so one pass covers a million keys. A prototype reached stock's rate. Kept |
+| Mark a superseded record in a bitmap of offsets while reading the keys | The rewrite hashes no dirty record again, and drops a wholly superseded batch without parsing or decompressing it. Kept |
+| A larger buffer | 50 million keys would need 1.6 GB of heap. Not built |
+| Several scans, each for one hash range | It avoids the rewrites, but the reads stay quadratic. Not built |
+| Sort digests into 256 buckets of a temporary file, and mark each bucket in turn | Linear: 24 bytes are written and read per record. Kept, for keys beyond the buffer |
+| A fast unkeyed hash | Producers choose keys, and a collision deletes a record. Rejected |
+
+The temporary file is unlinked as soon as it is open, so neither a crash nor a rollback to stock meets it. Its chunks have checksums, since a damaged offset would
+remove a live record. It takes at most a quarter of the free space. Beyond that, or if the bitmap outgrows the buffer, the pass covers one table's keys as before.
+
+The figures are in [the data path's measurements](../../open/targets.md#the-data-path).
