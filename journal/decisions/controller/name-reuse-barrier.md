@@ -17,6 +17,8 @@ Brokers skip their checks if every registered controller has the barrier.
 | Wait for unfenced brokers only | Unsafe. A fenced ISR that is cut off as a whole keeps acknowledging |
 | Wait for every registered broker, and keep the tombstone until then | One lost host would block every re-creation and keep every tombstone. It is the fallback for ISRs that exceed a value's 32 KiB |
 | Unfenced brokers and one member of each ISR | Chosen. The tombstone is removed under the same condition, since the topic could have been created then |
+| Require only the deletion of a coordinator's follower | The first design, and unsafe: it still follows a coordinator that lacks the deletion ([R-140](../../bugs/replication/R-140-follower-of-lagging-coordinator.md)) |
+| Keep exits only in memory | The first design. After a failover, one stopped broker blocked every name ([R-141](../../bugs/replication/R-141-failover-forgets-exit.md)) |
 | Store the deletion's offset | A control batch can shift a pending record. The controller uses its committed offset when it first sees the tombstone |
 | After a stock leader, apply the barrier to every name | Not built. Every creation after such a failover would wait for all heartbeats: 2 s with stock brokers, 9 s with a dead one. A broker that lacks a stock leader's deletion still has that leader's registration, and makes its own checks |
 | Send a heartbeat after each deletion | Not built. It would save about 100 ms, and cost 1,000 requests per deletion on 1,000 brokers |
@@ -37,7 +39,7 @@ A tombstone doubles a deletion's records. A request for over 5,000 topics theref
 
 ## Limits
 
-- The controller keeps exits in memory. After a failover, a stopped sole replica blocks its topic's name until it starts or is unregistered.
+- A sole replica whose exit no current controller saw blocks its topic's name, or every name if it is a coordinator, until it starts or is unregistered.
 - A stock controller can lead before its registration reaches a lagging broker, which then makes no check.
 
 ## Measurements

@@ -107,6 +107,9 @@ public final class BrokerFencing {
         changes.getRecordCount(),
         reason);
     changes.append(beginChange(broker).setFenced(BrokerRegistrationChangeRecord.FENCE).build());
+    if (sessions.hasStopped(broker.id())) {
+      BrokerExits.appendExit(changes, broker);
+    }
     failures.remove(broker.id());
   }
 

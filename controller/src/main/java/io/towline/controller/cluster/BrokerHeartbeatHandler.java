@@ -105,6 +105,7 @@ public final class BrokerHeartbeatHandler
     if (shouldShutDown) {
       session.releaseLease();
       session.isReleased = true;
+      BrokerExits.appendExit(changes, broker);
     }
     updateDirectories(request, changes, broker);
     Broker result = requireNonNull(changes.getImage().getBroker(broker.id()));
@@ -144,6 +145,9 @@ public final class BrokerHeartbeatHandler
   private boolean advanceState(
       BrokerHeartbeatRequest request, ChangeSet changes, Broker broker, boolean isCaughtUp) {
     if (broker.isFenced()) {
+      if (!request.wantShutDown()) {
+        BrokerExits.removeExit(changes, broker);
+      }
       if (isCaughtUp && !request.wantFence() && !request.wantShutDown()) {
         LOG.info("Unfencing broker {} (epoch {}): it has caught up", broker.id(), broker.epoch());
         changes.append(

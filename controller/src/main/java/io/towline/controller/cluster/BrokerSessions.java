@@ -25,6 +25,7 @@ public final class BrokerSessions {
       BrokerSession session = open(broker.id(), broker.epoch());
       // The offset that a shutdown waited for is lost; the end of the log is a safe upper bound.
       session.shutdownOffset = image.endOffset() - 1;
+      session.hasExited = BrokerExits.hasExit(image, broker);
       if (!broker.isFenced()) {
         session.renewLease(nowMs);
       }
@@ -57,7 +58,7 @@ public final class BrokerSessions {
     return requireNonNull(sessions.get(brokerId)).highestAppliedOffset;
   }
 
-  /** Returns whether {@code brokerId} is unregistered, or has exited or shut down in this term. */
+  /** Returns whether {@code brokerId} is unregistered, or is known to have exited or shut down. */
   public boolean hasStopped(int brokerId) {
     BrokerSession session = sessions.get(brokerId);
     return session == null || session.hasExited || session.isReleased;

@@ -47,6 +47,7 @@ public final class UnregisterBrokerHandler
     changes.allowSplit();
     elections.removeFromIsrsAndElrs(changes, broker.id(), _ -> false);
     changes.append(new UnregisterBrokerRecord(broker.id(), broker.epoch()));
+    BrokerExits.removeExit(changes, broker);
     sessions.close(broker.id());
     return new UnregisterBrokerResponse(0, ErrorCode.NONE.code(), "");
   }

@@ -25,6 +25,9 @@ import java.util.stream.Stream;
  * still run, but commits nothing without that member. A broker that has exited or is unregistered
  * counts as having applied it, since it catches up before it serves again.
  *
+ * <p>The deletion does not stop a coordinator's followers. So if a fenced broker lacks it, the
+ * unfenced brokers and the members of the coordinators' ISRs must have applied that fencing too.
+ *
  * <p>See journal/decisions/controller/name-reuse-barrier.md.
  */
 public final class NameReuseBarrier {
@@ -33,7 +36,7 @@ public final class NameReuseBarrier {
 
   private static final int MAX_REMOVALS_PER_STEP = 500;
 
-  /** The required offset of a deletion that has not committed. */
+  /** The required offset of a deletion or fencing that has not committed. */
   private static final long UNCOMMITTED = Long.MAX_VALUE;
 
   /**
@@ -51,6 +54,9 @@ public final class NameReuseBarrier {
    */
   private final Map<TopicTombstone, Long> requiredOffsets = new HashMap<>();
 
+  /** By the id of a fenced broker, a committed offset at or after its fencing. */
+  private final Map<Integer, Long> fencingOffsets = new HashMap<>();
+
   private boolean mayHaveTombstones;
 
   public NameReuseBarrier(BrokerSessions sessions) {
@@ -64,6 +70,7 @@ public final class NameReuseBarrier {
   /** Begins a term as the active controller. */
   public void activate() {
     requiredOffsets.clear();
+    fencingOffsets.clear();
     mayHaveTombstones = true;
   }
 
@@ -94,11 +101,16 @@ public final class NameReuseBarrier {
             .min(Comparator.comparingLong(this::getHighestOffset))
             .stream()
             .toList();
+    updateFencingOffsets(image, changes.getCommittedImage());
+    var commonOffsets = new HashMap<Long, Long>();
     var blockers = new HashMap<String, Blocker>();
     for (TopicTombstone tombstone : tombstones) {
       long requiredOffset = getRequiredOffset(changes.getCommittedImage(), tombstone);
-      Stream.concat(slowestGroup.stream(), tombstone.parseIsrs(image).stream())
-          .filter(brokerIds -> getHighestOffset(brokerIds) < requiredOffset)
+      long commonOffset = commonOffsets.computeIfAbsent(requiredOffset, this::getCommonOffset);
+      Stream.concat(
+              slowestGroup.stream().filter(brokerIds -> getHighestOffset(brokerIds) < commonOffset),
+              tombstone.parseIsrs(image).stream()
+                  .filter(brokerIds -> getHighestOffset(brokerIds) < requiredOffset))
           .findFirst()
           .ifPresent(
               brokerIds -> blockers.put(tombstone.name(), createBlocker(changes, brokerIds)));
@@ -118,6 +130,32 @@ public final class NameReuseBarrier {
         .flatMap(name -> Stream.ofNullable(image.getTopic(name)))
         .forEach(topic -> groups.addAll(TopicTombstone.listIsrs(topic)));
     return groups;
+  }
+
+  private void updateFencingOffsets(MetadataView image, MetadataView committed) {
+    var previousOffsets = Map.copyOf(fencingOffsets);
+    fencingOffsets.clear();
+    for (Broker broker : image.cluster().brokers()) {
+      if (broker.isFenced()) {
+        Broker committedBroker = committed.getBroker(broker.id());
+        long offset = previousOffsets.getOrDefault(broker.id(), UNCOMMITTED);
+        if (committedBroker != null) {
+          fencingOffsets.put(
+              broker.id(),
+              committedBroker.isFenced()
+                  ? Math.min(offset, committed.endOffset() - 1)
+                  : UNCOMMITTED);
+        }
+      }
+    }
+  }
+
+  /** Returns the latest of {@code deletionOffset} and the fencings of the brokers that lack it. */
+  private long getCommonOffset(long deletionOffset) {
+    return fencingOffsets.entrySet().stream()
+        .filter(entry -> getHighestOffset(List.of(entry.getKey())) < deletionOffset)
+        .mapToLong(Map.Entry::getValue)
+        .reduce(deletionOffset, Math::max);
   }
 
   private long getHighestOffset(List<Integer> brokerIds) {

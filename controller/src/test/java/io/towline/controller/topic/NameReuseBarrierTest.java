@@ -101,22 +101,59 @@ class NameReuseBarrierTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void ignoresASoleReplicaThatHasStopped(boolean isCleanShutdown) {
+  @ValueSource(strings = {TopicNames.CONSUMER_OFFSETS, TopicNames.TRANSACTION_STATE})
+  void refusesUntilAFollowerHasAppliedTheFencingOfALaggingCoordinator(String coordinatorTopic) {
+    controller.createTopic(coordinatorTopic, 1, 2);
+    controller.createTopic(NAME, 4);
+    deleteTopic();
+    controller.runFor(2_000, 2, 3, 4);
+
+    var creation = submitCreation(30_000);
+    controller.runFor(FENCING_DELAY_MS + 2_000, 3, 4);
+
+    assertThat(getError(creation)).isEqualTo(ErrorCode.REQUEST_TIMED_OUT);
+    controller.runFor(100, 2);
+    assertThat(recreateTopic(2, 3, 4)).isEqualTo(ErrorCode.NONE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void ignoresASoleReplicaThatHasStopped(boolean isCleanShutdown, boolean hasFailover) {
     controller.createTopic(NAME, 1);
-    if (isCleanShutdown) {
-      while (!controller
-          .call(controller.beginHeartbeat(1).setWantShutDown(true).build())
-          .shouldShutDown()) {
-        controller.runFor(100, 2, 3, 4);
-      }
-    } else {
-      controller.core.handleImminentExit(1, controller.getBroker(1).epoch());
-      controller.killBrokers(1);
+    stopFirstBroker(isCleanShutdown);
+    if (hasFailover) {
+      controller.startNewEpoch();
     }
     deleteTopic();
 
     assertThat(recreateTopic(2, 3, 4)).isEqualTo(ErrorCode.NONE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void forgetsTheExitOfABrokerThatSendsAnotherHeartbeat(boolean isNewProcess) {
+    controller.createTopic(NAME, 1);
+    stopFirstBroker(false);
+    if (isNewProcess) {
+      controller.restartBrokerCleanly(1);
+    }
+    controller.runFor(1_000, 1, 2, 3, 4);
+    controller.runFor(FENCING_DELAY_MS, 2, 3, 4);
+    controller.startNewEpoch();
+    deleteTopic();
+
+    assertThat(recreateTopic(2, 3, 4)).isEqualTo(ErrorCode.REQUEST_TIMED_OUT);
+  }
+
+  @Test
+  void removesTheStoredExitOfAnUnregisteredBroker() {
+    controller.createTopic(NAME, 1);
+    int initialCount = controller.getImage().configs().byResource().size();
+    stopFirstBroker(true);
+
+    controller.call(new UnregisterBrokerRequest(1));
+
+    assertThat(controller.getImage().configs().byResource().size()).isEqualTo(initialCount);
   }
 
   @ParameterizedTest
@@ -215,6 +252,19 @@ class NameReuseBarrierTest {
 
   private static DeleteTopicsRequest buildDeletion(List<String> names) {
     return new DeleteTopicsRequestBuilder().setTopicNames(names).build();
+  }
+
+  private void stopFirstBroker(boolean isCleanShutdown) {
+    if (isCleanShutdown) {
+      while (!controller
+          .call(controller.beginHeartbeat(1).setWantShutDown(true).build())
+          .shouldShutDown()) {
+        controller.runFor(100, 2, 3, 4);
+      }
+    } else {
+      controller.core.handleImminentExit(1, controller.getBroker(1).epoch());
+      controller.killBrokers(1);
+    }
   }
 
   private void deleteTopic() {

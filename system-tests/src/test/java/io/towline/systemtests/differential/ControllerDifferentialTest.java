@@ -48,6 +48,7 @@ class ControllerDifferentialTest {
   private static final long SEED = Long.getLong("differential.seed", 1);
   private static final int STEP_COUNT = Integer.getInteger("differential.steps", 1_000);
   private static final String TOMBSTONE_KEY = "name=towline.deleted.";
+  private static final String EXIT_KEY = "name=towline.exited.";
   private static final int STEPS_BETWEEN_FAILOVERS = 400;
   private static final List<Function<RequestChoices, Call>> GENERATORS = new ArrayList<>();
 
@@ -152,7 +153,7 @@ class ControllerDifferentialTest {
     List<String> stockState = stock.printState(compared::hasDifference);
     List<String> towlineState =
         towline.printState(compared::hasDifference).stream()
-            .filter(line -> !line.contains(TOMBSTONE_KEY))
+            .filter(line -> !line.contains(TOMBSTONE_KEY) && !line.contains(EXIT_KEY))
             .toList();
     assertThat(towlineState)
         .withFailMessage(() ->

@@ -9,6 +9,8 @@ import io.towline.network.Envelopes;
 import io.towline.protocol.Api;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Principal;
+import io.towline.protocol.Request;
+import io.towline.protocol.Response;
 import io.towline.protocol.WireReader;
 import io.towline.protocol.WireWriter;
 import io.towline.protocol.message.common.EnvelopeRequest;
@@ -64,6 +66,9 @@ class ForwardedChangeTest {
         verifySupersededConnectionIsClosed(cluster.findLeader());
       }
       verifyUndeliveredDeletionIsResent(cluster, network, broker);
+      if (!controllers.isStock()) {
+        verifySupersededCreationIsDiscarded(cluster, network, broker);
+      }
     }
   }
 
@@ -93,10 +98,31 @@ class ForwardedChangeTest {
     assertThat(createTopic(leader)).isEqualTo(ErrorCode.TOPIC_ALREADY_EXISTS);
   }
 
-  private static ErrorCode sendEnvelope(
-      WireConnection connection, String clientId, DeleteTopicsRequest deletion) throws IOException {
+  /** A stock broker forwards on a later connection while the controller defers its CreateTopics. */
+  private static void verifySupersededCreationIsDiscarded(
+      Cluster cluster, ProxyNetwork network, Node broker) throws Exception {
+    Node leader = cluster.findLeader();
+    Impairment heartbeats = holdBytes(network, new Link(broker, leader));
+    assertThat(deleteTopic(leader).get()).isEqualTo(ErrorCode.NONE);
+    try (var first = new WireConnection(leader)) {
+      var creation = new FutureTask<>(() -> sendEnvelope(first, "102", buildCreation()));
+      Thread.ofVirtual().start(creation);
+      // No response shows the deferral. If the Envelope arrives later, its connection is closed.
+      Waits.sleep(Duration.ofMillis(500));
+      try (var second = new WireConnection(leader)) {
+        var otherChange = new DeleteTopicsRequest(List.of(), List.of("other"), 60_000);
+        assertThat(sendEnvelope(second, "102", otherChange)).isEqualTo(ErrorCode.NONE);
+      }
+      network.removeImpairment(heartbeats);
+      cluster.waitUntil("the end of the deferred request", creation::isDone);
+    }
+    assertThat(createTopic(leader)).isEqualTo(ErrorCode.NONE);
+  }
+
+  private static <R extends Response> ErrorCode sendEnvelope(
+      WireConnection connection, String clientId, Request<R> change) throws IOException {
     var content = new WireWriter();
-    Api.forRequest(deletion).writeRequest(content, (short) 5, 1, "client", deletion);
+    Api.forRequest(change).writeRequest(content, (short) 5, 1, "client", change);
     EnvelopeRequest envelope =
         Envelopes.wrap(
             content.toBuffer(),
@@ -152,10 +178,13 @@ class ForwardedChangeTest {
 
   private static ErrorCode createTopic(Node node) throws IOException {
     try (var connection = new WireConnection(node)) {
-      var topic = new CreateTopicsRequest.Topic(TOPIC, 1, (short) 1, List.of(), List.of());
-      var request = new CreateTopicsRequest(List.of(topic), 60_000, false);
-      return ErrorCode.forCode(connection.send(request, 7).topics().getFirst().errorCode());
+      return ErrorCode.forCode(connection.send(buildCreation(), 7).topics().getFirst().errorCode());
     }
+  }
+
+  private static CreateTopicsRequest buildCreation() {
+    var topic = new CreateTopicsRequest.Topic(TOPIC, 1, (short) 1, List.of(), List.of());
+    return new CreateTopicsRequest(List.of(topic), 60_000, false);
   }
 
   private static Impairment holdBytes(ProxyNetwork network, Link link) {
