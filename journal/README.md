@@ -144,6 +144,7 @@ time at which it was written. [docs/](../docs) describes today's product.
 - [Leads about operations](checks/leads-operations.md)
 - [Leads about the quorum](checks/leads-quorum.md)
 - [Leads about storage](checks/leads-storage.md)
+- [Independent test of name reuse, clocks and forwarded changes](checks/metadata-0.4.0.md)
 - [Promise check](checks/promise-check.md)
 - [Independent test of swaps and rollbacks](checks/swap-0.4.0.md)
 
