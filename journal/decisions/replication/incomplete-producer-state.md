@@ -33,7 +33,7 @@ Stock has no request that returns its cached batches. DescribeProducers needs `R
 
 ## Limits
 
-- A source that is outside the ISR at the election is merged once it returns, and is not awaited.
+- A source that is outside the ISR at the election is merged once it returns, and is not awaited ([D-140](../../bugs/storage/D-140-refusal-without-election.md)).
 - A merge across compaction gaps, like the mark of those gaps, is durable only after the next checkpoint. The state of deleted batches goes through the write-ahead log.
 
 ## Results

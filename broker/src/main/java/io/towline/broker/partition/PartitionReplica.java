@@ -241,6 +241,7 @@ public final class PartitionReplica {
     policy = newPolicy;
     getLog().setPolicy(newPolicy.logPolicy());
     minIsrCap = state.getLeaderMinIsr(Integer.MAX_VALUE);
+    boolean wasLeader = leader != null;
     if (state.leaderEpoch() != leaderEpoch) {
       leaderEpoch = state.leaderEpoch();
       follower.startEpoch(state);
@@ -256,6 +257,7 @@ public final class PartitionReplica {
       }
     }
     if (leader != null) {
+      stateTransfer.updateAwaitedSources(state.isr(), wasLeader);
       leader.applyMetadata(state);
       if (previousIsr.length > 0) {
         broker.getTraffic().recordIsrChange(previousIsr, state);

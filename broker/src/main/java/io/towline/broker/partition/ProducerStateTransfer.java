@@ -13,6 +13,7 @@ import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchRequestBuilder;
 import io.towline.protocol.record.RecordBatch;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,12 @@ public final class ProducerStateTransfer {
 
   /** By broker id, the offset at which its state was merged. */
   private final Map<Integer, Long> mergedOffsets = new HashMap<>();
+
+  /** While this replica leads, the members that have been in the ISR since its election. */
+  private int[] awaitedIds = BrokerIds.NONE;
+
+  /** When this replica became the leader. A new epoch with the same leader does not count. */
+  private long electionTimeMs;
 
   ProducerStateTransfer(PartitionReplica replica, LocalBroker broker) {
     this.replica = replica;
@@ -110,16 +117,30 @@ public final class ProducerStateTransfer {
   }
 
   /**
-   * Throws a retriable {@link ApiException} while a source has not answered this new leader. One
-   * that stays in the ISR without answering stops writes for no longer than a failed follower
-   * would.
+   * Handles a leader's new {@code isr}. Only the members since its election are awaited, because a
+   * refusal without a change of the leader can make a client lose records.
    */
-  public void requireMergedSources(long electionTimeMs) {
-    if (getMissingEndOffset() == 0
+  void updateAwaitedSources(int[] isr, boolean wasLeader) {
+    if (!wasLeader) {
+      awaitedIds = getMissingEndOffset() == 0 ? BrokerIds.NONE : isr;
+      electionTimeMs = broker.getScheduler().getNowMs();
+    } else if (!BrokerIds.containsAll(isr, awaitedIds)) {
+      awaitedIds = Arrays.stream(awaitedIds).filter(id -> BrokerIds.contains(isr, id)).toArray();
+    }
+  }
+
+  /**
+   * Throws a retriable {@link ApiException} while an awaited source has not answered this new
+   * leader. One that stays in the ISR without answering stops writes for no longer than a failed
+   * follower would.
+   */
+  public void requireMergedSources() {
+    if (awaitedIds.length == 0
         || broker.getScheduler().getNowMs() - electionTimeMs > broker.getMaxLagMs()) {
       return;
     }
-    List<Integer> sourceIds = listSourceIds();
+    List<Integer> sourceIds =
+        listSourceIds().stream().filter(id -> BrokerIds.contains(awaitedIds, id)).toList();
     if (!sourceIds.isEmpty()) {
       throw new ApiException(
           ErrorCode.NOT_ENOUGH_REPLICAS,

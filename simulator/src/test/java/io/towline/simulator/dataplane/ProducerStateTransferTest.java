@@ -118,6 +118,35 @@ class ProducerStateTransferTest {
     writeBatches(1);
   }
 
+  /** A retriable error can make kafkajs lose records, although no leader has moved. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void leaderAwaitsNoSourceThatJoinsTheIsrAfterItsElection(boolean bumpsLeaderEpoch)
+      throws IOException {
+    electThirdWithoutState();
+    cluster.applyRecord(cluster.buildChange().setIsr(new int[] {1, 3}).build());
+    if (bumpsLeaderEpoch) {
+      cluster.electLeader(3, 1, 2, 3);
+    } else {
+      cluster.applyRecord(cluster.buildChange().setIsr(new int[] {1, 2, 3}).build());
+    }
+    var result = third.produce(-1, Batches.createIdempotentBatch(0, 0, "accepted"));
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+    second.isIsolated = false;
+    cluster.runFor(3 * ScriptedCluster.FETCH_TIMEOUT_MS);
+
+    assertThat(cluster.awaitError(result)).isEqualTo(ErrorCode.NONE);
+  }
+
+  @Test
+  void newLeaderStillAwaitsItsSourceAfterAnEpochBump() throws IOException {
+    electThirdWithoutState();
+    cluster.electLeader(3, 1, 2, 3);
+
+    assertThat(cluster.awaitError(third.produce(-1, createBatch(0))))
+        .isEqualTo(ErrorCode.NOT_ENOUGH_REPLICAS);
+  }
+
   /** The restart shows that the log has stored the incompleteness of its state. */
   private void electThirdWithoutState() throws IOException {
     writeBatches(1);

@@ -126,7 +126,7 @@ public final class LeaderRole {
     }
     requireMinIsr(request);
     if (batch.producerId() >= 0 && request.expectedLeaderEpoch() == PartitionReplica.ANY_EPOCH) {
-      replica.getStateTransfer().requireMergedSources(electionTimeMs);
+      replica.getStateTransfer().requireMergedSources();
     }
     long nowMs = broker.getScheduler().getNowMs();
     ProducerStates producers = getProducers();
@@ -190,7 +190,7 @@ public final class LeaderRole {
   public AppendResult appendMarker(WriteTxnMarkersRequest.Marker marker, AppendRequest request) {
     requireMinIsr(request);
     long nowMs = broker.getScheduler().getNowMs();
-    replica.getStateTransfer().requireMergedSources(electionTimeMs);
+    replica.getStateTransfer().requireMergedSources();
     getProducers().validateMarker(marker);
     RecordBatch batch =
         new TransactionMarker(marker.transactionResult(), marker.coordinatorEpoch())
