@@ -126,7 +126,7 @@ final class BrokerLatency {
       // Saturated disks differ severalfold from second to second, so none of them is an outlier.
       isSlow =
           !isClusterSlow
-              && meanMs > SLOW_MEAN_RATIO * typicalMeanMs
+              && (double) getExcessMs(Math.round(meanMs)) > SLOW_MEAN_RATIO * typicalMeanMs
               && getOverdueMs(nowMs) > Math.max(SLOW_OVERDUE_MS, SLOW_RATIO * typicalOverdueMs);
     }
     return isSlow != wasSlow;

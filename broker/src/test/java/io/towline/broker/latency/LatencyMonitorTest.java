@@ -118,6 +118,16 @@ final class LatencyMonitorTest {
     assertThat(probes.get(3).getResponsiveness(2, nowMs)).isEqualTo(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({"2, 120, NORMAL", "70, 120, NORMAL", "2, 200, SLOW", "70, 200, SLOW"})
+  void judgesTheSameExcessLatencyAlikeAtAnyDistance(
+      int roundTripMs, int excessMs, Responsiveness expected) {
+    racks = new @Nullable String[] {"a", "b", "b", "c"};
+    runLoad(2_000, 0, 2, 2, 2, roundTripMs);
+    runLoad(5_000, 0, 30, 30, 30, 2 * roundTripMs + excessMs);
+    assertThat(probes.get(3).getResponsiveness(30, nowMs)).isEqualTo(expected);
+  }
+
   @Test
   void measuresNoRoundTripFromAPauseOrAFirstFetch() {
     Arrays.fill(racks, null);
