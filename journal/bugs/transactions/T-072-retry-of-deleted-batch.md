@@ -28,7 +28,7 @@ An independent test of the fix of [T-56](T-056-first-batch-without-fingerprint.m
 - **Attempt (8a2f26af), undone:** a batch with [the checksum of the deleted one](T-048-reused-cached-sequence.md) counted as the same records. Both clients then got the stored offset.
   But an independent check of producers showed a wrong answer in 3 of 3 runs. A send of kafkajs was stored but failed, and DeleteRecords removed it.
   A new send of an equal record was then confirmed at the deleted offset, and was never readable.
-- **Test of the undo:** `RestartedSequenceTest.refusesEqualRecordsOfKafkajsWithTheSequenceOfADeletedBatch`. On real processes, that send gets UNKNOWN_SERVER_ERROR again in 3 of 3 runs.
+- **After the undo,** on real processes, that send got UNKNOWN_SERVER_ERROR again in 3 of 3 runs.
 - **Still open:** kafkajs renews the timestamps of a retry, so its request equals that new send, and no answer is right for both. The refusal is visible, and the loss was not.
   Sarama keeps the timestamps, but so does a kafkajs application that sets them.
 
@@ -37,6 +37,7 @@ An independent test of the fix of [T-56](T-056-first-batch-without-fingerprint.m
 [One rule](../../decisions/replication/retry-classification.md) repeats the undone attempt, deliberately: a batch with the checksum of the deleted one is confirmed for kafkajs too
 (`RetryComparisonTest.confirmsTheRetryOfADeletedBatchOfAClientThatMayBeKafkajs`). A new send of equal records after a failed one is then confirmed at the deleted offset,
 as on stock and as it always was while the batch was readable. The refusal gave every true retry an error to spare that send.
+Expected to fail: `KnownCompatibilityBugsTest.confirmsNoNewSendOfKafkajsThatEqualsAFailedAndDeletedOne`.
 
 **Still open:** without a checksum, that client's retry still gets UNKNOWN_SERVER_ERROR. kafkajs reuses the sequence after every failed send, so a confirmation would lose any other records.
 Expected to fail: `RetryComparisonTest.storesOtherRecordsOfKafkajsAfterARefusalOfTheirSequence`.

@@ -11,7 +11,8 @@ Two brokers shared a site, and the third was 70 ms away. Release 0.3.0 compared 
    latency of the follower's rack, or its own, over two windows of 5 minutes.
 
 Each figure is one run with 12 partitions and 300 records/s. The machine was overloaded, and nodes paused for over 600 ms in a second run.
-Such pauses probably caused the removals of the first runs, whose logs were not kept.
+Such pauses probably caused the removals of the first runs, whose logs were not kept. A [later test](../../checks/producers-and-elections-0.4.0.md) found such removals under CPU contention, and
+[D-141](../../bugs/storage/D-141-distance-counts-in-mean-latency.md).
 
 | Racks | Under-replicated samples: 0.3.0 | Now | Offline after the loss: 0.3.0 | Now |
 |---|---|---|---|---|
