@@ -147,6 +147,7 @@ public final class BrokerCore {
 
     metadataListeners =
         List.of(
+            environment.metadataRelay(),
             forwarder.getLogListener(),
             clocks,
             applier,
@@ -163,7 +164,10 @@ public final class BrokerCore {
   public void registerApis(ApiRegistry registry) {
     var recorder = new ExemptionRecorder(registry, getBroker());
     new DataPlaneApis(
-            plane, environment.directories(), environment.dataPlane().clientDiskExecutor())
+            plane,
+            environment.directories(),
+            environment.dataPlane().clientDiskExecutor(),
+            environment.metadataRelay())
         .registerApis(recorder);
     var lookup =
         new CoordinatorLookup(

@@ -9,6 +9,7 @@ import io.towline.config.concurrent.Scheduler;
 import io.towline.metadata.MetadataImage;
 import io.towline.node.ControllerChannel;
 import io.towline.node.QuorumLink;
+import io.towline.node.relay.MetadataRelay;
 import io.towline.storage.store.LogStore;
 import io.towline.storage.witness.WitnessLocation;
 import java.io.IOException;
@@ -48,6 +49,7 @@ public record BrokerEnvironment(
     Supplier<MetadataImage> images,
     IntSupplier confirmedLeaderId,
     Supplier<Map<Integer, InetSocketAddress>> voters,
+    MetadataRelay metadataRelay,
     Host host) {
 
   /** The steps of a start-up that the process performs. They may block. */

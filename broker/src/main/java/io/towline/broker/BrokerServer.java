@@ -27,6 +27,9 @@ import io.towline.node.ControllerChannel;
 import io.towline.node.NetworkQuorumLink;
 import io.towline.node.admin.LocalAdminApis;
 import io.towline.node.follower.MetadataPublisher;
+import io.towline.node.relay.MetadataRelay;
+import io.towline.node.relay.RelaySettings;
+import io.towline.protocol.extension.RelayLevel;
 import io.towline.raft.RaftNode;
 import io.towline.storage.MetaProperties;
 import io.towline.storage.disk.LocalDisk;
@@ -94,6 +97,7 @@ public final class BrokerServer implements Closeable {
     directories = LocalDirectories.openAll(config, identities, network.resources());
     server = network.createServer(Role.BROKER, authorizer);
     Function<String, EventLoop> eventLoops = name -> network.createEventLoops(name, 1).next();
+    RelayLevel relayLevel = RelaySettings.getRelayLevel(config, network.listeners());
     core =
         new BrokerCore(
             new BrokerEnvironment(
@@ -113,7 +117,8 @@ public final class BrokerServer implements Closeable {
                     new NetworkQuorumLink(network, raft, eventLoops.apply("broker-heartbeat")),
                     LocalDisk.INSTANCE,
                     new SecureRandom(),
-                    network.listeners().getAdvertised(Role.BROKER)),
+                    network.listeners().getAdvertised(Role.BROKER),
+                    relayLevel),
                 expansionChannel,
                 // On a thread of its own, so that no response waits behind produce traffic.
                 new NetworkQuorumLink(network, raft, eventLoops.apply("forwarder")),
@@ -125,6 +130,8 @@ public final class BrokerServer implements Closeable {
                 publisher::getImage,
                 () -> raft.getStatus().confirmedLeaderId(),
                 dataPlaneLink::getVoterAddresses,
+                new MetadataRelay(
+                    config, relayLevel, network.listeners().getOutboundName(Role.BROKER), raft),
                 new Host(config, network, server)));
     admin =
         new AdminApis(

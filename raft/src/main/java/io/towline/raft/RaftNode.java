@@ -12,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
  * One voter or observer of the metadata log. Every method is thread-safe and, unless stated, does
  * not block.
  */
-public interface RaftNode extends ReplicatedLog, AutoCloseable {
+public interface RaftNode extends ReplicatedLog, RelayedLog, AutoCloseable {
   /** Serves the quorum APIs. Call it before {@link #start}. A broker-only node does not. */
   void registerApis(ApiRegistry registry);
 

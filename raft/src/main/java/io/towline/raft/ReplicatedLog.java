@@ -26,6 +26,12 @@ public interface ReplicatedLog {
   long getObserverOffset(int percentile);
 
   /**
+   * Reports the end of the records that a broker's heartbeat shows as applied. The leader has no
+   * other contact with a broker that fetches from a relay.
+   */
+  default void recordObserverProgress(int nodeId, long endOffset) {}
+
+  /**
    * Writes a snapshot from data batches, adding its header, voters and footer. Blocks the calling
    * thread.
    */

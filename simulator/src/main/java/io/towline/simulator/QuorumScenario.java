@@ -18,10 +18,28 @@ import java.util.stream.Stream;
 public final class QuorumScenario implements Scenario {
   private static final List<Integer> VOTER_COUNTS = List.of(1, 2, 3, 3, 3, 3, 3, 4, 5, 5, 5);
 
+  private final boolean hasRelays;
+
+  public QuorumScenario() {
+    this(false);
+  }
+
+  private QuorumScenario(boolean hasRelays) {
+    this.hasRelays = hasRelays;
+  }
+
+  /** Has four observers, which fetch from relays and followers. */
+  public static QuorumScenario createWithRelays() {
+    return new QuorumScenario(true);
+  }
+
   @Override
   public void run(Scheduler scheduler, boolean isTracing) {
     RandomGenerator random = scheduler.getRandom();
-    QuorumCluster cluster = RandomQuorum.start(scheduler, VOTER_COUNTS, isTracing);
+    QuorumCluster cluster =
+        hasRelays
+            ? RandomQuorum.startWithRelays(scheduler, VOTER_COUNTS, isTracing)
+            : RandomQuorum.start(scheduler, VOTER_COUNTS, isTracing);
     Workload.start(cluster, (int) scheduler.drawLogUniform(60, 600), random.nextDouble(0.5));
     var kinds = new ArrayList<>(FaultKind.drawSubset(random));
     if (random.nextInt(8) == 0) {

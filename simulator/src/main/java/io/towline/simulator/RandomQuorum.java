@@ -11,6 +11,7 @@ import io.towline.simulator.quorum.Implementation;
 import io.towline.simulator.quorum.MessageTrace;
 import io.towline.simulator.quorum.QuorumCluster;
 import io.towline.simulator.quorum.QuorumNode;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
@@ -24,8 +25,22 @@ final class RandomQuorum {
 
   /** Starts a quorum of a random shape, with one of the {@code voterCounts}. */
   static QuorumCluster start(Scheduler scheduler, List<Integer> voterCounts, boolean isTracing) {
+    return start(scheduler, drawSpec(scheduler, voterCounts), isTracing);
+  }
+
+  /** Like {@link #start}, with two relays and two children. */
+  static QuorumCluster startWithRelays(
+      Scheduler scheduler, List<Integer> voterCounts, boolean isTracing) {
+    ClusterSpec spec =
+        drawSpec(scheduler, voterCounts)
+            .withObservers(Collections.nCopies(4, Implementation.TOWLINE));
+    QuorumCluster cluster = start(scheduler, spec, isTracing);
+    cluster.enableFixedRelayTree();
+    return cluster;
+  }
+
+  private static QuorumCluster start(Scheduler scheduler, ClusterSpec spec, boolean isTracing) {
     RandomGenerator random = scheduler.getRandom();
-    ClusterSpec spec = drawSpec(scheduler, voterCounts);
     scheduler.trace(spec::toString);
     var cluster = new QuorumCluster(scheduler, spec, DigestStateMachine::new);
     cluster.setWitnessInMemory(random.nextBoolean());

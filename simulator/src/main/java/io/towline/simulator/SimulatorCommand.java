@@ -31,6 +31,10 @@ public final class SimulatorCommand implements Callable<Integer> {
               new DiskLossScenario(),
               "cluster",
               new ClusterScenario(),
+              "relays",
+              ClusterScenario.createWithRelays(),
+              "quorum-relays",
+              QuorumScenario.createWithRelays(),
               "compaction",
               ClusterScenario.createWithCompaction(),
               "shared-epochs",
@@ -42,7 +46,7 @@ public final class SimulatorCommand implements Callable<Integer> {
   @Option(
       names = "--scenario",
       description =
-          "What to simulate: quorum, disk-loss, cluster, compaction, transactions or shared-epochs.")
+          "What to simulate: quorum, quorum-relays, disk-loss, cluster, relays,  compaction, transactions or shared-epochs.")
   private String scenarioName = "quorum";
 
   @Option(names = "--first-seed", description = "The first seed.")

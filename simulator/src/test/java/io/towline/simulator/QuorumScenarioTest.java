@@ -32,6 +32,17 @@ class QuorumScenarioTest {
   }
 
   @Test
+  void keepsEveryPromiseWithRelays() {
+    SeedSuite.assertSeedsPass("quorum-relays", QuorumScenario.createWithRelays(), 400)
+        .assertReached(
+            "records from a follower",
+            "records from a relay",
+            "snapshot chunk from a follower",
+            "mixed quorum",
+            "recovered from a wiped majority");
+  }
+
+  @Test
   void replaysSeedExactly() {
     for (long seed = 0; seed < 20; seed++) {
       assertThat(recordTrace(seed)).isNotEmpty().isEqualTo(recordTrace(seed));

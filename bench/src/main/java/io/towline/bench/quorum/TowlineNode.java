@@ -22,9 +22,13 @@ import io.towline.node.ActiveControllerChannel;
 import io.towline.node.ApiVersionsHandler;
 import io.towline.node.LeadershipLease;
 import io.towline.node.NetworkQuorumLink;
+import io.towline.node.relay.MetadataRelay;
+import io.towline.node.relay.RelaySettings;
 import io.towline.node.upstream.BrokerUpstream;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.extension.RelayClientId.Lane;
+import io.towline.protocol.extension.RelayLevel;
+import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.raft.RaftNode;
 import io.towline.raft.driver.RaftDriver;
 import io.towline.storage.MetaProperties;
@@ -51,6 +55,7 @@ final class TowlineNode implements BrokerLifecycle.Member {
   private final RaftNode raft;
   private final Server server;
   private final MetadataApplier applier;
+  private final MetadataRelay metadataRelay;
   private final ProposalChannels channels;
   private final AlterPartitionSender urgentSender;
   private final AlterPartitionSender expansionSender;
@@ -70,9 +75,13 @@ final class TowlineNode implements BrokerLifecycle.Member {
     raft = RaftDriver.open(config, identity, network, disk);
     applier = new MetadataApplier(eventLoop);
     var link = new NetworkQuorumLink(network, raft, eventLoop);
+    RelayLevel relayLevel = RelaySettings.getRelayLevel(config, network.listeners());
+    metadataRelay =
+        new MetadataRelay(
+            config, relayLevel, network.listeners().getOutboundName(Role.BROKER), raft);
     var environment =
         new LifecycleEnvironment(
-            link, disk, new Random(), network.listeners().getAdvertised(Role.BROKER));
+            link, disk, new Random(), network.listeners().getAdvertised(Role.BROKER), relayLevel);
     var upstream =
         new BrokerUpstream(
             config, link, applier.getReceivedImage()::getImage, link::getVoterAddresses);
@@ -89,6 +98,7 @@ final class TowlineNode implements BrokerLifecycle.Member {
     server = network.createServer(Role.BROKER, Authorizer.DISABLED);
     new ApiVersionsHandler(applier.getReceivedImage()::getImage, raft).register(server);
     upstream.registerApis(server);
+    server.register(FetchRequest.class, metadataRelay::handleFetch);
   }
 
   void submitProposal(AlterPartitionSender.Pending pending) {
@@ -98,7 +108,15 @@ final class TowlineNode implements BrokerLifecycle.Member {
   /** Blocks until the broker is unfenced. */
   void joinCluster() {
     server.start();
-    raft.start(broker.getObserver().createListener(eventLoop, applier));
+    raft.start(
+        broker
+            .getObserver()
+            .createListener(
+                eventLoop,
+                update -> {
+                  metadataRelay.handleUpdate(update);
+                  applier.handleUpdate(update);
+                }));
     lifecycle.start().join();
   }
 

@@ -28,6 +28,7 @@ import io.towline.protocol.Request;
 import io.towline.protocol.Response;
 import io.towline.protocol.WireReader;
 import io.towline.protocol.WireWriter;
+import io.towline.protocol.extension.ClientIds;
 import io.towline.protocol.extension.EnvelopeSignals;
 import io.towline.protocol.message.common.ApiVersionsRequest;
 import io.towline.protocol.message.common.EnvelopeRequest;
@@ -72,7 +73,8 @@ public final class Forwarder implements AutoCloseable {
   public Forwarder(QuorumLink link, int brokerId, MetadataApplier applier) {
 
     queries =
-        new ActiveControllerChannel(link, Integer.toString(brokerId), QUERY_ATTEMPT_TIMEOUT_MS);
+        new ActiveControllerChannel(
+            link, ClientIds.formatQuery(brokerId), QUERY_ATTEMPT_TIMEOUT_MS);
     changes = new ChangeChannel(link, brokerId, queries, commits);
     highWatermarkQuery = new HighWatermarkQuery(link, queries, brokerId);
     readIndex = new MetadataReadIndex(link, highWatermarkQuery::sendQuery);

@@ -138,7 +138,9 @@ public final class BrokerLifecycle {
         new ActiveControllerChannel(
             link, Integer.toString(brokerId), config.get(LifecycleSettings.HEARTBEAT_INTERVAL_MS));
     channel = upstream.createChannel(Lane.HEARTBEATS, direct);
-    registrar = new Registrar(config, clusterId, environment.endpoints(), link, direct);
+    registrar =
+        new Registrar(
+            config, clusterId, environment.endpoints(), environment.relayLevel(), link, direct);
     // A new leader knows neither the broker's offset nor its connection.
     link.addLeaderListener(this::triggerHeartbeat);
   }

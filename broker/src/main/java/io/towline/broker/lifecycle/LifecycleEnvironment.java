@@ -2,6 +2,7 @@ package io.towline.broker.lifecycle;
 
 import io.towline.network.Endpoint;
 import io.towline.node.QuorumLink;
+import io.towline.protocol.extension.RelayLevel;
 import io.towline.storage.disk.Disk;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -13,4 +14,8 @@ import java.util.random.RandomGenerator;
  * @param endpoints the advertised listeners
  */
 public record LifecycleEnvironment(
-    QuorumLink link, Disk disk, RandomGenerator random, List<Endpoint> endpoints) {}
+    QuorumLink link,
+    Disk disk,
+    RandomGenerator random,
+    List<Endpoint> endpoints,
+    RelayLevel relayLevel) {}

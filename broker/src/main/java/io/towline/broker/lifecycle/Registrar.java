@@ -15,6 +15,7 @@ import io.towline.protocol.ControllerResponse;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.extension.RegistrationOrder;
+import io.towline.protocol.extension.RelayLevel;
 import io.towline.protocol.message.cluster.BrokerRegistrationRequest;
 import io.towline.protocol.message.cluster.BrokerRegistrationResponse;
 import java.util.List;
@@ -31,6 +32,7 @@ public final class Registrar {
   private final Config config;
   private final String clusterId;
   private final List<Endpoint> endpoints;
+  private final RelayLevel relayLevel;
   private final QuorumLink link;
   private final ControllerChannel channel;
 
@@ -38,12 +40,14 @@ public final class Registrar {
       Config config,
       String clusterId,
       List<Endpoint> endpoints,
+      RelayLevel relayLevel,
       QuorumLink link,
       ControllerChannel channel) {
     this.link = link;
     this.config = config;
     this.clusterId = clusterId;
     this.endpoints = endpoints;
+    this.relayLevel = relayLevel;
     this.channel = channel;
   }
 
@@ -151,7 +155,7 @@ public final class Registrar {
         clusterId,
         incarnationId,
         endpoints.stream().map(Endpoint::toRegistered).toList(),
-        PeerCapabilities.listBrokerFeatures(),
+        relayLevel.appendTo(PeerCapabilities.listBrokerFeatures()),
         config.find(LifecycleSettings.RACK).orElse(null),
         false,
         directoryIds.stream().sorted().toList(),

@@ -12,6 +12,8 @@ import io.towline.broker.fetch.FetchOrigin;
 import io.towline.broker.fetch.OffsetLookups;
 import io.towline.network.ApiRegistry;
 import io.towline.network.Exchange;
+import io.towline.node.relay.MetadataRelay;
+import io.towline.protocol.extension.FetchKind;
 import io.towline.protocol.message.data.AlterReplicaLogDirsRequest;
 import io.towline.protocol.message.data.DeleteRecordsRequest;
 import io.towline.protocol.message.data.DeleteRecordsResponse;
@@ -37,8 +39,14 @@ public final class DataPlaneApis {
   private final DataPlane plane;
   private final LogDirectories directories;
   private final Executor clientDiskExecutor;
+  private final MetadataRelay metadataRelay;
 
-  public DataPlaneApis(DataPlane plane, LogDirectories directories, Executor clientDiskExecutor) {
+  public DataPlaneApis(
+      DataPlane plane,
+      LogDirectories directories,
+      Executor clientDiskExecutor,
+      MetadataRelay metadataRelay) {
+    this.metadataRelay = metadataRelay;
     this.plane = plane;
     this.directories = directories;
     this.clientDiskExecutor = clientDiskExecutor;
@@ -107,7 +115,10 @@ public final class DataPlaneApis {
   }
 
   private void handleFetch(Exchange<FetchRequest, FetchResponse> exchange) {
-
+    if (FetchKind.read(exchange.request()) != FetchKind.REPLICA) {
+      metadataRelay.handleFetch(exchange);
+      return;
+    }
     var fetcher =
         new FetchOrigin(
             exchange.caller(),

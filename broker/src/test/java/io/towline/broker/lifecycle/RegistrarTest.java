@@ -10,6 +10,7 @@ import io.towline.node.ActiveControllerChannel;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.extension.IncarnationIds;
 import io.towline.protocol.extension.RegistrationOrder;
+import io.towline.protocol.extension.RelayLevel;
 import io.towline.protocol.message.cluster.BrokerRegistrationRequest;
 import io.towline.protocol.message.cluster.BrokerRegistrationResponse;
 import io.towline.protocol.metadata.FeatureLevelRecord;
@@ -27,6 +28,7 @@ final class RegistrarTest {
           new Config("test", Map.of("node.id", "1")),
           "local-cluster",
           List.of(),
+          RelayLevel.NONE,
           link,
           new ActiveControllerChannel(link, "1"));
   private MetadataImage image = MetadataImage.EMPTY;

@@ -98,7 +98,7 @@ public final class BrokerHeartbeatHandler
     }
     elections.recordHeartbeat(changes, broker.id());
     if (!broker.isFenced()) {
-      engine.recordAppliedOffset(broker.id(), request.currentMetadataOffset() + 1);
+      engine.recordAppliedOffset(broker, request.currentMetadataOffset() + 1);
     }
     boolean isCaughtUp = request.currentMetadataOffset() >= broker.registrationOffset();
     boolean shouldShutDown = advanceState(request, changes, broker, isCaughtUp);

@@ -6,9 +6,12 @@ import io.towline.config.Config;
 import io.towline.controller.operation.ChangeSet;
 import io.towline.controller.operation.Instants;
 import io.towline.controller.operation.Priority;
+import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataImage;
+import io.towline.node.PeerCapabilities;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
+import io.towline.protocol.extension.PeerVersion;
 import io.towline.protocol.metadata.NoOpRecord;
 import io.towline.raft.ReplicatedLog;
 import java.util.ArrayDeque;
@@ -200,8 +203,11 @@ public final class ControllerEngine {
   }
 
   /** Notes that an unfenced broker has applied the records below {@code appliedEndOffset}. */
-  public void recordAppliedOffset(int brokerId, long appliedEndOffset) {
-    getAdmission().recordHeartbeat(lastPollMs, brokerId, appliedEndOffset);
+  public void recordAppliedOffset(Broker broker, long appliedEndOffset) {
+    getAdmission().recordHeartbeat(lastPollMs, broker.id(), appliedEndOffset);
+    if (PeerCapabilities.getBrokerVersion(broker).isAtLeast(PeerVersion.RELEASE_0_4)) {
+      log.recordObserverProgress(broker.id(), appliedEndOffset);
+    }
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.towline.node.relay;
 
+import io.towline.protocol.extension.RelayLevel;
 import java.util.Arrays;
 import java.util.Locale;
 
@@ -11,6 +12,15 @@ public enum DeliveryMode {
   FOLLOWERS,
   /** Falls back to {@link #FOLLOWERS} for a broker that has no relay. */
   TREE;
+
+  /** Returns the level of a broker in this mode whose roles and listeners allow it to relay. */
+  public RelayLevel getRelayLevel() {
+    return switch (this) {
+      case AUTO -> RelayLevel.LARGE_CLUSTER;
+      case TREE -> RelayLevel.ALWAYS;
+      case DIRECT, FOLLOWERS -> RelayLevel.NONE;
+    };
+  }
 
   static DeliveryMode parse(String text) {
     return Arrays.stream(values())

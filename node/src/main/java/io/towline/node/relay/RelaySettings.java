@@ -30,11 +30,7 @@ public final class RelaySettings {
         || !isBrokerListenerSecure(config, listeners)) {
       return RelayLevel.NONE;
     }
-    return switch (config.get(DELIVERY)) {
-      case AUTO -> RelayLevel.LARGE_CLUSTER;
-      case TREE -> RelayLevel.ALWAYS;
-      case DIRECT, FOLLOWERS -> RelayLevel.NONE;
-    };
+    return config.get(DELIVERY).getRelayLevel();
   }
 
   /**

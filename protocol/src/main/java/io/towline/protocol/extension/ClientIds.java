@@ -10,6 +10,7 @@ public final class ClientIds {
   public static final String DISK_PROBE = "towline-disk-probe";
 
   private static final String QUORUM_REPLICA_PREFIX = "raft-client-";
+  private static final String QUERY_PREFIX = "towline-query-";
 
   /** The client id of a Towline broker, or of a stock one. */
   private static final Pattern BROKER =
@@ -24,6 +25,15 @@ public final class ClientIds {
 
   public static boolean isQuorumReplica(@Nullable String clientId) {
     return clientId != null && clientId.startsWith(QUORUM_REPLICA_PREFIX);
+  }
+
+  /** Returns the client id of a broker's queries, whose DescribeQuorum needs no observers. */
+  public static String formatQuery(int brokerId) {
+    return QUERY_PREFIX + brokerId;
+  }
+
+  public static boolean isQuery(@Nullable String clientId) {
+    return clientId != null && clientId.startsWith(QUERY_PREFIX);
   }
 
   /** Returns the client id of a broker's connections to other brokers. */

@@ -9,6 +9,7 @@ import io.towline.protocol.message.quorum.FetchSnapshotRequest;
 import io.towline.protocol.message.quorum.RemoveRaftVoterRequest;
 import io.towline.protocol.message.quorum.UpdateRaftVoterRequest;
 import io.towline.protocol.message.quorum.VoteRequest;
+import io.towline.raft.FetchSources;
 import io.towline.raft.RaftListener;
 import io.towline.raft.core.election.Campaign;
 import io.towline.raft.core.election.CandidacyCheck;
@@ -178,7 +179,7 @@ public final class RaftCore extends AbstractReplica {
       case EndQuorumEpochRequest request ->
           outbox.respond(inbound, epochHandler.handleEnd(request, listenerName));
       case DescribeQuorumRequest request ->
-          outbox.respond(inbound, describer.handleDescribe(request));
+          outbox.respond(inbound, describer.handleDescribe(request, inbound.needsObservers()));
       case UpdateRaftVoterRequest request ->
           outbox.respond(inbound, voterUpdates.handleUpdate(request, listenerName));
       case AddRaftVoterRequest request -> voterChanges.handleAdd(inbound, request);
@@ -200,6 +201,11 @@ public final class RaftCore extends AbstractReplica {
   @Override
   public void append(int epoch, ByteBuffer batch) {
     leadership.append(epoch, batch);
+  }
+
+  @Override
+  public void setFetchSources(FetchSources sources) {
+    fetcher.setSources(sources);
   }
 
   @Override

@@ -37,6 +37,11 @@ record ExchangeRequest<Q extends Request<R>, R extends Response>(
   }
 
   @Override
+  public boolean needsObservers() {
+    return exchange.isForwarded() || !ClientIds.isQuery(exchange.clientId());
+  }
+
+  @Override
   public void sendResponse(Response response) {
     R typedResponse = Api.forRequest(exchange.request()).responseCodec().type().cast(response);
     if (isNotLeaderDescription(response)) {

@@ -18,6 +18,7 @@ import io.towline.raft.core.model.Endpoint;
 import io.towline.raft.core.wire.ProbeAnswer;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Function;
 
 /** The outbound connections of a replica, which live on its {@link RaftThread}. */
 final class PeerConnections {
@@ -43,12 +44,13 @@ final class PeerConnections {
     }
   }
 
-  private final Client client;
+  private final Function<Endpoint, Client> clients;
   private final RaftThread raftThread;
   private final Map<Key, Peer> peers = new HashMap<>();
 
-  PeerConnections(Client client, RaftThread raftThread) {
-    this.client = client;
+  /** {@code clients} returns the client with the security of an endpoint's listener. */
+  PeerConnections(Function<Endpoint, Client> clients, RaftThread raftThread) {
+    this.clients = clients;
     this.raftThread = raftThread;
   }
 
@@ -96,7 +98,9 @@ final class PeerConnections {
 
   private RequestSender createSender(Endpoint endpoint) {
     // A follower always has a Fetch in flight or about to leave, so its failure is signal enough.
-    return client.createSender(endpoint.host(), endpoint.port(), raftThread.eventLoop(), _ -> {});
+    return clients
+        .apply(endpoint)
+        .createSender(endpoint.host(), endpoint.port(), raftThread.eventLoop(), _ -> {});
   }
 
   /** Replaces a connection that may lead to another node, so that its address is resolved again. */

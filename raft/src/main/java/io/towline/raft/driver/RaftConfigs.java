@@ -56,7 +56,7 @@ public final class RaftConfigs {
         config.get(QuorumSettings.STRICT_STOCK_REPLIES),
         config.get(QuorumSettings.FETCH_MAX_BYTES),
         config.get(QuorumSettings.FETCH_SNAPSHOT_MAX_BYTES),
-        // A broker serves nobody from its tail.
+        // A broker keeps a tail only while it is a relay.
         canVote ? config.get(QuorumSettings.TAIL_BYTES) : 0,
         new RaftConfig.Timeouts(
             config.get(QuorumSettings.ELECTION_TIMEOUT_MS),

@@ -4,11 +4,16 @@ import io.towline.config.Config;
 import io.towline.config.ConfigException;
 import io.towline.config.NodeSettings;
 import io.towline.network.ApiRegistry;
+import io.towline.network.Client;
+import io.towline.network.Exchange;
 import io.towline.network.Network;
 import io.towline.protocol.Api;
 import io.towline.protocol.extension.ClientIds;
+import io.towline.protocol.message.fetch.FetchRequest;
+import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.message.quorum.DescribeQuorumResponse;
 import io.towline.protocol.message.quorum.Listener;
+import io.towline.raft.FetchSources;
 import io.towline.raft.Handovers;
 import io.towline.raft.LatencyListener;
 import io.towline.raft.LogPosition;
@@ -41,9 +46,9 @@ import io.towline.raft.disk.BootstrapSnapshot;
 import io.towline.raft.disk.DirectoryConfig;
 import io.towline.raft.disk.MetadataDirectory;
 import io.towline.raft.disk.MetadataPaths;
+import io.towline.raft.fanout.DirectoryLogSource;
 import io.towline.raft.fanout.FanOut;
 import io.towline.raft.fanout.FanOutResources;
-import io.towline.raft.fanout.LeaderLogSource;
 import io.towline.storage.MetaProperties;
 import io.towline.storage.disk.Disk;
 import io.towline.storage.disk.LocalDisk;
@@ -75,7 +80,7 @@ public final class RaftDriver implements RaftNode {
   private final RaftThread raftThread;
   private final DiskThread diskThread;
   private final PeerConnections peers;
-  private final @Nullable FanOut fanOut;
+  private final FanOut fanOut;
   private volatile QuorumView view;
 
   /** Unlike the high watermark of {@link #view}, it does not fall when this node becomes leader. */
@@ -118,24 +123,31 @@ public final class RaftDriver implements RaftNode {
             this::submitDiskResult);
     raftThread =
         new RaftThread(network.createEventLoops("raft", 1).next(), diskThread, this::wakeObservers);
+    String clientId = ClientIds.formatQuorumReplica(raftConfig.localId());
+    Client voterClient = network.createClient(NodeSettings.Role.CONTROLLER, clientId);
+    Client relayClient =
+        raftConfig.canVote()
+            ? voterClient
+            : network.createClient(NodeSettings.Role.BROKER, clientId);
+    String relayListenerName = network.listeners().getOutboundName(NodeSettings.Role.BROKER);
     peers =
         new PeerConnections(
-            network.createClient(
-                NodeSettings.Role.CONTROLLER, ClientIds.formatQuorumReplica(raftConfig.localId())),
+            endpoint ->
+                endpoint.listenerName().equals(relayListenerName) ? relayClient : voterClient,
             raftThread);
 
     fanOut =
-        raftConfig.canVote()
-            ? new FanOut(
-                config,
-                raftConfig,
-                view,
-                raftThread,
-                new LeaderLogSource(
-                    raftConfig, directory, this::requestSnapshot, raftThread::resign),
-                observers,
-                FanOutResources.startEventLoops(config, network))
-            : null;
+        new FanOut(
+            config,
+            raftConfig,
+            view,
+            raftThread,
+            new DirectoryLogSource(
+                raftConfig, directory, this::requestSnapshot, raftThread::resign),
+            observers,
+            raftConfig.canVote()
+                ? FanOutResources.startEventLoops(config, network)
+                : FanOutResources.startEventLoops(network, 1));
   }
 
   /**
@@ -166,7 +178,7 @@ public final class RaftDriver implements RaftNode {
 
   @Override
   public void registerApis(ApiRegistry registry) {
-    if (fanOut == null) {
+    if (!raftConfig.canVote()) {
       throw new IllegalStateException("A node without the controller role serves no quorum API");
     }
     new QuorumApis(raftThread, fanOut).register(registry);
@@ -200,8 +212,23 @@ public final class RaftDriver implements RaftNode {
   }
 
   @Override
+  public void setFetchSources(FetchSources sources) {
+    raftThread.submit(replica -> replica.setFetchSources(sources));
+  }
+
+  @Override
+  public void handleRelayFetch(Exchange<FetchRequest, FetchResponse> exchange) {
+    fanOut.handleFetch(exchange);
+  }
+
+  @Override
+  public void recordObserverProgress(int nodeId, long endOffset) {
+    fanOut.recordObserverProgress(nodeId, endOffset);
+  }
+
+  @Override
   public long getObserverOffset(int percentile) {
-    return fanOut == null ? Long.MAX_VALUE : fanOut.getObserverOffset(percentile);
+    return fanOut.getObserverOffset(percentile);
   }
 
   @Override
@@ -326,9 +353,7 @@ public final class RaftDriver implements RaftNode {
   public void close() {
     raftThread.stop();
     peers.close();
-    if (fanOut != null) {
-      fanOut.close();
-    }
+    fanOut.close();
     try (directory) {
       diskThread.stop();
     } catch (IOException e) {
@@ -345,9 +370,7 @@ public final class RaftDriver implements RaftNode {
   }
 
   private void wakeObservers() {
-    if (fanOut != null) {
-      fanOut.wakeObservers();
-    }
+    fanOut.wakeObservers();
   }
 
   /** Carries out the core's effects, on the Raft thread. */
@@ -381,9 +404,7 @@ public final class RaftDriver implements RaftNode {
       QuorumView previous = view;
       view = newView;
       maxHighWatermark.accumulateAndGet(newView.highWatermark(), Math::max);
-      if (fanOut != null) {
-        fanOut.publishView(newView);
-      }
+      fanOut.publishView(newView);
       latencies.recordView(newView);
       if (newView.leaderId() != previous.leaderId()
           || !newView.leaderEndpoints().equals(previous.leaderEndpoints())) {

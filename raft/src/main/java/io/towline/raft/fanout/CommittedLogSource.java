@@ -5,6 +5,7 @@ import io.towline.protocol.message.quorum.FetchSnapshotResponse;
 import io.towline.raft.core.fetch.FetchCall;
 import io.towline.raft.core.fetch.FetchDecision;
 import io.towline.raft.core.fetch.FetchPolicy;
+import io.towline.raft.core.fetch.SnapshotPolicy;
 import io.towline.raft.core.model.LogView;
 import io.towline.raft.core.model.QuorumView;
 import io.towline.raft.disk.ActiveSegment;
@@ -28,9 +29,9 @@ public interface CommittedLogSource {
   FetchDecision decideFetch(
       QuorumView view, FetchCall call, long lastSentHighWatermark, boolean canWait);
 
-  /** Returns the error response, or null if this node serves the requested bytes. */
+  /** Has the contract of {@link SnapshotPolicy#findError}. */
   @Nullable FetchSnapshotResponse findSnapshotError(
-      QuorumView view, FetchSnapshotRequest request, String listenerName);
+      QuorumView view, FetchSnapshotRequest request, String listenerName, boolean acceptsFollower);
 
   /** Has the contract of {@link ActiveSegment#findRegion}, and performs no I/O. */
   ActiveSegment.@Nullable Region findRegion(LogView log, long fromOffset, long toOffset);

@@ -5,6 +5,7 @@ import io.towline.config.concurrent.Scheduler;
 import io.towline.network.Connection;
 import io.towline.network.Exchange;
 import io.towline.protocol.Records;
+import io.towline.protocol.extension.FetchKind;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.message.quorum.FetchSnapshotRequest;
@@ -18,6 +19,7 @@ import io.towline.raft.core.fetch.SnapshotPolicy;
 import io.towline.raft.core.io.ObserverRegistry;
 import io.towline.raft.core.model.QuorumView;
 import io.towline.raft.core.model.RaftConfig;
+import io.towline.raft.core.model.RoleName;
 import io.towline.raft.core.wire.GenerationReport;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -44,6 +46,7 @@ public final class FanOut {
   }
 
   private final boolean isStrict;
+  private final RaftConfig raftConfig;
   private final FetchPolicy fetchPolicy;
   private final SnapshotPolicy snapshotPolicy;
   private final VoterPath voterPath;
@@ -66,6 +69,7 @@ public final class FanOut {
       ObserverRegistry registry,
       FanOutResources resources) {
     isStrict = raftConfig.isStrict();
+    this.raftConfig = raftConfig;
     fetchPolicy = new FetchPolicy(raftConfig);
     snapshotPolicy = new SnapshotPolicy(raftConfig);
     view = initialView;
@@ -141,7 +145,10 @@ public final class FanOut {
   public void wakeObservers() {
     if (needsWake) {
       needsWake = false;
-      loops.forEach(ObserverLoop::wake);
+      // A session that begins later reads the published view.
+      if (!sessions.isEmpty()) {
+        loops.forEach(ObserverLoop::wake);
+      }
     }
   }
 
@@ -150,9 +157,21 @@ public final class FanOut {
     return sessions.getFetchOffset(percentile);
   }
 
+  /** Implements {@link ReplicatedLog#recordObserverProgress}. */
+  public void recordObserverProgress(int nodeId, long endOffset) {
+    QuorumView current = view;
+    if (current.role() == RoleName.LEADER) {
+      registry.getContacts().recordRequest(nodeId, current.epoch(), clock.getNowMs());
+      registry.recordProgress(
+          current.epoch(), nodeId, endOffset, current.highWatermark(), clock.getWallClockMs());
+    }
+  }
+
   public void handleFetch(Exchange<FetchRequest, FetchResponse> exchange) {
-    FetchCall call =
-        FetchCall.parse(exchange.request(), exchange.version(), exchange.listenerName());
+    // A broker knows the leader's address only on the listener that it uses itself.
+    String listenerName =
+        raftConfig.canVote() ? exchange.listenerName() : raftConfig.listenerName();
+    FetchCall call = FetchCall.parse(exchange.request(), exchange.version(), listenerName);
     QuorumView current = view;
     if (FetchPolicy.isVoter(current, call.replicaKey())
         || fetchPolicy.isObserverInLaterEpoch(current, call)
@@ -161,7 +180,10 @@ public final class FanOut {
       return;
     }
     ObserverSession session = sessions.recordRequest(exchange);
-    if (fetchPolicy.isAddressed(call)) {
+    session.acceptsFollower = call.kind() == FetchKind.COMMITTED && !isStrict;
+    boolean isLeader = current.role() == RoleName.LEADER;
+    // At a follower, a contact means that its sender cannot reach the leader.
+    if (fetchPolicy.isAddressed(call) && (isLeader || call.kind() == FetchKind.REPLICA)) {
       registry
           .getContacts()
           .recordRequest(call.replicaKey().nodeId(), call.epoch(), clock.getNowMs());
@@ -173,6 +195,8 @@ public final class FanOut {
     if (decision.isValid()) {
       session.isLive = !needsCatchUp;
       session.isRestoring = session.isRestoring && needsCatchUp;
+    }
+    if (decision.isValid() && isLeader) {
       registry.recordFetch(
           current.epoch(),
           call.replicaKey(),
@@ -182,7 +206,11 @@ public final class FanOut {
     }
     // Tools and surveying voters use a negative id, and must not pace writes or delay retention.
     session.fetchOffset =
-        decision.isValid() && call.replicaKey().nodeId() >= 0 ? call.fetchOffset() : -1;
+        decision.isValid()
+                && call.replicaKey().nodeId() >= 0
+                && call.kind() != FetchKind.HIGH_WATERMARK
+            ? call.fetchOffset()
+            : -1;
     ObserverLoop loop = loops.get(session.loopIndex);
     FanOutThread thread =
         needsCatchUp ? catchUpLoops.get(session.loopIndex).getThread() : loop.getThread();
@@ -194,7 +222,7 @@ public final class FanOut {
     // A voter's download counts for check-quorum.
     if (view.voterSet().find(exchange.request().replicaId()) != null) {
       FetchSnapshotRequest request = exchange.request();
-      if (source.findSnapshotError(view, request, exchange.listenerName()) == null) {
+      if (source.findSnapshotError(view, request, exchange.listenerName(), false) == null) {
         source
             .getSnapshotStore()
             .pinSnapshot(SnapshotPolicy.getSnapshotId(request), clock.getWallClockMs());
@@ -206,12 +234,14 @@ public final class FanOut {
     ObserverSession session = sessions.recordRequest(exchange);
     session.isLive = false;
     session.isRestoring = true;
-    registry
-        .getContacts()
-        .recordRequest(exchange.request().replicaId(), view.epoch(), clock.getNowMs());
+    if (!session.acceptsFollower) {
+      registry
+          .getContacts()
+          .recordRequest(exchange.request().replicaId(), view.epoch(), clock.getNowMs());
+    }
     CatchUpLoop loop = catchUpLoops.get(session.loopIndex);
     loop.getThread().adoptConnection(exchange.connection());
-    loop.submit(exchange, session, maxBytes -> sendSnapshotChunk(exchange, maxBytes));
+    loop.submit(exchange, session, maxBytes -> sendSnapshotChunk(exchange, session, maxBytes));
   }
 
   public void close() {
@@ -224,12 +254,15 @@ public final class FanOut {
   }
 
   private int sendSnapshotChunk(
-      Exchange<FetchSnapshotRequest, FetchSnapshotResponse> exchange, int maxBytes)
+      Exchange<FetchSnapshotRequest, FetchSnapshotResponse> exchange,
+      ObserverSession session,
+      int maxBytes)
       throws IOException {
     QuorumView current = view;
     FetchSnapshotRequest request = exchange.request();
     FetchSnapshotResponse error =
-        source.findSnapshotError(current, request, exchange.listenerName());
+        source.findSnapshotError(
+            current, request, exchange.listenerName(), session.acceptsFollower);
     if (error != null) {
       exchange.sendResponse(error);
       return 0;

@@ -31,6 +31,11 @@ public record FanOutResources(
             .orElse(
                 Math.clamp(
                     Runtime.getRuntime().availableProcessors() / 2, 1, MAX_DEFAULT_THREAD_COUNT));
+    return startEventLoops(network, threadCount);
+  }
+
+  /** Starts {@code threadCount} event loops of each kind. */
+  public static FanOutResources startEventLoops(Network network, int threadCount) {
     return new FanOutResources(
         startThreads(network, "raft-fan-out", threadCount),
         startThreads(network, "raft-catch-up", threadCount),

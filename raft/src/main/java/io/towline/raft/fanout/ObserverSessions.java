@@ -80,6 +80,10 @@ final class ObserverSessions {
         .orElse(Long.MAX_VALUE);
   }
 
+  boolean isEmpty() {
+    return sessions.isEmpty();
+  }
+
   /** Closes the connections of observers that do not read their reply. */
   void closeStalledConnections() {
     long oldestMs = clock.getNowMs() - STALL_TIMEOUT_MS;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.protocol.Records;
 import io.towline.protocol.Uuid;
+import io.towline.protocol.extension.FetchKind;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.record.RecordBatchBuilder;
@@ -138,7 +139,8 @@ class EarlySnapshotTest {
             highWatermark,
             1000,
             500,
-            /* committedVoters= */ null);
+            /* committedVoters= */ null,
+            FetchKind.REPLICA);
     return new FetchPolicy(createConfig(1)).decideResponse(view, call, -1, true);
   }
 

@@ -33,7 +33,8 @@ class PeerConnectionsTest {
 
   @Test
   void keepsOneConnectionForEachEndpointOfANode() {
-    var peers = new PeerConnections(new RecordingClient(), new RaftThread(null, null, () -> {}));
+    var peers =
+        new PeerConnections(_ -> new RecordingClient(), new RaftThread(null, null, () -> {}));
 
     for (String host : List.of("advertised", "configured", "advertised", "configured")) {
       peers.send(
@@ -53,7 +54,7 @@ class PeerConnectionsTest {
   void reconnectsIfAFollowerAnswersAtTheAddressOfItsLeader() {
     var peers =
         new PeerConnections(
-            new RecordingClient(),
+            _ -> new RecordingClient(),
             new RaftThread(new EmbeddedChannel().eventLoop(), null, () -> {}));
     FetchResponse.Partition partition =
         new FetchResponseBuilder.Partition()

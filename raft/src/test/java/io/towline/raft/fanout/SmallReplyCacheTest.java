@@ -4,6 +4,7 @@ import static io.towline.raft.TestBatches.buildBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.protocol.Uuid;
+import io.towline.protocol.extension.FetchKind;
 import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.raft.LogPosition;
 import io.towline.raft.core.fetch.FetchCall;
@@ -94,7 +95,8 @@ class SmallReplyCacheTest {
         fetchOffset,
         maxBytes,
         500,
-        /* committedVoters= */ null);
+        /* committedVoters= */ null,
+        FetchKind.REPLICA);
   }
 
   private static QuorumView createView(long highWatermark) {

@@ -24,6 +24,7 @@ import io.towline.network.sasl.SaslSettings;
 import io.towline.network.tls.TlsSettings;
 import io.towline.network.transport.SecurityPlugins;
 import io.towline.node.follower.SnapshotSettings;
+import io.towline.node.relay.RelaySettings;
 import io.towline.node.security.SecuritySettings;
 import io.towline.raft.QuorumSettings;
 import io.towline.server.http.HttpSettings;
@@ -55,7 +56,8 @@ public final class SettingCatalog {
           Map.entry("Network", List.of(NetworkSettings.class)),
           Map.entry(
               "Security", List.of(SecuritySettings.class, TlsSettings.class, SaslSettings.class)),
-          Map.entry("Quorum", List.of(QuorumSettings.class, SnapshotSettings.class)),
+          Map.entry(
+              "Quorum", List.of(QuorumSettings.class, SnapshotSettings.class, RelaySettings.class)),
           Map.entry(
               "Controller",
               List.of(

@@ -11,6 +11,7 @@ import io.towline.metadata.Partition;
 import io.towline.metadata.config.TopicConfigs;
 import io.towline.metadata.feature.MetadataVersion;
 import io.towline.node.follower.SnapshotSettings;
+import io.towline.node.relay.RelaySettings;
 import io.towline.protocol.message.topic.CreateTopicsRequest;
 import io.towline.simulator.Scenario;
 import io.towline.simulator.engine.Scheduler;
@@ -48,12 +49,14 @@ public final class ClusterScenario implements Scenario {
     PLAIN,
     TRANSACTIONS,
     SHARED_EPOCHS,
-    COMPACTION
+    COMPACTION,
+    RELAYS
   }
 
   private final boolean hasTransactions;
   private final boolean sharesEpochs;
   private final boolean hasCompaction;
+  private final boolean hasRelays;
 
   public ClusterScenario() {
     this(Variant.PLAIN);
@@ -61,6 +64,7 @@ public final class ClusterScenario implements Scenario {
 
   private ClusterScenario(Variant variant) {
     hasCompaction = variant == Variant.COMPACTION;
+    hasRelays = variant == Variant.RELAYS;
     sharesEpochs = variant == Variant.SHARED_EPOCHS;
     hasTransactions = sharesEpochs || variant == Variant.TRANSACTIONS;
   }
@@ -86,6 +90,11 @@ public final class ClusterScenario implements Scenario {
     return new ClusterScenario(Variant.COMPACTION);
   }
 
+  /** Has four to six brokers, which get their metadata through relays or from followers. */
+  public static ClusterScenario createWithRelays() {
+    return new ClusterScenario(Variant.RELAYS);
+  }
+
   @Override
   public void run(Scheduler scheduler, boolean isTracing) {
     try (var failures = new UncaughtFailures()) {
@@ -104,6 +113,9 @@ public final class ClusterScenario implements Scenario {
         settings.put(
             ReplicaSettings.LOG_DIR_MOVE_RATE.name(),
             Long.toString(scheduler.drawLogUniform(200, 3_000)));
+      }
+      if (hasRelays) {
+        settings.put(RelaySettings.DELIVERY.name(), random.nextInt(5) == 0 ? "followers" : "tree");
       }
       var cluster = new SimulatedCluster(scheduler, failures, spec, version, settings);
       if (hasCompaction) {
@@ -189,12 +201,13 @@ public final class ClusterScenario implements Scenario {
     transactions.checkAtomicity();
   }
 
-  private static ClusterSpec drawSpec(Scheduler scheduler) {
+  private ClusterSpec drawSpec(Scheduler scheduler) {
     ClusterSpec spec =
         ClusterSpec.create(scheduler.pickRandom(List.of(1, 3, 3, 3, 5)))
             .withObservers(
                 Collections.nCopies(
-                    scheduler.pickRandom(List.of(3, 3, 4)), Implementation.TOWLINE));
+                    scheduler.pickRandom(hasRelays ? List.of(4, 5, 6) : List.of(3, 3, 4)),
+                    Implementation.TOWLINE));
     return scheduler.getRandom().nextInt(5) == 0 ? spec.withDynamicVoters(1, false) : spec;
   }
 

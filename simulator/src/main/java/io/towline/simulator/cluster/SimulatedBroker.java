@@ -26,10 +26,13 @@ import io.towline.node.ActiveControllerChannel;
 import io.towline.node.ControllerChannel;
 import io.towline.node.follower.MetadataListener;
 import io.towline.node.follower.MetadataUpdate;
+import io.towline.node.relay.MetadataRelay;
+import io.towline.node.relay.RelaySettings;
 import io.towline.protocol.Api;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
 import io.towline.protocol.Uuid;
+import io.towline.protocol.extension.RelayLevel;
 import io.towline.protocol.message.data.AlterReplicaLogDirsRequest;
 import io.towline.protocol.message.quorum.DescribeQuorumRequest;
 import io.towline.protocol.message.quorum.DescribeQuorumResponse;
@@ -82,6 +85,8 @@ final class SimulatedBroker implements MetadataListener, Peers {
   private final MetadataReplay replay;
   private final ProcessThread thread;
   private final SimulatedRegistry registry;
+  private final RelayLevel relayLevel;
+  private final MetadataRelay metadataRelay;
   private final List<LogStore> stores = new ArrayList<>();
 
   /** The metadata that arrives during recovery. A server starts its Raft node only afterwards. */
@@ -100,6 +105,10 @@ final class SimulatedBroker implements MetadataListener, Peers {
     replay = new MetadataReplay(host, cluster, this);
     thread = new ProcessThread(host, cluster.getFailures(), this::scheduleCommit);
     registry = new SimulatedRegistry(host, thread);
+    Config config = cluster.createConfig(host.getNode());
+    relayLevel = config.get(RelaySettings.DELIVERY).getRelayLevel();
+    metadataRelay = new MetadataRelay(config, relayLevel, LISTENER_NAME, host);
+    host.getServer().setRelayHandler(LISTENER_NAME, metadataRelay::handleFetch);
     host.getServer()
         .addHandler(CreateTopicsRequest.class, call -> forwardRequest(call.getRequest(), call));
     host.getServer()
@@ -272,7 +281,7 @@ final class SimulatedBroker implements MetadataListener, Peers {
                     random,
                     new ResourceBudget(1 << 30, 1 << 30, 65_536),
                     () -> false),
-                new LifecycleEnvironment(createLink(), disk, random, List.of(endpoint)),
+                new LifecycleEnvironment(createLink(), disk, random, List.of(endpoint), relayLevel),
                 createChannel("expansions"),
                 createLink(),
                 thread,
@@ -281,6 +290,7 @@ final class SimulatedBroker implements MetadataListener, Peers {
                 this::getReceivedImage,
                 this::getConfirmedLeaderId,
                 this::getVoterAddresses,
+                metadataRelay,
                 new Host()));
     core.registerApis(registry);
     earlyEvents.forEach(this::publishEvent);

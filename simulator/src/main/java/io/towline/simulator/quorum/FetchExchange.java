@@ -2,6 +2,7 @@ package io.towline.simulator.quorum;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
+import io.towline.network.Authorizer;
 import io.towline.network.Caller;
 import io.towline.network.Connection;
 import io.towline.network.Endpoint;
@@ -10,15 +11,17 @@ import io.towline.network.RequestMemory;
 import io.towline.network.SecurityProtocol;
 import io.towline.protocol.Api;
 import io.towline.protocol.ApiKey;
+import io.towline.protocol.Principal;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
 import io.towline.raft.core.io.InboundRequest;
+import java.net.InetAddress;
 import java.nio.ByteBuffer;
 
 /** Presents a simulated Fetch or FetchSnapshot to the fan-out. */
 final class FetchExchange<Q extends Request<R>, R extends Response> implements Exchange<Q, R> {
-  private static final Endpoint LISTENER =
-      new Endpoint(QuorumCluster.LISTENER_NAME, "", 0, SecurityProtocol.PLAINTEXT);
+  private static final Caller CALLER =
+      new Caller(Principal.ANONYMOUS, InetAddress.getLoopbackAddress(), Authorizer.DISABLED);
 
   private final Q request;
   private final InboundRequest inbound;
@@ -53,7 +56,7 @@ final class FetchExchange<Q extends Request<R>, R extends Response> implements E
 
   @Override
   public Endpoint listener() {
-    return LISTENER;
+    return new Endpoint(inbound.listenerName(), "", 0, SecurityProtocol.PLAINTEXT);
   }
 
   @Override
@@ -109,7 +112,7 @@ final class FetchExchange<Q extends Request<R>, R extends Response> implements E
 
   @Override
   public Caller caller() {
-    throw createUnusedError();
+    return CALLER;
   }
 
   @Override

@@ -49,6 +49,7 @@ public final class QuorumCluster {
   private Consumer<QuorumNode> electionListener = _ -> {};
   private boolean isWitnessInMemory;
   private boolean usesFanOut = true;
+  private boolean hasFixedRelayTree;
 
   /** Creates the nodes. {@code applicationFactory} builds the state machine of each process. */
   public QuorumCluster(
@@ -80,6 +81,15 @@ public final class QuorumCluster {
   /** Makes the consensus core answer observers itself, in the nodes that start from now on. */
   public void disableFanOut() {
     usesFanOut = false;
+  }
+
+  /** Makes the observers that start from now on use a {@link FixedRelayTree}. */
+  public void enableFixedRelayTree() {
+    hasFixedRelayTree = true;
+  }
+
+  boolean hasFixedRelayTree() {
+    return hasFixedRelayTree;
   }
 
   boolean usesFanOut() {

@@ -2,21 +2,25 @@ package io.towline.simulator.quorum;
 
 import static java.util.Objects.requireNonNull;
 
+import io.towline.network.Exchange;
 import io.towline.protocol.Api;
 import io.towline.protocol.Records;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
 import io.towline.protocol.Uuid;
+import io.towline.protocol.extension.FetchKind;
 import io.towline.protocol.message.common.ApiVersionsRequest;
 import io.towline.protocol.message.common.ApiVersionsResponse;
 import io.towline.protocol.message.common.ApiVersionsResponseBuilder;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.message.quorum.FetchSnapshotRequest;
+import io.towline.protocol.message.quorum.FetchSnapshotResponse;
 import io.towline.protocol.message.quorum.VoteRequest;
 import io.towline.protocol.message.quorum.VoteResponse;
 import io.towline.raft.core.io.DirectRequest;
 import io.towline.raft.core.io.QuorumReplica;
+import io.towline.raft.core.model.RoleName;
 import io.towline.raft.fanout.FanOut;
 import io.towline.simulator.engine.Call;
 import io.towline.simulator.engine.SimulatedProcess;
@@ -45,6 +49,8 @@ public final class QuorumServer implements SimulatedProcess.Server {
   private final List<Runnable> pendingChecks = new ArrayList<>();
   private final Map<Object, FetchConnection> connectionsBySocket = new HashMap<>();
   private @Nullable FanOut fanOut;
+  private @Nullable Consumer<Exchange<FetchRequest, FetchResponse>> relayHandler;
+  private String listenerName = QuorumCluster.LISTENER_NAME;
   private Predicate<Request<?>> isUnsupported = _ -> false;
 
   QuorumServer(
@@ -63,6 +69,13 @@ public final class QuorumServer implements SimulatedProcess.Server {
   /** Routes Fetch and FetchSnapshot through {@code fanOut}, as a Towline controller does. */
   void setFanOut(FanOut fanOut) {
     this.fanOut = fanOut;
+  }
+
+  /** Routes other brokers' requests for the metadata log, which arrive on {@code listenerName}. */
+  public void setRelayHandler(
+      String listenerName, Consumer<Exchange<FetchRequest, FetchResponse>> handler) {
+    this.listenerName = listenerName;
+    relayHandler = handler;
   }
 
   /** Makes this process lack the version of each request that satisfies {@code isUnsupported}. */
@@ -96,7 +109,10 @@ public final class QuorumServer implements SimulatedProcess.Server {
   @Override
   public void handleRequest(Call call) {
     Consumer<Call> handler = applicationHandlers.get(call.getRequest().getClass());
-    if (handler != null) {
+    boolean isRelayFetch =
+        call.getRequest() instanceof FetchRequest fetch
+            && FetchKind.read(fetch) != FetchKind.REPLICA;
+    if (handler != null && !isRelayFetch) {
       handler.accept(call);
     } else {
       Consumer<Response> responder =
@@ -111,11 +127,13 @@ public final class QuorumServer implements SimulatedProcess.Server {
           new DirectRequest(
               call.getRequest(),
               call.getVersion(),
-              QuorumCluster.LISTENER_NAME,
+              listenerName,
               call.getSocket(),
               isFromClient,
               responder);
       switch (call.getRequest()) {
+        case FetchRequest request when isRelayFetch && relayHandler != null ->
+            relayHandler.accept(new FetchExchange<>(request, inbound, getConnection(call)));
         case FetchRequest request when fanOut != null ->
             fanOut.handleFetch(new FetchExchange<>(request, inbound, getConnection(call)));
         case FetchSnapshotRequest request when fanOut != null ->
@@ -141,12 +159,22 @@ public final class QuorumServer implements SimulatedProcess.Server {
       if (!asked.preVote() && answer.topics().getFirst().partitions().getFirst().voteGranted()) {
         cluster.getChecker().checkVote(node.getId(), asked.replicaEpoch(), asked.replicaId());
       }
+    } else if (response instanceof FetchSnapshotResponse snapshot
+        && node.hasView(view -> view.role() == RoleName.FOLLOWER)
+        && snapshot.topics().stream().anyMatch(topic -> topic.partitions().getFirst().size() > 0)) {
+      cluster.getScheduler().countEvent("snapshot chunk from a follower");
     } else if (request instanceof FetchRequest fetch
         && response instanceof FetchResponse fetched
         && fetch.getSenderId() > cluster.getSpec().getControllerCount()
+        && !fetched.responses().isEmpty()
         && node.getImplementation() == Implementation.TOWLINE
         && !cluster.getSpec().isStrict()) {
       Records records = fetched.responses().getFirst().partitions().getFirst().records();
+      if (FetchKind.read(fetch) == FetchKind.COMMITTED && requireNonNull(records).sizeBytes() > 0) {
+        cluster
+            .getScheduler()
+            .countEvent(node.isController() ? "records from a follower" : "records from a relay");
+      }
       cluster
           .getChecker()
           .checkObserverRecords(fetch.getSenderId(), requireNonNull(records).toBuffer());

@@ -2,9 +2,14 @@ package io.towline.simulator.quorum;
 
 import static java.util.Objects.requireNonNull;
 
+import io.towline.network.Exchange;
+import io.towline.protocol.message.fetch.FetchRequest;
+import io.towline.protocol.message.fetch.FetchResponse;
+import io.towline.raft.FetchSources;
 import io.towline.raft.Handovers;
 import io.towline.raft.LogPosition;
 import io.towline.raft.RaftListener;
+import io.towline.raft.RelayedLog;
 import io.towline.raft.ReplicatedLog;
 import io.towline.raft.core.RaftCore;
 import io.towline.raft.core.fetch.RestartRequiredException;
@@ -40,7 +45,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The simulated counterpart of the driver: runs one replica in one process. */
-public final class ReplicaHost implements RaftEffects, ReplicatedLog {
+public final class ReplicaHost implements RaftEffects, ReplicatedLog, RelayedLog {
   private static final int RESTART_DELAY_MS = 1000;
 
   private record Route(int nodeId, OutboundRequest.Lane lane, String hostName) {}
@@ -106,10 +111,12 @@ public final class ReplicaHost implements RaftEffects, ReplicatedLog {
                 nowMs);
     runStep();
     if (node.getImplementation() == Implementation.TOWLINE
-        && config.canVote()
-        && cluster.usesFanOut()) {
+        && (!config.canVote() || cluster.usesFanOut())) {
       fanOut = SimulatedFanOut.createFanOut(this, config, directory, observers);
       server.setFanOut(fanOut);
+      if (!config.canVote() && cluster.hasFixedRelayTree()) {
+        setFetchSources(FixedRelayTree.chooseSources(cluster, node));
+      }
     }
   }
 
@@ -222,6 +229,23 @@ public final class ReplicaHost implements RaftEffects, ReplicatedLog {
   @Override
   public void resign(int epoch) {
     submit(current -> current.resign(epoch));
+  }
+
+  @Override
+  public void setFetchSources(FetchSources sources) {
+    submit(current -> current.setFetchSources(sources));
+  }
+
+  @Override
+  public void handleRelayFetch(Exchange<FetchRequest, FetchResponse> exchange) {
+    requireNonNull(fanOut).handleFetch(exchange);
+  }
+
+  @Override
+  public void recordObserverProgress(int nodeId, long endOffset) {
+    if (fanOut != null) {
+      fanOut.recordObserverProgress(nodeId, endOffset);
+    }
   }
 
   @Override

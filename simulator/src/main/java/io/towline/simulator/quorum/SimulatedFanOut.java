@@ -8,10 +8,10 @@ import io.towline.raft.core.io.InboundRequest;
 import io.towline.raft.core.io.ObserverRegistry;
 import io.towline.raft.core.model.RaftConfig;
 import io.towline.raft.disk.MetadataDirectory;
+import io.towline.raft.fanout.DirectoryLogSource;
 import io.towline.raft.fanout.FanOut;
 import io.towline.raft.fanout.FanOutResources;
 import io.towline.raft.fanout.FanOutThread;
-import io.towline.raft.fanout.LeaderLogSource;
 import io.towline.simulator.engine.Machine;
 import java.util.List;
 import java.util.Map;
@@ -41,7 +41,7 @@ final class SimulatedFanOut implements FanOutThread, FanOut.VoterPath {
         config,
         host.getView(),
         adapter,
-        new LeaderLogSource(
+        new DirectoryLogSource(
             config,
             directory,
             () -> host.submit(_ -> host.getApplication().handleSnapshotRequest()),

@@ -66,6 +66,12 @@ class ClusterScenarioTest {
   }
 
   @Test
+  void keepsRecordsAndGivesNoWrongAnswerWithRelays() {
+    SeedSuite.assertSeedsPass("relays", ClusterScenario.createWithRelays(), 80)
+        .assertReached("records from a follower", "records from a relay", "admin answer checked");
+  }
+
+  @Test
   void seedDeterminesTheWholeRun() {
     SeedRunner.Report first = SeedRunner.run(new ClusterScenario(), 0, 30, 2, 1);
     assertThat(SeedRunner.run(new ClusterScenario(), 0, 30, 2, 1)).isEqualTo(first);

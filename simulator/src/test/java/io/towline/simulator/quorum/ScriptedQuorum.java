@@ -12,6 +12,7 @@ import io.towline.simulator.engine.SimulatedNetwork;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -32,14 +33,23 @@ public final class ScriptedQuorum {
   }
 
   public ScriptedQuorum(ClusterSpec spec, long seed, boolean isWitnessInMemory) {
+    // The fan-out's check of a snapshot would hide the receiver's, which a script must reach.
+    this(spec, seed, isWitnessInMemory, QuorumCluster::disableFanOut);
+  }
+
+  private ScriptedQuorum(
+      ClusterSpec spec, long seed, boolean isWitnessInMemory, Consumer<QuorumCluster> setup) {
     scheduler = new Scheduler(seed);
     cluster = new QuorumCluster(scheduler, spec, DigestStateMachine::new);
-    // The fan-out's check of a snapshot would hide the receiver's, which a script must reach.
-    cluster.disableFanOut();
+    setup.accept(cluster);
     network = cluster.getNetwork();
     cluster.setWitnessInMemory(isWitnessInMemory);
     cluster.startAll();
     waitUntil(() -> cluster.hasConverged(1));
+  }
+
+  public static ScriptedQuorum createWithRelays(ClusterSpec spec) {
+    return new ScriptedQuorum(spec, 0, false, QuorumCluster::enableFixedRelayTree);
   }
 
   public QuorumNode getLeader() {

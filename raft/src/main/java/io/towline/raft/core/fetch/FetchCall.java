@@ -1,6 +1,7 @@
 package io.towline.raft.core.fetch;
 
 import io.towline.protocol.Uuid;
+import io.towline.protocol.extension.FetchKind;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.raft.LogPosition;
 import io.towline.raft.core.model.CommittedVoters;
@@ -28,7 +29,8 @@ public record FetchCall(
     long highWatermark,
     int maxBytes,
     int maxWaitMs,
-    @Nullable CommittedVoters committedVoters) {
+    @Nullable CommittedVoters committedVoters,
+    FetchKind kind) {
   public static final short HIGH_WATERMARK_VERSION = 18;
 
   private static final FetchRequest.Partition NO_PARTITION =
@@ -51,7 +53,8 @@ public record FetchCall(
         partition.highWatermark(),
         request.maxBytes(),
         request.maxWaitMs(),
-        QuorumRequests.readCommittedVoters(request));
+        QuorumRequests.readCommittedVoters(request),
+        FetchKind.read(request));
   }
 
   public long fetchOffset() {

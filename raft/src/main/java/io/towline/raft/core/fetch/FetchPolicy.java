@@ -3,6 +3,7 @@ package io.towline.raft.core.fetch;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Records;
 import io.towline.protocol.Uuid;
+import io.towline.protocol.extension.FetchKind;
 import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.raft.LogPosition;
@@ -50,6 +51,7 @@ public final class FetchPolicy {
    */
   public boolean isObserverInLaterEpoch(QuorumView view, FetchCall call) {
     return call.epoch() > view.epoch()
+        && call.kind() == FetchKind.REPLICA
         && view.isLeaderAvailable()
         && view.recoveryPhase() == RecoveryPhase.CURRENT
         && call.replicaKey().nodeId() >= 0
@@ -199,7 +201,7 @@ public final class FetchPolicy {
   }
 
   /** Returns the snapshot id or divergence that the sender needs, or null if it needs records. */
-  private @Nullable FetchResponse findRedirection(QuorumView view, FetchCall call) {
+  @Nullable FetchResponse findRedirection(QuorumView view, FetchCall call) {
     LogView log = view.log();
     LogPosition position = call.position();
     SnapshotFile latest = log.findLatestSnapshot();

@@ -2,9 +2,11 @@ package io.towline.raft.core.fetch;
 
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.MalformedInputException;
+import io.towline.protocol.extension.FetchKind;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.message.quorum.FetchSnapshotResponse;
+import io.towline.raft.FetchSources;
 import io.towline.raft.LogPosition;
 import io.towline.raft.core.io.OutboundRequest;
 import io.towline.raft.core.io.RaftEffects;
@@ -31,7 +33,7 @@ public final class Fetcher {
   private static final int EXPIRY_MARGIN_MS = 100;
 
   /** An observer's suspicion only makes it ask other nodes, so a false one costs little. */
-  private static final int OBSERVER_SUSPICION_MS = QuorumRequests.FETCH_MAX_WAIT_MS + 100;
+  static final int OBSERVER_SUSPICION_MS = QuorumRequests.FETCH_MAX_WAIT_MS + 100;
 
   private static final long MAX_UNWRITTEN_BYTES = 32 << 20;
 
@@ -43,6 +45,13 @@ public final class Fetcher {
   private final SnapshotDownload download;
   private @Nullable Follower lastFollower;
   private long lastObserverFetchMs = Long.MAX_VALUE;
+  private FetchSources sources = FetchSources.NONE;
+
+  /** Null without a leader, and on a controller. */
+  private @Nullable SourceFetcher sourceFetcher;
+
+  private boolean isLeaderFetchInFlight;
+  private long lastLeaderCheckMs = Long.MIN_VALUE;
 
   public Fetcher(
       ReplicaContext context, Replica replica, CommitDelivery delivery, RaftEffects effects) {
@@ -54,17 +63,36 @@ public final class Fetcher {
     download = new SnapshotDownload(context, delivery);
   }
 
+  public void setSources(FetchSources sources) {
+    if (!context.config().canVote() && !context.config().isStrict()) {
+      this.sources = sources;
+      log.setRelay(sources.isRelay());
+    }
+  }
+
   public void poll() {
     Follower follower = replica.findFollower();
     // Snapshots with one id differ between nodes, so a download cannot outlive its leader.
     if (!Objects.equals(follower, lastFollower)) {
       lastFollower = follower;
       download.abortDownload();
+      isLeaderFetchInFlight = false;
+      sourceFetcher =
+          follower == null || context.config().canVote()
+              ? null
+              : new SourceFetcher(
+                  context, replica, follower, effects, download, () -> beginFetch(follower));
     }
     if (follower == null || follower.isLeaderResigned()) {
       return;
     }
-    if (follower.getFetches().isReady(follower.getLeaderId()) && canFetch()) {
+    // The leader's response describes the log of its request, which no source may extend meanwhile.
+    if (sourceFetcher != null
+        && !isLeaderFetchInFlight
+        && sourceFetcher.poll(sources, canFetch())) {
+      checkLeader(follower, sourceFetcher);
+    } else if (follower.getFetches().isReady(follower.getLeaderId()) && canFetch()) {
+      isLeaderFetchInFlight = true;
       follower.recordRequest(context.clock().getNowMs());
       if (download.isActive()) {
         sendFetchSnapshot(follower);
@@ -117,6 +145,47 @@ public final class Fetcher {
         : timeouts.fetchMs();
   }
 
+  /** Asks the leader for its high watermark, so that its failure or silence is noticed. */
+  private void checkLeader(Follower follower, SourceFetcher fetcher) {
+    int intervalMs = fetcher.getLeaderCheckIntervalMs();
+    if (intervalMs < 0
+        || !follower.getFetches().isReady(follower.getLeaderId())
+        || !context.clock().hasExpired(lastLeaderCheckMs + intervalMs)) {
+      return;
+    }
+    lastLeaderCheckMs = context.clock().getNowMs();
+    follower.recordRequest(lastLeaderCheckMs);
+    FetchRequest request =
+        context
+            .requests()
+            .buildFetch(
+                replica.getFetchKey(), replica.getEpoch(), log.getEnd(), log.getHighWatermark());
+    follower
+        .getFetches()
+        .send(
+            follower.getLeaderId(),
+            context.getLeaderEndpoint(follower),
+            FetchKind.HIGH_WATERMARK.convertRequest(request, request.maxWaitMs()),
+            FetchResponse.class,
+            response -> {
+              FetchResponse.Partition partition = acceptFetchResponse(follower, response);
+              if (partition != null) {
+                fetcher.recordTarget(partition.highWatermark());
+              }
+            },
+            failure -> handleFailure(follower, failure));
+  }
+
+  /** Returns the high watermark for a Fetch of records that is sent now. */
+  private long beginFetch(Follower follower) {
+    long nowMs = context.clock().getMonotonicMs();
+    long highWatermark = getReportedHighWatermark(follower, nowMs);
+    if (!context.isVoter()) {
+      lastObserverFetchMs = nowMs;
+    }
+    return highWatermark;
+  }
+
   private void sendFetch(Follower follower) {
     long nowMs = context.clock().getMonotonicMs();
 
@@ -124,13 +193,7 @@ public final class Fetcher {
         context
             .requests()
             .buildFetch(
-                replica.getFetchKey(),
-                replica.getEpoch(),
-                log.getEnd(),
-                getReportedHighWatermark(follower, nowMs));
-    if (!context.isVoter()) {
-      lastObserverFetchMs = nowMs;
-    }
+                replica.getFetchKey(), replica.getEpoch(), log.getEnd(), beginFetch(follower));
     // A response before this time is not the expiry of the requested wait.
     long earlyUntilMs = nowMs + request.maxWaitMs() - EXPIRY_MARGIN_MS;
     follower
@@ -174,6 +237,7 @@ public final class Fetcher {
   }
 
   private void handleFailure(Follower follower, OutboundRequest.Failure failure) {
+    isLeaderFetchInFlight = false;
     // A timeout may be this node's own pause; the silence timer judges that case.
     if (failure == OutboundRequest.Failure.REFUSED
         || failure == OutboundRequest.Failure.DISCONNECTED) {
@@ -181,21 +245,30 @@ public final class Fetcher {
     }
   }
 
-  private void handleFetchResponse(Follower follower, FetchResponse response, long earlyUntilMs) {
+  /** Returns the partition of a success from the leader of the current epoch, or else null. */
+  private FetchResponse.@Nullable Partition acceptFetchResponse(
+      Follower follower, FetchResponse response) {
     LeaderHint hint = LeaderHint.read(response, context.config().listenerName());
     if (hint == null) {
       handleRequestError(follower, response.errorCode());
-      return;
+      return null;
     }
     FetchResponse.Partition partition = response.responses().getFirst().partitions().getFirst();
     FetchResponse.DivergingEpoch divergence = partition.divergingEpoch();
     // This error is meant for stock: see FetchPolicy.mayLoadDiscardedSnapshot.
     boolean isErrorIgnored =
         partition.errorCode() == ErrorCode.INVALID_REQUEST.code() && divergence.epoch() >= 0;
-    if (!acceptResponse(
-        follower, hint, isErrorIgnored ? ErrorCode.NONE.code() : partition.errorCode())) {
+    short errorCode = isErrorIgnored ? ErrorCode.NONE.code() : partition.errorCode();
+    return acceptResponse(follower, hint, errorCode) ? partition : null;
+  }
+
+  private void handleFetchResponse(Follower follower, FetchResponse response, long earlyUntilMs) {
+    isLeaderFetchInFlight = false;
+    FetchResponse.Partition partition = acceptFetchResponse(follower, response);
+    if (partition == null) {
       return;
     }
+    FetchResponse.DivergingEpoch divergence = partition.divergingEpoch();
     FetchResponse.SnapshotId snapshotId = partition.snapshotId();
     long previousHighWatermark = log.getHighWatermark();
     follower.setLeaderHighWatermark(partition.highWatermark());
@@ -234,6 +307,7 @@ public final class Fetcher {
   }
 
   private void handleSnapshotResponse(Follower follower, FetchSnapshotResponse response) {
+    isLeaderFetchInFlight = false;
     LeaderHint hint = LeaderHint.read(response, context.config().listenerName());
     if (hint == null) {
       // Stock reports a deleted snapshot or a lost leadership this way; a Fetch tells which.

@@ -42,7 +42,7 @@ public final class ResponseReader {
   public boolean serveSnapshot(
       QuorumView view, InboundRequest inbound, FetchSnapshotRequest request) {
     String listenerName = inbound.listenerName();
-    FetchSnapshotResponse error = snapshotPolicy.findError(view, request, listenerName);
+    FetchSnapshotResponse error = snapshotPolicy.findError(view, request, listenerName, false);
     if (error != null) {
       outbox.respond(inbound, error);
       return false;

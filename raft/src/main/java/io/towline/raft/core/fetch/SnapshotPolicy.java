@@ -36,9 +36,13 @@ public final class SnapshotPolicy {
     return new LogPosition(id.endOffset(), id.epoch());
   }
 
-  /** Returns the error response, or null if the requested bytes exist. */
+  /**
+   * Returns the error response, or null if the requested bytes exist.
+   *
+   * @param acceptsFollower whether the sender also takes the snapshot of a follower
+   */
   public @Nullable FetchSnapshotResponse findError(
-      QuorumView view, FetchSnapshotRequest request, String listenerName) {
+      QuorumView view, FetchSnapshotRequest request, String listenerName, boolean acceptsFollower) {
     FetchSnapshotRequest.Partition partition =
         MetadataPartition.findOnly(request.topics(), FetchSnapshotRequest.Topic::partitions);
     if (partition == null || RequestChecks.isOtherCluster(config, request.clusterId())) {
@@ -48,7 +52,10 @@ public final class SnapshotPolicy {
       return rejectPartition(view, request, listenerName, ErrorCode.UNKNOWN_TOPIC_OR_PARTITION);
     }
     ErrorCode error = RequestChecks.checkLeader(view, partition.currentLeaderEpoch());
-    if (error == ErrorCode.NONE) {
+    if (error == ErrorCode.NONE
+        || (error == ErrorCode.NOT_LEADER_OR_FOLLOWER
+            && acceptsFollower
+            && RelayPolicy.canServe(view))) {
       SnapshotFile snapshot = view.log().findSnapshot(getSnapshotId(request));
       if (snapshot == null) {
         error = ErrorCode.SNAPSHOT_NOT_FOUND;

@@ -18,5 +18,10 @@ public interface InboundRequest {
   /** Returns whether the sender is neither this process nor the core of another replica. */
   boolean isFromClient();
 
+  /** Returns false for a DescribeQuorum whose sender does not read the 45 bytes per observer. */
+  default boolean needsObservers() {
+    return true;
+  }
+
   void sendResponse(Response response);
 }

@@ -15,6 +15,7 @@ public final class ObserverRegistry {
   private record Entry(int epoch, ReplicaProgress progress) {}
 
   private final Map<ReplicaKey, Entry> entries = new ConcurrentHashMap<>();
+  private final Map<Integer, ReplicaKey> latestKeys = new ConcurrentHashMap<>();
   private final ObserverContacts contacts = new ObserverContacts();
 
   public ObserverContacts getContacts() {
@@ -31,6 +32,22 @@ public final class ObserverRegistry {
     ReplicaProgress previous =
         entry != null && entry.epoch == epoch ? entry.progress : ReplicaProgress.createUnknown(key);
     entries.put(key, new Entry(epoch, previous.withFetch(fetchOffset, targetOffset, wallClockMs)));
+    latestKeys.put(key.nodeId(), key);
+  }
+
+  /** Advances an observer that has fetched in {@code epoch}, and may now use another source. */
+  public void recordProgress(
+      int epoch, int nodeId, long endOffset, long targetOffset, long wallClockMs) {
+    ReplicaKey key = latestKeys.get(nodeId);
+    ReplicaProgress previous = key == null ? null : find(epoch, key);
+    if (previous != null) {
+      recordFetch(
+          epoch,
+          previous.key(),
+          Math.max(endOffset, previous.endOffset()),
+          targetOffset,
+          wallClockMs);
+    }
   }
 
   public @Nullable ReplicaProgress find(int epoch, ReplicaKey key) {
@@ -44,6 +61,7 @@ public final class ObserverRegistry {
         .values()
         .removeIf(entry ->
             entry.epoch < epoch || wallClockMs - entry.progress.lastFetchMs() >= IDLE_TIMEOUT_MS);
+    latestKeys.values().retainAll(entries.keySet());
     return entries.values().stream().map(Entry::progress).toList();
   }
 }

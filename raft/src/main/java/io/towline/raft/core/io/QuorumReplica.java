@@ -1,6 +1,7 @@
 package io.towline.raft.core.io;
 
 import io.towline.protocol.Response;
+import io.towline.raft.FetchSources;
 import io.towline.raft.ReplicatedLog;
 import io.towline.raft.core.model.SnapshotFile;
 import java.nio.ByteBuffer;
@@ -38,6 +39,9 @@ public interface QuorumReplica {
 
   /** Reports a durable snapshot that the local state machine has written. */
   void handleSnapshotCreated(SnapshotFile snapshot);
+
+  /** Implements {@link io.towline.raft.RelayedLog#setFetchSources}. A voter ignores it. */
+  default void setFetchSources(FetchSources sources) {}
 
   /** Stops or resumes calls that deliver batches to the listener. Replication continues. */
   void setDeliveryPaused(boolean isPaused);

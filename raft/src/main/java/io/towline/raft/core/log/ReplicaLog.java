@@ -29,6 +29,9 @@ import org.slf4j.LoggerFactory;
 public final class ReplicaLog {
   private static final long SNAPSHOT_BYTES_PER_TAIL = 16 << 20;
 
+  /** A relay's children are seldom more than a few batches behind it. */
+  private static final long RELAY_TAIL_BYTES = 4 << 20;
+
   /** A committed batch leaves the tail after one to two intervals: no live replica lags so far. */
   private static final long TAIL_EXPIRY_INTERVAL_MS = 300_000;
 
@@ -48,6 +51,7 @@ public final class ReplicaLog {
   private long ownAdditionOffset;
   private long durableOffset;
   private int pendingWriteCount;
+  private boolean isRelay;
   private long nextExpiryMs;
 
   /** The high watermark at the previous expiry, below which the next one evicts. */
@@ -79,6 +83,11 @@ public final class ReplicaLog {
   /** Returns whether an operator has chosen this log, and nothing has been appended since. */
   public boolean isEndForced() {
     return view.end().equals(forcedEnd);
+  }
+
+  /** Sets whether this broker serves others from its tail. */
+  public void setRelay(boolean isRelay) {
+    this.isRelay = isRelay;
   }
 
   public LogView getView() {
@@ -315,7 +324,7 @@ public final class ReplicaLog {
   private long getTailMaxBytes() {
     SnapshotFile latest = view.findLatestSnapshot();
     long factor = latest == null ? 1 : Math.max(1, latest.sizeBytes() / SNAPSHOT_BYTES_PER_TAIL);
-    return config.tailMaxBytes() * factor;
+    return (isRelay ? RELAY_TAIL_BYTES : config.tailMaxBytes()) * factor;
   }
 
   /** Returns the tail without its expired batches, so that its size follows the rate of changes. */

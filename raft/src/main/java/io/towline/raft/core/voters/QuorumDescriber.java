@@ -38,7 +38,8 @@ public final class QuorumDescriber {
     this.observers = observers;
   }
 
-  public DescribeQuorumResponse handleDescribe(DescribeQuorumRequest request) {
+  public DescribeQuorumResponse handleDescribe(
+      DescribeQuorumRequest request, boolean needsObservers) {
     DescribeQuorumRequest.Partition requested =
         MetadataPartition.findOnly(request.topics(), DescribeQuorumRequest.Topic::partitions);
     if (requested == null
@@ -62,7 +63,7 @@ public final class QuorumDescriber {
             replica.getEpoch(),
             leader.getHighWatermark(),
             voters.values().stream().map(voter -> describeVoter(leader, voter.key())).toList(),
-            describeObservers());
+            needsObservers ? describeObservers() : List.of());
     return new DescribeQuorumResponse(
         ErrorCode.NONE.code(),
         "",

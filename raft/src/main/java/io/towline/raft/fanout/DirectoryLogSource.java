@@ -5,6 +5,7 @@ import io.towline.protocol.message.quorum.FetchSnapshotResponse;
 import io.towline.raft.core.fetch.FetchCall;
 import io.towline.raft.core.fetch.FetchDecision;
 import io.towline.raft.core.fetch.FetchPolicy;
+import io.towline.raft.core.fetch.RelayPolicy;
 import io.towline.raft.core.fetch.SnapshotPolicy;
 import io.towline.raft.core.model.LogView;
 import io.towline.raft.core.model.QuorumView;
@@ -22,25 +23,27 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Serves a controller's metadata directory while that controller leads the quorum. */
-public final class LeaderLogSource implements CommittedLogSource {
-  private static final Logger LOG = LoggerFactory.getLogger(LeaderLogSource.class);
+/** Serves a node's metadata directory: as the leader to all, and otherwise to Towline brokers. */
+public final class DirectoryLogSource implements CommittedLogSource {
+  private static final Logger LOG = LoggerFactory.getLogger(DirectoryLogSource.class);
 
   private final FetchPolicy fetchPolicy;
   private final SnapshotPolicy snapshotPolicy;
+  private final RelayPolicy relayPolicy;
   private final MetadataDirectory directory;
   private final ActiveSegment activeSegment;
   private final Runnable snapshotRequester;
   private final IntConsumer resigner;
 
   /** Any thread may call the callbacks. {@code resigner} gives up the leadership of an epoch. */
-  public LeaderLogSource(
+  public DirectoryLogSource(
       RaftConfig config,
       MetadataDirectory directory,
       Runnable snapshotRequester,
       IntConsumer resigner) {
     fetchPolicy = new FetchPolicy(config);
     snapshotPolicy = new SnapshotPolicy(config);
+    relayPolicy = new RelayPolicy(config);
     this.directory = directory;
     activeSegment = directory.openActiveSegment();
     this.snapshotRequester = snapshotRequester;
@@ -49,19 +52,21 @@ public final class LeaderLogSource implements CommittedLogSource {
 
   @Override
   public boolean isServing(QuorumView view) {
-    return view.role() == RoleName.LEADER;
+    return view.role() == RoleName.LEADER || RelayPolicy.canServe(view);
   }
 
   @Override
   public FetchDecision decideFetch(
       QuorumView view, FetchCall call, long lastSentHighWatermark, boolean canWait) {
-    return fetchPolicy.decideResponse(view, call, lastSentHighWatermark, canWait);
+    return relayPolicy.isApplicable(view, call)
+        ? relayPolicy.decideResponse(view, call, canWait)
+        : fetchPolicy.decideResponse(view, call, lastSentHighWatermark, canWait);
   }
 
   @Override
   public @Nullable FetchSnapshotResponse findSnapshotError(
-      QuorumView view, FetchSnapshotRequest request, String listenerName) {
-    return snapshotPolicy.findError(view, request, listenerName);
+      QuorumView view, FetchSnapshotRequest request, String listenerName, boolean acceptsFollower) {
+    return snapshotPolicy.findError(view, request, listenerName, acceptsFollower);
   }
 
   @Override

@@ -1,0 +1,108 @@
+package io.towline.raft.core.fetch;
+
+import io.towline.raft.FetchSources;
+import io.towline.raft.core.model.Endpoint;
+import io.towline.raft.core.model.Voter;
+import io.towline.raft.core.model.VoterSet;
+import io.towline.raft.core.state.ReplicaContext;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** An observer's sources under one leader, in order of preference, and which have failed. */
+final class SourceChoice {
+  private static final Logger LOG = LoggerFactory.getLogger(SourceChoice.class);
+
+  private static final int PROBE_INTERVAL_MS = 1000;
+
+  /** A relay or a follower. */
+  static final class Source {
+    final int nodeId;
+    final Endpoint endpoint;
+    final boolean isVoter;
+
+    /** The highest that it has reported. */
+    long highWatermark = -1;
+
+    /** When the latest request was sent. */
+    long requestMs = Long.MIN_VALUE;
+
+    boolean isRequestInFlight;
+    boolean hasFailed;
+    long nextProbeMs;
+
+    private Source(int nodeId, Endpoint endpoint, boolean isVoter) {
+      this.nodeId = nodeId;
+      this.endpoint = endpoint;
+      this.isVoter = isVoter;
+    }
+  }
+
+  private final ReplicaContext context;
+  private final int leaderId;
+  private FetchSources configured = FetchSources.NONE;
+  private VoterSet voterSet = VoterSet.EMPTY;
+  private List<Source> sources = List.of();
+
+  SourceChoice(ReplicaContext context, int leaderId) {
+    this.context = context;
+    this.leaderId = leaderId;
+  }
+
+  /** Adopts {@code latest} and the current voters. A source that remains keeps its state. */
+  @SuppressWarnings("ReferenceEquality") // It runs in every poll, and both values rarely change.
+  void updateSources(FetchSources latest) {
+    if (latest == configured && context.getVoterSet() == voterSet) {
+      return;
+    }
+    configured = latest;
+    voterSet = context.getVoterSet();
+    var followers = new ArrayList<Source>();
+    for (Voter voter : voterSet.voters()) {
+      Endpoint endpoint = context.findPeerEndpoint(voter);
+      if (endpoint != null
+          && voter.nodeId() != leaderId
+          && latest.voterIds().contains(voter.nodeId())) {
+        followers.add(getSource(voter.nodeId(), endpoint, true));
+      }
+    }
+    Collections.rotate(followers, Math.floorMod(latest.voterRank(), Math.max(1, followers.size())));
+    var next = new ArrayList<Source>();
+    latest.relays().forEach(relay -> next.add(getSource(relay.nodeId(), relay.endpoint(), false)));
+    next.addAll(followers);
+    sources = latest.voterIds().contains(leaderId) ? next : List.of();
+  }
+
+  List<Source> getSources() {
+    return sources;
+  }
+
+  /** Returns the first source other than {@code excluded} that has not failed, or null. */
+  @Nullable Source findSource(@Nullable Source excluded) {
+    for (Source source : sources) {
+      if (!source.hasFailed && !source.equals(excluded)) {
+        return source;
+      }
+    }
+    return null;
+  }
+
+  /** Excludes {@code source} until a probe finds it current. */
+  void recordFailure(Source source, String reason) {
+    if (!source.hasFailed) {
+      LOG.info("Not fetching metadata from node {} for now: {}", source.nodeId, reason);
+    }
+    source.hasFailed = true;
+    source.nextProbeMs = context.clock().getNowMs() + PROBE_INTERVAL_MS;
+  }
+
+  private Source getSource(int nodeId, Endpoint endpoint, boolean isVoter) {
+    return sources.stream()
+        .filter(source -> source.nodeId == nodeId && source.endpoint.equals(endpoint))
+        .findFirst()
+        .orElseGet(() -> new Source(nodeId, endpoint, isVoter));
+  }
+}

@@ -1,0 +1,325 @@
+package io.towline.raft.core.fetch;
+
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.MalformedInputException;
+import io.towline.protocol.Request;
+import io.towline.protocol.Response;
+import io.towline.protocol.extension.FetchKind;
+import io.towline.protocol.message.fetch.FetchRequest;
+import io.towline.protocol.message.fetch.FetchResponse;
+import io.towline.protocol.message.quorum.FetchSnapshotResponse;
+import io.towline.raft.FetchSources;
+import io.towline.raft.LogPosition;
+import io.towline.raft.core.fetch.SourceChoice.Source;
+import io.towline.raft.core.io.RaftEffects;
+import io.towline.raft.core.log.ReplicaLog;
+import io.towline.raft.core.model.ReplicaKey;
+import io.towline.raft.core.runtime.ReplicaClock;
+import io.towline.raft.core.state.Follower;
+import io.towline.raft.core.state.Replica;
+import io.towline.raft.core.state.ReplicaContext;
+import io.towline.raft.core.wire.LeaderHint;
+import io.towline.raft.core.wire.QuorumRequests;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fetches an observer's records from a relay or a follower, for as long as it follows one leader.
+ *
+ * <p>Invariant: the local log and the source's both end with committed records of that leader's
+ * epoch, so one is a prefix of the other. A source therefore only ever extends the local log.
+ *
+ * <p>The first working source is the primary. The next is the hedge, which reports only its high
+ * watermark, and replaces a primary that stays behind it.
+ */
+final class SourceFetcher {
+  /** With {@link #MAX_LAG_MS}, bounds the delay that a silent or lagging primary causes. */
+  static final int HEDGE_INTERVAL_MS = 50;
+
+  private static final int MAX_LAG_MS = 50;
+  private static final long NO_TARGET = -1;
+
+  private final ReplicaContext context;
+  private final ReplicaClock clock;
+  private final ReplicaLog log;
+  private final Replica replica;
+  private final Follower follower;
+  private final RaftEffects effects;
+  private final SnapshotDownload download;
+  private final LongSupplier reportedHighWatermark;
+  private final SourceChoice choice;
+  private FetchSources configured = FetchSources.NONE;
+
+  /** Null while the leader serves this node. */
+  private @Nullable Source primary;
+
+  private boolean isDownloading;
+
+  /** Another node's high watermark, which the primary must report by {@code targetDeadlineMs}. */
+  private long targetOffset = NO_TARGET;
+
+  private long targetDeadlineMs;
+
+  SourceFetcher(
+      ReplicaContext context,
+      Replica replica,
+      Follower follower,
+      RaftEffects effects,
+      SnapshotDownload download,
+      LongSupplier reportedHighWatermark) {
+    this.context = context;
+    clock = context.clock();
+    log = context.log();
+    this.replica = replica;
+    this.follower = follower;
+    this.effects = effects;
+    this.download = download;
+    this.reportedHighWatermark = reportedHighWatermark;
+    choice = new SourceChoice(context, follower.getLeaderId());
+  }
+
+  /**
+   * Sends the requests that are due, and returns whether a source serves this node.
+   *
+   * @param canFetch false while the disk or the listener has a backlog
+   */
+  boolean poll(FetchSources sources, boolean canFetch) {
+    configured = sources;
+    choice.updateSources(sources);
+    if (choice.getSources().isEmpty() || !canUseSources()) {
+      setPrimary(null);
+      return false;
+    }
+    detectFailures(canFetch);
+    // Snapshots with one id differ between nodes, so a download keeps its source.
+    if (!isDownloading || primary == null || primary.hasFailed) {
+      setPrimary(choice.findSource(null));
+    }
+    if (primary != null && canFetch && isReady(primary)) {
+      sendFetch(primary);
+    }
+    Source hedge = choice.findSource(primary);
+    for (Source source : choice.getSources()) {
+      if (source.equals(hedge)) {
+        if (targetOffset == NO_TARGET
+            && isReady(source)
+            && clock.hasExpired(source.requestMs + HEDGE_INTERVAL_MS)) {
+          requestHighWatermark(source, QuorumRequests.FETCH_MAX_WAIT_MS);
+        }
+        break;
+      } else if (source.hasFailed && isReady(source) && clock.hasExpired(source.nextProbeMs)) {
+        requestHighWatermark(source, 0);
+      }
+    }
+    return primary != null;
+  }
+
+  /**
+   * Returns how often to ask the leader for its high watermark, or -1. A relay asks for its
+   * children, and stops serving them if it suspects the leader.
+   */
+  int getLeaderCheckIntervalMs() {
+    if (primary == null) {
+      return -1;
+    }
+    if (choice.findSource(primary) == null) {
+      return HEDGE_INTERVAL_MS;
+    }
+    return primary.isVoter ? QuorumRequests.FETCH_MAX_WAIT_MS : -1;
+  }
+
+  /** Records the high watermark of a node other than the primary. */
+  void recordTarget(long highWatermark) {
+    if (targetOffset == NO_TARGET) {
+      targetOffset = highWatermark;
+      targetDeadlineMs = clock.getNowMs() + MAX_LAG_MS;
+    }
+  }
+
+  /** Only the leader validates a log, and it does so again in each epoch. */
+  private boolean canUseSources() {
+    return follower.hasLeaderContact()
+        && replica.getFetchKey().equals(context.config().localKey())
+        && log.getEnd().epoch() == replica.getEpoch()
+        && log.getEnd().endOffset() == log.getHighWatermark()
+        && download.isActive() == isDownloading;
+  }
+
+  private void detectFailures(boolean canFetch) {
+    int timeoutMs = Fetcher.OBSERVER_SUSPICION_MS;
+    for (Source source : choice.getSources()) {
+      if (source.isRequestInFlight
+          && !source.hasFailed
+          && clock.hasExpired(source.requestMs + timeoutMs)
+          && !effects.isReceivingFetchResponse(source.nodeId, source.endpoint, timeoutMs)) {
+        choice.recordFailure(source, "no response for " + timeoutMs + " ms");
+      }
+    }
+    // A primary that has reported the target is not at fault if this node is slow to fetch it.
+    if (primary == null
+        || !canFetch
+        || isDownloading
+        || targetOffset <= Math.max(primary.highWatermark, log.getHighWatermark())) {
+      targetOffset = NO_TARGET;
+    } else if (clock.hasExpired(targetDeadlineMs)) {
+      choice.recordFailure(
+          primary, "it lacks offset %d after %d ms".formatted(targetOffset - 1, MAX_LAG_MS));
+    }
+  }
+
+  private void setPrimary(@Nullable Source source) {
+    if (source == null || !source.equals(primary)) {
+      primary = source;
+      targetOffset = NO_TARGET;
+      if (isDownloading) {
+        isDownloading = false;
+        download.abortDownload();
+      }
+    }
+  }
+
+  private boolean isReady(Source source) {
+    return follower.getFetches().isReady(source.nodeId);
+  }
+
+  private void sendFetch(Source source) {
+    if (isDownloading) {
+      sendRequest(
+          source,
+          download.buildRequest(context.config().localKey(), replica.getEpoch()),
+          FetchSnapshotResponse.class,
+          response -> handleSnapshotResponse(source, response));
+      return;
+    }
+    LogPosition position = log.getEnd();
+    FetchRequest request = buildFetch(source, reportedHighWatermark.getAsLong());
+    sendRequest(
+        source,
+        FetchKind.COMMITTED.convertRequest(request, QuorumRequests.FETCH_MAX_WAIT_MS),
+        FetchResponse.class,
+        response -> handleRecords(source, position, response));
+  }
+
+  private void requestHighWatermark(Source source, int maxWaitMs) {
+    long endOffset = log.getHighWatermark();
+    sendRequest(
+        source,
+        FetchKind.HIGH_WATERMARK.convertRequest(buildFetch(source, endOffset), maxWaitMs),
+        FetchResponse.class,
+        response -> {
+          if (acceptResponse(source, response) == null) {
+            return;
+          }
+          if (!source.hasFailed) {
+            recordTarget(source.highWatermark);
+          } else if (source.highWatermark >= endOffset) {
+            source.hasFailed = false;
+          } else {
+            choice.recordFailure(source, "it is behind this node");
+          }
+        });
+  }
+
+  private FetchRequest buildFetch(Source source, long highWatermark) {
+    ReplicaKey key = context.config().localKey();
+    return context
+        .requests()
+        .buildFetch(
+            source.isVoter ? key : new ReplicaKey(key.nodeId(), configured.incarnationId()),
+            replica.getEpoch(),
+            log.getEnd(),
+            highWatermark);
+  }
+
+  private <R extends Response> void sendRequest(
+      Source source, Request<R> request, Class<R> responseType, Consumer<R> handler) {
+    source.requestMs = clock.getNowMs();
+    source.isRequestInFlight = true;
+    follower
+        .getFetches()
+        .send(
+            source.nodeId,
+            source.endpoint,
+            request,
+            responseType,
+            response -> {
+              source.isRequestInFlight = false;
+              handler.accept(response);
+            },
+            failure -> {
+              source.isRequestInFlight = false;
+              choice.recordFailure(source, "connection " + failure);
+            });
+  }
+
+  /** A former primary's records count too, unless the leader's may be on their way. */
+  private void handleRecords(Source source, LogPosition position, FetchResponse response) {
+    FetchResponse.Partition partition = acceptResponse(source, response);
+    if (partition == null || primary == null || isDownloading || !position.equals(log.getEnd())) {
+      return;
+    }
+    follower.setLeaderHighWatermark(partition.highWatermark());
+    FetchResponse.SnapshotId id = partition.snapshotId();
+    if (id.epoch() >= 0) {
+      if (source.equals(primary)) {
+        isDownloading = download.beginDownload(new LogPosition(id.endOffset(), id.epoch()));
+        if (!isDownloading) {
+          choice.recordFailure(source, "its snapshot is not ahead of this node");
+        }
+      }
+    } else if (partition.records() != null && partition.records().sizeBytes() > 0) {
+      try {
+        log.appendAsFollower(replica.getEpoch(), partition.records().toBuffer());
+        log.advanceHighWatermark(Math.min(partition.highWatermark(), log.getEnd().endOffset()));
+      } catch (MalformedInputException e) {
+        choice.recordFailure(source, "its records are invalid: " + e.getMessage());
+      }
+    }
+  }
+
+  private void handleSnapshotResponse(Source source, FetchSnapshotResponse response) {
+    if (!isDownloading || !source.equals(primary)) {
+      return;
+    }
+    LeaderHint hint = LeaderHint.read(response, context.config().listenerName());
+    FetchSnapshotResponse.Partition partition =
+        hint == null ? null : response.topics().getFirst().partitions().getFirst();
+    if (!acceptHint(source, hint, partition == null ? response.errorCode() : partition.errorCode())
+        || partition == null) {
+      return;
+    }
+    if (!download.addChunk(partition)) {
+      choice.recordFailure(source, "its snapshot is invalid");
+    }
+    isDownloading = download.isActive();
+  }
+
+  /** Returns the partition of a success in the current epoch, or else null. */
+  private FetchResponse.@Nullable Partition acceptResponse(Source source, FetchResponse response) {
+    LeaderHint hint = LeaderHint.read(response, context.config().listenerName());
+    FetchResponse.Partition partition =
+        hint == null ? null : response.responses().getFirst().partitions().getFirst();
+    if (!acceptHint(source, hint, partition == null ? response.errorCode() : partition.errorCode())
+        || partition == null) {
+      return null;
+    }
+    source.highWatermark = Math.max(source.highWatermark, partition.highWatermark());
+    return partition;
+  }
+
+  private boolean acceptHint(Source source, @Nullable LeaderHint hint, short errorCode) {
+    if (hint != null && hint.epoch() > replica.getEpoch()) {
+      // A relay may reach the controllers on another listener than this node does.
+      replica.observeLeader(
+          source.isVoter ? hint : new LeaderHint(hint.epoch(), hint.leaderId(), List.of()));
+      return false;
+    }
+    if (hint == null || errorCode != ErrorCode.NONE.code() || hint.epoch() != replica.getEpoch()) {
+      choice.recordFailure(source, "it answered " + ErrorCode.forCode(errorCode));
+      return false;
+    }
+    return true;
+  }
+}

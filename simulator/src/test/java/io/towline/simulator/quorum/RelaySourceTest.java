@@ -1,0 +1,215 @@
+package io.towline.simulator.quorum;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.protocol.extension.FetchKind;
+import io.towline.protocol.message.fetch.FetchRequest;
+import io.towline.protocol.message.quorum.FetchSnapshotRequest;
+import io.towline.simulator.engine.SimulatedNetwork;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Two relays and two children. All durations are simulated time. */
+class RelaySourceTest {
+  private static final int MAX_DELAY_MS = 200;
+
+  enum Fault {
+    KILL,
+    PAUSE,
+    ISOLATE,
+    /** The source keeps answering its children, but gets no records. */
+    CUT_FROM_ITS_SOURCES
+  }
+
+  private final Map<Integer, Integer> sourceIds = new HashMap<>();
+  private ScriptedQuorum quorum;
+  private QuorumNode relay;
+  private QuorumNode child;
+
+  static Stream<Arguments> listSourceFaults() {
+    return Stream.of(Fault.values())
+        .flatMap(fault ->
+            Stream.of(
+                Arguments.of(fault, 3, true),
+                Arguments.of(fault, 3, false),
+                Arguments.of(fault, 5, false)));
+  }
+
+  @Test
+  void leavesTheLeaderWithoutAnObserverToServe() {
+    startQuorum(3);
+
+    assertThat(getSource(child)).isEqualTo(relay);
+    assertThat(getSource(relay)).isIn(quorum.getFollowers());
+    assertThat(quorum.getLeader().getHost().getObserverOffset(100)).isEqualTo(Long.MAX_VALUE);
+    quorum.runFor(30_000);
+    assertThat(quorum.getEpoch()).isOne();
+    assertThat(getSource(child)).isEqualTo(relay);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSourceFaults")
+  void boundsTheDelayFromAFailedSource(Fault fault, int voterCount, boolean isRelay) {
+    startQuorum(voterCount);
+    QuorumNode source = isRelay ? relay : getSource(relay);
+    Runnable repair = injectFault(fault, source);
+
+    assertThat(measureMaxDelayMs(4000)).isLessThan(MAX_DELAY_MS);
+    assertThat(child.getView().hasLeaderContact()).isTrue();
+    repair.run();
+    assertThat(measureMaxDelayMs(6000)).isLessThan(MAX_DELAY_MS);
+    assertThat(getSource(isRelay ? child : relay)).isEqualTo(source);
+    assertThat(quorum.getEpoch()).isOne();
+  }
+
+  @Test
+  void hedgesWithTheLeaderIfNoOtherFollowerRuns() {
+    startQuorum(5);
+    QuorumNode source = getSource(relay);
+    List<QuorumNode> others = new ArrayList<>(quorum.getFollowers());
+    others.remove(source);
+    others.forEach(other ->
+        quorum.network.block(message ->
+            message.sourceId() == relay.getId() && message.destinationId() == other.getId()));
+    quorum.runFor(5000);
+    source.getHost().getProcess().pause();
+
+    assertThat(measureMaxDelayMs(2000)).isLessThan(MAX_DELAY_MS);
+    assertThat(getSource(relay)).isEqualTo(quorum.getLeader());
+  }
+
+  @Test
+  void followsTheNextLeaderThroughTheTree() {
+    startQuorum(3);
+    quorum.getLeader().kill();
+    quorum.waitUntil(() -> quorum.getEpoch() > 1 && quorum.cluster.findLeader() != null);
+    long electionMs = quorum.getNowMs();
+    quorum.waitUntil(
+        () -> child.getView().confirmedLeaderId() == quorum.cluster.findLeader().getId());
+
+    assertThat(quorum.getNowMs() - electionMs).isLessThan(50);
+    assertThat(measureMaxDelayMs(2000)).isLessThan(MAX_DELAY_MS);
+    assertThat(getSource(child)).isEqualTo(relay);
+  }
+
+  @Test
+  void leavesASourceThatFollowsADeposedLeader() {
+    startQuorum(5);
+    QuorumNode deposed = quorum.getLeader();
+    List<Integer> minorityIds = List.of(deposed.getId(), getSource(relay).getId());
+    quorum.network.block(message ->
+        Math.max(message.sourceId(), message.destinationId()) <= 5
+            && minorityIds.contains(message.sourceId())
+                != minorityIds.contains(message.destinationId()));
+    quorum.appendRecord(deposed);
+    quorum.waitUntil(() -> quorum.cluster.getChecker().getLatestLeaderEpoch() > 1);
+
+    assertThat(measureMaxDelayMs(2000)).isLessThan(MAX_DELAY_MS);
+  }
+
+  @Test
+  void downloadsASnapshotFromAFollower() {
+    startQuorum(3);
+    var snapshotSourceIds = new ArrayList<Integer>();
+    quorum.network.addSendListener(message -> {
+      if (message.body() instanceof FetchSnapshotRequest) {
+        snapshotSourceIds.add(message.destinationId());
+      }
+    });
+    child.getHost().getProcess().pause();
+    for (int round = 0; round < 3; round++) {
+      measureMaxDelayMs(500, relay);
+      quorum.cluster.getNodes().stream()
+          .filter(node -> !node.equals(child))
+          .forEach(quorum::writeSnapshot);
+    }
+    child.getHost().getProcess().resume();
+    quorum.waitForConvergence();
+
+    assertThat(snapshotSourceIds)
+        .isNotEmpty()
+        .map(quorum.cluster::getNode)
+        .isSubsetOf(quorum.getFollowers());
+    measureMaxDelayMs(2000);
+    assertThat(getSource(child)).isEqualTo(relay);
+  }
+
+  @Test
+  void handsOverIfNoRelayReachesTheLeader() {
+    startQuorum(3);
+    int leaderId = quorum.getLeader().getId();
+    quorum.network.block(message -> message.sourceId() > 3 && message.destinationId() == leaderId);
+    quorum.runFor(4000);
+
+    assertThat(quorum.getLeader().getId()).isNotEqualTo(leaderId);
+  }
+
+  private void startQuorum(int voterCount) {
+    quorum =
+        ScriptedQuorum.createWithRelays(
+            ClusterSpec.create(voterCount)
+                .withObservers(Collections.nCopies(4, Implementation.TOWLINE)));
+    relay = quorum.cluster.getNode(voterCount + 1);
+    child = quorum.cluster.getNode(voterCount + 3);
+    quorum.network.addSendListener(message -> {
+      if (message.body() instanceof FetchRequest fetch
+          && FetchKind.read(fetch) != FetchKind.HIGH_WATERMARK) {
+        sourceIds.put(message.sourceId(), message.destinationId());
+      }
+    });
+    quorum.runFor(3000);
+  }
+
+  private QuorumNode getSource(QuorumNode node) {
+    return quorum.cluster.getNode(sourceIds.get(node.getId()));
+  }
+
+  /** Returns the repair. */
+  private Runnable injectFault(Fault fault, QuorumNode source) {
+    return switch (fault) {
+      case KILL -> {
+        source.kill();
+        yield source::start;
+      }
+      case PAUSE -> {
+        source.getHost().getProcess().pause();
+        yield source.getHost().getProcess()::resume;
+      }
+      case ISOLATE -> createRepair(quorum.isolate(source));
+      case CUT_FROM_ITS_SOURCES ->
+          createRepair(
+              quorum.network.block(message ->
+                  message.sourceId() == source.getId()
+                      && quorum.cluster.getNode(message.destinationId()).isController()));
+    };
+  }
+
+  private Runnable createRepair(SimulatedNetwork.BlockRule rule) {
+    return () -> quorum.network.unblock(rule);
+  }
+
+  private long measureMaxDelayMs(int durationMs) {
+    return measureMaxDelayMs(durationMs, child);
+  }
+
+  /** Commits records, and returns the longest time from a commit to its delivery. */
+  private long measureMaxDelayMs(int durationMs, QuorumNode observer) {
+    long maxDelayMs = 0;
+    for (long endMs = quorum.getNowMs() + durationMs; quorum.getNowMs() < endMs; ) {
+      long offset = quorum.commitRecord();
+      long commitMs = quorum.getNowMs();
+      quorum.waitUntil(() -> observer.getHost().getDeliveredOffset() >= offset);
+      maxDelayMs = Math.max(maxDelayMs, quorum.getNowMs() - commitMs);
+      quorum.runFor(17);
+    }
+    return maxDelayMs;
+  }
+}
