@@ -9,4 +9,4 @@
 - **Tests:** `SenderTest.dropsARequestThatIsCancelledDuringConnectionSetup` and `PeerClientTest`.
 - **Open:** a leader still admits such a marker from a coordinator without this check, such as 0.3.0's (expected to fail: `KnownMarkerOrderBugsTest`).
   Not tried: refuse the first marker of every connection. A stock leader applies a marker that the network delays after it was written.
-- **Simulator:** it transmits the setup and the first request as one message, so it does not run this check, and a seed can still show the symptom.
+- **Simulator:** it transmits the setup and the first request as one message, and makes the same check when that arrives. A second seed with the symptom passed with that check.

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 
 /** A {@link RequestSender} on one simulated connection, whose futures complete on an executor. */
 final class SimulatedSender implements RequestSender {
@@ -26,12 +27,19 @@ final class SimulatedSender implements RequestSender {
   @Override
   public <R extends Response> CompletableFuture<R> send(
       Request<R> request, VersionRange versions, int timeoutMs) {
+    return sendUnlessCancelled(request, versions, timeoutMs, () -> false);
+  }
+
+  @Override
+  public <R extends Response> CompletableFuture<R> sendUnlessCancelled(
+      Request<R> request, VersionRange versions, int timeoutMs, BooleanSupplier isCancelled) {
     var result = new CompletableFuture<R>();
     unfinished.removeIf(CompletableFuture::isDone);
     unfinished.add(result);
-    connection.send(
+    connection.sendUnlessCancelled(
         Messages.copyRequest(request),
         timeoutMs,
+        isCancelled,
         response ->
             executor.execute(() -> result.complete(Messages.copyResponse(request, response))),
         failure -> fail(result, toException(failure)));

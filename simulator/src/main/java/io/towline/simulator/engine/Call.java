@@ -5,6 +5,7 @@ import io.towline.protocol.Response;
 import io.towline.raft.core.io.OutboundRequest;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,7 @@ public final class Call {
   int closeCount;
   int correlationId;
   long openTimeMs;
+  BooleanSupplier isCancelled = () -> false;
   private boolean isAnswered;
   private final CompletableFuture<Void> nextRequest = new CompletableFuture<>();
 

@@ -7,6 +7,7 @@ import io.towline.raft.core.io.OutboundRequest;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
@@ -48,8 +49,20 @@ public final class Connection {
       int timeoutMs,
       Consumer<Response> onResponse,
       Consumer<OutboundRequest.Failure> onFailure) {
+    sendUnlessCancelled(request, timeoutMs, () -> false, onResponse, onFailure);
+  }
+
+  /** Like {@link #send}, but drops a request that is cancelled when the connection's setup ends. */
+  public void sendUnlessCancelled(
+      Request<?> request,
+      int timeoutMs,
+      BooleanSupplier isCancelled,
+      Consumer<Response> onResponse,
+      Consumer<OutboundRequest.Failure> onFailure) {
     long deadlineUs = getScheduler().getNowUs() + timeoutMs * Scheduler.MICROS_PER_MS;
-    calls.add(new Call(this, request, deadlineUs, onResponse, onFailure));
+    var call = new Call(this, request, deadlineUs, onResponse, onFailure);
+    call.isCancelled = isCancelled;
+    calls.add(call);
     if (calls.size() == 1) {
       transmitNext();
     } else if (request instanceof FetchRequest fetch && fetch.topics().isEmpty()) {
@@ -125,6 +138,11 @@ public final class Connection {
       openTimeMs = getScheduler().getNowMs();
       call.openTimeMs = openTimeMs;
       process.getInboundConnections().add(this);
+      // The setup and the first request are one message, so the whole delay counts as the setup's.
+      if (call.isCancelled.getAsBoolean()) {
+        replyFromKernel(call, () -> close(OutboundRequest.Failure.DISCONNECTED));
+        return;
+      }
     }
     call.version =
         (short)
