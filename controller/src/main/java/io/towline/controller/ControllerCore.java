@@ -82,13 +82,10 @@ public final class ControllerCore {
     sessions = new BrokerSessions(config);
     nameReuseBarrier = new NameReuseBarrier(sessions);
     electionRules = new ElectionRules(config, configs);
-    elections = new LeaderElections(electionRules);
+    elections = new LeaderElections(electionRules, engine);
     minIsrChanges =
         new MinIsrChanges(
-            electionRules,
-            configs,
-            sessions::getAppliedOffset,
-            () -> engine.submit(elections.createMissingLeaderTask()));
+            electionRules, configs, sessions::getAppliedOffset, elections::requestMissingLeaders);
     electionRules.setMinIsrCheck(minIsrChanges::isAppliedBy);
     automaticMinIsr = new AutomaticMinIsr(minIsrChanges);
     comparisons = new LogComparisons(engine, elections, brokerChannel);
@@ -108,8 +105,7 @@ public final class ControllerCore {
             new BrokerHeartbeatHandler(sessions, fencing, elections, engine, failureDetector),
             new UnregisterBrokerHandler(sessions, elections),
             new AllocateProducerIdsHandler(),
-            new ControllerRegistrationHandler(
-                () -> engine.submit(elections.createMissingLeaderTask())),
+            new ControllerRegistrationHandler(elections::requestMissingLeaders),
             new UnregisterControllerHandler(nodeId),
             new CreateTopicsHandler(config, configs, quotas, nameReuseBarrier),
             new CreatePartitionsHandler(quotas),
@@ -122,7 +118,9 @@ public final class ControllerCore {
             new AssignReplicasToDirsHandler(electionRules));
 
     engine.scheduleTask(
-        elections::createMissingLeaderTask,
+        () ->
+            Task.ofSingleStep(
+                "check missing leaders", Priority.FAILOVER, _ -> elections.requestMissingLeaders()),
         config.get(PartitionSettings.UNCLEAN_ELECTION_INTERVAL_MS));
     engine.scheduleTask(
         () -> Task.ofSingleStep("check leases", Priority.URGENT, fencing::checkLeases),
@@ -219,7 +217,7 @@ public final class ControllerCore {
             failureDetector.resetState(time.monotonicMs());
           });
       // The predecessor may have committed an unfencing without the elections that follow it.
-      engine.submit(elections.createMissingLeaderTask());
+      elections.requestMissingLeaders();
       // A stock predecessor can leave a reassignment open after a new target.
       engine.submit(elections.createReassignmentTask());
       engine.submit(automaticMinIsr.createTask());

@@ -2,7 +2,6 @@ package io.towline.controller;
 
 import static java.util.Objects.requireNonNull;
 
-import io.towline.metadata.Broker;
 import io.towline.metadata.PartitionCondition;
 import java.lang.management.ManagementFactory;
 import java.util.function.BooleanSupplier;
@@ -46,9 +45,9 @@ public final class ZoneBenchmark {
     measurePhase(
         "followers", () -> cluster.image.endOffset() - startOffset >= partitionCount, TIMEOUT_MS);
     measurePhase("suspected", () -> false, 3_000);
-    measurePhase("fences", () -> countFencedBrokers() > brokerCount / 3, TIMEOUT_MS);
+    measurePhase("fences", () -> cluster.countFencedBrokers() > brokerCount / 3, TIMEOUT_MS);
     cluster.isSilent = _ -> false;
-    measurePhase("unfencing", () -> countFencedBrokers() == 0, TIMEOUT_MS);
+    measurePhase("unfencing", () -> cluster.countFencedBrokers() == 0, TIMEOUT_MS);
     long returnOffset = cluster.image.endOffset();
     long missingCount = cluster.countPartitions(partition -> partition.isr().length < 3);
     IntStream.range(0, brokerCount).forEach(cluster::proposeFullIsrs);
@@ -56,7 +55,8 @@ public final class ZoneBenchmark {
         "ISRs", () -> cluster.image.endOffset() - returnOffset >= missingCount, TIMEOUT_MS);
     measurePhase("leaderships", () -> countMovedLeaders() == 0, TIMEOUT_MS);
     cluster.isSilent = _ -> true;
-    measurePhase("all brokers silent", () -> countFencedBrokers() == brokerCount, TIMEOUT_MS);
+    measurePhase(
+        "all brokers silent", () -> cluster.countFencedBrokers() == brokerCount, TIMEOUT_MS);
     measurePhase("all brokers fenced", () -> false, 5_000);
     cluster.isSilent = _ -> false;
     measurePhase(
@@ -67,10 +67,6 @@ public final class ZoneBenchmark {
 
   private int countMovedLeaders() {
     return cluster.image.countPartitions(PartitionCondition.NOT_ON_PREFERRED_LEADER);
-  }
-
-  private long countFencedBrokers() {
-    return cluster.image.getBrokers().stream().filter(Broker::isFenced).count();
   }
 
   private void measurePhase(String name, BooleanSupplier isComplete, long timeoutMs) {

@@ -45,7 +45,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -69,9 +68,6 @@ final class ZoneCluster {
   final ControllerCore core;
   final ManualLog log = new ManualLog();
   IntPredicate isSilent = _ -> false;
-
-  /** Receives the image after each poll that has written records. */
-  Consumer<MetadataImage> imageListener = _ -> {};
 
   /** Whether a poll takes its CPU time, instead of 1 ms and 2 microseconds for each record. */
   boolean isClockMeasured;
@@ -199,6 +195,10 @@ final class ZoneCluster {
     return count;
   }
 
+  long countFencedBrokers() {
+    return image.getBrokers().stream().filter(Broker::isFenced).count();
+  }
+
   void runFor(long durationMs) {
     runUntil(() -> false, durationMs);
   }
@@ -248,9 +248,6 @@ final class ZoneCluster {
         isClockMeasured
             ? Math.max(1_000_000, pollNanos)
             : 1_000_000 + 2_000 * (committedOffset - startOffset);
-    if (committedOffset > startOffset) {
-      imageListener.accept(image);
-    }
   }
 
   private <R extends Response> void submitRequest(Request<R> request) {

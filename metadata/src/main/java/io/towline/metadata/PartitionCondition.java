@@ -21,6 +21,10 @@ public enum PartitionCondition {
         | (partition.hasElr() ? 1 << HAS_ELR.getCode() : 0);
   }
 
+  public boolean matches(Partition partition) {
+    return (getMatchingBits(partition) & 1 << getCode()) != 0;
+  }
+
   @SuppressWarnings("EnumOrdinal") // The code never leaves this process.
   int getCode() {
     return ordinal();

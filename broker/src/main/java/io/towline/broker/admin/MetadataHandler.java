@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,14 @@ final class MetadataHandler {
   /** The heap for one partition of a response, and for its topic if it is the only one. */
   private static final int PARTITION_BYTES = 112;
 
+  /** Responses of this size share a quarter of the memory, and wait for it. */
+  private static final long MIN_QUEUED_BYTES = 2 << 20;
+
+  private static final int QUEUED_MEMORY_DIVISOR = 4;
+
+  /** A client that reads its response more slowly no longer delays the others. */
+  private static final long MAX_ADMISSION_MS = 5_000;
+
   private static final int FIRST_VERSION_WITH_LISTENER_ERROR = 6;
   private static final int FIRST_VERSION_WITH_TOPIC_IDS = 12;
 
@@ -42,6 +51,7 @@ final class MetadataHandler {
   private final Supplier<MetadataImage> images;
   private final TopicCreator topicCreator;
   private final SuccessorLookup successors;
+  private final LargeResponseQueue largeResponses = new LargeResponseQueue();
 
   MetadataHandler(
       Config config,
@@ -67,11 +77,35 @@ final class MetadataHandler {
       exchange.sendResponse(createResponse(exchange, view, selection));
       return;
     }
+    // A repeated topic is described once.
+    long sizeBytes = Math.min(partitionCount, view.getImage().partitionCount()) * PARTITION_BYTES;
+    if (sizeBytes < MIN_QUEUED_BYTES) {
+      sendLargeResponse(exchange, selection, sizeBytes);
+      return;
+    }
+    largeResponses.submit(
+        sizeBytes,
+        exchange.memory().getLimitBytes() / QUEUED_MEMORY_DIVISOR,
+        release ->
+            exchange
+                .eventLoop()
+                .execute(() -> {
+                  exchange.setWriteListener(release);
+                  var _ =
+                      exchange
+                          .eventLoop()
+                          .schedule(release, MAX_ADMISSION_MS, TimeUnit.MILLISECONDS);
+                  sendLargeResponse(exchange, selection, sizeBytes);
+                }));
+  }
+
+  private void sendLargeResponse(
+      Exchange<MetadataRequest, MetadataResponse> exchange,
+      @Nullable List<MetadataRequest.Topic> selection,
+      long sizeBytes) {
     exchange.continueOnBulkLoop(() -> {
-      // A repeated topic is described once.
-      exchange
-          .memory()
-          .reserve(Math.min(partitionCount, view.getImage().partitionCount()) * PARTITION_BYTES);
+      exchange.memory().reserve(sizeBytes);
+      var view = new ClusterView(images.get(), exchange.listenerName());
       exchange.sendResponse(createResponse(exchange, view, selection));
     });
   }

@@ -96,7 +96,7 @@ public final class BrokerHeartbeatHandler
     if (!RelayClientId.isRelayed(context.clientId())) {
       session.directHeartbeat = request;
     }
-    elections.recordHeartbeat(changes, broker.id());
+    elections.recordHeartbeat(changes, broker);
     if (!broker.isFenced()) {
       engine.recordAppliedOffset(broker, request.currentMetadataOffset() + 1);
     }

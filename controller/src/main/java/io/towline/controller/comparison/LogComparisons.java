@@ -1,7 +1,7 @@
 package io.towline.controller.comparison;
 
+import io.towline.controller.engine.CoalescedTask;
 import io.towline.controller.engine.ControllerEngine;
-import io.towline.controller.engine.Task;
 import io.towline.controller.operation.ChangeSet;
 import io.towline.controller.operation.Priority;
 import io.towline.controller.partition.LeaderElections;
@@ -12,11 +12,14 @@ import io.towline.metadata.Partition;
 import io.towline.metadata.PartitionCondition;
 import io.towline.metadata.PartitionEntry;
 import io.towline.metadata.collection.IntTrie;
+import it.unimi.dsi.fastutil.longs.LongIterator;
+import it.unimi.dsi.fastutil.longs.LongIterators;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.TreeMap;
 import org.slf4j.Logger;
@@ -37,21 +40,33 @@ public final class LogComparisons {
   /** A change of the brokers starts a scan at once. This covers reassignments and directories. */
   private static final long SCAN_INTERVAL_MS = 1_000;
 
+  /** Lengthens that interval while many partitions are leaderless. */
+  private static final int MAX_RESCANS_PER_MS = 20;
+
+  /** About 50 MB. A scan then waits until a comparison ends, or replaces the oldest one. */
+  private static final int MAX_COMPARISON_COUNT = 100_000;
+
+  private static final long MIN_REPLACED_AGE_MS = 10_000;
+
   private static final long WARNING_INTERVAL_MS = 30_000;
 
-  private final ControllerEngine engine;
+  private final CoalescedTask task;
   private final LeaderElections elections;
   private final BrokerChannel channel;
-  private final Map<PartitionKey, PartitionComparison> comparisons = new LinkedHashMap<>();
+
+  /** Only for partitions with a live replica, the oldest first. */
+  private final SequencedMap<PartitionKey, PartitionComparison> comparisons = new LinkedHashMap<>();
+
   private final Map<Integer, BrokerQueue> queuesByBrokerId = new TreeMap<>();
   private final SequencedSet<PartitionKey> pendingKeys = new LinkedHashSet<>();
   private IntTrie<Broker> scannedBrokers = IntTrie.createEmpty();
+  private long lastCheckMs;
   private long nextScanMs = Long.MIN_VALUE;
   private long nextWarningMs = Long.MIN_VALUE;
-  private boolean isTaskQueued;
+  private LongIterator scan = LongIterators.EMPTY_ITERATOR;
 
   public LogComparisons(ControllerEngine engine, LeaderElections elections, BrokerChannel channel) {
-    this.engine = engine;
+    task = new CoalescedTask(engine, "compare logs", Priority.FAILOVER, this::runStep);
     this.elections = elections;
     this.channel = channel;
   }
@@ -62,29 +77,35 @@ public final class LogComparisons {
     comparisons.clear();
     queuesByBrokerId.clear();
     pendingKeys.clear();
+    scan = LongIterators.EMPTY_ITERATOR;
   }
 
   /** Looks for leaderless partitions, and repeats the requests whose backoff has ended. */
   public void checkPartitions(ChangeSet changes) {
     MetadataView image = changes.getImage();
     long nowMs = changes.getMonotonicMs();
+    lastCheckMs = nowMs;
     if (comparisons.isEmpty()) {
       nextWarningMs = nowMs + WARNING_INTERVAL_MS;
       queuesByBrokerId.clear();
       if (image.countPartitions(PartitionCondition.LEADERLESS) == 0) {
+        scan = LongIterators.EMPTY_ITERATOR;
         return;
       }
     }
-    if (pendingKeys.isEmpty()
+    if (!scan.hasNext()
+        && pendingKeys.isEmpty()
         && (nowMs >= nextScanMs || !image.cluster().brokers().equals(scannedBrokers))) {
-      nextScanMs = nowMs + SCAN_INTERVAL_MS;
+      long[] keys = image.listPartitionKeys(PartitionCondition.LEADERLESS);
+      nextScanMs = nowMs + Math.max(SCAN_INTERVAL_MS, keys.length / MAX_RESCANS_PER_MS);
       scannedBrokers = image.cluster().brokers();
       pendingKeys.addAll(comparisons.keySet());
-      for (PartitionEntry entry : image.getPartitions(PartitionCondition.LEADERLESS)) {
-        pendingKeys.add(new PartitionKey(entry.topic().id(), entry.index()));
-      }
+      scan = LongIterators.wrap(keys);
     }
-    submitTask();
+    if (task.isQueued()) {
+      sendRequests(changes);
+    }
+    task.submit();
   }
 
   /** Returns the live broker with the latest log of a leaderless partition, or -1 if unknown. */
@@ -104,7 +125,9 @@ public final class LogComparisons {
     if (partition == null || partition.hasLeader()) {
       return false;
     }
-    PartitionComparison comparison = comparisons.computeIfAbsent(key, PartitionComparison::new);
+    PartitionComparison comparison =
+        comparisons.computeIfAbsent(key, _ -> new PartitionComparison(key, lastCheckMs));
+    pendingKeys.add(key);
     // The ranking can request further answers.
     findLatestLog(key, image);
     List<LogProbe> probes = comparison.getProbes();
@@ -113,30 +136,45 @@ public final class LogComparisons {
 
   private void handleResponse(List<PartitionKey> completedKeys) {
     pendingKeys.addAll(completedKeys);
-    submitTask();
-  }
-
-  private void submitTask() {
-    if (!isTaskQueued) {
-      isTaskQueued = true;
-      engine.submit(
-          new Task("compare logs", Priority.FAILOVER, this::runStep), () -> isTaskQueued = false);
-    }
+    task.submit();
   }
 
   /** Returns whether partitions remain. */
   private boolean runStep(ChangeSet changes) {
-    for (int count = 0; count < MAX_PARTITIONS_PER_STEP && !pendingKeys.isEmpty(); count++) {
-      evaluatePartition(changes, pendingKeys.removeFirst());
+    boolean hasWork = true;
+    for (int count = 0; count < MAX_PARTITIONS_PER_STEP && hasWork; count++) {
+      if (pendingKeys.isEmpty()) {
+        hasWork = advanceScan(changes);
+      } else {
+        evaluatePartition(changes, pendingKeys.removeFirst());
+      }
     }
     if (changes.getRecordCount() > 0) {
       LOG.info("Elected the latest log of {} leaderless partitions", changes.getRecordCount());
     }
-    isTaskQueued = !pendingKeys.isEmpty();
-    if (!isTaskQueued) {
+    if (!hasWork) {
       sendRequests(changes);
     }
-    return isTaskQueued;
+    return hasWork;
+  }
+
+  /** Visits one partition, and returns false if the scan has ended or must wait. */
+  private boolean advanceScan(ChangeSet changes) {
+    if (!scan.hasNext()) {
+      return false;
+    }
+    if (comparisons.size() >= MAX_COMPARISON_COUNT) {
+      Map.Entry<PartitionKey, PartitionComparison> oldest = comparisons.firstEntry();
+      if (changes.getMonotonicMs() - oldest.getValue().startMs < MIN_REPLACED_AGE_MS) {
+        return false;
+      }
+      removeComparison(oldest.getKey());
+    }
+    PartitionEntry entry = changes.getImage().findEntry(scan.nextLong());
+    if (entry != null && !comparisons.containsKey(PartitionKey.of(entry))) {
+      evaluatePartition(changes, PartitionKey.of(entry));
+    }
+    return true;
   }
 
   private void evaluatePartition(ChangeSet changes, PartitionKey key) {
@@ -145,8 +183,14 @@ public final class LogComparisons {
       removeComparison(key);
       return;
     }
-    PartitionComparison comparison = comparisons.computeIfAbsent(key, PartitionComparison::new);
+    PartitionComparison comparison =
+        comparisons.computeIfAbsent(
+            key, _ -> new PartitionComparison(key, changes.getMonotonicMs()));
     comparison.updateProbes(changes.getImage(), partition);
+    if (comparison.getProbes().isEmpty()) {
+      removeComparison(key);
+      return;
+    }
     comparison
         .getProbes()
         .forEach(probe -> probe.lastIsrEpoch = elections.getLastIsrEpoch(key, probe.brokerId));
@@ -167,7 +211,7 @@ public final class LogComparisons {
             .addProbe(probe);
       }
     }
-    if (changes.getMonotonicMs() < nextWarningMs || probes.isEmpty()) {
+    if (changes.getMonotonicMs() < nextWarningMs) {
       return;
     }
     List<Integer> incompleteIds =
@@ -184,7 +228,7 @@ public final class LogComparisons {
       nextWarningMs = changes.getMonotonicMs() + WARNING_INTERVAL_MS;
       LOG.warn(
           "{} partitions have no leader. For example, {}-{} has replicas {}, and the live ones {} may lack acknowledged records. Start the others, or accept that risk: kafka-leader-election --election-type unclean",
-          comparisons.size(),
+          changes.getImage().countPartitions(PartitionCondition.LEADERLESS),
           probes.getFirst().topicName,
           key.index(),
           Arrays.toString(partition.replicas()),

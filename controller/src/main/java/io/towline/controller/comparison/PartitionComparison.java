@@ -19,7 +19,10 @@ final class PartitionComparison {
   /** One for each electable replica, in assignment order. */
   private List<LogProbe> probes = List.of();
 
-  PartitionComparison(PartitionKey key) {
+  final long startMs;
+
+  PartitionComparison(PartitionKey key, long startMs) {
+    this.startMs = startMs;
     this.key = key;
   }
 

@@ -99,6 +99,11 @@ public final class BrokerSweeps {
     addedIds.add(brokerId);
   }
 
+  /** Adds a broker that others are about to follow, so that it takes part in the passes. */
+  public void addGroupMember(int brokerId) {
+    leaders.waitingIds.add(brokerId);
+  }
+
   /** Schedules a visit of each partition of {@code brokerId}, after all failed leaders. */
   public void addReview(int brokerId) {
     followers.waitingIds.add(brokerId);

@@ -6,6 +6,8 @@ import io.towline.controller.election.Election;
 import io.towline.controller.election.PartitionEvent;
 import io.towline.controller.election.ReplicaLists;
 import io.towline.controller.election.UnlistedReplicas;
+import io.towline.controller.engine.CoalescedTask;
+import io.towline.controller.engine.ControllerEngine;
 import io.towline.controller.engine.Task;
 import io.towline.controller.operation.ChangeSet;
 import io.towline.controller.operation.Priority;
@@ -30,10 +32,19 @@ import org.jspecify.annotations.Nullable;
 public final class LeaderElections {
   static final int MAX_PARTITIONS_PER_STEP = 1_000;
 
-  private final ElectionRules rules;
+  /** With more leaderless partitions, returning brokers share passes instead of scanning theirs. */
+  private static final int MAX_LEADERLESS_COUNT_PER_BROKER = 20_000;
 
-  public LeaderElections(ElectionRules rules) {
+  private final ElectionRules rules;
+  private final CoalescedTask missingLeaderTask;
+  private @Nullable PartitionScan missingLeaderScan;
+  private boolean isMissingLeaderScanRequested;
+
+  public LeaderElections(ElectionRules rules, ControllerEngine engine) {
     this.rules = rules;
+    missingLeaderTask =
+        new CoalescedTask(
+            engine, "elect missing leaders", Priority.FAILOVER, this::runMissingLeaderStep);
   }
 
   public static boolean leadsAnyPartition(MetadataView image, int brokerId) {
@@ -152,10 +163,10 @@ public final class LeaderElections {
   }
 
   /** Runs the elections that have waited for a heartbeat of {@code brokerId}. */
-  public void recordHeartbeat(ChangeSet changes, int brokerId) {
-    boolean isDeferred = rules.getDeferredLeaderIds().remove(brokerId);
-    if (rules.getSilentBrokerIds().remove(brokerId) || isDeferred) {
-      electAfterUnfencing(changes, brokerId);
+  public void recordHeartbeat(ChangeSet changes, Broker broker) {
+    boolean isDeferred = rules.getDeferredLeaderIds().remove(broker.id());
+    if ((rules.getSilentBrokerIds().remove(broker.id()) || isDeferred) && !broker.isFenced()) {
+      electAfterUnfencing(changes, broker.id());
     }
   }
 
@@ -173,6 +184,11 @@ public final class LeaderElections {
 
   /** Elects for the leaderless partitions of a broker that has just been unfenced. */
   public void electAfterUnfencing(ChangeSet changes, int brokerId) {
+    if (changes.getImage().countPartitions(PartitionCondition.LEADERLESS)
+        > MAX_LEADERLESS_COUNT_PER_BROKER) {
+      requestMissingLeaders();
+      return;
+    }
     for (PartitionEntry entry :
         changes.getImage().getPartitionsOfBroker(brokerId, PartitionCondition.LEADERLESS)) {
       PartitionWriter.applyEvent(
@@ -232,18 +248,28 @@ public final class LeaderElections {
 
   /** Drops the state that describes uncommitted records. */
   public void deactivate() {
+    missingLeaderScan = null;
     rules.getUnverifiedReplicas().clear();
     rules.getDepartures().removeTopics(_ -> true);
     rules.getSilentBrokerIds().clear();
     rules.getDeferredLeaderIds().clear();
   }
 
-  /** Returns a task that elects for the partitions that are leaderless at its first step. */
-  public Task createMissingLeaderTask() {
-    return new Task(
-        "elect missing leaders",
-        Priority.FAILOVER,
-        new PartitionScan(PartitionCondition.LEADERLESS, Election.CONFIGURED)::runStep);
+  /** Schedules a pass over the leaderless partitions. Requests share one that has not begun. */
+  public void requestMissingLeaders() {
+    isMissingLeaderScanRequested = true;
+    missingLeaderTask.submit();
+  }
+
+  private boolean runMissingLeaderStep(ChangeSet changes) {
+    if (missingLeaderScan == null) {
+      missingLeaderScan = new PartitionScan(PartitionCondition.LEADERLESS, Election.CONFIGURED);
+      isMissingLeaderScanRequested = false;
+    }
+    if (!missingLeaderScan.runStep(changes)) {
+      missingLeaderScan = null;
+    }
+    return missingLeaderScan != null || isMissingLeaderScanRequested;
   }
 
   /** Returns a task that completes the reassignments that need no further replica. */
@@ -283,7 +309,7 @@ public final class LeaderElections {
       }
       for (int count = 0; count < MAX_PARTITIONS_PER_STEP && candidates.hasNext(); count++) {
         PartitionEntry entry = image.findEntry(candidates.nextLong());
-        if (entry != null) {
+        if (entry != null && condition.matches(entry.partition())) {
           PartitionWriter.applyEvent(rules, changes, entry, new PartitionEvent.Elect(election));
         }
       }

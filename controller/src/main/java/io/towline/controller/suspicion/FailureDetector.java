@@ -270,7 +270,7 @@ public final class FailureDetector implements Suspects {
       }
     }
     suspicions = current;
-    exclusion.updateBrokers(monitored, nowMs);
+    exclusion.updateBrokers(monitored, timeoutMs / 2, nowMs);
     if (isRoundDue && controller.isCommitting(nowMs)) {
       returns.startRound(changes.getCommittedImage(), monitored);
     }

@@ -47,8 +47,12 @@ final class SuspectExclusion implements BrokerSweeps.Visitor {
     sweeps.clear();
   }
 
-  /** Schedules what follows from the states of the active {@code brokers} since the last call. */
-  void updateBrokers(List<BrokerHealth> brokers, long nowMs) {
+  /**
+   * Schedules what follows from the states of the active {@code brokers} since the last call.
+   *
+   * @param lateMs brokers whose last heartbeats are this close have failed together
+   */
+  void updateBrokers(List<BrokerHealth> brokers, long lateMs, long nowMs) {
     Int2ObjectMap<BrokerHealth> previous = excludedBrokers;
     excludedBrokers = new Int2ObjectOpenHashMap<>(previous.size());
     for (BrokerHealth health : brokers) {
@@ -60,7 +64,15 @@ final class SuspectExclusion implements BrokerSweeps.Visitor {
       Responsiveness state = health.getResponsiveness();
       if (isReplaceable(health.brokerId)
           && (!previous.containsKey(health.brokerId) || health.sweptState.isBetterThan(state))) {
-        sweeps.addFailedBroker(health.brokerId);
+        if (brokers.stream()
+            .anyMatch(other ->
+                other.brokerId != health.brokerId
+                    && nowMs - other.heartbeatMs > lateMs
+                    && Math.abs(other.heartbeatMs - health.heartbeatMs) < lateMs)) {
+          sweeps.addGroupMember(health.brokerId);
+        } else {
+          sweeps.addFailedBroker(health.brokerId);
+        }
       } else if (state.isBetterThan(health.sweptState) && !excludedBrokers.isEmpty()) {
         // Its partitions may no longer need another suspect.
         sweeps.addReview(health.brokerId);

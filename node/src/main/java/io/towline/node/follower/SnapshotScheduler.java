@@ -1,6 +1,7 @@
 package io.towline.node.follower;
 
 import io.towline.config.Config;
+import io.towline.config.NodeSettings;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.log.SnapshotBatches;
 import io.towline.protocol.record.RecordBatch;
@@ -28,6 +29,17 @@ public final class SnapshotScheduler {
 
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotScheduler.class);
 
+  /** A smaller snapshot is cheap enough for all nodes to write at once. */
+  private static final int MIN_STAGGERED_PARTITION_COUNT = 50_000;
+
+  private static final long MAX_STAGGER_MS = 60_000;
+
+  /** Multiples of this fraction are evenly spread modulo 1. */
+  private static final double GOLDEN_RATIO_FRACTION = 0.6180339887;
+
+  private static final long NOT_DUE = Long.MIN_VALUE;
+
+  private final Config config;
   private final ReplicatedLog log;
   private final Executor executor;
   private final long maxBytes;
@@ -35,9 +47,11 @@ public final class SnapshotScheduler {
   private volatile boolean isWriting;
   private volatile @Nullable WrittenSnapshot latestSnapshot;
   private long uncoveredBytes;
+  private long dueTimestampMs = NOT_DUE;
   private long firstUncoveredTimestampMs;
 
   public SnapshotScheduler(Config config, ReplicatedLog log, Executor executor) {
+    this.config = config;
     this.log = log;
     this.executor = executor;
     this.maxBytes = config.get(SnapshotSettings.MAX_BYTES_BETWEEN_SNAPSHOTS);
@@ -51,6 +65,7 @@ public final class SnapshotScheduler {
   void countBatch(RecordBatch batch) {
     if (uncoveredBytes == 0) {
       firstUncoveredTimestampMs = batch.maxTimestamp();
+      dueTimestampMs = NOT_DUE;
     }
     // maxBytes bounds the work of a replay, which compression does not reduce.
     uncoveredBytes += batch.measureUncompressedBytes();
@@ -65,8 +80,26 @@ public final class SnapshotScheduler {
     if (uncoveredBytes >= maxBytes
         || (maxIntervalMs > 0
             && lastBatch.maxTimestamp() - firstUncoveredTimestampMs >= maxIntervalMs)) {
-      startSnapshot(image, lastBatch);
+      if (dueTimestampMs == NOT_DUE) {
+        dueTimestampMs = lastBatch.maxTimestamp();
+      }
+      // The timestamps go back if the next leader's clock is behind.
+      if (Math.abs(lastBatch.maxTimestamp() - dueTimestampMs) >= computeStaggerMs(image)) {
+        startSnapshot(image, lastBatch);
+      }
     }
+  }
+
+  /**
+   * Returns this node's delay of a due snapshot. Without it, all nodes would write theirs at once
+   * and repeatedly, in the middle of the failover or the rebalance that has filled the log.
+   */
+  private long computeStaggerMs(MetadataImage image) {
+    return image.partitionCount() < MIN_STAGGERED_PARTITION_COUNT
+        ? 0
+        : (long)
+            (MAX_STAGGER_MS
+                * ((config.get(NodeSettings.NODE_ID) + 1.0) * GOLDEN_RATIO_FRACTION % 1));
   }
 
   /** Starts a snapshot of {@code image}, which ends with {@code lastBatch}, if that is possible. */

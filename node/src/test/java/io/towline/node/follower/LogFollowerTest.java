@@ -16,6 +16,7 @@ import io.towline.protocol.metadata.EndTransactionRecord;
 import io.towline.protocol.metadata.FeatureLevelRecord;
 import io.towline.protocol.metadata.MetadataRecord;
 import io.towline.protocol.metadata.NoOpRecord;
+import io.towline.protocol.metadata.PartitionRecordBuilder;
 import io.towline.protocol.metadata.ProducerIdsRecord;
 import io.towline.protocol.metadata.TopicRecord;
 import io.towline.protocol.record.Compression;
@@ -58,6 +59,41 @@ class LogFollowerTest {
           .handleCommit(compressed.toBuffer(), endOffset);
       assertThat(snapshots).hasSize(maxBytes == plain.sizeBytes() ? 1 : 0);
     }
+  }
+
+  @Test
+  void nodesWriteALargeSnapshotAtDifferentTimes() {
+    TopicRecord topic = createTopic("large");
+    var records = new ArrayList<MetadataRecord>(List.of(VERSION, topic));
+    int[] replicas = {1};
+    for (int index = 0; index < 50_000; index++) {
+      records.add(
+          new PartitionRecordBuilder()
+              .setTopicId(topic.topicId())
+              .setPartitionId(index)
+              .setReplicas(replicas)
+              .setIsr(replicas)
+              .setLeader(1)
+              .setDirectories(List.of(Uuid.ZERO))
+              .build());
+    }
+    for (int nodeId = 0; nodeId < 3; nodeId++) {
+      endOffset = 0;
+      follower =
+          createFollower(
+              Map.of(
+                  "node.id",
+                  "" + nodeId,
+                  "metadata.log.max.record.bytes.between.snapshots",
+                  "1000000"));
+      commit(1, records.toArray(MetadataRecord[]::new));
+      for (int second = 0; second < 60; second++) {
+        timestampMs += 1_000;
+        commit(1, VERSION);
+      }
+    }
+
+    assertThat(snapshots).as("one snapshot of each node, by end offset").hasSize(3);
   }
 
   // KAFKA-14618

@@ -1,0 +1,147 @@
+package io.towline.controller;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.metadata.PartitionCondition;
+import java.util.Arrays;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Rack 0 of 30 brokers fails. Its 30,000 replicas need several steps. */
+class ZoneFailureTest {
+  private static final int BROKER_COUNT = 30;
+  private static final int TOPIC_COUNT = 300;
+  private static final int PARTITION_COUNT = TOPIC_COUNT * ZoneCluster.PARTITIONS_PER_TOPIC;
+  private static final long TIMEOUT_MS = 60_000;
+
+  private final ZoneCluster cluster = new ZoneCluster(BROKER_COUNT, TOPIC_COUNT);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replacesLeadersBeforeFollowersWithOneRecordForEachPartition(boolean isKilled) {
+    // A backlog at the median broker makes the steps wait, so that the suspicions coincide.
+    cluster.log.setObserverOffset(-100_000);
+    failRack(isKilled);
+    waitUntil(() -> cluster.countPartitions(partition -> isInRack(partition.leader())) == 0);
+    assertThat(countIsrsWithRack()).isGreaterThan(PARTITION_COUNT / 2);
+
+    waitUntil(() -> cluster.countFencedBrokers() == BROKER_COUNT / 3);
+    assertThat(
+            cluster.countPartitions(
+                partition -> partition.isr().length == 2 && partition.partitionEpoch() == 1))
+        .isEqualTo(PARTITION_COUNT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void failsOverAnotherBrokerBeforeTheRackIsDone(boolean isKilled) {
+    cluster.log.setObserverOffset(-100_000);
+    failRack(isKilled);
+    waitUntil(() ->
+        cluster.image.countPartitions(PartitionCondition.NOT_ON_PREFERRED_LEADER)
+            > PARTITION_COUNT / 6);
+    cluster.killBroker(1);
+    waitUntil(() -> requireNonNull(cluster.image.getBroker(1)).isFenced());
+
+    assertThat(countIsrsWithRack()).isGreaterThan(PARTITION_COUNT / 3);
+    assertThat(cluster.countPartitions(partition -> partition.isInIsr(1))).isZero();
+    assertThat(
+            cluster.countPartitions(
+                partition -> partition.replicas()[0] == 1 && isInRack(partition.leader())))
+        .isZero();
+  }
+
+  @Test
+  void fencesNoBrokerThatHasRejoinedAnIsrDuringThePasses() {
+    cluster.log.setObserverOffset(-100_000);
+    failRack(/* isKilled= */ true);
+    waitUntil(() -> countIsrsWithRack() < PARTITION_COUNT / 2);
+    cluster.proposeFullIsrs(1);
+    cluster.createTopic("late");
+    waitUntil(() -> cluster.countFencedBrokers() == BROKER_COUNT / 3);
+
+    assertThat(countIsrsWithRack()).isZero();
+  }
+
+  @Test
+  void startsNoOperationForUnchangedSuspects() {
+    cluster.isSilent = ZoneFailureTest::isInRack;
+    cluster.runFor(2_000);
+    long countWithSuspects = countOperations(1_000);
+    cluster.runFor(10_000);
+
+    assertThat(cluster.countFencedBrokers()).isEqualTo(BROKER_COUNT / 3);
+    assertThat(countWithSuspects).isLessThanOrEqualTo(countOperations(1_000) + BROKER_COUNT / 2);
+  }
+
+  @Test
+  void excludesSuspectsFromALaterTopic() {
+    cluster.isSilent = ZoneFailureTest::isInRack;
+    cluster.runFor(2_000);
+    cluster.createTopic("late");
+    cluster.runFor(200);
+
+    assertThat(cluster.image.getTopic("late")).isNotNull();
+    assertThat(countIsrsWithRack()).isZero();
+  }
+
+  @Test
+  void acceptsAFencedRackInItsIsrsAtOnceAndReturnsItsLeaderships() {
+    cluster.isSilent = ZoneFailureTest::isInRack;
+    waitUntil(() -> cluster.countFencedBrokers() == BROKER_COUNT / 3);
+    cluster.runFor(100);
+    cluster.isSilent = _ -> false;
+    waitUntil(() -> cluster.countFencedBrokers() == 0);
+    IntStream.range(0, BROKER_COUNT).forEach(cluster::proposeFullIsrs);
+
+    waitUntil(() -> cluster.image.countPartitions(PartitionCondition.NOT_ON_PREFERRED_LEADER) == 0);
+    assertThat(countIsrsWithRack()).isEqualTo(PARTITION_COUNT);
+  }
+
+  @Test
+  void electsEveryLeaderAfterAllBrokersWereFenced() {
+    cluster.isSilent = _ -> true;
+    waitUntil(() -> cluster.countFencedBrokers() == BROKER_COUNT);
+    assertThat(cluster.countPartitions(partition -> partition.elr().length == 3))
+        .isEqualTo(PARTITION_COUNT);
+
+    cluster.isSilent = ZoneFailureTest::isInRack;
+    waitUntil(() -> cluster.image.countPartitions(PartitionCondition.LEADERLESS) == 0);
+    assertThat(countIsrsWithRack()).isZero();
+  }
+
+  private void failRack(boolean isKilled) {
+    if (isKilled) {
+      IntStream.range(0, BROKER_COUNT)
+          .filter(ZoneFailureTest::isInRack)
+          .forEach(cluster::killBroker);
+    } else {
+      cluster.isSilent = ZoneFailureTest::isInRack;
+    }
+  }
+
+  private void waitUntil(BooleanSupplier condition) {
+    for (long startMs = cluster.getNowMs(); !condition.getAsBoolean(); cluster.runFor(20)) {
+      assertThat(cluster.getNowMs() - startMs).as("simulated waiting time").isLessThan(TIMEOUT_MS);
+    }
+  }
+
+  private long countOperations(long durationMs) {
+    long startCount = cluster.core.getEngine().getStatistics().startedCount.sum();
+    cluster.runFor(durationMs);
+    return cluster.core.getEngine().getStatistics().startedCount.sum() - startCount;
+  }
+
+  private long countIsrsWithRack() {
+    return cluster.countPartitions(
+        partition -> Arrays.stream(partition.isr()).anyMatch(ZoneFailureTest::isInRack));
+  }
+
+  private static boolean isInRack(int brokerId) {
+    return brokerId % 3 == 0;
+  }
+}
