@@ -93,7 +93,7 @@ class ZoneFailureTest {
   void acceptsAFencedRackInItsIsrsAtOnceAndReturnsItsLeaderships() {
     cluster.isSilent = ZoneFailureTest::isInRack;
     waitUntil(() -> cluster.countFencedBrokers() == BROKER_COUNT / 3);
-    cluster.runFor(100);
+
     cluster.isSilent = _ -> false;
     waitUntil(() -> cluster.countFencedBrokers() == 0);
     IntStream.range(0, BROKER_COUNT).forEach(cluster::proposeFullIsrs);

@@ -162,7 +162,7 @@ public final class LeaderElections {
     }
   }
 
-  /** Runs the elections that have waited for a heartbeat of {@code brokerId}. */
+  /** Runs the elections that have waited for a heartbeat of {@code broker}. */
   public void recordHeartbeat(ChangeSet changes, Broker broker) {
     boolean isDeferred = rules.getDeferredLeaderIds().remove(broker.id());
     if ((rules.getSilentBrokerIds().remove(broker.id()) || isDeferred) && !broker.isFenced()) {

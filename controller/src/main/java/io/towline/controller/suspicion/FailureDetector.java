@@ -303,9 +303,6 @@ public final class FailureDetector implements Suspects {
     for (Broker broker : changes.getImage().cluster().brokers()) {
       if (broker.isActive() && IncarnationIds.supportsLeases(broker.incarnationId())) {
         monitored.add(getOrCreateHealth(changes, broker));
-      } else if (broker.isFenced() && brokers.containsKey(broker.id())) {
-        // The first heartbeat after a pause unfences the broker, so none may see the fence.
-        brokers.get(broker.id()).recordFence();
       }
     }
     return monitored;

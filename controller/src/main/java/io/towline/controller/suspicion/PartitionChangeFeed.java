@@ -6,6 +6,7 @@ import io.towline.metadata.MetadataView;
 import io.towline.metadata.PartitionEntry;
 import io.towline.metadata.Topic;
 import io.towline.metadata.config.TopicConfigs;
+import io.towline.protocol.metadata.BrokerRegistrationChangeRecord;
 import io.towline.protocol.metadata.ConfigRecord;
 import io.towline.protocol.metadata.FeatureLevelRecord;
 import io.towline.protocol.metadata.MetadataRecord;
@@ -33,6 +34,10 @@ record PartitionChangeFeed(
         case PartitionRecord created ->
             recordChange(image, image.getTopic(created.topicId()), created.partitionId());
         case ConfigRecord config -> recordConfig(image, config);
+        case BrokerRegistrationChangeRecord change
+            when change.fenced() == BrokerRegistrationChangeRecord.FENCE
+                && brokers.containsKey(change.brokerId()) ->
+            brokers.get(change.brokerId()).recordFence();
         case FeatureLevelRecord _ -> exclusion.recordClusterChange();
         case RemoveTopicRecord _ -> mayRemoveReplicas = true;
         default -> {}
