@@ -13,6 +13,7 @@ Each case ran once unless a count is given.
 ## Without a find
 
 - **Copies.** 400 partitions with deleted records moved from stock to three Towline brokers under idempotent librdkafka, and all three then crashed. Every record was stored once and in order.
+  The move delayed writes for longer than on 0.3.0: at most 5.5, 5.3 and 4.1 s against 2.1, 2.8 and 1.5 s, on an overloaded machine. The merges of the producer state took about that long.
 - **Retries.** Five cached batches, deleted or compacted (with gzip and LogAppendTime), were retried with renewed timestamps. Each got its offset on the leader, on a follower, after a crash of both,
   on a copy by 0.3.0 after its upgrade, and on a new copy. Other records with those sequences were refused, except without a checksum ([T-48](../bugs/transactions/T-048-reused-cached-sequence.md)):
   on copies that descended from 0.3.0, and after a crash that closely followed a compaction.
