@@ -1,5 +1,6 @@
 package io.towline.network;
 
+import io.towline.protocol.FileLease;
 import io.towline.protocol.MemoryMeter;
 import java.nio.ByteBuffer;
 
@@ -51,6 +52,19 @@ public interface RequestMemory extends MemoryMeter {
    * be concurrent.
    */
   ByteBuffer allocateResponseBuffer(int capacity);
+
+  /** Returns whether the connection sends a file's bytes without a copy, which TLS does not. */
+  default boolean canSendFiles() {
+    return false;
+  }
+
+  /**
+   * Frees the latest response buffer, since the response has the region of {@code lease} instead.
+   * Releases {@code lease} once the response is sent or dropped. It requires {@link #canSendFiles}.
+   */
+  default void replaceLastBuffer(FileLease lease) {
+    throw new IllegalStateException("The connection cannot send files");
+  }
 
   /** Returns the memory that all connections of this traffic class may hold together. */
   long getLimitBytes();

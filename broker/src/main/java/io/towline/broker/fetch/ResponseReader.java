@@ -11,6 +11,7 @@ import io.towline.metadata.Topic;
 import io.towline.network.MemoryLimitException;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
+import io.towline.protocol.FileLease;
 import io.towline.protocol.Records;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchResponse;
@@ -23,8 +24,10 @@ import io.towline.storage.log.AbortScan;
 import io.towline.storage.log.BatchCursor;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.log.TransactionOutcomes;
+import io.towline.storage.log.VerifiedRead;
 import io.towline.storage.segment.CorruptLogException;
 import io.towline.storage.segment.FillerSegments;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -47,6 +50,9 @@ public final class ResponseReader {
   private static final int LAST_KAFKA_GO_VERSION = 10;
   private static final int FIRST_STORAGE_ERROR_VERSION = 6;
   private static final int FIRST_LEADER_HINT_VERSION = 16;
+
+  /** Below this size, a copy costs less than a system call of its own. */
+  private static final int MIN_FILE_REGION_BYTES = 64 << 10;
 
   private final Replicas replicas;
   private final TrafficCounters traffic;
@@ -142,6 +148,9 @@ public final class ResponseReader {
     /** Those of the records that were read for the plan at {@code nextIndex}. */
     private List<FetchResponse.AbortedTransaction> abortedTransactions = List.of();
 
+    /** The source of the records for the plan at {@code nextIndex}, if they come from a file. */
+    private @Nullable VerifiedRead fileRead;
+
     Assembly(int sessionId, List<ReadPlan> plans, FetchRequest request, FetchOrigin fetcher) {
       this.sessionId = sessionId;
       this.plans = plans;
@@ -167,7 +176,7 @@ public final class ResponseReader {
           addRestart(plan);
           continue;
         }
-        try {
+        try (Closeable _ = this::closeFileRead) {
           int lastFetchedEpoch = plan.position().lastFetchedEpoch();
           boolean mustVerify = mustVerifyLastRecord(plan);
           if (mustVerify && mayBlock && isLastRecordCompacted(plan)) {
@@ -185,7 +194,7 @@ public final class ResponseReader {
           if (requiresNewCopy(plan, records)) {
             addPartition(plan, plan.bounds().withDivergence(lastFetchedEpoch, 0), Records.EMPTY);
           } else if (plan.mustReport() || records.sizeBytes() > 0) {
-            addPartition(plan, plan.bounds(), records);
+            addPartition(plan, plan.bounds(), replaceWithFileRegion(plan, records));
           }
         } catch (ApiException e) {
           addPartition(plan, ReadBounds.ofError(e.error()), Records.EMPTY);
@@ -318,14 +327,49 @@ public final class ResponseReader {
       if (cached != null || !mayBlock) {
         return cached;
       }
-      return new Records.Memory(
-          log.read(
-              offset, maxOffset, maxBytes, !hasRecords, fetcher.memory()::allocateResponseBuffer));
+      closeFileRead();
+      fileRead =
+          VerifiedRead.open(
+              log,
+              offset,
+              maxOffset,
+              maxBytes,
+              !hasRecords,
+              fetcher.memory()::allocateResponseBuffer);
+      return new Records.Memory(fileRead.getBatches());
+    }
+
+    private void closeFileRead() throws IOException {
+      if (fileRead != null) {
+        VerifiedRead read = fileRead;
+        fileRead = null;
+        read.close();
+      }
+    }
+
+    /**
+     * Returns the file region of {@code records} if they are all that the last read has verified.
+     * The response then holds no memory while a slow fetcher receives it.
+     */
+    private Records replaceWithFileRegion(ReadPlan plan, Records records) throws IOException {
+      if (fileRead == null
+          || records.sizeBytes() != fileRead.getBatches().remaining()
+          || records.sizeBytes() < MIN_FILE_REGION_BYTES
+          || !fetcher.memory().canSendFiles()) {
+        return records;
+      }
+      FileLease lease = fileRead.leaseRegion(plan.bounds().highWatermark());
+      if (lease == null) {
+        return records;
+      }
+      fetcher.memory().replaceLastBuffer(lease);
+      return lease.region();
     }
 
     /** Like a single batch, a run exceeds {@code maxBytes} only at the start of the response. */
     private Records readFillerRun(PartitionLog log, long offset, long maxOffset, int maxBytes)
         throws IOException {
+      closeFileRead();
       Records run = FillerRuns.readRun(log, offset, maxOffset);
       if (hasRecords && run.sizeBytes() > maxBytes) {
         return Records.EMPTY;

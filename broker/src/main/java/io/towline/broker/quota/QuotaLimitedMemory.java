@@ -1,6 +1,7 @@
 package io.towline.broker.quota;
 
 import io.towline.network.RequestMemory;
+import io.towline.protocol.FileLease;
 import java.nio.ByteBuffer;
 import java.util.function.IntSupplier;
 
@@ -25,6 +26,16 @@ record QuotaLimitedMemory(RequestMemory delegate, IntSupplier quotaAllowanceByte
   @Override
   public ByteBuffer allocateResponseBuffer(int capacity) {
     return delegate.allocateResponseBuffer(capacity);
+  }
+
+  @Override
+  public boolean canSendFiles() {
+    return delegate.canSendFiles();
+  }
+
+  @Override
+  public void replaceLastBuffer(FileLease lease) {
+    delegate.replaceLastBuffer(lease);
   }
 
   @Override

@@ -26,6 +26,14 @@ public final class FileCache implements Closeable {
       return file;
     }
 
+    /** Adds a user, who must close this lease too. */
+    public Lease retain() {
+      synchronized (FileCache.this) {
+        userCount++;
+      }
+      return this;
+    }
+
     @Override
     public void close() throws IOException {
       synchronized (FileCache.this) {

@@ -24,7 +24,6 @@ import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -223,26 +222,13 @@ public sealed class Log implements Closeable permits PartitionLog {
    */
   public final ByteBuffer read(long offset, long maxOffset, int maxBytes, boolean minOneBatch)
       throws IOException {
-    return read(offset, maxOffset, maxBytes, minOneBatch, ByteBuffer::allocate);
-  }
-
-  /** The same, where {@code allocator} supplies the buffer for batches that are not cached. */
-  public final ByteBuffer read(
-      long offset,
-      long maxOffset,
-      int maxBytes,
-      boolean minOneBatch,
-      IntFunction<ByteBuffer> allocator)
-      throws IOException {
     Records cached = readCached(offset, maxOffset, maxBytes, minOneBatch);
     if (cached != null) {
       return cached.toBuffer();
     }
-    fileLock.readLock().lock();
-    try {
-      return SegmentReads.readBatches(this, offset, maxOffset, maxBytes, minOneBatch, allocator);
-    } finally {
-      fileLock.readLock().unlock();
+    try (var read =
+        VerifiedRead.open(this, offset, maxOffset, maxBytes, minOneBatch, ByteBuffer::allocate)) {
+      return read.getBatches();
     }
   }
 

@@ -71,8 +71,8 @@ final class SegmentReads {
     }
   }
 
-  /** Implements {@link Log#read}. */
-  static ByteBuffer readBatches(
+  /** Implements {@link VerifiedRead#open}. */
+  static VerifiedRead readBatches(
       Log log,
       long offset,
       long maxOffset,
@@ -84,7 +84,7 @@ final class SegmentReads {
     synchronized (log) {
       Records cached = log.readCached(offset, maxOffset, maxBytes, minOneBatch);
       if (cached != null) {
-        return cached.toBuffer();
+        return new VerifiedRead(log, cached.toBuffer(), null);
       }
       plan = Plan.create(log, offset);
     }
@@ -105,7 +105,15 @@ final class SegmentReads {
           plan.segment.addReadHint(scanner.getBoundary());
         }
       }
-      return batches;
+      Boundary end = scanner.getBoundary();
+      return new VerifiedRead(
+          log,
+          batches,
+          new VerifiedRead.Source(
+              lease.retain(),
+              end.position() - batches.remaining(),
+              end.offset(),
+              plan.truncationCount));
     }
   }
 }

@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.DefaultFileRegion;
 import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.FastThreadLocal;
+import io.towline.network.transport.memory.ResponseBuffers;
 import io.towline.protocol.MemoryMeter;
 import io.towline.protocol.Records;
 import io.towline.protocol.WireWriter;
@@ -13,7 +14,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,17 +55,17 @@ public final class FrameWriter {
    * @return the bytes that the frame holds until it is written, which {@code meter} has reserved
    */
   public long writeFrame(Consumer<WireWriter> content, @Nullable ByteBuf body, MemoryMeter meter) {
-    return writeFrame(content, body, meter, Unpooled::wrappedBuffer);
+    return writeFrame(content, body, meter, null);
   }
 
-  /** The same, where {@code wrapper} creates the message for the records in a direct buffer. */
+  /** The same, where {@code buffers} holds the records in direct buffers and in leased files. */
   public long writeFrame(
       Consumer<WireWriter> content,
       @Nullable ByteBuf body,
       MemoryMeter meter,
-      Function<ByteBuffer, ByteBuf> wrapper) {
+      @Nullable ResponseBuffers buffers) {
     WireWriter writer = SCRATCH.get();
-    var frame = new Frame(meter, wrapper);
+    var frame = new Frame(meter, buffers);
     try {
       writer.reset();
       writer.setMeter(meter);
@@ -108,14 +108,14 @@ public final class FrameWriter {
   /** The messages of one frame, which are queued once its size is known. */
   private final class Frame {
     private final MemoryMeter meter;
-    private final Function<ByteBuffer, ByteBuf> wrapper;
+    private final @Nullable ResponseBuffers buffers;
     private final List<Object> messages = new ArrayList<>(2);
     private int sizeBytes;
     private long heldBytes;
 
-    Frame(MemoryMeter meter, Function<ByteBuffer, ByteBuf> wrapper) {
+    Frame(MemoryMeter meter, @Nullable ResponseBuffers buffers) {
       this.meter = meter;
-      this.wrapper = wrapper;
+      this.buffers = buffers;
     }
 
     void addSegments(List<Records> segments) {
@@ -131,13 +131,19 @@ public final class FrameWriter {
         if (isOnHeap(segment)) {
           index = addHeapSegments(segments, index);
         } else {
-          messages.add(
-              segment instanceof Records.File file
-                  ? createRegion(file)
-                  : wrapper.apply(((Records.Memory) segment).buffer()));
+          messages.add(createMessage(segment));
           index++;
         }
       }
+    }
+
+    private Object createMessage(Records segment) {
+      if (segment instanceof Records.File file) {
+        Object leased = buffers == null ? null : buffers.createRegion(file);
+        return leased != null ? leased : createRegion(file);
+      }
+      ByteBuffer bytes = ((Records.Memory) segment).buffer();
+      return buffers == null ? Unpooled.wrappedBuffer(bytes) : buffers.createMessage(bytes);
     }
 
     /** Returns the bytes that the queued messages hold. */

@@ -15,10 +15,10 @@ import javax.net.ssl.SSLEngineResult;
 import javax.net.ssl.SSLException;
 
 /**
- * Encrypts all bytes of a flush into one buffer. The {@link SslHandler} would allocate two or three
- * buffers and queue one write for each 16 KiB record, which costs as much as the cipher. It still
- * decrypts, and encrypts whatever is flushed during a handshake. See
- * journal/decisions/delivery/burst-fan-out-cost.md.
+ * Encrypts the bytes of a flush in large chunks, each once the socket has accepted the previous.
+ * The {@link SslHandler} would allocate two or three buffers and queue one write for each 16 KiB
+ * record, which costs as much as the cipher. It still decrypts, and encrypts whatever is flushed
+ * during a handshake. See journal/decisions/delivery/burst-fan-out-cost.md.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Each write reports through its promise.
 final class TlsEncryptor extends ChannelOutboundHandlerAdapter {
@@ -29,6 +29,9 @@ final class TlsEncryptor extends ChannelOutboundHandlerAdapter {
   private static final int RECORD_BYTES = 16_000;
 
   private static final int RECORD_OVERHEAD_BYTES = 96;
+
+  /** A chunk stays in the processor's cache, and the socket usually accepts it at once. */
+  private static final int CHUNK_BYTES = 15 * RECORD_BYTES;
 
   /** The JDK's ciphers work in place only on a heap buffer. */
   private static final FastThreadLocal<ByteBuffer> RECORD_BUFFER =
@@ -49,6 +52,8 @@ final class TlsEncryptor extends ChannelOutboundHandlerAdapter {
   /** Until this succeeds, the {@link SslHandler} may hold bytes that must be sent first. */
   private Future<?> delegatedWrite;
 
+  private boolean isChunkPending;
+
   /** Creates the handler that must follow the {@link SslHandler} of {@code tlsContext}. */
   TlsEncryptor(ChannelHandlerContext tlsContext) {
     var tlsHandler = (SslHandler) tlsContext.handler();
@@ -65,12 +70,17 @@ final class TlsEncryptor extends ChannelOutboundHandlerAdapter {
 
   @Override
   public void flush(ChannelHandlerContext context) {
-    if (unflushed.isEmpty()) {
+    if (unflushed.isEmpty() || isChunkPending) {
       context.flush();
       return;
     }
     ChannelPromise promise = context.voidPromise().unvoid();
-    ByteBuf plaintext = unflushed.remove(unflushed.readableBytes(), promise);
+    ByteBuf plaintext = unflushed.remove(Math.min(unflushed.readableBytes(), CHUNK_BYTES), promise);
+    if (!unflushed.isEmpty()) {
+      isChunkPending = true;
+      // A new task lets the loop's other connections run between chunks.
+      promise.addListener(_ -> context.executor().execute(() -> flushNextChunk(context)));
+    }
     if (!delegatedWrite.isSuccess()
         || engine.getHandshakeStatus() != SSLEngineResult.HandshakeStatus.NOT_HANDSHAKING) {
       delegatedWrite = promise;
@@ -99,6 +109,11 @@ final class TlsEncryptor extends ChannelOutboundHandlerAdapter {
   @Override
   public void handlerRemoved(ChannelHandlerContext context) {
     unflushed.releaseAndFailAll(new ClosedChannelException());
+  }
+
+  private void flushNextChunk(ChannelHandlerContext context) {
+    isChunkPending = false;
+    flush(context);
   }
 
   private void encryptRecords(ByteBuf plaintext, ByteBuf ciphertext) throws SSLException {

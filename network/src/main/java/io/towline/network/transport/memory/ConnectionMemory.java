@@ -1,8 +1,11 @@
 package io.towline.network.transport.memory;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.network.MemoryLimitException;
 import io.towline.network.RequestMemory;
+import io.towline.protocol.FileLease;
 import io.towline.protocol.MemoryMeter;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
@@ -43,6 +46,8 @@ public final class ConnectionMemory implements MemoryMeter {
 
   /** The part that one request holds until it is answered. */
   public final class Reservation implements RequestMemory {
+    private final boolean canSendFiles;
+
     @GuardedBy("ConnectionMemory.this")
     private long sizeBytes;
 
@@ -55,8 +60,9 @@ public final class ConnectionMemory implements MemoryMeter {
     /** Belongs to the handler until it answers, so {@link #close} must not release it. */
     private @Nullable ResponseBuffers buffers;
 
-    private Reservation(long sizeBytes) {
+    private Reservation(long sizeBytes, boolean canSendFiles) {
       this.sizeBytes = sizeBytes;
+      this.canSendFiles = canSendFiles;
     }
 
     @Override
@@ -83,6 +89,16 @@ public final class ConnectionMemory implements MemoryMeter {
         buffers = new ResponseBuffers();
       }
       return buffers.allocateBuffer(capacity);
+    }
+
+    @Override
+    public boolean canSendFiles() {
+      return canSendFiles;
+    }
+
+    @Override
+    public void replaceLastBuffer(FileLease lease) {
+      release(requireNonNull(buffers).replaceLastBuffer(lease));
     }
 
     @Override
@@ -165,9 +181,9 @@ public final class ConnectionMemory implements MemoryMeter {
   }
 
   /** Hands {@code frameBytes}, which the connection holds, to a new request. */
-  public synchronized Reservation openReservation(long frameBytes) {
+  public synchronized Reservation openReservation(long frameBytes, boolean canSendFiles) {
     update(-frameBytes, frameBytes);
-    return new Reservation(frameBytes);
+    return new Reservation(frameBytes, canSendFiles);
   }
 
   public boolean isBacklogged() {

@@ -1,36 +1,92 @@
 package io.towline.network.transport.memory;
 
+import io.netty.buffer.AdaptiveByteBufAllocator;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.UnpooledDirectByteBuf;
+import io.netty.channel.DefaultFileRegion;
+import io.netty.channel.FileRegion;
 import io.netty.util.AbstractReferenceCounted;
+import io.towline.protocol.FileLease;
+import io.towline.protocol.Records;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The pooled buffers that a handler fills for one response. They return to the pool once the
- * exchange and each message that refers to them are released.
+ * The pooled buffers that a handler fills for one response, and the files that it sends instead.
+ * They are released once the exchange and each message that refers to them are.
  */
 public final class ResponseBuffers extends AbstractReferenceCounted {
-  private final List<ByteBuf> buffers = new ArrayList<>(1);
-  private long sizeBytes;
+  /** The default allocator frees an empty chunk, so each response would fault in new pages. */
+  private static final ByteBufAllocator ALLOCATOR = new AdaptiveByteBufAllocator();
 
+  private final List<ByteBuf> buffers = new ArrayList<>(1);
+  private final List<FileLease> leases = new ArrayList<>();
+  private final Map<Records.File, FileLease> leasesByRegion = new HashMap<>();
+  private long sizeBytes;
+  private long fileBytes;
+
+  /** Returns the size of the buffers. */
   public long getSizeBytes() {
     return sizeBytes;
   }
 
+  public long getFileBytes() {
+    return fileBytes;
+  }
+
   ByteBuffer allocateBuffer(int capacity) {
-    ByteBuf buffer = PooledByteBufAllocator.DEFAULT.directBuffer(capacity);
+    ByteBuf buffer = ALLOCATOR.directBuffer(capacity);
     buffers.add(buffer);
     sizeBytes += capacity;
     return buffer.nioBuffer(0, capacity).slice();
   }
 
+  /** Frees the latest buffer, keeps {@code lease} in its place, and returns the freed bytes. */
+  int replaceLastBuffer(FileLease lease) {
+    ByteBuf buffer = buffers.removeLast();
+    int capacity = buffer.capacity();
+    buffer.release();
+    sizeBytes -= capacity;
+    fileBytes += lease.region().sizeBytes();
+    leases.add(lease);
+    leasesByRegion.putIfAbsent(lease.region(), lease);
+    return capacity;
+  }
+
   /** Returns a message with the content of {@code slice} that keeps all the buffers valid. */
   public ByteBuf createMessage(ByteBuffer slice) {
     retain();
-    return new UnpooledDirectByteBuf(PooledByteBufAllocator.DEFAULT, slice, slice.remaining()) {
+    return new UnpooledDirectByteBuf(ALLOCATOR, slice, slice.remaining()) {
+      @Override
+      protected void deallocate() {
+        ResponseBuffers.this.release();
+      }
+    };
+  }
+
+  /** Returns a message that sends {@code file} and keeps it open, or null if it is not leased. */
+  public @Nullable FileRegion createRegion(Records.File file) {
+    FileLease lease = leasesByRegion.get(file);
+    if (lease == null) {
+      return null;
+    }
+    retain();
+    return new DefaultFileRegion(file.channel(), file.position(), file.sizeBytes()) {
+      // The transport calls this before each sendfile.
+      @Override
+      public void open() throws IOException {
+        if (!lease.isValid()) {
+          throw new IOException("The log was truncated while its records were being sent");
+        }
+        super.open();
+      }
+
       @Override
       protected void deallocate() {
         ResponseBuffers.this.release();
@@ -46,5 +102,6 @@ public final class ResponseBuffers extends AbstractReferenceCounted {
   @Override
   protected void deallocate() {
     buffers.forEach(ByteBuf::release);
+    leases.forEach(FileLease::release);
   }
 }

@@ -181,9 +181,8 @@ final class DirectExchange<Q extends Request<R>, R extends Response> extends Rec
       return output.writeFrame(content, encodedResponse, meter);
     }
     // The encoder does not copy these bytes, but the kernel or the cipher does.
-    meter.countWork(buffers.getSizeBytes());
-    return buffers.getSizeBytes()
-        + output.writeFrame(content, encodedResponse, meter, buffers::createMessage);
+    meter.countWork(buffers.getSizeBytes() + buffers.getFileBytes());
+    return buffers.getSizeBytes() + output.writeFrame(content, encodedResponse, meter, buffers);
   }
 
   private void runHandler(Runnable handler) {

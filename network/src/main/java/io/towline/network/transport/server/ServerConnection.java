@@ -507,7 +507,8 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
 
   private void dispatchFrame(ByteBuffer frame) {
     long frameBytes = RequestFrameBuffer.getHeldBytes(frame.limit());
-    ConnectionMemory.Reservation reservation = memory.openReservation(frameBytes);
+    ConnectionMemory.Reservation reservation =
+        memory.openReservation(frameBytes, /* canSendFiles= */ listener.security().tls() == null);
     try {
       if (!dispatch(frame, reservation)) {
         reservation.close(0);

@@ -50,7 +50,7 @@ final class TrafficMemoryTest {
   @Test
   void countsAHandlersMemoryAfterItsConnectionHasClosed() {
     ConnectionMemory account = openAccount("closed", MIB);
-    ConnectionMemory.Reservation reservation = account.openReservation(MIB);
+    ConnectionMemory.Reservation reservation = account.openReservation(MIB, false);
     reservation.reserve(MIB);
     account.close();
     assertThat(pool.getUsedBytes()).isEqualTo(2 * MIB);
@@ -63,7 +63,7 @@ final class TrafficMemoryTest {
   @Test
   void evictsAWaitingRequestOnlyIfItCanBeCanceled() {
     ConnectionMemory.Reservation reservation =
-        openAccount("waiting", 56 * MIB).openReservation(56 * MIB);
+        openAccount("waiting", 56 * MIB).openReservation(56 * MIB, false);
     nowNanos += SECONDS.toNanos(1);
     openAccount("within the headroom", MIB);
     assertThatThrownBy(() -> openAccount("refused", 3 * MIB))

@@ -1,0 +1,27 @@
+# Reads from segments
+
+**Problem.** Reads from the page cache ran at 0.36 to 0.5 times stock's rate, and at 0.55 to 0.7 times with TLS. Each response held its records in native buffers, so
+40 slow consumers of 9 MB records filled the clients' memory and were disconnected over 500 times in 30 s.
+
+Method: three brokers on tmpfs, 100 partitions, 256 KB batches, one reading connection per broker. Single runs on a machine with a load of 30 to 55, so only the CPU times are reliable.
+
+| Design | MB/s | Broker CPU, ms/MB |
+|---|---|---|
+| Stock, `sendfile` | 4,874; 3,873 | 0.55; 0.69 |
+| Read, verify and send a buffer from Netty's pooled allocator | 2,477 | 1.11 |
+| The same from its adaptive allocator, which keeps empty chunks | 2,651 | 1.01 |
+| Read and verify, free the buffer, and `sendfile` the range (kept) | 2,822, beside stock's 3,873 | 0.91 |
+| TLS: stock | 1,748 | 1.73 |
+| TLS: encrypt the whole response | 934 | 2.41 |
+| TLS: adaptive allocator, and chunks of 240 KB as the socket drains (kept) | 1,843 | 1.24 |
+
+**Floor.** In a profile, `pread` took 24% and the checksum 4% of 1.05 ms/MB. Verifying every byte before it is served therefore costs about 0.25 ms/MB more than
+stock's `sendfile`, which bounds a single connection at about 0.7 times stock's rate.
+
+**Rejected by reading.** A checksum over a mapped file saves the copy, but an I/O error inside the checksum's intrinsic would crash the JVM. Remembering verified ranges
+saves the read, but the kernel may have evicted the pages since, and then damage on the disk would be served.
+
+**Safety of `sendfile`.** Only batches below the high watermark qualify, because the kernel sends pages that a truncation can still change. A truncation closes the
+connections with unsent regions of that log. Pages that are evicted between the verification and the transfer are read again unverified; the client's checksum still covers them.
+
+With this, the slow consumers' run closed no connection. Under TLS, and for records in the tail cache, responses still hold buffers.

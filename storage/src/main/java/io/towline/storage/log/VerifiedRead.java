@@ -1,0 +1,91 @@
+package io.towline.storage.log;
+
+import io.towline.protocol.FileLease;
+import io.towline.protocol.Records;
+import io.towline.storage.cache.FileCache;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Batches that a read has verified, whose file stays open until this is closed. */
+public final class VerifiedRead implements Closeable {
+  /** Where the batches are in their file, as of the log's {@code truncationCount}. */
+  record Source(FileCache.Lease lease, int position, long endOffset, long truncationCount) {}
+
+  private final Log log;
+  private final ByteBuffer batches;
+  private final @Nullable Source source;
+
+  /** {@code source} is null if the batches come from the cache. */
+  VerifiedRead(Log log, ByteBuffer batches, @Nullable Source source) {
+    this.log = log;
+    this.batches = batches;
+    this.source = source;
+  }
+
+  /** Reads as {@link Log#read} does. {@code allocator} supplies the buffer for uncached batches. */
+  public static VerifiedRead open(
+      Log log,
+      long offset,
+      long maxOffset,
+      int maxBytes,
+      boolean minOneBatch,
+      IntFunction<ByteBuffer> allocator)
+      throws IOException {
+    log.fileLock.readLock().lock();
+    try {
+      return SegmentReads.readBatches(log, offset, maxOffset, maxBytes, minOneBatch, allocator);
+    } finally {
+      log.fileLock.readLock().unlock();
+    }
+  }
+
+  public ByteBuffer getBatches() {
+    return batches;
+  }
+
+  /**
+   * Returns the same bytes as a region of their file, which the caller must release. Returns null
+   * if they were not read from a local file, or end above {@code committedOffset}: a truncation can
+   * change bytes that the kernel has accepted but not yet sent.
+   */
+  public @Nullable FileLease leaseRegion(long committedOffset) throws IOException {
+    if (source == null || source.endOffset() > committedOffset) {
+      return null;
+    }
+    return source.lease().getFile().getRegion(source.position(), batches.remaining())
+            instanceof Records.File region
+        ? new RegionLease(log, region, source.lease().retain(), source.truncationCount())
+        : null;
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (source != null) {
+      source.lease().close();
+    }
+  }
+
+  private record RegionLease(
+      Log log, Records.File region, FileCache.Lease lease, long truncationCount)
+      implements FileLease {
+    @Override
+    public boolean isValid() {
+      synchronized (log) {
+        return truncationCount == log.segments.getTruncationCount();
+      }
+    }
+
+    @Override
+    public void release() {
+      try {
+        lease.close();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+}
