@@ -20,6 +20,9 @@ final class ChangeQueue {
   private boolean hasUrgentChange;
 
   @GuardedBy("this")
+  private boolean wakesAtAnyChange;
+
+  @GuardedBy("this")
   private @Nullable Executor parkedExecutor;
 
   ChangeQueue(Runnable wakeTask) {
@@ -31,7 +34,7 @@ final class ChangeQueue {
       entry.isQueued = true;
       entries.add(entry);
     }
-    if (isUrgent) {
+    if (isUrgent || wakesAtAnyChange) {
       hasUrgentChange = true;
       if (parkedExecutor != null) {
         // One task serves all the changes that arrive before it runs.
@@ -50,6 +53,7 @@ final class ChangeQueue {
     }
     entries.clear();
     hasUrgentChange = false;
+    wakesAtAnyChange = false;
     parkedExecutor = null;
   }
 
@@ -57,9 +61,13 @@ final class ChangeQueue {
     entries.trimToSize();
   }
 
-  /** Runs the wake task on {@code executor} at the first urgent change since the last drain. */
-  synchronized void park(Executor executor) {
-    if (hasUrgentChange) {
+  /**
+   * Runs the wake task on {@code executor} at the first change since the last drain that is urgent,
+   * or of any kind if {@code isAnyChangeUrgent}.
+   */
+  synchronized void park(Executor executor, boolean isAnyChangeUrgent) {
+    wakesAtAnyChange = isAnyChangeUrgent;
+    if (hasUrgentChange || (isAnyChangeUrgent && !entries.isEmpty())) {
       executor.execute(wakeTask);
     } else {
       parkedExecutor = executor;

@@ -32,6 +32,7 @@ public final class FetchHandler {
   private final Replicas replicas;
   private final ResponseReader reader;
   private final int maxConsumerSessionCount;
+  private final int followerWaitMs;
   private final RandomGenerator random;
   private final MemoryPool memory;
   private final Map<Integer, FetchSession> sessions = new ConcurrentHashMap<>();
@@ -43,11 +44,13 @@ public final class FetchHandler {
       Replicas replicas,
       ResponseReader reader,
       int maxConsumerSessionCount,
+      int followerWaitMs,
       MemoryPool memory,
       RandomGenerator random) {
     this.replicas = replicas;
     this.reader = reader;
     this.maxConsumerSessionCount = maxConsumerSessionCount;
+    this.followerWaitMs = followerWaitMs;
     this.memory = memory;
     this.random = random;
     followerSessions = new FollowerSessions(replicas);
@@ -183,14 +186,20 @@ public final class FetchHandler {
         // A follower that this broker does not know yet gets its session once it does.
         || (!isFollower && request.getSenderId() >= 0)) {
       return new FetchSession(
-          FetchSession.NO_SESSION_ID, request, fetcher, replicas, reader, memory);
+          FetchSession.NO_SESSION_ID, request, fetcher, replicas, reader, memory, followerWaitMs);
     }
     FetchSession session;
     synchronized (this) {
       do {
         session =
             new FetchSession(
-                random.nextInt(1, Integer.MAX_VALUE), request, fetcher, replicas, reader, memory);
+                random.nextInt(1, Integer.MAX_VALUE),
+                request,
+                fetcher,
+                replicas,
+                reader,
+                memory,
+                followerWaitMs);
       } while (sessions.putIfAbsent(session.getId(), session) != null);
     }
     if (follower != null) {

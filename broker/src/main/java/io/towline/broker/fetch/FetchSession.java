@@ -44,7 +44,13 @@ final class FetchSession implements FollowerSession {
   /** Smaller tables are not worth replacing. */
   private static final int MAX_UNUSED_ENTRY_COUNT = 8;
 
-  private record Poll(FetchRequest request, FetchOrigin fetcher, long deadlineMs) {}
+  /**
+   * A waiting request.
+   *
+   * @param idleDeadlineMs replaces {@code deadlineMs} while the session has nothing to exchange
+   */
+  private record Poll(
+      FetchRequest request, FetchOrigin fetcher, long deadlineMs, long idleDeadlineMs) {}
 
   private final int id;
   private final int followerId;
@@ -52,6 +58,9 @@ final class FetchSession implements FollowerSession {
   private final boolean usesTopicIds;
   private final Replicas replicas;
   private final ResponseReader reader;
+
+  /** The longest poll of a follower, unless the session is idle. */
+  private final int followerWaitMs;
 
   /** Counts the entries of all sessions of the broker. */
   private final MemoryPool memory;
@@ -114,7 +123,9 @@ final class FetchSession implements FollowerSession {
       FetchOrigin fetcher,
       Replicas replicas,
       ResponseReader reader,
-      MemoryPool memory) {
+      MemoryPool memory,
+      int followerWaitMs) {
+    this.followerWaitMs = followerWaitMs;
     this.memory = memory;
     this.id = id;
     this.replicas = replicas;
@@ -269,7 +280,10 @@ final class FetchSession implements FollowerSession {
     }
     long maxWaitMs =
         Math.min(request.maxWaitMs(), nowMs < shortPollsUntilMs ? SHORT_POLL_MS : MAX_POLL_MS);
-    poll = new Poll(request, fetcher, entries.isEmpty() ? nowMs : nowMs + maxWaitMs);
+    long idleDeadlineMs = entries.isEmpty() ? nowMs : nowMs + maxWaitMs;
+    long deadlineMs =
+        followerId < 0 ? idleDeadlineMs : Math.min(idleDeadlineMs, nowMs + followerWaitMs);
+    poll = new Poll(request, fetcher, deadlineMs, idleDeadlineMs);
     lastUseMs = nowMs;
     fetcher.confirmations().recordRequest(nowMs, fetcher.memory());
     fetcher.memory().setCancellation(cancellation);
@@ -342,7 +356,8 @@ final class FetchSession implements FollowerSession {
   }
 
   private synchronized void expirePoll() {
-    poll = poll == null ? null : new Poll(poll.request, poll.fetcher, Long.MIN_VALUE);
+    poll =
+        poll == null ? null : new Poll(poll.request, poll.fetcher, Long.MIN_VALUE, Long.MIN_VALUE);
   }
 
   /** Resumes the waiting request on its event loop, outside the caller's locks. */
@@ -363,15 +378,17 @@ final class FetchSession implements FollowerSession {
       finished = poll;
       Scheduler scheduler = poll.fetcher.scheduler();
       plans = planReads(poll);
-      if (scheduler.getNowMs() < poll.deadlineMs
+      long nowMs = scheduler.getNowMs();
+      boolean isExtended = nowMs >= poll.deadlineMs && isIdle();
+      long wakeupMs = isExtended ? poll.idleDeadlineMs : poll.deadlineMs;
+      if (nowMs < wakeupMs
           && !roundTrip.needsResponse()
           && !isSatisfied(plans, poll.request.minBytes())) {
-        long wakeupMs = poll.deadlineMs;
         for (SessionEntry entry : candidates) {
           wakeupMs = Math.min(wakeupMs, entry.getWithholdingEndMs());
         }
         timer.arm(scheduler, wakeupMs);
-        changes.park(scheduler);
+        changes.park(scheduler, isExtended);
         return;
       }
       poll = null;
@@ -395,6 +412,12 @@ final class FetchSession implements FollowerSession {
               finished.fetcher.scheduler(),
               checked -> reader.respond(id, checked, finished.request, finished.fetcher));
     }
+  }
+
+  /** Whether neither a response nor the next request would tell anything. */
+  @GuardedBy("this")
+  private boolean isIdle() {
+    return candidates.isEmpty() && joining.isEmpty() && outsideIsr.isEmpty();
   }
 
   @GuardedBy("this")

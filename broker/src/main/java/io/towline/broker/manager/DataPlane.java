@@ -98,6 +98,7 @@ public final class DataPlane {
                 environment.clientDiskExecutor(),
                 config.get(ReplicaSettings.FETCH_MAX_BYTES)),
             config.get(ReplicaSettings.FETCH_SESSION_COUNT),
+            config.get(ReplicaSettings.REPLICA_FETCH_WAIT_MAX_MS),
             environment.resources().getPool(MemoryOwner.FETCH_SESSIONS),
             environment.random());
     var limits =

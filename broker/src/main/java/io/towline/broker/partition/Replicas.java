@@ -32,6 +32,10 @@ public final class Replicas {
   private final LeadershipConfirmer confirmer;
   private final Map<PartitionId, PartitionReplica> replicas = new ConcurrentHashMap<>();
 
+  // The fields below belong to the broker's scheduler.
+  private long checkedEndOffset = -1;
+  private long nextConfirmationMs = Long.MIN_VALUE;
+
   public Replicas(LocalBroker broker, ControllerChannel controller) {
     this.broker = broker;
     confirmer = new LeadershipConfirmer(broker, controller);
@@ -43,12 +47,24 @@ public final class Replicas {
 
   /**
    * Confirms the leaders that clients use. Fetch and Produce wait for no confirmation, so this is
-   * what redirects the clients of a leader that is cut off from the cluster.
+   * what redirects the clients of a leader that is cut off from the cluster. A broker that holds a
+   * lease and applies new metadata is not cut off, so it only has to find a lag, at the pace of
+   * {@link IdleTraffic}. Call it periodically on the broker's scheduler.
    */
   public void confirmConsumedLeaders() {
+    long nowMs = broker.getScheduler().getNowMs();
+    MetadataImage image = broker.getImage();
+    boolean isDue =
+        !broker.getLease().isValid(nowMs)
+            || image.endOffset() == checkedEndOffset
+            || nowMs >= nextConfirmationMs;
+    checkedEndOffset = image.endOffset();
+    if (isDue) {
+      nextConfirmationMs = nowMs + IdleTraffic.getIntervalMs(image);
+    }
     confirmer.confirm(
         replicas.values().stream()
-            .filter(PartitionReplica::needsConfirmation)
+            .filter(replica -> isDue ? replica.needsConfirmation() : replica.isUnconfirmedLeader())
             .collect(Collectors.toCollection(LinkedHashSet::new)),
         broker.getScheduler(),
         _ -> {});

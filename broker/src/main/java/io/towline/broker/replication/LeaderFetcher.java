@@ -2,6 +2,7 @@ package io.towline.broker.replication;
 
 import io.towline.broker.fetch.Fetches;
 import io.towline.broker.partition.DeadlineTimer;
+import io.towline.broker.partition.IdleTraffic;
 import io.towline.broker.partition.LocalBroker;
 import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.PartitionReplica;
@@ -9,12 +10,15 @@ import io.towline.broker.partition.follower.FetchOutcome;
 import io.towline.broker.replication.stock.StockLookups;
 import io.towline.config.concurrent.Scheduler;
 import io.towline.metadata.Broker;
+import io.towline.metadata.MetadataImage;
 import io.towline.network.Futures;
 import io.towline.network.RequestSender;
+import io.towline.node.PeerCapabilities;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.MalformedInputException;
 import io.towline.protocol.Records;
 import io.towline.protocol.Uuid;
+import io.towline.protocol.extension.PeerVersion;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchRequestBuilder;
 import io.towline.protocol.message.fetch.FetchResponse;
@@ -194,11 +198,18 @@ final class LeaderFetcher {
         && !hasSessionEntry()) {
       timer.arm(scheduler, nextDelayEndMs);
     } else {
-      sendRequest(
-          delays.isEmpty()
-              ? limits.maxWaitMs()
-              : Math.clamp(nextDelayEndMs - nowMs, 0, limits.maxWaitMs()));
+      int maxWaitMs = getMaxWaitMs();
+      sendRequest(delays.isEmpty() ? maxWaitMs : Math.clamp(nextDelayEndMs - nowMs, 0, maxWaitMs));
     }
+  }
+
+  /** A leader of release 0.4.0 or later uses the longer wait only while the session is idle. */
+  private int getMaxWaitMs() {
+    MetadataImage image = broker.getImage();
+    return PeerCapabilities.getBrokerVersion(image.cluster(), leaderId)
+            .isAtLeast(PeerVersion.RELEASE_0_4)
+        ? Math.max(limits.maxWaitMs(), IdleTraffic.getIntervalMs(image))
+        : limits.maxWaitMs();
   }
 
   /**
@@ -331,7 +342,7 @@ final class LeaderFetcher {
               topic
                   .partitions()
                   .forEach(partition -> applyPartition(topic.topicId(), partition, lookups)));
-      broker.getFollowerReads().recordResponse(leaderId, scheduler.getNowMs() + limits.maxWaitMs());
+      broker.getFollowerReads().recordResponse(leaderId, scheduler.getNowMs() + getMaxWaitMs());
       sessionId = response.sessionId();
       sessionEpoch = sessionEpoch == Integer.MAX_VALUE ? 1 : sessionEpoch + 1;
       if (sessionId == 0) {

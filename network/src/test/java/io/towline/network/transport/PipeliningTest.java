@@ -70,6 +70,34 @@ final class PipeliningTest {
   }
 
   @Test
+  void interruptsAPollWhoseSuccessorHasArrivedBeforeItsTurn() throws Exception {
+    try (var node = new TestNode(Map.of())) {
+      node.server.register(
+          BrokerHeartbeatRequest.class,
+          exchange -> {
+            if (exchange.request().brokerId() == 1) {
+              exchange.connection().setNextRequestListener(() -> answerWithBrokerId(exchange));
+            } else {
+              exchange.connection().throttle(50);
+              answerWithBrokerId(exchange);
+            }
+          });
+      node.start();
+      EventLoop loop = node.network.eventLoops().next();
+      RequestSender sender =
+          createClient(node).createSender(TestNode.HOST, node.port, loop, _ -> {});
+      sendHeartbeat(sender, 0).join();
+
+      var responses = new ArrayList<CompletableFuture<BrokerHeartbeatResponse>>();
+      Runnable sends =
+          () -> List.of(0, 1, 2).forEach(id -> responses.add(sendHeartbeat(sender, id)));
+      loop.submit(() -> sender.sendBatch(sends)).sync();
+
+      assertThat(responses.getLast().join().throttleTimeMs()).isEqualTo(2);
+    }
+  }
+
+  @Test
   void sendsAnUnadvertisedApiOnlyOnRequest() {
     try (var node = new TestNode(Map.of()).start()) {
       Client client = createClient(node);

@@ -372,7 +372,11 @@ final class ScriptedBroker {
           lastResult = result;
           ownScheduler.schedule(
               () -> result.completeExceptionally(new IOException("Timed out")),
-              ScriptedCluster.FETCH_TIMEOUT_MS);
+              request instanceof FetchRequest poll
+                  ? Math.max(
+                      ScriptedCluster.FETCH_TIMEOUT_MS,
+                      poll.maxWaitMs() + ScriptedCluster.EXCHANGE_MS)
+                  : ScriptedCluster.FETCH_TIMEOUT_MS);
           var codec = Api.forRequest(request).responseCodec();
           if (canReach(leader) && request instanceof OffsetForLeaderEpochRequest query) {
             new OffsetLookups(leader.getPlane().getReplicas())

@@ -441,16 +441,12 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
   private void dispatchWaiting() {
     isDispatching = true;
     try {
-      if (nextRequestListener != null && !waitingFrames.isEmpty() && hasUnansweredRequests()) {
-        // If the listener answers here, its response shares a packet with the next one.
-        Runnable requestListener = nextRequestListener;
-        nextRequestListener = null;
-        requestListener.run();
-      }
+      notifyOfNextRequest();
       while (!waitingFrames.isEmpty() && canDispatch(waitingFrames.getFirst()) && continueTurn()) {
         backlogListener = null;
         nextRequestListener = null;
         dispatchFrame(waitingFrames.removeFirst());
+        notifyOfNextRequest();
       }
     } catch (RuntimeException e) {
       fail(e);
@@ -470,6 +466,15 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
       close();
     } else if (channel.config().isAutoRead() != shouldRead) {
       channel.config().setAutoRead(shouldRead);
+    }
+  }
+
+  private void notifyOfNextRequest() {
+    if (nextRequestListener != null && !waitingFrames.isEmpty() && hasUnansweredRequests()) {
+      // If the listener answers here, its response shares a packet with the next one.
+      Runnable requestListener = nextRequestListener;
+      nextRequestListener = null;
+      requestListener.run();
     }
   }
 
