@@ -135,7 +135,7 @@ public final class ControllerServer implements AutoCloseable {
             raft.getStatus().leaderId() == identity.nodeId(), MonotonicClock.getMs()));
     raft.registerApis(envelopeOrder.wrapRegistry(server));
     var link = new NetworkQuorumLink(network, raft, network.clusterEventLoops().next());
-    relay = new UpstreamRelay(link, identity.nodeId(), _ -> true);
+    relay = UpstreamRelay.createOnController(link, identity.nodeId());
     core.getHandlers().forEach(this::registerHandler);
     AdminHandlers.create(config, raft, core.getMinIsrChanges(), localAdmin.getLoggers())
         .forEach(this::registerHandler);

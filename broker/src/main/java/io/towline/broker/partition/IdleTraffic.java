@@ -4,7 +4,8 @@ import io.towline.metadata.MetadataImage;
 
 /**
  * Paces the exchanges that a broker has with each of its peers although nothing changes, so that
- * their total rate does not grow with the cluster. See journal/decisions/broker/idle-traffic.md.
+ * their total rate does not grow with the cluster. See
+ * journal/decisions/replication/idle-traffic.md.
  */
 public final class IdleTraffic {
   private static final int INTERVAL_PER_BROKER_MS = 15;

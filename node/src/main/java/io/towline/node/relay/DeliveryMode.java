@@ -1,5 +1,6 @@
 package io.towline.node.relay;
 
+import io.towline.metadata.Cluster;
 import io.towline.protocol.extension.RelayLevel;
 import java.util.Arrays;
 import java.util.Locale;
@@ -19,6 +20,15 @@ public enum DeliveryMode {
       case AUTO -> RelayLevel.LARGE_CLUSTER;
       case TREE -> RelayLevel.ALWAYS;
       case DIRECT, FOLLOWERS -> RelayLevel.NONE;
+    };
+  }
+
+  /** Stock brokers count toward the cluster's size, because they share the leader's link. */
+  public boolean usesRelays(Cluster cluster) {
+    return switch (this) {
+      case AUTO -> cluster.brokers().size() >= RelayTopology.MIN_AUTO_BROKER_COUNT;
+      case DIRECT -> false;
+      case FOLLOWERS, TREE -> true;
     };
   }
 

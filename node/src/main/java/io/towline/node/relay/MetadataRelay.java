@@ -66,7 +66,7 @@ public final class MetadataRelay implements MetadataListener {
       lastCluster = cluster;
       topology = level == RelayLevel.NONE ? topology : topology.update(cluster);
       servedCluster = topology.isRelay(brokerId) ? cluster : null;
-      FetchSources latest = usesSources(cluster) ? chooseSources(cluster) : FetchSources.NONE;
+      FetchSources latest = mode.usesRelays(cluster) ? chooseSources(cluster) : FetchSources.NONE;
       if (!latest.equals(sources)) {
         sources = latest;
         log.setFetchSources(latest);
@@ -105,15 +105,6 @@ public final class MetadataRelay implements MetadataListener {
             && sender.incarnationId().equals(partitions.getFirst().replicaDirectoryId())
         ? ErrorCode.NONE
         : ErrorCode.BROKER_ID_NOT_REGISTERED;
-  }
-
-  /** Stock brokers count, because they share the leader's link. */
-  private boolean usesSources(Cluster cluster) {
-    return switch (mode) {
-      case AUTO -> cluster.brokers().size() >= RelayTopology.MIN_AUTO_BROKER_COUNT;
-      case DIRECT -> false;
-      case FOLLOWERS, TREE -> true;
-    };
   }
 
   private FetchSources chooseSources(Cluster cluster) {

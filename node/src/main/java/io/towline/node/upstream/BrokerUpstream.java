@@ -34,7 +34,7 @@ public final class BrokerUpstream {
             new RelaySelector(
                 brokerId, config.get(RelaySettings.DELIVERY), peerListenerName, images, voters));
     relay =
-        new UpstreamRelay(
+        UpstreamRelay.createOnBroker(
             link,
             brokerId,
             listenerName ->

@@ -45,11 +45,8 @@ final class RelaySelector {
   /** Returns the relays toward {@code leaderId} in the order of preference, or none. */
   List<Relay> listRelays(int leaderId) {
     Cluster cluster = images.get().cluster();
-    if (mode == DeliveryMode.DIRECT || !supportsRelays(cluster, leaderId)) {
+    if (!mode.usesRelays(cluster) || !supportsRelays(cluster, leaderId)) {
       return List.of();
-    }
-    if (mode == DeliveryMode.FOLLOWERS) {
-      return listFollowers(cluster, leaderId);
     }
     topology = topology.update(cluster);
     var relays = new ArrayList<Relay>();
@@ -61,7 +58,7 @@ final class RelaySelector {
                 Role.BROKER, InetSocketAddress.createUnresolved(endpoint.host(), endpoint.port())));
       }
     }
-    return relays;
+    return relays.isEmpty() ? listFollowers(cluster, leaderId) : relays;
   }
 
   private List<Relay> listFollowers(Cluster cluster, int leaderId) {

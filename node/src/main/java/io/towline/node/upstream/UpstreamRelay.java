@@ -29,27 +29,42 @@ import org.jspecify.annotations.Nullable;
 /**
  * Forwards its children's heartbeats and ISR proposals to the active controller, each at most once
  * and only in the leader epoch that the child knows. It answers NOT_CONTROLLER when it has no
- * response, and the child then sends directly. See journal/decisions/relay/upstream.md.
+ * response, and the child then sends directly. See journal/decisions/delivery/upstream-relays.md.
  */
 public final class UpstreamRelay {
+  /** A follower can have hundreds of children, whose heartbeats must not all arrive at once. */
+  private static final int CONTROLLER_PHASE_COUNT = 8;
+
   private final QuorumLink link;
   private final int nodeId;
   private final Predicate<String> isRelayListener;
+  private final int phaseCount;
   private final long startMs;
 
   /** Belongs to the link's thread. */
   private final Map<Lane, LeaderConnection> connections = new EnumMap<>(Lane.class);
 
-  /**
-   * Takes {@code isRelayListener}, which tells by a listener's name whether this node may lend its
-   * credentials to the brokers on it.
-   */
-  public UpstreamRelay(QuorumLink link, int nodeId, Predicate<String> isRelayListener) {
+  private UpstreamRelay(
+      QuorumLink link, int nodeId, int phaseCount, Predicate<String> isRelayListener) {
+    this.phaseCount = phaseCount;
     this.link = link;
     this.nodeId = nodeId;
     this.isRelayListener = isRelayListener;
     startMs = link.getNowMs();
     link.addLeaderListener(this::closeConnections);
+  }
+
+  /**
+   * Takes {@code isRelayListener}, which tells by a listener's name whether this broker may forward
+   * the requests on it with its own credentials.
+   */
+  static UpstreamRelay createOnBroker(
+      QuorumLink link, int nodeId, Predicate<String> isRelayListener) {
+    return new UpstreamRelay(link, nodeId, 1, isRelayListener);
+  }
+
+  public static UpstreamRelay createOnController(QuorumLink link, int nodeId) {
+    return new UpstreamRelay(link, nodeId, CONTROLLER_PHASE_COUNT, _ -> true);
   }
 
   /**
@@ -72,10 +87,11 @@ public final class UpstreamRelay {
       return false;
     }
     if (exchange.api() == ApiKey.BROKER_HEARTBEAT) {
+      int brokerId = ((BrokerHeartbeatRequest) exchange.request()).brokerId();
       forwardRequest(
           (Exchange<BrokerHeartbeatRequest, BrokerHeartbeatResponse>) exchange,
           child,
-          this::addPhase,
+          response -> addPhase(response, brokerId),
           error -> new BrokerHeartbeatResponseBuilder().setErrorCode(error.code()).build());
     } else {
       forwardRequest(
@@ -142,12 +158,13 @@ public final class UpstreamRelay {
   }
 
   /** Makes the children's next heartbeats arrive together, so that none waits for the others. */
-  private BrokerHeartbeatResponse addPhase(BrokerHeartbeatResponse response) {
+  private BrokerHeartbeatResponse addPhase(BrokerHeartbeatResponse response, int brokerId) {
     int intervalMs = response.throttleTimeMs();
-    return intervalMs <= 0
-        ? response
-        : new HeartbeatPhase(
-                response, intervalMs - Math.floorMod(link.getNowMs() - startMs, intervalMs))
-            .encode();
+    if (intervalMs <= 0) {
+      return response;
+    }
+    int offsetMs = Math.floorMod(brokerId, phaseCount) * intervalMs / phaseCount;
+    int elapsedMs = Math.floorMod(link.getNowMs() - startMs - offsetMs, intervalMs);
+    return new HeartbeatPhase(response, intervalMs - elapsedMs).encode();
   }
 }

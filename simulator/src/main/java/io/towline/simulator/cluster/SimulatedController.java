@@ -89,7 +89,7 @@ final class SimulatedController implements MetadataListener, BrokerChannel {
             this,
             cluster.getScheduler().getRandom());
     var link = new SimulatedLink(host, thread);
-    relay = new UpstreamRelay(link, host.getNode().getId(), _ -> true);
+    relay = UpstreamRelay.createOnController(link, host.getNode().getId());
     core.getHandlers().forEach(this::registerHandler);
     host.getServer().addHandler(ApiVersionsRequest.class, this::handleApiVersions);
     host.getServer().addHandler(EnvelopeRequest.class, this::handleEnvelope);

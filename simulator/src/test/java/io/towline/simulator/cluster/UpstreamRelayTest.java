@@ -36,7 +36,7 @@ final class UpstreamRelayTest {
   private static final int HEARTBEAT_DELAY_MS = 120;
   private static final int MAX_FAULT_DELAY_MS = 200;
 
-  private enum Fault {
+  enum Fault {
     KILL,
     POWER_LOSS,
     PAUSE,
