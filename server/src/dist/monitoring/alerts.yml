@@ -133,6 +133,19 @@ groups:
           severity: warning
         annotations:
           description: 'The 99th percentile of syncs in {{ $labels.directory }} on {{ $labels.instance }} is above 100 ms.'
+      - alert: TowlineDiskSpaceLow
+        expr: towline_broker_disk_level == 1
+        for: 1m
+        labels:
+          severity: warning
+        annotations:
+          description: '{{ $labels.directory }} on {{ $labels.instance }} has little free space, and will refuse producers. See "Full broker disk" in recovery.md.'
+      - alert: TowlineDiskFull
+        expr: max_over_time(towline_broker_disk_level[1m]) == 2
+        labels:
+          severity: critical
+        annotations:
+          description: '{{ $labels.directory }} on {{ $labels.instance }} is full and refuses producers. See "Full broker disk" in recovery.md.'
       - alert: TowlineUncleanablePartitions
         expr: towline_broker_uncleanable_partitions > 0
         for: 15m

@@ -1,6 +1,7 @@
 package io.towline.storage;
 
 import io.towline.config.Setting;
+import io.towline.storage.space.SpaceStatus;
 import java.nio.file.Path;
 
 /** The keys that tune a broker's data directories. */
@@ -38,6 +39,12 @@ public final class StorageSettings {
           96 << 20,
           4096,
           "The heap for recent batches, per data directory. Appends are delayed while it is full. Unless this is set, all directories together take at most an eighth of the heap.");
+  public static final Setting<Long> RESERVE_BYTES =
+      Setting.defineLong(
+          "towline.log.reserve.bytes",
+          SpaceStatus.AUTOMATIC_RESERVE,
+          SpaceStatus.AUTOMATIC_RESERVE,
+          "The free space below which a data directory refuses producers. Followers pause at half of it, and coordinators and compaction at a quarter. -1 selects a tenth of the file system, at most 4 GiB. With 0, a full disk takes the directory offline.");
   public static final Setting<Integer> MAX_OPEN_FILES =
       Setting.defineInt(
           "towline.log.max.open.files",

@@ -54,6 +54,11 @@ public final class DeduplicatingDisk implements Disk {
   }
 
   @Override
+  public long getTotalBytes(Path directory) {
+    return 0;
+  }
+
+  @Override
   public long getModifiedTimeMs(Path path) throws IOException {
     return getFile(path).modifiedTimeMs;
   }

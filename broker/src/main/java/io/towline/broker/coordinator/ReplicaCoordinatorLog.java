@@ -59,7 +59,9 @@ record ReplicaCoordinatorLog(
 
   @Override
   public void append(RecordBatch batch, Consumer<ErrorCode> callback) {
-
+    if (!replica.getReplicaLog().hasSpace(batch)) {
+      throw new ApiException(ErrorCode.NOT_ENOUGH_REPLICAS, "The coordinator's disk is full");
+    }
     replica.append(batch, new AppendRequest(leaderEpoch, true, timeoutMs, scheduler, callback));
   }
 

@@ -164,6 +164,8 @@ public final class LogDirectories {
       }
       Comparator<DataDirectory> preference =
           Comparator.comparing((DataDirectory directory) -> cordonedIds.contains(directory.id()))
+              .thenComparing(
+                  directory -> requireNonNull(directory.store()).getSpace().getStatus().level())
               .thenComparingInt(this::getLogCount);
       log =
           ReplicaLog.create(

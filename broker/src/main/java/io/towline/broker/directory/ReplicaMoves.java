@@ -10,6 +10,7 @@ import io.towline.protocol.ErrorCode;
 import io.towline.storage.log.LogOrigin;
 import io.towline.storage.log.LogPolicy;
 import io.towline.storage.log.PartitionLog;
+import io.towline.storage.space.SpaceUse;
 import io.towline.storage.store.LogStore;
 import io.towline.storage.wal.Revision;
 import java.io.IOException;
@@ -182,7 +183,9 @@ public final class ReplicaMoves {
       return;
     }
     Throttle throttle = replicas.getBroker().getMoveThrottle();
-    if (throttle.getDelayMs() > 0 || move.target.getStore().isOverloaded()) {
+    if (throttle.getDelayMs() > 0
+        || move.target.getStore().isOverloaded()
+        || !move.target.getStore().getSpace().allowsWrite(SpaceUse.PRODUCE)) {
       copyChunkLater(move, progress);
       return;
     }

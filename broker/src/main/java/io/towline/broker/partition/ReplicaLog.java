@@ -10,6 +10,7 @@ import io.towline.broker.producer.ProducerSnapshots;
 import io.towline.broker.producer.ProducerStates;
 import io.towline.broker.producer.TransactionRebuild;
 import io.towline.config.resource.MemoryPool;
+import io.towline.metadata.TopicNames;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Records;
 import io.towline.protocol.Uuid;
@@ -22,6 +23,8 @@ import io.towline.storage.log.PartitionLog;
 import io.towline.storage.log.StateSnapshot;
 import io.towline.storage.log.TransactionOutcomes;
 import io.towline.storage.segment.FillerSegments;
+import io.towline.storage.space.FreeSpace;
+import io.towline.storage.space.SpaceUse;
 import io.towline.storage.store.LogStore;
 import io.towline.storage.store.StrayCopy;
 import io.towline.storage.wal.Revision;
@@ -443,6 +446,11 @@ public final class ReplicaLog {
         restartWithProducers(response.logStartOffset());
         return FetchOutcome.APPLIED;
       }
+      if (!hasSpace(batch)) {
+        // The leader's start offset is what frees space here.
+        applyLeaderOffsets(response, leaderEpoch, broker.getDiskExecutor());
+        return new FetchOutcome.Unapplied("its log directory is full");
+      }
       restoreProducers(batch.baseOffset());
       if (log.getStartOffset() == log.getEndOffset()) {
         producers.getTransactions().markBatchesDeleted();
@@ -458,6 +466,16 @@ public final class ReplicaLog {
     }
     applyLeaderOffsets(response, leaderEpoch, broker.getDiskExecutor());
     return FetchOutcome.APPLIED;
+  }
+
+  /**
+   * Whether a replica may append {@code batch}. A producer's has a stricter limit on the leader.
+   */
+  public boolean hasSpace(RecordBatch batch) {
+    FreeSpace space = store.getSpace();
+    return space.allowsWrite(SpaceUse.REPLICATION)
+        || batch.isControl()
+        || (TopicNames.isInternal(log.getTopic()) && space.allowsWrite(SpaceUse.INTERNAL));
   }
 
   private void applyLeaderOffsets(
@@ -504,15 +522,9 @@ public final class ReplicaLog {
         || !hasCommittedRecords(log.getStartOffset())) {
       return true;
     }
-    boolean lacksSpace = strayCopy != null && strayCopy.lacksSpace();
-    if (lacksSpace && !isWaitingForSpace) {
-      isWaitingForSpace = true;
-      LOG.error(
-          "{} must be copied again, and is not replicated until a stray of its {} bytes fits in half of the free space. Free space, or stop the broker and move the directory out of log.dirs",
-          log.getDirectory(),
-          log.getSizeBytes());
-    }
-    if (lacksSpace || strayCopy == null || !strayCopy.includesOffset(log.getStartOffset())) {
+    if (reportLackOfSpace()
+        || strayCopy == null
+        || !strayCopy.includesOffset(log.getStartOffset())) {
       replaceStrayCopy(store.copyToTemporaryStray(log));
     }
     StrayCopy copy = Objects.requireNonNull(strayCopy);
@@ -705,10 +717,28 @@ public final class ReplicaLog {
       return true;
     }
     keepDiscardedLogs(_ -> true);
-    if (strayCopy == null || !strayCopy.includesOffset(offset) || strayCopy.isTemporary()) {
+    if (reportLackOfSpace()
+        || strayCopy == null
+        || !strayCopy.includesOffset(offset)
+        || strayCopy.isTemporary()) {
       replaceStrayCopy(store.copyToStray(log, offset, reason));
     }
-    return Objects.requireNonNull(strayCopy).isDurable();
+    boolean isDurable = Objects.requireNonNull(strayCopy).isDurable();
+    isWaitingForSpace &= !isDurable;
+    return isDurable;
+  }
+
+  /** Returns whether the last stray copy did not fit, and logs that once. */
+  private boolean reportLackOfSpace() {
+    boolean lacksSpace = strayCopy != null && strayCopy.lacksSpace();
+    if (lacksSpace && !isWaitingForSpace) {
+      isWaitingForSpace = true;
+      LOG.error(
+          "{} is not replicated until a stray of up to {} bytes fits on its volume. Free space, or stop the broker and move the directory out of log.dirs",
+          log.getDirectory(),
+          log.getSizeBytes());
+    }
+    return lacksSpace;
   }
 
   private boolean hasCommittedRecords(long offset) {

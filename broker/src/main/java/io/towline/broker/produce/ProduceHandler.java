@@ -29,6 +29,7 @@ import io.towline.protocol.acl.ResourceType;
 import io.towline.protocol.message.data.ProduceRequest;
 import io.towline.protocol.message.data.ProduceResponse;
 import io.towline.protocol.record.RecordBatch;
+import io.towline.storage.space.SpaceUse;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -146,16 +147,43 @@ public final class ProduceHandler {
           return;
         }
       }
+      checkSpace();
       checkBacklogs();
       appends.forEach(Append::start);
       countDown();
     }
 
-    /** Refuses all batches or none: after an error, kafkajs reuses the sequences of all. */
+    private void checkSpace() {
+      for (Append append : appends) {
+        if (append.target != null
+            && append.validBatch != null
+            && !append.target.getStore().getSpace().allowsWrite(SpaceUse.PRODUCE)
+            && append.target.isLeader()) {
+          // Every client retries the second error, and none refreshes its metadata for it.
+          refuseAll(
+              producer.client().losesRecordsInRetries()
+                  ? ErrorCode.POLICY_VIOLATION
+                  : ErrorCode.NOT_ENOUGH_REPLICAS,
+              "The batch was not appended: the broker's disk is full");
+          return;
+        }
+      }
+    }
+
+    /** A request is never refused in part: after an error, kafkajs reuses the sequences of all. */
+    private void refuseAll(ErrorCode error, String message) {
+      var refusal = new ApiException(error, message);
+      appends.stream()
+          .filter(append -> append.validationFailure == null)
+          .forEach(append -> append.validationFailure = refusal);
+    }
+
     private void checkBacklogs() {
       long nowMs = clock.getNowMs();
       for (Append append : appends) {
-        if (append.target == null || append.validBatch == null) {
+        if (append.target == null
+            || append.validBatch == null
+            || append.validationFailure != null) {
           continue;
         }
         DiskBacklogs.Verdict verdict =
@@ -165,13 +193,9 @@ public final class ProduceHandler {
           producer.backpressure().run();
         }
         if (verdict == DiskBacklogs.Verdict.REFUSE) {
-          var refusal =
-              new ApiException(
-                  ErrorCode.REQUEST_TIMED_OUT,
-                  "The batch was not appended: the broker's disk is overloaded");
-          appends.stream()
-              .filter(other -> other.validationFailure == null)
-              .forEach(other -> other.validationFailure = refusal);
+          refuseAll(
+              ErrorCode.REQUEST_TIMED_OUT,
+              "The batch was not appended: the broker's disk is overloaded");
           return;
         }
       }

@@ -3,6 +3,7 @@ package io.towline.server.metrics;
 import io.towline.broker.BrokerServer;
 import io.towline.broker.manager.ReplicaStatus;
 import io.towline.broker.partition.TrafficCounters;
+import io.towline.storage.space.SpaceStatus;
 import io.towline.storage.store.StoreStatus;
 import java.util.List;
 import javax.management.ObjectName;
@@ -32,6 +33,7 @@ record BrokerMetrics(Samples samples, RecentActivity recent, boolean showsTopics
     ReplicaStatus status = broker.getReplicaStatus();
     addReplicas(status);
     addTraffic(status.traffic());
+    status.stores().forEach(this::addSpace);
     addSyncs(status.stores());
     addCompaction(status.stores());
   }
@@ -167,6 +169,33 @@ record BrokerMetrics(Samples samples, RecentActivity recent, boolean showsTopics
               "isr_expansions",
               "Times that the ISR of a led partition expanded.");
     };
+  }
+
+  private void addSpace(StoreStatus store) {
+    SpaceStatus space = store.space();
+    String directory = store.directory().toString();
+    samples.addGauge(
+        "broker_disk_total_bytes",
+        "The size of a log directory's file system.",
+        space.totalBytes(),
+        "directory",
+        directory);
+    samples.addGauge(
+        "broker_disk_free_bytes",
+        "The space that a log directory's writes can still use.",
+        space.freeBytes(),
+        "directory",
+        directory);
+    samples.addGauge(
+        "broker_disk_level",
+        "0 with enough free space, 1 if it is low, and 2 while producers are refused.",
+        switch (space.level()) {
+          case NORMAL -> 0;
+          case LOW -> 1;
+          case FULL -> 2;
+        },
+        "directory",
+        directory);
   }
 
   private void addSyncs(List<StoreStatus> stores) {

@@ -7,6 +7,7 @@ import io.towline.metadata.DirectoryIds;
 import io.towline.storage.MetaProperties;
 import io.towline.storage.disk.LocalDisk;
 import io.towline.storage.recovery.Parallel;
+import io.towline.storage.recovery.StartUpSpace;
 import io.towline.storage.stock.DirectoryHandover;
 import java.io.Closeable;
 import java.io.IOException;
@@ -46,6 +47,8 @@ public final class NodeDirectories implements Closeable {
     WitnessDirectories.prepareDirectories(config);
     removeFailedDirectories(
         directories, directory -> locks.add(LocalDisk.INSTANCE.lockDirectory(directory)));
+    removeFailedDirectories(
+        directories, directory -> StartUpSpace.reclaimIfFull(LocalDisk.INSTANCE, directory));
     MetadataLogLocation.renameOtherLogs(config, directories);
     identities = MetaProperties.load(LocalDisk.INSTANCE, directories, nodeId, new SecureRandom());
     for (WitnessNotice notice : WitnessNotice.listAll(config)) {

@@ -176,12 +176,17 @@ public final class MemoryDisk implements Disk {
     return find(path) instanceof MemoryDirectory;
   }
 
-  /** This disk has no clock, so its files never age. */
   @Override
   public synchronized long getUsableBytes(Path directory) {
     return Math.max(0, capacityBytes - root.getSizeBytes());
   }
 
+  @Override
+  public synchronized long getTotalBytes(Path directory) {
+    return capacityBytes == Long.MAX_VALUE ? 0 : capacityBytes;
+  }
+
+  /** This disk has no clock, so its files never age. */
   @Override
   public long getModifiedTimeMs(Path path) {
     return Long.MAX_VALUE;

@@ -275,6 +275,7 @@ class LogStoreCrashTest {
                 1,
                 1 << 20,
                 0,
+                0,
                 new MemoryPool(8192)));
     store.setCleanupGuard(CleanupGuard.ALLOW_ALL);
     return store;

@@ -29,6 +29,9 @@ public interface Disk {
   /** Returns the free space of the file system that holds {@code directory}. */
   long getUsableBytes(Path directory) throws IOException;
 
+  /** Returns the size of the file system that holds {@code directory}, or 0 if it is unknown. */
+  long getTotalBytes(Path directory) throws IOException;
+
   long getModifiedTimeMs(Path path) throws IOException;
 
   void setModifiedTimeMs(Path path, long timeMs) throws IOException;

@@ -64,6 +64,11 @@ public final class LocalDisk implements Disk {
   }
 
   @Override
+  public long getTotalBytes(Path directory) {
+    return directory.toFile().getTotalSpace();
+  }
+
+  @Override
   public long getModifiedTimeMs(Path path) throws IOException {
     return Files.getLastModifiedTime(path).toMillis();
   }

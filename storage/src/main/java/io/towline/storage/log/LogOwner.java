@@ -1,6 +1,7 @@
 package io.towline.storage.log;
 
 import io.towline.storage.segment.Segment;
+import io.towline.storage.space.FreeSpace;
 import io.towline.storage.wal.WriteAheadLog;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -8,6 +9,8 @@ import java.nio.file.Path;
 /** What a {@link PartitionLog} needs from its store. No method blocks. */
 public interface LogOwner {
   WriteAheadLog getWriteAheadLog();
+
+  FreeSpace getSpace();
 
   /** Returns how many bytes must await a sync before a log bypasses the write-ahead log. */
   int getBypassBytes();

@@ -9,6 +9,8 @@ import io.towline.storage.segment.IndexFile;
 import io.towline.storage.segment.LogLoader;
 import io.towline.storage.segment.Segment;
 import io.towline.storage.segment.SegmentWriter;
+import io.towline.storage.space.FreeSpace;
+import io.towline.storage.space.SpaceUse;
 import io.towline.storage.wal.LogIdentity;
 import io.towline.storage.wal.Revision;
 import io.towline.storage.wal.WalEntry;
@@ -362,6 +364,19 @@ public final class PartitionLog extends Log {
     }
   }
 
+  /** Returns the size of the appended batches that no segment file has yet. */
+  public synchronized long getUnwrittenBytes() {
+    return segments.getUnsynced().stream()
+        .mapToLong(segment -> segment.getSizeBytes() - segment.getWrittenBytes())
+        .sum();
+  }
+
+  /** Returns null during recovery and after deletion. */
+  public @Nullable FreeSpace getSpace() {
+    LogOwner owner = store;
+    return owner == null ? null : owner.getSpace();
+  }
+
   /** Syncs the segments. */
   public void flushSegments() throws IOException {
     writeLock.lock();
@@ -436,6 +451,7 @@ public final class PartitionLog extends Log {
     LogOwner owner = store;
     if (owner != null) {
       appendedBytes += batches.remaining();
+      owner.getSpace().countAppend(batches.remaining());
       isBypassing |= appendedBytes - durableBytes >= owner.getBypassBytes();
       if (isBypassing) {
         scheduleFlush(owner);
@@ -463,7 +479,10 @@ public final class PartitionLog extends Log {
               new WalEntry.Remove(identity.logId(), getRevision(), isRestart),
               isBypassing ? null : createCompletion());
       // A restart deletes every segment, which would otherwise be the work of the next checkpoint.
-      if (isBypassing || (isRestart && flushed.endOffset() > flushed.startOffset())) {
+      // A full directory cannot wait for that either.
+      if (isBypassing
+          || (isRestart && flushed.endOffset() > flushed.startOffset())
+          || !owner.getSpace().allowsWrite(SpaceUse.PRODUCE)) {
         scheduleFlush(owner);
       }
     }

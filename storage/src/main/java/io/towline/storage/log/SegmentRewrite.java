@@ -5,12 +5,16 @@ import io.towline.storage.disk.Disk;
 import io.towline.storage.disk.DiskFile;
 import io.towline.storage.segment.IndexFile;
 import io.towline.storage.segment.Segment;
+import io.towline.storage.space.FreeSpace;
+import io.towline.storage.space.SpaceUse;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Replaces a run of sealed, synced segments with one new segment that spans the same offsets. The
@@ -19,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param truncationCount the log's count when {@code run} was selected
  */
 public record SegmentRewrite(PartitionLog log, List<Segment> run, long truncationCount) {
+  private static final Logger LOG = LoggerFactory.getLogger(SegmentRewrite.class);
   private static final String OUTPUT_SUFFIX = ".log.cleaned";
 
   /** The content of the new segment. */
@@ -27,7 +32,10 @@ public record SegmentRewrite(PartitionLog log, List<Segment> run, long truncatio
     @Nullable ByteBuffer readNextBatch() throws IOException;
   }
 
-  /** Returns false, and changes nothing, if {@code content} ends early or the run left the log. */
+  /**
+   * Returns false, and changes nothing, if {@code content} ends early, the directory lacks the
+   * space, or the run left the log.
+   */
   public boolean replaceSegments(Content content) throws IOException {
     Disk disk = log.files.getDisk();
     var output = new Segment(log.directory, run.getFirst().getBaseOffset());
@@ -69,12 +77,16 @@ public record SegmentRewrite(PartitionLog log, List<Segment> run, long truncatio
     }
   }
 
-  private static void writeBatches(Content content, Segment output, DiskFile file)
-      throws IOException {
+  private void writeBatches(Content content, Segment output, DiskFile file) throws IOException {
     var buffer = new WireWriter();
+    FreeSpace space = log.getSpace();
     for (ByteBuffer batch = content.readNextBatch();
         batch != null;
         batch = content.readNextBatch()) {
+      if (space != null && !space.tryAllocate(SpaceUse.INTERNAL, batch.remaining())) {
+        LOG.warn("Postponing the rewrite of {}: its directory lacks free space", output.getPath());
+        return;
+      }
       output.addBatch(batch, 0);
       buffer.writeRaw(batch);
       if (buffer.sizeBytes() >= Log.SCAN_BYTES) {

@@ -13,6 +13,8 @@ import io.towline.storage.log.PartitionLog;
 import io.towline.storage.log.SegmentRewrite;
 import io.towline.storage.segment.FillerSegments;
 import io.towline.storage.segment.Segment;
+import io.towline.storage.space.FreeSpace;
+import io.towline.storage.space.SpaceUse;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -76,6 +78,9 @@ final class SegmentRepair {
     if (!isStillDamaged()) {
       return true;
     }
+    if (!hasSpace()) {
+      return false;
+    }
     List<RemoteCopy> copies = copyFinder.apply(log);
     if (readCopy(copies, damagedOffset) == null) {
       return false;
@@ -126,6 +131,20 @@ final class SegmentRepair {
       LOG.info("Repaired {} from another replica", segment.getPath());
     }
     return isRepaired;
+  }
+
+  private boolean hasSpace() throws IOException {
+    FreeSpace space = log.getSpace();
+    int sizeBytes;
+    synchronized (log) {
+      sizeBytes = segment.getSizeBytes();
+    }
+    boolean hasSpace = space == null || space.hasSpace(SpaceUse.INTERNAL, sizeBytes);
+    if (!hasSpace && !hasLoggedFailure) {
+      LOG.error("Cannot repair {} until {} more bytes fit", segment.getPath(), sizeBytes);
+      hasLoggedFailure = true;
+    }
+    return hasSpace;
   }
 
   private boolean isStillDamaged() {

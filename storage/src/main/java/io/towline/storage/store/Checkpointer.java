@@ -93,7 +93,7 @@ final class Checkpointer {
   /** Syncs the segments or only saves the file, if either is due. */
   synchronized void runMaintenance() throws IOException {
     long nowNanos = System.nanoTime();
-    if (wal.getSizeBytes() >= store.config.checkpointBytes()
+    if (wal.getSizeBytes() >= store.checkpointBytes
         || (wal.getSizeBytes() > 0 && nowNanos - checkpointNanos >= CHECKPOINT_INTERVAL_NANOS)) {
       checkpoint();
     } else if (isStale && nowNanos - saveNanos >= SAVE_INTERVAL_NANOS) {

@@ -22,6 +22,8 @@ import io.towline.storage.segment.DirectoryNames;
 import io.towline.storage.segment.IndexFile;
 import io.towline.storage.segment.Segment;
 import io.towline.storage.segment.StrayMarker;
+import io.towline.storage.space.FreeSpace;
+import io.towline.storage.space.SpaceStatus;
 import io.towline.storage.wal.CommitWitness;
 import io.towline.storage.wal.WalPosition;
 import io.towline.storage.wal.WriteAheadLog;
@@ -52,7 +54,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>After {@link #start}, threads do the background work. A simulation instead calls {@link
  * #commit}, {@link #writeBehind}, {@link #checkpoint}, {@link #removeDeletedFiles}, {@link
- * #applyRetention}, {@link #compact}, {@link #writeStrayCopies} and {@link #repairSegments}.
+ * #applyRetention}, {@link #compact}, {@link #checkSpace}, {@link #writeStrayCopies} and {@link
+ * #repairSegments}.
  */
 public final class LogStore implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(LogStore.class);
@@ -62,7 +65,14 @@ public final class LogStore implements Closeable {
 
   private static final int WAL_FILL_STEP_COUNT = 256;
 
+  /** Each file of the write-ahead log takes about this fraction of a small file system. */
+  private static final int WAL_VOLUME_DIVISOR = 64;
+
   final StoreConfig config;
+
+  /** The size of the write-ahead log at which a checkpoint is due. */
+  final int checkpointBytes;
+
   final WriteAheadLog wal;
   final RepairQueue repairs;
   final Checkpointer checkpointer;
@@ -74,6 +84,7 @@ public final class LogStore implements Closeable {
   private final List<String> damage;
   private final long recoveredBrokerEpoch;
   private final LogRegistry registry;
+  private final FreeSpace space;
   private final FileRemover remover;
   private final StoreWorkers workers;
   private final LogOwner owner = new Owner();
@@ -131,6 +142,18 @@ public final class LogStore implements Closeable {
     damage = List.copyOf(recovery.getDamage());
     recoveredBrokerEpoch = recovery.getBrokerEpoch();
     workers = new StoreWorkers(this, config);
+    space =
+        new FreeSpace(
+            files.getDisk(),
+            directory,
+            config.reserveBytes(),
+            this::countUnwrittenBytes,
+            workers::signalSpaceCheck);
+    long totalBytes = config.reserveBytes() == 0 ? 0 : files.getDisk().getTotalBytes(directory);
+    checkpointBytes =
+        totalBytes == 0
+            ? config.checkpointBytes()
+            : Math.clamp(totalBytes / WAL_VOLUME_DIVISOR, 1, config.checkpointBytes());
     repairs = new RepairQueue(files.getDisk(), workers::signalRepairer, workers::isStopping);
     var walStart = new WalPosition(new SecureRandom().nextLong(), recovery.getNextSequence(), 0);
     wal =
@@ -138,15 +161,17 @@ public final class LogStore implements Closeable {
             files.getDisk(),
             directory,
             walStart,
-            config.checkpointBytes() / WAL_FILL_STEP_COUNT,
+            checkpointBytes / WAL_FILL_STEP_COUNT,
             witness,
             workers::signalCommitter);
     registry = new LogRegistry(files, directory, wal, recovery.getLogs().values());
     checkpointer = new Checkpointer(this, registry, files.getDisk(), volume, walStart);
     // This first checkpoint names the new write-ahead log.
     checkpointer.saveBrokerEpoch(recoveredBrokerEpoch, Checkpoint.NO_BROKER_EPOCH);
+    wal.truncateFiles(checkpointBytes);
     witness.startCounting(walStart.sequence());
     recovery.deleteMarkers();
+    space.measure();
   }
 
   /**
@@ -321,7 +346,20 @@ public final class LogStore implements Closeable {
   public boolean isOverloaded() {
     return cachedBytes.get() > config.cacheBytes()
         || wal.getPendingBytes() > config.cacheBytes() / MAX_WAL_GROWTH
-        || wal.getReplayBytes() > (long) config.checkpointBytes() * MAX_WAL_GROWTH;
+        || wal.getReplayBytes() > (long) checkpointBytes * MAX_WAL_GROWTH;
+  }
+
+  public FreeSpace getSpace() {
+    return space;
+  }
+
+  /** Measures the free space. A full directory does not wait for the next interval of retention. */
+  public void checkSpace() throws IOException {
+    space.measure();
+    space.adjustBallast();
+    if (space.getStatus().level() == SpaceStatus.Level.FULL) {
+      workers.signalRetention();
+    }
   }
 
   public boolean hasFailed() {
@@ -436,7 +474,8 @@ public final class LogStore implements Closeable {
         directory,
         wal.getSyncDurations().plus(bypassSyncDurations.getCounts()),
         lastCompaction,
-        compactionCount.get());
+        compactionCount.get(),
+        space.getStatus());
   }
 
   /** Completes the copies that {@link #copyToStray} has started, and resolves temporary ones. */
@@ -444,7 +483,7 @@ public final class LogStore implements Closeable {
     for (StrayCopy copy = strayCopies.poll();
         copy != null && !workers.isStopping();
         copy = strayCopies.poll()) {
-      copy.writeFiles(files.getDisk(), temporaryStrayBytes.get(), workers::isStopping);
+      copy.writeFiles(files.getDisk(), space, temporaryStrayBytes.get(), workers::isStopping);
       temporaryStrayBytes.addAndGet(
           copy.isTemporary() && copy.isDurable() ? copy.getSizeBytes() : 0);
     }
@@ -537,6 +576,12 @@ public final class LogStore implements Closeable {
     }
   }
 
+  private long countUnwrittenBytes() {
+    return cachedBytes.get() == 0
+        ? 0
+        : registry.getLogs().stream().mapToLong(PartitionLog::getUnwrittenBytes).sum();
+  }
+
   boolean isWriteBehindDue() {
     return cachedBytes.get() > config.cacheBytes() * 2L / 3;
   }
@@ -545,6 +590,11 @@ public final class LogStore implements Closeable {
     @Override
     public WriteAheadLog getWriteAheadLog() {
       return wal;
+    }
+
+    @Override
+    public FreeSpace getSpace() {
+      return space;
     }
 
     @Override

@@ -20,6 +20,7 @@ public record StoreConfig(
     long compactionIntervalMs,
     long compactionBufferBytes,
     long commitIntervalNanos,
+    long reserveBytes,
     MemoryPool cachePool) {
   /** Returns the settings without regard to the limits of the process. */
   public static StoreConfig from(Config config) {
@@ -50,6 +51,7 @@ public record StoreConfig(
         config.get(StorageSettings.CLEANER_BACKOFF_MS),
         config.get(StorageSettings.CLEANER_BUFFER_BYTES),
         TimeUnit.MICROSECONDS.toNanos(config.get(StorageSettings.WAL_COMMIT_INTERVAL_US)),
+        config.get(StorageSettings.RESERVE_BYTES),
         pool);
   }
 

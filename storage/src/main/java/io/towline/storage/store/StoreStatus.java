@@ -2,6 +2,7 @@ package io.towline.storage.store;
 
 import io.towline.config.metrics.DurationCounts;
 import io.towline.storage.compaction.CompactionRound;
+import io.towline.storage.space.SpaceStatus;
 import java.nio.file.Path;
 
 /**
@@ -13,4 +14,5 @@ public record StoreStatus(
     Path directory,
     DurationCounts syncDurations,
     CompactionRound lastCompaction,
-    long compactionCount) {}
+    long compactionCount,
+    SpaceStatus space) {}

@@ -18,6 +18,8 @@ final class StoreWorkers {
   private final Worker repairer;
   private final Worker remover;
   private final Worker compactor;
+  private final Worker retention;
+  private final Worker spaceCheck;
   private final Worker strayWriter;
   private final Worker truncationReader;
   private volatile boolean isStopping;
@@ -40,10 +42,12 @@ final class StoreWorkers {
       flushers.add(addWorker("flush-" + index, Worker.NO_INTERVAL, this::flushAndCommit));
     }
 
-    addWorker(
-        "retention",
-        config.retentionIntervalMs(),
-        () -> store.applyRetention(System.currentTimeMillis()));
+    spaceCheck = addWorker("space", MAINTENANCE_INTERVAL_MS, store::checkSpace);
+    retention =
+        addWorker(
+            "retention",
+            config.retentionIntervalMs(),
+            () -> store.applyRetention(System.currentTimeMillis()));
     compactor =
         addWorker(
             "compaction",
@@ -79,6 +83,14 @@ final class StoreWorkers {
 
   void signalCompactor() {
     compactor.signal();
+  }
+
+  void signalRetention() {
+    retention.signal();
+  }
+
+  void signalSpaceCheck() {
+    spaceCheck.signal();
   }
 
   void signalRemover() {
@@ -134,7 +146,7 @@ final class StoreWorkers {
     }
     store.ensureHealthy();
     store.wal.commit();
-    if (store.wal.getSizeBytes() >= store.config.checkpointBytes()) {
+    if (store.wal.getSizeBytes() >= store.checkpointBytes) {
       checkpointer.signal();
     }
   }

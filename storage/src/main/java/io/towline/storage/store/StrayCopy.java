@@ -10,6 +10,8 @@ import io.towline.storage.segment.DirectoryNames;
 import io.towline.storage.segment.PartitionMetadataFile;
 import io.towline.storage.segment.Segment;
 import io.towline.storage.segment.StrayMarker;
+import io.towline.storage.space.FreeSpace;
+import io.towline.storage.space.SpaceUse;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
@@ -66,7 +68,7 @@ public final class StrayCopy {
     return reason == null;
   }
 
-  /** Whether this temporary copy was not written, because it could have filled the volume. */
+  /** Whether this copy was abandoned, because it would have filled the volume. */
   public boolean lacksSpace() {
     return lacksSpace;
   }
@@ -92,13 +94,12 @@ public final class StrayCopy {
    *
    * @param reservedBytes what the logs of the existing temporary strays have yet to fetch, at most
    */
-  void writeFiles(Disk disk, long reservedBytes, BooleanSupplier isStopping) throws IOException {
+  void writeFiles(Disk disk, FreeSpace space, long reservedBytes, BooleanSupplier isStopping)
+      throws IOException {
     if (!includesOffset(startOffset)) {
       return;
     }
-    long usableBytes = disk.getUsableBytes(Disk.getParent(log.getDirectory()));
-    // Half of the free space stays for the other logs.
-    if (isTemporary() && reservedBytes + sizeBytes > usableBytes / 2) {
+    if (!space.hasSpace(SpaceUse.REPLICATION, reservedBytes + countCopiedBytes())) {
       lacksSpace = true;
       return;
     }
@@ -121,7 +122,12 @@ public final class StrayCopy {
         return;
       }
       try {
-        offset = Math.max(copySegment(disk, stray, offset), log.getStartOffset());
+        offset = Math.max(copySegment(disk, space, stray, offset), log.getStartOffset());
+        if (lacksSpace) {
+          directory = null;
+          disk.deleteDirectory(stray);
+          return;
+        }
       } catch (NoSuchFileException e) {
         // The whole log may have become a stray.
         if (!isCanceled) {
@@ -137,11 +143,23 @@ public final class StrayCopy {
     isDurable = true;
   }
 
+  private long countCopiedBytes() {
+    synchronized (log) {
+      long offset = Math.max(startOffset, log.getStartOffset());
+      return log.getSegments().copySegments().stream()
+          .filter(segment -> segment.getEndOffset() > offset)
+          .mapToLong(segment ->
+              segment.getSizeBytes()
+                  - (segment.getBaseOffset() < offset ? segment.findFloor(offset).position() : 0))
+          .sum();
+    }
+  }
+
   /**
    * Copies from the batch that holds {@code offset} to the end of its segment, and returns that
    * end.
    */
-  private long copySegment(Disk disk, Path stray, long offset) throws IOException {
+  private long copySegment(Disk disk, FreeSpace space, Path stray, long offset) throws IOException {
     Segment segment;
     long segmentEndOffset;
     synchronized (log) {
@@ -149,19 +167,23 @@ public final class StrayCopy {
       segmentEndOffset = segment.getEndOffset();
     }
     try {
-      copyBatches(disk, stray, offset, segmentEndOffset);
+      copyBatches(disk, space, stray, offset, segmentEndOffset);
     } catch (CorruptLogException _) {
       log.flushSegments();
       try (DiskFile input = disk.openForRead(segment.getPath());
           DiskFile output = disk.openForWrite(stray.resolve(segment.getPath().getFileName()))) {
-        input.copyTo(0, input.getSize(), output, 0);
-        output.sync();
+        lacksSpace = !space.tryAllocate(SpaceUse.REPLICATION, input.getSize());
+        if (!lacksSpace) {
+          input.copyTo(0, input.getSize(), output, 0);
+          output.sync();
+        }
       }
     }
     return segmentEndOffset;
   }
 
-  private void copyBatches(Disk disk, Path stray, long offset, long maxOffset) throws IOException {
+  private void copyBatches(Disk disk, FreeSpace space, Path stray, long offset, long maxOffset)
+      throws IOException {
     var batches = new BatchCursor(log, offset, maxOffset);
     ByteBuffer batch = batches.next();
     if (batch == null) {
@@ -170,6 +192,10 @@ public final class StrayCopy {
     var target = new Segment(stray, Math.min(offset, Batches.getBaseOffset(batch, 0)));
     try (DiskFile output = disk.openForWrite(target.getPath())) {
       for (long position = 0; batch != null; batch = batches.next()) {
+        if (!space.tryAllocate(SpaceUse.REPLICATION, batch.remaining())) {
+          lacksSpace = true;
+          return;
+        }
         output.write(batch, position);
         position += batch.remaining();
       }

@@ -6,6 +6,8 @@ import io.towline.storage.disk.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Map;
 
 /** Reads the committed entries of a write-ahead log, from a checkpoint's position on. */
 public final class WalReader {
@@ -19,6 +21,9 @@ public final class WalReader {
 
   /** Whether a later frame follows an invalid one, which was therefore synced. */
   boolean isDamaged;
+
+  /** Where the valid frames of each file end. */
+  private final Map<Path, Long> endPositions = new LinkedHashMap<>();
 
   private final long salt;
   private final EntryConsumer consumer;
@@ -55,6 +60,20 @@ public final class WalReader {
     return reader;
   }
 
+  /** Cuts each file after its last committed frame, unless the log is damaged. */
+  public static void truncateObsoleteBytes(Disk disk, Path directory, WalPosition start)
+      throws IOException {
+    WalReader reader = read(disk, directory, start, (_, _, _) -> {});
+    if (!reader.isDamaged) {
+      for (var entry : reader.endPositions.entrySet()) {
+        try (DiskFile file = disk.openForWrite(entry.getKey())) {
+          file.truncate(entry.getValue());
+          file.sync();
+        }
+      }
+    }
+  }
+
   private void readFrames(DiskFile file, Path path) throws IOException {
     long fileBytes = file.getSize();
     long position = 0;
@@ -70,6 +89,7 @@ public final class WalReader {
         consumer.accept(entry, path, position - reader.remaining());
       }
     }
+    endPositions.put(path, position);
     isDamaged = WalFrame.hasLaterFrame(file, position, salt + nextSequence);
   }
 }

@@ -88,6 +88,24 @@ public final class WriteAheadLog implements Closeable {
     WalFrame.beginFrame(pending);
   }
 
+  /**
+   * Frees what a backlog or a larger limit has added to the files. No commit may precede it, and a
+   * durable checkpoint must name this log's start.
+   */
+  public void truncateFiles(long maxBytes) throws IOException {
+    commitLock.lock();
+    try {
+      for (int index = 0; index < WalPosition.FILE_COUNT; index++) {
+        if (fileBytes[index] > 2 * maxBytes) {
+          files.get(index).truncate(0);
+          fileBytes[index] = 0;
+        }
+      }
+    } finally {
+      commitLock.unlock();
+    }
+  }
+
   public DurationCounts getSyncDurations() {
     return syncDurations.getCounts();
   }

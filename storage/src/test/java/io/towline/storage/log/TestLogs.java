@@ -61,6 +61,7 @@ public final class TestLogs {
                 20,
                 compactionBufferBytes,
                 0,
+                0,
                 new MemoryPool(128 << 10)));
     store.setCleanupGuard(CleanupGuard.ALLOW_ALL);
     return store;

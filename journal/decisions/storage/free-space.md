@@ -1,0 +1,38 @@
+# A reserve of free space
+
+## Problem
+
+One producer filled three volumes of 300 MiB. Two brokers exited, and could not start to apply a lower retention, because a start replays the
+write-ahead log into segments. Nothing warned first. On a volume of 350 MB the two files of that log alone took up to 256 MiB. Separately, a follower
+of a compacted partition stopped replicating at 72%, because its temporary stray had to fit in half of the free space.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Continue after `ENOSPC` | Rejected by reading. Appends take effect in memory before their write, and a failed sync cannot be repeated |
+| One threshold for all writes | Rejected by reading. Followers would stop together with their leaders, lose their ISRs, and could not take the markers that retention waits for |
+| Measure once a second only | At 1 GB/s that is more than a small reserve. Each append therefore subtracts twice its size until the next measurement, and an eighth of the reserve requests one |
+| A ballast that covers a whole replay | 256 MiB for every directory, written at its first start, and absent from a volume that 0.3.0 has filled |
+| **Three thresholds, a small ballast, and the obsolete bytes of the write-ahead log** | Chosen. The files are overwritten in place, so in the steady state their obsolete part is about what a replay writes |
+| Hard links for a stray | Rejected by reading. Recovery and a restart at the same offset truncate a segment in place, which would empty the stray. The peak is the same, since the new copy needs the space too |
+
+## Results
+
+Three brokers on tmpfs, one run each.
+
+| Fault | Result |
+|---|---|
+| A producer fills all three volumes of 300 MB | They stop at 273 MB with full ISRs. 64,729 of 64,729 acknowledged records are read, and a new group commits. 20 MB are written within 0.8 s of a lower `retention.bytes` |
+| Only a follower fills | The longest produce latency is 595 ms, since the latency monitor removes it. It rejoins 3 s after a lower retention |
+| 0.3.0 fills a volume with small batches, and cannot start | The start frees 135 MB, and the broker rejoins |
+| The same with batches that bypass the write-ahead log | It starts at 349 of 350 MB, and rejoins 1.3 s after a lower retention |
+| Another program takes all space at once | The broker exits, starts, and rejoins 1.3 s after a lower retention |
+
+A wrong guess: a paused follower would stall its leader for `replica.lag.time.max.ms`, and needed a new signal.
+
+## Limits
+
+- A full broker keeps its leaderships, so those partitions refuse producers although other replicas may have space.
+- A paused follower still fetches one response for each partition and second, to learn its leader's start offset, and discards the records.
+- A stray that does not fit stops the replication of its partition. Discarding the log instead could lose the only copy of a segment that the leader has lost.

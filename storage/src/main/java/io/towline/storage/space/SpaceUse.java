@@ -1,0 +1,29 @@
+package io.towline.storage.space;
+
+/**
+ * The kinds of writes, in the order in which a filling directory refuses them. Transaction markers,
+ * checkpoints and the metadata log are never refused, since retention depends on them.
+ */
+public enum SpaceUse {
+  /** Producers' batches, and moves between the directories of a broker. */
+  PRODUCE(1),
+
+  /** Followers' appends and strays. Equal replicas therefore stay in sync when producers stop. */
+  REPLICATION(2),
+
+  /**
+   * The coordinators' topics on any replica, and the segment that compaction or a repair writes.
+   */
+  INTERNAL(4);
+
+  private final int reserveDivisor;
+
+  SpaceUse(int reserveDivisor) {
+    this.reserveDivisor = reserveDivisor;
+  }
+
+  /** Returns the free space that such writes must leave. */
+  long getMinFreeBytes(long reserveBytes) {
+    return reserveBytes / reserveDivisor;
+  }
+}
