@@ -56,6 +56,9 @@ public final class MetadataRelay implements MetadataListener {
     this.level = level;
     this.listenerName = listenerName;
     this.log = log;
+    if (mode != DeliveryMode.DIRECT) {
+      setSources(FetchSources.createProvisional(getVoterRank()));
+    }
   }
 
   @Override
@@ -66,11 +69,7 @@ public final class MetadataRelay implements MetadataListener {
       lastCluster = cluster;
       topology = level == RelayLevel.NONE ? topology : topology.update(cluster);
       servedCluster = topology.isRelay(brokerId) ? cluster : null;
-      FetchSources latest = mode.usesRelays(cluster) ? chooseSources(cluster) : FetchSources.NONE;
-      if (!latest.equals(sources)) {
-        sources = latest;
-        log.setFetchSources(latest);
-      }
+      setSources(mode.usesRelays(cluster) ? chooseSources(cluster) : FetchSources.NONE);
     }
   }
 
@@ -107,6 +106,17 @@ public final class MetadataRelay implements MetadataListener {
         : ErrorCode.BROKER_ID_NOT_REGISTERED;
   }
 
+  private void setSources(FetchSources latest) {
+    if (!latest.equals(sources)) {
+      sources = latest;
+      log.setFetchSources(latest);
+    }
+  }
+
+  private long getVoterRank() {
+    return RelayTopology.computeScore(brokerId, -1);
+  }
+
   private FetchSources chooseSources(Cluster cluster) {
     boolean isRelay = topology.isRelay(brokerId);
     var relays = new ArrayList<FetchSources.Relay>();
@@ -131,7 +141,7 @@ public final class MetadataRelay implements MetadataListener {
     return new FetchSources(
         List.copyOf(relays),
         voterIds,
-        RelayTopology.computeScore(brokerId, -1),
+        getVoterRank(),
         local == null ? Uuid.ZERO : local.incarnationId(),
         isRelay);
   }

@@ -13,9 +13,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The file of the log's last segment, from which a leader sends recent batches without copying
- * them. Positions are computed from the in-memory tail, so {@link #findRegion} performs no I/O and
- * any thread may call it. See journal/decisions/delivery/observer-fan-out.md.
+ * The file of the log's last segment, from which a node sends recent batches without copying them.
+ * Positions are computed from the in-memory tail, so {@link #findRegion} performs no I/O and any
+ * thread may call it. See journal/decisions/delivery/observer-fan-out.md.
  */
 public final class ActiveSegment {
   private static final Logger LOG = LoggerFactory.getLogger(ActiveSegment.class);
@@ -63,7 +63,8 @@ public final class ActiveSegment {
    * Returns the batches from the one that contains {@code fromOffset} up to the committed {@code
    * toOffset}, or null unless they are all among the latest bytes of the file.
    *
-   * @param log the log of the local leader, whose tail contains {@code fromOffset}
+   * @param log the local log, which ends in its leader's epoch and whose tail contains {@code
+   *     fromOffset}
    */
   public @Nullable Region findRegion(LogView log, long fromOffset, long toOffset) {
     State current = state;

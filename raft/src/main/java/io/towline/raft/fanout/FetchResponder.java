@@ -136,17 +136,11 @@ final class FetchResponder implements ObserverLoop.Responder {
     return !isStrict
         && latest != null
         && !reply.isValid()
-        && offersSnapshot(reply.response())
+        && FetchPolicy.offersSnapshot(reply.response())
         && snapshotRefresh.deferOffer(
             latest,
             FetchPolicy.estimateCommittedBytes(view, latest.id().endOffset()),
             clock.getNowMs());
-  }
-
-  private static boolean offersSnapshot(FetchResponse response) {
-    return response.responses().stream()
-        .flatMap(topic -> topic.partitions().stream())
-        .anyMatch(partition -> !partition.snapshotId().equals(FetchResponse.SnapshotId.NONE));
   }
 
   /** Sends committed records only, since the disk can lose an uncommitted suffix before a read. */

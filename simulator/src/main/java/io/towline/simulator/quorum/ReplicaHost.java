@@ -233,7 +233,8 @@ public final class ReplicaHost implements RaftEffects, ReplicatedLog, RelayedLog
 
   @Override
   public void setFetchSources(FetchSources sources) {
-    submit(current -> current.setFetchSources(sources));
+    // An application may call this before the replica exists.
+    process.scheduleUs(0, () -> submit(current -> current.setFetchSources(sources)));
   }
 
   @Override

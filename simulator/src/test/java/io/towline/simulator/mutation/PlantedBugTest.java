@@ -5,6 +5,7 @@ import io.towline.raft.core.election.Leadership;
 import io.towline.raft.core.election.VoteHandler;
 import io.towline.raft.core.fetch.FetchPolicy;
 import io.towline.raft.core.fetch.Fetcher;
+import io.towline.raft.core.fetch.RelayPolicy;
 import io.towline.raft.core.io.WitnessCheck;
 import io.towline.raft.core.recovery.Recovery;
 import io.towline.raft.core.state.Leader;
@@ -141,6 +142,13 @@ class PlantedBugTest {
     }
   }
 
+  public static final class RelaySeedSearch implements Supplier<String> {
+    @Override
+    public String get() {
+      return findSafetyViolation("quorum-relays", QuorumScenario.createWithRelays());
+    }
+  }
+
   public static final class DiskLossSeedSearch implements Supplier<String> {
     @Override
     public String get() {
@@ -151,6 +159,17 @@ class PlantedBugTest {
   @Test
   void catchesEveryPlantedBug(@TempDir Path directory) throws Exception {
     PlantedBug.assertCaught(BUGS, SeedSearch.class, directory);
+  }
+
+  @Test
+  void relayScenarioCatchesUncommittedRecordsFromASource(@TempDir Path directory) throws Exception {
+    var bug =
+        new PlantedBug(
+            "serve above the high watermark",
+            "Prefix: ",
+            new Mutation(
+                RelayPolicy.class, "Serve(view.highWatermark())", "Serve(view.log().endOffset())"));
+    PlantedBug.assertCaught(List.of(bug), RelaySeedSearch.class, directory);
   }
 
   @Test

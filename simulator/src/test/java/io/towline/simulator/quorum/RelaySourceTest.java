@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two relays and two children. All durations are simulated time. */
 class RelaySourceTest {
@@ -115,8 +116,9 @@ class RelaySourceTest {
     assertThat(measureMaxDelayMs(2000)).isLessThan(MAX_DELAY_MS);
   }
 
-  @Test
-  void downloadsASnapshotFromAFollower() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void downloadsASnapshotFromAFollower(boolean isRestarted) {
     startQuorum(3);
     var snapshotSourceIds = new ArrayList<Integer>();
     quorum.network.addSendListener(message -> {
@@ -124,14 +126,14 @@ class RelaySourceTest {
         snapshotSourceIds.add(message.destinationId());
       }
     });
-    child.getHost().getProcess().pause();
+    Runnable repair = injectFault(isRestarted ? Fault.KILL : Fault.PAUSE, child);
     for (int round = 0; round < 3; round++) {
       measureMaxDelayMs(500, relay);
       quorum.cluster.getNodes().stream()
           .filter(node -> !node.equals(child))
           .forEach(quorum::writeSnapshot);
     }
-    child.getHost().getProcess().resume();
+    repair.run();
     quorum.waitForConvergence();
 
     assertThat(snapshotSourceIds)

@@ -61,6 +61,13 @@ public record FetchCall(
     return position.endOffset();
   }
 
+  boolean isWellFormed() {
+    return maxWaitMs >= 0
+        && position.endOffset() >= 0
+        && position.epoch() >= 0
+        && position.epoch() <= epoch;
+  }
+
   /** Returns whether this is the request with which a voter asks for a peer's epoch. */
   public boolean isProbe() {
     return replicaKey.nodeId() < 0 && epoch == 0 && maxWaitMs == 0;

@@ -75,6 +75,12 @@ public final class FetchPolicy {
         : Math.max(tailBytes, (view.highWatermark() - offset) * ESTIMATED_RECORD_BYTES);
   }
 
+  public static boolean offersSnapshot(FetchResponse response) {
+    return response.responses().stream()
+        .flatMap(topic -> topic.partitions().stream())
+        .anyMatch(partition -> !partition.snapshotId().equals(FetchResponse.SnapshotId.NONE));
+  }
+
   /** Returns whether a snapshot can be cheaper than the next {@code recordCount} records. */
   static boolean canSnapshotBeCheaper(long recordCount) {
     return recordCount * ESTIMATED_RECORD_BYTES > MIN_SNAPSHOT_SAVING_BYTES;
@@ -111,10 +117,7 @@ public final class FetchPolicy {
       return rejectRequest(ErrorCode.INCONSISTENT_VOTER_SET);
     }
     LogPosition position = call.position();
-    if (call.maxWaitMs() < 0
-        || position.endOffset() < 0
-        || position.epoch() < 0
-        || position.epoch() > call.epoch()) {
+    if (!call.isWellFormed()) {
       return rejectPartition(view, call, ErrorCode.INVALID_REQUEST);
     }
     boolean isWaiting = canWait && call.maxWaitMs() > 0;

@@ -15,6 +15,7 @@ import io.towline.raft.core.log.ReplicaLog;
 import io.towline.raft.core.model.LogView;
 import io.towline.raft.core.model.RaftConfig;
 import io.towline.raft.core.model.RecoveryPhase;
+import io.towline.raft.core.model.SnapshotFile;
 import io.towline.raft.core.state.Follower;
 import io.towline.raft.core.state.Replica;
 import io.towline.raft.core.state.ReplicaContext;
@@ -36,6 +37,9 @@ public final class Fetcher {
   static final int OBSERVER_SUSPICION_MS = QuorumRequests.FETCH_MAX_WAIT_MS + 100;
 
   private static final long MAX_UNWRITTEN_BYTES = 32 << 20;
+
+  /** Without an image, only the local snapshot shows that the catch-up can burden the leader. */
+  private static final long MIN_LARGE_SNAPSHOT_BYTES = 1 << 20;
 
   private final ReplicaContext context;
   private final Replica replica;
@@ -65,7 +69,9 @@ public final class Fetcher {
 
   public void setSources(FetchSources sources) {
     if (!context.config().canVote() && !context.config().isStrict()) {
-      this.sources = sources;
+      SnapshotFile snapshot = log.getView().findLatestSnapshot();
+      boolean isLarge = snapshot != null && snapshot.sizeBytes() >= MIN_LARGE_SNAPSHOT_BYTES;
+      this.sources = sources.isProvisional() && !isLarge ? FetchSources.NONE : sources;
       log.setRelay(sources.isRelay());
     }
   }
@@ -277,7 +283,9 @@ public final class Fetcher {
       log.truncateToLeader(
           replica.getEpoch(), new LogPosition(divergence.endOffset(), divergence.epoch()));
     } else if (snapshotId.epoch() >= 0) {
-      if (!download.beginDownload(new LogPosition(snapshotId.endOffset(), snapshotId.epoch()))) {
+      boolean isDelegated = sourceFetcher != null && sourceFetcher.tryTakeOverCatchUp(sources);
+      if (!isDelegated
+          && !download.beginDownload(new LogPosition(snapshotId.endOffset(), snapshotId.epoch()))) {
         follower.getFetches().backOff(follower.getLeaderId());
       }
     } else if (partition.records() != null && partition.records().sizeBytes() > 0) {

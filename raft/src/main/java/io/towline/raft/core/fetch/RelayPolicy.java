@@ -49,7 +49,7 @@ public final class RelayPolicy {
   /** Decides on {@code call}, whose deadline has passed unless {@code canWait}. */
   public FetchDecision decideResponse(QuorumView view, FetchCall call, boolean canWait) {
     boolean isWaiting = canWait && call.maxWaitMs() > 0;
-    if (call.fetchOffset() <= 0 || call.position().epoch() != call.epoch()) {
+    if (!call.isWellFormed()) {
       return FetchPolicy.rejectPartition(view, call, ErrorCode.INVALID_REQUEST);
     }
     if (call.epoch() != view.epoch() || !(canServe(view) || view.role() == RoleName.LEADER)) {
@@ -59,20 +59,22 @@ public final class RelayPolicy {
           ? new FetchDecision.Park(false)
           : FetchPolicy.rejectPartition(view, call, RequestChecks.checkLeader(view, call.epoch()));
     }
-    boolean hasRecords = call.fetchOffset() < view.highWatermark();
+    // A log that ends in an earlier epoch is behind, however long it is.
+    boolean hasRecords =
+        call.fetchOffset() < view.highWatermark() || call.position().epoch() < view.epoch();
     if (!hasRecords && isWaiting) {
       return new FetchDecision.Park(true);
     }
     if (!hasRecords || call.kind() == FetchKind.HIGH_WATERMARK) {
       return new FetchDecision.Reply(fetchPolicy.buildResponse(view, call, Records.EMPTY), true);
     }
-    FetchResponse snapshotOffer = fetchPolicy.findRedirection(view, call);
-    if (snapshotOffer == null) {
+    FetchResponse redirection = fetchPolicy.findRedirection(view, call);
+    if (redirection == null) {
       return new FetchDecision.Serve(view.highWatermark());
     }
     // A broker's listeners have no FetchSnapshot, so the sender continues with a voter.
-    return config.canVote()
-        ? new FetchDecision.Reply(snapshotOffer, false)
+    return config.canVote() && FetchPolicy.offersSnapshot(redirection)
+        ? new FetchDecision.Reply(redirection, false)
         : FetchPolicy.rejectPartition(view, call, ErrorCode.OFFSET_OUT_OF_RANGE);
   }
 }

@@ -63,9 +63,7 @@ final class SourceChoice {
     var followers = new ArrayList<Source>();
     for (Voter voter : voterSet.voters()) {
       Endpoint endpoint = context.findPeerEndpoint(voter);
-      if (endpoint != null
-          && voter.nodeId() != leaderId
-          && latest.voterIds().contains(voter.nodeId())) {
+      if (endpoint != null && voter.nodeId() != leaderId && latest.includesVoter(voter.nodeId())) {
         followers.add(getSource(voter.nodeId(), endpoint, true));
       }
     }
@@ -73,7 +71,7 @@ final class SourceChoice {
     var next = new ArrayList<Source>();
     latest.relays().forEach(relay -> next.add(getSource(relay.nodeId(), relay.endpoint(), false)));
     next.addAll(followers);
-    sources = latest.voterIds().contains(leaderId) ? next : List.of();
+    sources = latest.includesVoter(leaderId) ? next : List.of();
   }
 
   List<Source> getSources() {

@@ -28,8 +28,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Fetches an observer's records from a relay or a follower, for as long as it follows one leader.
  *
- * <p>Invariant: the local log and the source's both end with committed records of that leader's
- * epoch, so one is a prefix of the other. A source therefore only ever extends the local log.
+ * <p>Invariant: only the leader truncates the local log. A source extends it by committed records,
+ * after it has found the log's end among its own, or replaces it by a later snapshot.
  *
  * <p>The first working source is the primary. The next is the hedge, which reports only its high
  * watermark, and replaces a primary that stays behind it.
@@ -56,6 +56,13 @@ final class SourceFetcher {
   private @Nullable Source primary;
 
   private boolean isDownloading;
+
+  /**
+   * Whether the leader has offered a snapshot, and no source has replaced or extended the log yet.
+   */
+  private boolean isCatchingUp;
+
+  private boolean hasTakenOverCatchUp;
 
   /** Another node's high watermark, which the primary must report by {@code targetDeadlineMs}. */
   private long targetOffset = NO_TARGET;
@@ -88,6 +95,7 @@ final class SourceFetcher {
   boolean poll(FetchSources sources, boolean canFetch) {
     configured = sources;
     choice.updateSources(sources);
+    isCatchingUp = isCatchingUp && !isLogCommitted();
     if (choice.getSources().isEmpty() || !canUseSources()) {
       setPrimary(null);
       return false;
@@ -130,6 +138,17 @@ final class SourceFetcher {
     return primary.isVoter ? QuorumRequests.FETCH_MAX_WAIT_MS : -1;
   }
 
+  /**
+   * Returns whether to ask the sources in place of downloading the leader's snapshot. That happens
+   * once for each leader, so that failing sources cannot prevent the download.
+   */
+  boolean tryTakeOverCatchUp(FetchSources sources) {
+    choice.updateSources(sources);
+    isCatchingUp = !hasTakenOverCatchUp && choice.findSource(null) != null;
+    hasTakenOverCatchUp = true;
+    return isCatchingUp;
+  }
+
   /** Records the high watermark of a node other than the primary. */
   void recordTarget(long highWatermark) {
     if (targetOffset == NO_TARGET) {
@@ -138,13 +157,16 @@ final class SourceFetcher {
     }
   }
 
-  /** Only the leader validates a log, and it does so again in each epoch. */
+  /** The leader sees the log first in each epoch, and alone resolves an uncommitted suffix. */
   private boolean canUseSources() {
     return follower.hasLeaderContact()
         && replica.getFetchKey().equals(context.config().localKey())
-        && log.getEnd().epoch() == replica.getEpoch()
-        && log.getEnd().endOffset() == log.getHighWatermark()
+        && (isCatchingUp || isLogCommitted())
         && download.isActive() == isDownloading;
+  }
+
+  private boolean isLogCommitted() {
+    return log.getEnd().endOffset() == log.getHighWatermark();
   }
 
   private void detectFailures(boolean canFetch) {
@@ -203,10 +225,11 @@ final class SourceFetcher {
   }
 
   private void requestHighWatermark(Source source, int maxWaitMs) {
-    long endOffset = log.getHighWatermark();
+    long endOffset = log.getEnd().endOffset();
     sendRequest(
         source,
-        FetchKind.HIGH_WATERMARK.convertRequest(buildFetch(source, endOffset), maxWaitMs),
+        FetchKind.HIGH_WATERMARK.convertRequest(
+            buildFetch(source, log.getHighWatermark()), maxWaitMs),
         FetchResponse.class,
         response -> {
           if (acceptResponse(source, response) == null) {
