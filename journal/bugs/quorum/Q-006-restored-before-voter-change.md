@@ -2,7 +2,7 @@
 
 - **Found by:** an independent test of suspected limits.
 - **Symptom:** The voters of the old set agreed with each other and elected a log that lacked a commit of the new set.
-- **Cause:** An addition to four voters could commit on two of them and the added one. `LogSurvey` also accepted some later voter sets
+- **Cause:** An addition to four voters could commit on two of them and the added one. `LogBoundQuery` also accepted some later voter sets
   without surveying them.
 - **Fix:** An addition to an even number commits only with a majority of the previous voters, and is admitted only once every voter has the
   addition before it. A recovering voter surveys the voter set of the latest reported log as well as its own; the exception is gone.

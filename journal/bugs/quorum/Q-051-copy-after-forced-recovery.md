@@ -4,7 +4,7 @@
 - **Symptom:** A recovered sole voter's directory was copied before its first start, and the quorum then grew to three. After a reboot with that copy,
   the node led alone and acknowledged a change that was lost, although it listed every bootstrap server.
 - **Cause:** A log that ends with the forced record skipped `SmallQuorumCheck`, also without the witness that the command had written.
-- **Fix:** Only a peer's forced log skips that check (`LogSurvey.isVoterSetUsable`).
+- **Fix:** Only a peer's forced log skips that check (`LogBoundQuery.isVoterSetUsable`).
 - **Test:** `DynamicRecoveryTest.copyThatEndsWithAForcedRecoveryDoesNotLeadAlone`.
 - **Cost:** If the witness is lost between the command and the first start, a dynamic quorum of one or two waits for its bootstrap servers or `quorum trust`,
   as after any other reboot (`.rebootAfterAForcedRecoveryNeedsTheBootstrapServersOrTrust`).

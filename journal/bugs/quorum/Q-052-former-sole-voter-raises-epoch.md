@@ -2,7 +2,7 @@
 
 - **Found by:** an independent check of the fix of [Q-47](Q-047-former-sole-voter-leads-alone.md).
 - **Symptom:** Damage or a restore shortened a follower's log to its time as the only voter, and it reached no peer at first. It then stayed in recovery until the leader restarted.
-- **Cause:** By that log it was a majority, so `LogSurvey.leaveEpochFloor` raised its epoch above the leader's. It ignored that leader, and `ForkCheck` kept it from causing an election.
+- **Cause:** By that log it was a majority, so `LogBoundQuery.leaveEpochFloor` raised its epoch above the leader's. It ignored that leader, and `ForkCheck` kept it from causing an election.
 - **Fix:** A sole voter that has lost records raises its epoch only once its voter set is confirmed.
   Applying that to intact logs too failed `StockObserverRecoveryTest`: stock observers confirm the voter set only in a later epoch.
 - **Test:** `DamagedDiskTest.isolatedFormerSoleVoterRejoinsAnUnchangedLeader`.

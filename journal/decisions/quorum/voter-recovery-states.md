@@ -23,7 +23,7 @@ A node outside the voter set skips the extra epoch. Seed 3,036 showed why: nobod
 
 ## The states
 
-`RecoveryState` has the five states and the invariant. A peer has one ordered piece of evidence in each survey, and `Coverage` is the one rule
+`RecoveryState` has the five states and the invariant. A peer has one ordered piece of evidence in each survey, and `QuorumIntersection` is the one rule
 for "enough". The statuses EMPTY and DAMAGED became INCOMPLETE; the core distinguishes three statuses, and WRITE_FAILED only tells the loader where to cut.
 
 Three rules assumed that a missing witness is rare, and had to change once every reboot erases it:

@@ -28,7 +28,7 @@ public final class ElectionRules implements ElectionInputs {
   private final LongAdder uncleanElectionCount = new LongAdder();
   private final LongAdder elrElectionCount = new LongAdder();
   private final UnverifiedReplicas unverifiedReplicas = new UnverifiedReplicas();
-  private final IsrDepartures departures = new IsrDepartures();
+  private final LastIsrEpochs departures = new LastIsrEpochs();
   private final Set<Integer> silentBrokerIds = new HashSet<>();
   private final Set<Integer> deferredLeaderIds = new HashSet<>();
   private ToIntBiFunction<PartitionKey, MetadataView> latestLogFinder =
@@ -116,7 +116,7 @@ public final class ElectionRules implements ElectionInputs {
     return deferredLeaderIds;
   }
 
-  IsrDepartures getDepartures() {
+  LastIsrEpochs getDepartures() {
     return departures;
   }
 

@@ -15,7 +15,7 @@ import io.towline.protocol.message.quorum.VoteResponse;
 import io.towline.raft.MonotonicClock;
 import io.towline.raft.core.io.OutboundRequest;
 import io.towline.raft.core.model.Endpoint;
-import io.towline.raft.core.wire.ProbeAnswer;
+import io.towline.raft.core.wire.ProbeResponse;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Function;
@@ -154,7 +154,7 @@ final class PeerConnections {
 
   /** A resigned leader also refuses a Fetch while it names {@code nodeId} as the leader. */
   private static boolean mayBeFromOtherNode(int nodeId, FetchResponse.Partition partition) {
-    int senderId = ProbeAnswer.readSenderId(partition);
+    int senderId = ProbeResponse.readSenderId(partition);
     return nodeId >= 0
         && (senderId >= 0
             ? senderId != nodeId

@@ -120,7 +120,7 @@ class PlantedBugTest {
               "elect with a reformatted majority",
               "Durable: .* lacks the committed",
               new Mutation(
-                  "io.towline.raft.core.recovery.Coverage",
+                  "io.towline.raft.core.recovery.QuorumIntersection",
                   "return isLossInMinority(answers, voterSet);",
                   "return true;")),
           new PlantedBug(
@@ -185,7 +185,9 @@ class PlantedBugTest {
             "trust a log end from the epoch floor",
             "Durable: .* lacks the committed",
             new Mutation(
-                "io.towline.raft.core.recovery.LogSurvey", "if (epoch > epochFloor)", "if (true)"));
+                "io.towline.raft.core.recovery.LogBoundQuery",
+                "if (epoch > epochFloor)",
+                "if (true)"));
     PlantedBug.assertCaught(List.of(bug), ForgottenAcknowledgementTest.History.class, directory);
   }
 

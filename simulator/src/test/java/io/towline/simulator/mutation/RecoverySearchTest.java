@@ -42,9 +42,9 @@ class RecoverySearchTest {
               "take a bare majority for all voters",
               "Log floor|Epoch floor",
               new Mutation(
-                  PACKAGE + "Coverage",
-                  "listIdsBelow(answers, Evidence.NO_HISTORY, voterSet).isEmpty()",
-                  "listIdsBelow(answers, Evidence.NO_HISTORY, voterSet).size() <= 1")),
+                  PACKAGE + "QuorumIntersection",
+                  "listIdsBelow(answers, VoterReport.NO_HISTORY, voterSet).isEmpty()",
+                  "listIdsBelow(answers, VoterReport.NO_HISTORY, voterSet).size() <= 1")),
           new PlantedBug(
               "catch up to the high watermark only",
               "Log floor",
@@ -56,7 +56,9 @@ class RecoverySearchTest {
               "recover below the log floor",
               "Log floor",
               new Mutation(
-                  PACKAGE + "LogSurvey", "&& context.log().getEnd().compareTo(floor) >= 0", "")));
+                  PACKAGE + "LogBoundQuery",
+                  "&& context.log().getEnd().compareTo(floor) >= 0",
+                  "")));
 
   public static final class Search implements Supplier<String> {
     @Override

@@ -144,7 +144,7 @@ final class LogReplay {
     }
     var log = new PartitionLog(files, directory, identity, loader, null);
     log.truncate(loader.getSuspectOffset());
-    var salvage = new Salvage(files.getDisk(), directory);
+    var salvage = new QuarantineWriter(files.getDisk(), directory);
     if (flushed == null || (isUnchangedSinceClose() && log.getEndOffset() > keptEndOffset)) {
       adoptSegments(log);
       salvage.saveRemovedBytes(log, loader.getSegmentFiles());

@@ -162,7 +162,8 @@ final class SegmentRepair {
       if (hasReadFiller) {
         // The old file may have the only copy of the records that the filler replaces.
         Path path = segment.getPath();
-        new Salvage(disk, log.getDirectory()).copyFile(path, 0, path.getFileName().toString());
+        new QuarantineWriter(disk, log.getDirectory())
+            .copyFile(path, 0, path.getFileName().toString());
       }
       return null;
     }

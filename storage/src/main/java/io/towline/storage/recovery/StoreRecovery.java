@@ -167,7 +167,7 @@ public final class StoreRecovery {
         || !listLogDirectories(disk, directory).isEmpty()) {
       damage.add("%s has no valid %s".formatted(directory, Checkpoint.FILE_NAME));
     }
-    var salvage = new Salvage(disk, directory.resolve("towline-wal"));
+    var salvage = new QuarantineWriter(disk, directory.resolve("towline-wal"));
     for (int index = 0; index < WalPosition.FILE_COUNT; index++) {
       Path path = WalPosition.getPath(directory, index);
       if (disk.exists(path)) {

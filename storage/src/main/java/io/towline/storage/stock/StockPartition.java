@@ -9,7 +9,7 @@ import io.towline.storage.log.ConvertedStartState;
 import io.towline.storage.log.Log;
 import io.towline.storage.log.StateFile;
 import io.towline.storage.log.StateSnapshot;
-import io.towline.storage.recovery.Salvage;
+import io.towline.storage.recovery.QuarantineWriter;
 import io.towline.storage.segment.DirectoryNames;
 import io.towline.storage.segment.EpochStarts;
 import io.towline.storage.segment.FillerSegments;
@@ -230,7 +230,7 @@ record StockPartition(Disk disk, Path directory) {
     }
     if (isCut && last.getEndOffset() < highWatermark) {
       // Valid, committed batches can follow the invalid one.
-      new Salvage(disk, directory).saveTail(last);
+      new QuarantineWriter(disk, directory).saveTail(last);
     }
     if (isCut) {
       moveToStray(listFiles(".log").tailMap(last.getBaseOffset(), false));

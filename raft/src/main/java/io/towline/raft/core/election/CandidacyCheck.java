@@ -10,7 +10,7 @@ import io.towline.raft.core.runtime.RequestTracker;
 import io.towline.raft.core.state.Replica;
 import io.towline.raft.core.state.ReplicaContext;
 import io.towline.raft.core.wire.MetadataPartition;
-import io.towline.raft.core.wire.ProbeAnswer;
+import io.towline.raft.core.wire.ProbeResponse;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -125,7 +125,7 @@ public final class CandidacyCheck {
 
   private void handleResponse(HeldVote held, int voterId, FetchResponse response) {
     held.requests.delayNextRequest(voterId, RETRY_INTERVAL_MS);
-    ProbeAnswer answer = ProbeAnswer.read(response, context.config().listenerName());
+    ProbeResponse answer = ProbeResponse.read(response, context.config().listenerName());
     if (answer != null
         && answer.hint().epoch() >= held.epoch - 1
         && (answer.senderId() < 0 || (answer.senderId() == voterId && answer.isEpochDurable()))) {

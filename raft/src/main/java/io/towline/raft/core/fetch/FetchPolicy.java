@@ -18,7 +18,7 @@ import io.towline.raft.core.model.ReplicaKey;
 import io.towline.raft.core.model.RoleName;
 import io.towline.raft.core.model.SnapshotFile;
 import io.towline.raft.core.wire.MetadataPartition;
-import io.towline.raft.core.wire.ProbeAnswer;
+import io.towline.raft.core.wire.ProbeResponse;
 import io.towline.raft.core.wire.RequestChecks;
 import io.towline.storage.EpochCache;
 import java.nio.ByteBuffer;
@@ -195,12 +195,13 @@ public final class FetchPolicy {
       return rejectRequest(ErrorCode.BROKER_NOT_AVAILABLE);
     }
     // A recovering node may have voted above view.epoch(), so its error code keeps the sender's
-    // EpochSurvey from counting this answer as Evidence.CURRENT.
+    // EpochBoundQuery from counting this answer as VoterReport.CURRENT.
     boolean isRecovering = view.recoveryPhase().isRecovering();
     ErrorCode reported = isRecovering ? ErrorCode.BROKER_NOT_AVAILABLE : error;
     FetchResponse response = assembleResponse(view, call, reported, Records.EMPTY, null, null);
     return new FetchDecision.Reply(
-        ProbeAnswer.describeSender(response, config.localKey(), view, call.listenerName()), false);
+        ProbeResponse.describeSender(response, config.localKey(), view, call.listenerName()),
+        false);
   }
 
   /** Returns the snapshot id or divergence that the sender needs, or null if it needs records. */

@@ -19,7 +19,7 @@ import io.towline.raft.core.state.ReplicaContext;
 import io.towline.raft.core.state.VoterProgress;
 import io.towline.raft.core.wire.GenerationReport;
 import io.towline.raft.core.wire.MetadataPartition;
-import io.towline.raft.core.wire.ProbeAnswer;
+import io.towline.raft.core.wire.ProbeResponse;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -164,7 +164,7 @@ public final class FetchServer {
         .outbox()
         .respond(
             inbound,
-            ProbeAnswer.addGenerations(
+            ProbeResponse.addGenerations(
                 reply.response(),
                 generations.getLocalGeneration(),
                 senderGeneration,

@@ -9,7 +9,7 @@ import io.towline.raft.core.model.Witness;
 import io.towline.raft.core.runtime.RequestTracker;
 import io.towline.raft.core.state.Replica;
 import io.towline.raft.core.state.ReplicaContext;
-import io.towline.raft.core.wire.ProbeAnswer;
+import io.towline.raft.core.wire.ProbeResponse;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -87,7 +87,7 @@ final class GenerationCheck {
   }
 
   private void handleResponse(int targetId, FetchResponse response) {
-    ProbeAnswer answer = ProbeAnswer.read(response, context.config().listenerName());
+    ProbeResponse answer = ProbeResponse.read(response, context.config().listenerName());
     if (answer == null) {
       requests.backOff(targetId);
       return;

@@ -13,7 +13,7 @@ import io.towline.raft.core.runtime.RequestTracker;
 import io.towline.raft.core.state.Replica;
 import io.towline.raft.core.state.ReplicaContext;
 import io.towline.raft.core.wire.MetadataPartition;
-import io.towline.raft.core.wire.ProbeAnswer;
+import io.towline.raft.core.wire.ProbeResponse;
 import io.towline.raft.core.wire.QuorumRequests;
 import java.util.HashMap;
 import java.util.Map;
@@ -33,7 +33,7 @@ final class Prober {
   private final RequestTracker requests;
 
   /** By voter, the last unnamed answer that its address has confirmed as its own. */
-  private final Map<ReplicaKey, ProbeAnswer> confirmedAnswers = new HashMap<>();
+  private final Map<ReplicaKey, ProbeResponse> confirmedAnswers = new HashMap<>();
 
   private int lastLeaderId;
 
@@ -53,7 +53,7 @@ final class Prober {
    *
    * @param onAnswer receives each answer with the id of the node that sent it
    */
-  void probeVoters(IntPredicate isDue, BiConsumer<Integer, ProbeAnswer> onAnswer) {
+  void probeVoters(IntPredicate isDue, BiConsumer<Integer, ProbeResponse> onAnswer) {
     // A new leaderId means that voters have recovered, so they are probed again without delay.
     if (lastLeaderId != replica.getElection().leaderId()) {
       lastLeaderId = replica.getElection().leaderId();
@@ -73,7 +73,7 @@ final class Prober {
   }
 
   /** Sends a probe unless one is in flight or was answered within {@link #RETRY_INTERVAL_MS}. */
-  void probeNode(int nodeId, Endpoint endpoint, Consumer<ProbeAnswer> onAnswer) {
+  void probeNode(int nodeId, Endpoint endpoint, Consumer<ProbeResponse> onAnswer) {
     if (requests.isReady(nodeId)) {
       requests.send(
           nodeId,
@@ -115,8 +115,8 @@ final class Prober {
   private void attributeAnswer(
       int targetId,
       Endpoint endpoint,
-      ProbeAnswer answer,
-      BiConsumer<Integer, ProbeAnswer> onAnswer) {
+      ProbeResponse answer,
+      BiConsumer<Integer, ProbeResponse> onAnswer) {
     int senderId = answer.senderId() < 0 ? targetId : answer.senderId();
     if (senderId < 0 || senderId == context.config().localId()) {
       return;
@@ -138,8 +138,8 @@ final class Prober {
   private void attributeUnnamedAnswer(
       ReplicaKey voter,
       Endpoint endpoint,
-      ProbeAnswer answer,
-      BiConsumer<Integer, ProbeAnswer> onAnswer) {
+      ProbeResponse answer,
+      BiConsumer<Integer, ProbeResponse> onAnswer) {
     if (answer.equals(confirmedAnswers.get(voter))) {
       onAnswer.accept(voter.nodeId(), answer);
       return;
@@ -191,8 +191,9 @@ final class Prober {
         });
   }
 
-  private void handleResponse(int nodeId, FetchResponse response, Consumer<ProbeAnswer> onAnswer) {
-    ProbeAnswer answer = ProbeAnswer.read(response, context.config().listenerName());
+  private void handleResponse(
+      int nodeId, FetchResponse response, Consumer<ProbeResponse> onAnswer) {
+    ProbeResponse answer = ProbeResponse.read(response, context.config().listenerName());
     if (answer == null) {
       requests.backOff(nodeId);
       return;

@@ -65,15 +65,15 @@ public final class Recovery {
     }
     SurveyScope scope = findScope();
     if (scope != null) {
-      scope.recordCandidate(vote.replicaId(), LogSurvey.getLogEnd(vote));
+      scope.recordCandidate(vote.replicaId(), LogBoundQuery.getLogEnd(vote));
     }
     return switch (state) {
       case Verifying _, Surveying _ -> false;
-      case Unconfirmed(EpochSurvey _, LogSurvey logs, LeaderCatchUp _) -> {
+      case Unconfirmed(EpochBoundQuery _, LogBoundQuery logs, LeaderCatchUp _) -> {
         logs.recordVoteRequest(vote);
         yield false;
       }
-      case CatchingUp(EpochSurvey _, LogSurvey logs, LeaderCatchUp _) -> {
+      case CatchingUp(EpochBoundQuery _, LogBoundQuery logs, LeaderCatchUp _) -> {
         logs.recordVoteRequest(vote);
         yield logs.canSupport(vote);
       }
@@ -114,7 +114,7 @@ public final class Recovery {
     boolean isRecovering = replica.getRecoveryPhase().isRecovering();
     return switch (state) {
       case Verifying _, Current _ when isRecovering ->
-          new Surveying(new EpochSurvey(context, replica), new LeaderCatchUp(context, replica));
+          new Surveying(new EpochBoundQuery(context, replica), new LeaderCatchUp(context, replica));
       case Verifying(StartupCheck check) -> check.poll() ? becomeCurrent(null) : null;
       case Surveying surveying -> pollSurveying(surveying);
       case Unconfirmed unconfirmed -> pollUnconfirmed(unconfirmed);
@@ -130,7 +130,7 @@ public final class Recovery {
       // include all that has committed meanwhile.
       current.catchUp().pollLeader(follower);
     }
-    EpochSurvey epochs = current.epochs();
+    EpochBoundQuery epochs = current.epochs();
     epochs.observeHighWatermark();
     epochs.poll();
     String blockingReason = epochs.findBlockingReason();
@@ -141,12 +141,12 @@ public final class Recovery {
     replica.observeLeader(LeaderHint.createLeaderless(epochFloor));
     replica.closeEpoch();
     return new Unconfirmed(
-        epochs, new LogSurvey(context, replica, epochs, epochFloor), current.catchUp());
+        epochs, new LogBoundQuery(context, replica, epochs, epochFloor), current.catchUp());
   }
 
   private @Nullable RecoveryState pollUnconfirmed(Unconfirmed current) {
-    EpochSurvey epochs = current.epochs();
-    LogSurvey logs = current.logs();
+    EpochBoundQuery epochs = current.epochs();
+    LogBoundQuery logs = current.logs();
     epochs.observeHighWatermark();
     // A voter that has recovered meanwhile may report a later epoch.
     if (logs.hasOtherVoters() || epochs.getEpochFloor() > logs.getEpochFloor()) {
@@ -168,7 +168,7 @@ public final class Recovery {
 
   private @Nullable RecoveryState pollCatchingUp(CatchingUp current) {
     current.epochs().observeHighWatermark();
-    LogSurvey logs = current.logs();
+    LogBoundQuery logs = current.logs();
     if (logs.hasOtherVoters()) {
       logs.cancel();
       return new Surveying(current.epochs(), current.catchUp());

@@ -23,17 +23,17 @@ sealed interface RecoveryState {
   record Verifying(StartupCheck check) implements RecoveryState {}
 
   /** The epoch floor is unknown. The voter makes no promise. */
-  record Surveying(EpochSurvey epochs, LeaderCatchUp catchUp) implements RecoveryState {}
+  record Surveying(EpochBoundQuery epochs, LeaderCatchUp catchUp) implements RecoveryState {}
 
   /**
    * A majority may have lost data, and would then confirm a deposed leader. The voter makes no
    * promise.
    */
-  record Unconfirmed(EpochSurvey epochs, LogSurvey logs, LeaderCatchUp catchUp)
+  record Unconfirmed(EpochBoundQuery epochs, LogBoundQuery logs, LeaderCatchUp catchUp)
       implements RecoveryState {}
 
   /** The voter acknowledges. It votes once {@code logs} has the log floor. */
-  record CatchingUp(EpochSurvey epochs, LogSurvey logs, LeaderCatchUp catchUp)
+  record CatchingUp(EpochBoundQuery epochs, LogBoundQuery logs, LeaderCatchUp catchUp)
       implements RecoveryState {}
 
   /** The disk is at or above both floors, so the ordinary rules maintain the invariant. */

@@ -4,7 +4,7 @@ import io.towline.raft.LogPosition;
 import io.towline.raft.core.model.Endpoint;
 import io.towline.raft.core.state.Replica;
 import io.towline.raft.core.state.ReplicaContext;
-import io.towline.raft.core.wire.ProbeAnswer;
+import io.towline.raft.core.wire.ProbeResponse;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -19,7 +19,7 @@ final class SmallQuorumCheck {
 
   private final ReplicaContext context;
   private final Replica replica;
-  private final Coverage coverage;
+  private final QuorumIntersection coverage;
   private final Prober prober;
   private final int maxUnconfirmedCount;
   private final boolean isSmall;
@@ -30,7 +30,8 @@ final class SmallQuorumCheck {
   /** The request ids of servers that answered with no confirmation and no other, later leader. */
   private final Set<Integer> undecidedIds = new TreeSet<>();
 
-  SmallQuorumCheck(ReplicaContext context, Replica replica, SurveyScope scope, Coverage coverage) {
+  SmallQuorumCheck(
+      ReplicaContext context, Replica replica, SurveyScope scope, QuorumIntersection coverage) {
     this.context = context;
     this.replica = replica;
     this.coverage = coverage;
@@ -87,14 +88,14 @@ final class SmallQuorumCheck {
                 .map(server -> server.host() + ":" + server.port())
                 .toList(),
             context.getVoterSet().listIds(),
-            OperatorAdvice.getNextStep(replica));
+            RecoveryCommandMessage.getNextStep(replica));
   }
 
   void cancel() {
     prober.cancel();
   }
 
-  private void recordAnswer(int requestId, Endpoint server, ProbeAnswer answer) {
+  private void recordAnswer(int requestId, Endpoint server, ProbeResponse answer) {
     LogPosition logEnd = answer.logEnd();
     boolean hasNoLaterRecord =
         logEnd == null ? answer.isRecovering() : logEnd.compareTo(context.log().getEnd()) <= 0;

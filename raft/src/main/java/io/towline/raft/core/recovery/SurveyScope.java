@@ -6,7 +6,7 @@ import io.towline.raft.core.model.Endpoint;
 import io.towline.raft.core.model.Voter;
 import io.towline.raft.core.model.VoterSet;
 import io.towline.raft.core.state.ReplicaContext;
-import io.towline.raft.core.wire.ProbeAnswer;
+import io.towline.raft.core.wire.ProbeResponse;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -130,7 +130,7 @@ final class SurveyScope {
     }
   }
 
-  void recordAnswer(ProbeAnswer answer) {
+  void recordAnswer(ProbeResponse answer) {
     LogPosition logEnd = answer.logEnd();
     // A current node omits logEnd only while it writes its epoch.
     if (logEnd != null || answer.isRecovering()) {

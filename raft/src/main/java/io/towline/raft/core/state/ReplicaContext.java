@@ -16,7 +16,7 @@ import io.towline.raft.core.runtime.DiskQueue;
 import io.towline.raft.core.runtime.Outbox;
 import io.towline.raft.core.runtime.ReplicaClock;
 import io.towline.raft.core.runtime.RequestTracker;
-import io.towline.raft.core.wire.ProbeAnswer;
+import io.towline.raft.core.wire.ProbeResponse;
 import io.towline.raft.core.wire.QuorumRequests;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -74,7 +74,7 @@ public record ReplicaContext(
   }
 
   /** Stores the generations in {@code answer}, which this node may have lost. */
-  public void recordGenerations(ProbeAnswer answer) {
+  public void recordGenerations(ProbeResponse answer) {
     var reported = new TreeMap<>(answer.knownGenerations());
     reported.remove(answer.senderId());
     if (tracksGeneration(answer.getSenderKey())) {

@@ -18,15 +18,15 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Collects what a recovery cannot use in a stray directory, which it creates at the first file. */
-public final class Salvage {
-  private static final Logger LOG = LoggerFactory.getLogger(Salvage.class);
+public final class QuarantineWriter {
+  private static final Logger LOG = LoggerFactory.getLogger(QuarantineWriter.class);
 
   private final Disk disk;
   private final Path source;
   private @Nullable Path stray;
 
   /** Names the stray directory after {@code source}. */
-  public Salvage(Disk disk, Path source) {
+  public QuarantineWriter(Disk disk, Path source) {
     this.disk = disk;
     this.source = source;
   }

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * @param receiverGeneration the latest generation of the probing node that the sender knows, or -1
  * @param knownGenerations by node id, every generation that the sender knows
  */
-public record ProbeAnswer(
+public record ProbeResponse(
     int senderId,
     Uuid senderDirectoryId,
     LeaderHint hint,
@@ -49,7 +49,7 @@ public record ProbeAnswer(
   private static final String VOTER_RACK = "voter";
 
   /** Returns null if the whole request was refused. */
-  public static @Nullable ProbeAnswer read(FetchResponse response, String listenerName) {
+  public static @Nullable ProbeResponse read(FetchResponse response, String listenerName) {
     LeaderHint hint = LeaderHint.read(response, listenerName);
     if (hint == null) {
       return null;
@@ -68,7 +68,7 @@ public record ProbeAnswer(
                 (short) 1));
       }
     }
-    return new ProbeAnswer(
+    return new ProbeResponse(
         readSenderId(partition),
         readDirectoryId(partition, 0),
         hint,
@@ -165,8 +165,8 @@ public record ProbeAnswer(
   }
 
   /** Returns this answer as that of an unnamed node which has lost its log. */
-  public ProbeAnswer withoutHistory() {
-    return new ProbeAnswer(
+  public ProbeResponse withoutHistory() {
+    return new ProbeResponse(
         -1,
         Uuid.ZERO,
         hint,
@@ -212,7 +212,7 @@ public record ProbeAnswer(
   }
 
   private static long hashVoterIds(VoterSet voterSet) {
-    return voterSet.listIds().stream().mapToLong(ProbeAnswer::hashVoterId).sum() & Long.MAX_VALUE;
+    return voterSet.listIds().stream().mapToLong(ProbeResponse::hashVoterId).sum() & Long.MAX_VALUE;
   }
 
   /** Release 0.2.0 computes the same value. */

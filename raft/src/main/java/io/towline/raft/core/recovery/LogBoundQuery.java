@@ -10,13 +10,13 @@ import io.towline.raft.core.model.Endpoint;
 import io.towline.raft.core.model.ReplicaKey;
 import io.towline.raft.core.model.Voter;
 import io.towline.raft.core.model.VoterSet;
-import io.towline.raft.core.recovery.Coverage.Evidence;
+import io.towline.raft.core.recovery.QuorumIntersection.VoterReport;
 import io.towline.raft.core.runtime.RequestTracker;
 import io.towline.raft.core.state.Replica;
 import io.towline.raft.core.state.ReplicaContext;
 import io.towline.raft.core.wire.LeaderHint;
 import io.towline.raft.core.wire.MetadataPartition;
-import io.towline.raft.core.wire.ProbeAnswer;
+import io.towline.raft.core.wire.ProbeResponse;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * commit on this node's forgotten acknowledgements. Reports are answers to probes, and pre-votes,
  * which stock voters send too.
  */
-final class LogSurvey {
+final class LogBoundQuery {
   /** How long an election in the epoch floor runs before this node may end that epoch. */
   private static final int ELECTION_GRACE_MS = 250;
 
@@ -44,8 +44,8 @@ final class LogSurvey {
 
   private final ReplicaContext context;
   private final Replica replica;
-  private final EpochSurvey epochs;
-  private final Coverage coverage;
+  private final EpochBoundQuery epochs;
+  private final QuorumIntersection coverage;
   private final int epochFloor;
   private final SurveyScope scope;
   private final List<List<ReplicaKey>> voterKeysBySet;
@@ -72,7 +72,7 @@ final class LogSurvey {
   /** The end of the latest log whose voter set this survey is known to cover. */
   private LogPosition coveredEnd = LogPosition.ORIGIN;
 
-  LogSurvey(ReplicaContext context, Replica replica, EpochSurvey epochs, int epochFloor) {
+  LogBoundQuery(ReplicaContext context, Replica replica, EpochBoundQuery epochs, int epochFloor) {
     this.context = context;
     this.replica = replica;
     this.epochs = epochs;
@@ -190,17 +190,17 @@ final class LogSurvey {
     }
     if (floor != null) {
       return "waiting for a leader whose log reaches %s; if none is elected, %s"
-          .formatted(floor, OperatorAdvice.getNextStep(replica));
+          .formatted(floor, RecoveryCommandMessage.getNextStep(replica));
     }
     return coverage.isComplete(this::getEvidence)
         ? "waiting for a leader, because the quorum has a history up to %s but voters %s have no records, so committed ones may be lost; if their disks cannot come back, run towline quorum recover on the voter with the latest log"
             .formatted(
                 getMaxPosition(getHighestBound(), context.log().getEnd()),
-                coverage.listIdsBelow(this::getEvidence, Evidence.INTACT))
+                coverage.listIdsBelow(this::getEvidence, VoterReport.INTACT))
         : "waiting for a leader, or the log ends of voters %s; if they cannot report them, %s"
             .formatted(
-                coverage.listIdsBelow(this::getEvidence, Evidence.NO_HISTORY),
-                OperatorAdvice.getNextStep(replica));
+                coverage.listIdsBelow(this::getEvidence, VoterReport.NO_HISTORY),
+                RecoveryCommandMessage.getNextStep(replica));
   }
 
   void cancel() {
@@ -297,7 +297,7 @@ final class LogSurvey {
     }
   }
 
-  private void recordProbeAnswer(int voterId, ProbeAnswer answer) {
+  private void recordProbeAnswer(int voterId, ProbeResponse answer) {
     if (!voterIds.contains(voterId)) {
       return;
     }
@@ -319,15 +319,15 @@ final class LogSurvey {
     }
   }
 
-  private Evidence getEvidence(int voterId) {
+  private VoterReport getEvidence(int voterId) {
     Bound bound = logEndBounds.get(voterId);
     if (bound == null) {
-      return Evidence.NO_ANSWER;
+      return VoterReport.NO_ANSWER;
     }
     if (bound.position.endOffset() == 0) {
-      return Evidence.NO_HISTORY;
+      return VoterReport.NO_HISTORY;
     }
-    return bound.isCurrent || stockIds.contains(voterId) ? Evidence.CURRENT : Evidence.INTACT;
+    return bound.isCurrent || stockIds.contains(voterId) ? VoterReport.CURRENT : VoterReport.INTACT;
   }
 
   private boolean isLocalLogForced() {
@@ -341,7 +341,7 @@ final class LogSurvey {
   private LogPosition getHighestBound() {
     return logEndBounds.values().stream()
         .map(Bound::position)
-        .reduce(forcedEnd, LogSurvey::getMaxPosition);
+        .reduce(forcedEnd, LogBoundQuery::getMaxPosition);
   }
 
   static LogPosition getLogEnd(VoteRequest.Partition vote) {

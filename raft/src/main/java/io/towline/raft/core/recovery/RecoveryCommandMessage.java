@@ -3,8 +3,8 @@ package io.towline.raft.core.recovery;
 import io.towline.raft.core.state.Replica;
 
 /** The command that ends a wait for voters that will not answer. */
-final class OperatorAdvice {
-  private OperatorAdvice() {}
+final class RecoveryCommandMessage {
+  private RecoveryCommandMessage() {}
 
   static String getNextStep(Replica replica) {
     return replica.isLogIntact()

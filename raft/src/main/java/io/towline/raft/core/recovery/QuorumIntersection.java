@@ -11,9 +11,9 @@ import java.util.function.IntFunction;
  * Decides whether every majority includes a voter that has answered a survey and has forgotten
  * nothing. Every election and every commit is then known to one of them.
  */
-final class Coverage {
+final class QuorumIntersection {
   /** What an answer shows about its sender's disk, in ascending order. */
-  enum Evidence {
+  enum VoterReport {
     NO_ANSWER,
     /** The log is empty or incomplete. */
     NO_HISTORY,
@@ -32,7 +32,7 @@ final class Coverage {
    */
   private final long absenceDeadlineMs;
 
-  Coverage(ReplicaContext context, Replica replica, SurveyScope scope) {
+  QuorumIntersection(ReplicaContext context, Replica replica, SurveyScope scope) {
     this.context = context;
     this.replica = replica;
     this.scope = scope;
@@ -44,7 +44,7 @@ final class Coverage {
   /**
    * Returns whether {@code answers}, by voter id, cover every majority of each surveyed voter set.
    */
-  boolean isSufficient(IntFunction<Evidence> answers) {
+  boolean isSufficient(IntFunction<VoterReport> answers) {
     return scope.listVoterSets().stream().allMatch(voterSet -> coversVoterSet(answers, voterSet));
   }
 
@@ -52,29 +52,29 @@ final class Coverage {
     return context.clock().hasExpired(absenceDeadlineMs);
   }
 
-  boolean isComplete(IntFunction<Evidence> answers) {
+  boolean isComplete(IntFunction<VoterReport> answers) {
     return scope.listVoterSets().stream().allMatch(voterSet -> hasEveryAnswer(answers, voterSet));
   }
 
-  boolean hasIntactVoterInEveryMajority(IntFunction<Evidence> answers) {
+  boolean hasIntactVoterInEveryMajority(IntFunction<VoterReport> answers) {
     return scope.listVoterSets().stream().allMatch(voterSet -> isLossInMinority(answers, voterSet));
   }
 
   /** Returns the voters, this node included, whose evidence is below {@code minimum}. */
-  List<Integer> listIdsBelow(IntFunction<Evidence> answers, Evidence minimum) {
+  List<Integer> listIdsBelow(IntFunction<VoterReport> answers, VoterReport minimum) {
     return listIdsBelow(answers, minimum, scope.getAllVoters());
   }
 
   private List<Integer> listIdsBelow(
-      IntFunction<Evidence> answers, Evidence minimum, VoterSet voterSet) {
-    Evidence local = replica.isLogIntact() ? Evidence.INTACT : Evidence.NO_HISTORY;
+      IntFunction<VoterReport> answers, VoterReport minimum, VoterSet voterSet) {
+    VoterReport local = replica.isLogIntact() ? VoterReport.INTACT : VoterReport.NO_HISTORY;
     return voterSet.listIds().stream()
         .filter(id ->
             (id == context.config().localId() ? local : answers.apply(id)).compareTo(minimum) < 0)
         .toList();
   }
 
-  private boolean coversVoterSet(IntFunction<Evidence> answers, VoterSet voterSet) {
+  private boolean coversVoterSet(IntFunction<VoterReport> answers, VoterSet voterSet) {
     if (hasEveryAnswer(answers, voterSet)) {
       // Assumes that only a minority has lost data, unless a majority reports NO_HISTORY.
       return isLossInMinority(answers, voterSet);
@@ -84,14 +84,14 @@ final class Coverage {
     int quorumSize = isDynamic ? Math.ceilDiv(voterSet.size(), 2) : voterSet.getMajoritySize();
     return hasAbsenceTimeoutExpired()
         && voterSet.size() > 0
-        && listIdsBelow(answers, Evidence.CURRENT, voterSet).size() < quorumSize;
+        && listIdsBelow(answers, VoterReport.CURRENT, voterSet).size() < quorumSize;
   }
 
-  private boolean hasEveryAnswer(IntFunction<Evidence> answers, VoterSet voterSet) {
-    return voterSet.size() > 0 && listIdsBelow(answers, Evidence.NO_HISTORY, voterSet).isEmpty();
+  private boolean hasEveryAnswer(IntFunction<VoterReport> answers, VoterSet voterSet) {
+    return voterSet.size() > 0 && listIdsBelow(answers, VoterReport.NO_HISTORY, voterSet).isEmpty();
   }
 
-  private boolean isLossInMinority(IntFunction<Evidence> answers, VoterSet voterSet) {
-    return listIdsBelow(answers, Evidence.INTACT, voterSet).size() < voterSet.getMajoritySize();
+  private boolean isLossInMinority(IntFunction<VoterReport> answers, VoterSet voterSet) {
+    return listIdsBelow(answers, VoterReport.INTACT, voterSet).size() < voterSet.getMajoritySize();
   }
 }

@@ -12,7 +12,7 @@ import java.util.function.Predicate;
  * The leader epoch in which each replica outside the ISR was last a member, if it left during this
  * controller's term. It has taken part in no commit of a later epoch.
  */
-final class IsrDepartures {
+final class LastIsrEpochs {
   /** By topic id and {@link #createKey}. A zone's failure adds an entry for every partition. */
   private final Map<Uuid, Long2IntOpenHashMap> epochsByTopicId = new HashMap<>();
 

@@ -1,27 +1,27 @@
 package io.towline.raft.core.recovery;
 
 import io.towline.raft.core.model.ReplicaKey;
-import io.towline.raft.core.recovery.Coverage.Evidence;
+import io.towline.raft.core.recovery.QuorumIntersection.VoterReport;
 import io.towline.raft.core.state.Follower;
 import io.towline.raft.core.state.Replica;
 import io.towline.raft.core.state.ReplicaContext;
-import io.towline.raft.core.wire.ProbeAnswer;
+import io.towline.raft.core.wire.ProbeResponse;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the epoch floor from the epochs that the voters report after the recovery has begun. */
-final class EpochSurvey {
+final class EpochBoundQuery {
   private record Answer(
-      Evidence evidence, int epoch, @Nullable ReplicaKey sender, long generation) {
-    static final Answer NONE = new Answer(Evidence.NO_ANSWER, 0, null, -1);
+      VoterReport evidence, int epoch, @Nullable ReplicaKey sender, long generation) {
+    static final Answer NONE = new Answer(VoterReport.NO_ANSWER, 0, null, -1);
   }
 
   private final ReplicaContext context;
   private final Replica replica;
   private final SurveyScope scope;
-  private final Coverage coverage;
+  private final QuorumIntersection coverage;
   private final Prober prober;
   private final int initialEpoch;
 
@@ -31,11 +31,11 @@ final class EpochSurvey {
   /** Later commits do not raise it, so that constant load cannot postpone the recovery. */
   private long firstLeaderHighWatermark = Long.MAX_VALUE;
 
-  EpochSurvey(ReplicaContext context, Replica replica) {
+  EpochBoundQuery(ReplicaContext context, Replica replica) {
     this.context = context;
     this.replica = replica;
     scope = new SurveyScope(context);
-    coverage = new Coverage(context, replica, scope);
+    coverage = new QuorumIntersection(context, replica, scope);
     prober = new Prober(context, replica, scope);
     initialEpoch = replica.getEpoch();
   }
@@ -44,12 +44,12 @@ final class EpochSurvey {
     return scope;
   }
 
-  Coverage getCoverage() {
+  QuorumIntersection getCoverage() {
     return coverage;
   }
 
   void poll() {
-    prober.probeVoters(id -> getEvidence(id) != Evidence.CURRENT, this::recordAnswer);
+    prober.probeVoters(id -> getEvidence(id) != VoterReport.CURRENT, this::recordAnswer);
   }
 
   void cancel() {
@@ -64,8 +64,8 @@ final class EpochSurvey {
     if (!coverage.isComplete(this::getEvidence) && !isSufficient()) {
       return "waiting for the epochs of voters %s; if they cannot start, %s"
           .formatted(
-              coverage.listIdsBelow(this::getEvidence, Evidence.NO_HISTORY),
-              OperatorAdvice.getNextStep(replica));
+              coverage.listIdsBelow(this::getEvidence, VoterReport.NO_HISTORY),
+              RecoveryCommandMessage.getNextStep(replica));
     }
     // The voter set of an old dynamic log is old too, so the leader's committed log comes first. A
     // leader that has committed nothing may need this node to do so.
@@ -100,7 +100,7 @@ final class EpochSurvey {
   }
 
   List<Integer> listUnrecoveredIds() {
-    return coverage.listIdsBelow(this::getEvidence, Evidence.CURRENT);
+    return coverage.listIdsBelow(this::getEvidence, VoterReport.CURRENT);
   }
 
   /** Returns whether the log holds every voter set that had committed when the recovery began. */
@@ -117,7 +117,7 @@ final class EpochSurvey {
     }
   }
 
-  private void recordAnswer(int voterId, ProbeAnswer answer) {
+  private void recordAnswer(int voterId, ProbeResponse answer) {
     long generation = context.generations().getLocalGeneration();
     if (answer.receiverGeneration() > generation) {
       context.generations().raiseLocalGeneration(answer.receiverGeneration());
@@ -126,9 +126,9 @@ final class EpochSurvey {
     if (answer.receiverGeneration() >= 0 && answer.receiverGeneration() != generation) {
       return;
     }
-    Evidence evidence = Evidence.CURRENT;
+    VoterReport evidence = VoterReport.CURRENT;
     if (answer.isRecovering()) {
-      evidence = answer.logEnd() == null ? Evidence.NO_HISTORY : Evidence.INTACT;
+      evidence = answer.logEnd() == null ? VoterReport.NO_HISTORY : VoterReport.INTACT;
     }
 
     if (evidence.compareTo(getEvidence(voterId)) > 0) {
@@ -142,14 +142,14 @@ final class EpochSurvey {
     }
   }
 
-  private Evidence getEvidence(int voterId) {
+  private VoterReport getEvidence(int voterId) {
     Answer answer = answers.getOrDefault(voterId, Answer.NONE);
     if (answer.generation != context.generations().getLocalGeneration()) {
-      return Evidence.NO_ANSWER;
+      return VoterReport.NO_ANSWER;
     }
     // A later log may have shown that another directory has replaced the sender.
     return answer.sender == null || scope.getAllVoters().contains(answer.sender)
         ? answer.evidence
-        : Evidence.NO_ANSWER;
+        : VoterReport.NO_ANSWER;
   }
 }
