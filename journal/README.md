@@ -79,9 +79,12 @@ time at which it was written. [docs/](../docs) describes today's product.
 - [Swapping brokers in place](decisions/storage/broker-swap.md)
 - [What the batch cache holds](decisions/storage/cache-ownership.md)
 - [One sync for many logs](decisions/storage/checkpoint-syncs.md)
+- [The keys of a compaction pass](decisions/storage/compaction-keys.md)
 - [Gaps in a converted log](decisions/storage/conversion-gaps.md)
+- [A reserve of free space](decisions/storage/free-space.md)
 - [Checksums for base offsets that follow a gap](decisions/storage/gap-checksums.md)
 - [A log with a lost segment leads only by an unclean election](decisions/storage/lost-segment-election.md)
+- [Reads from segments](decisions/storage/reads-from-segments.md)
 - [A second clock from another host](decisions/storage/second-clock.md)
 - [Repairing a damaged segment without a restart](decisions/storage/segment-repair.md)
 - [Data that recovery cannot place](decisions/storage/unknown-data.md)
@@ -145,6 +148,7 @@ time at which it was written. [docs/](../docs) describes today's product.
 - [Leads about the quorum](checks/leads-quorum.md)
 - [Leads about storage](checks/leads-storage.md)
 - [Independent test of name reuse, clocks and forwarded changes](checks/metadata-0.4.0.md)
+- [Independent test: producer state, retries, lost segments and racks](checks/producers-and-elections-0.4.0.md)
 - [Promise check](checks/promise-check.md)
 - [Independent test of swaps and rollbacks](checks/swap-0.4.0.md)
 
