@@ -1,5 +1,6 @@
 package io.towline.broker;
 
+import io.netty.channel.EventLoopGroup;
 import io.towline.broker.replication.Peers;
 import io.towline.config.NodeSettings;
 import io.towline.metadata.Broker;
@@ -13,21 +14,22 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** Connects to other brokers from the event loops that serve no client. */
+/** Connects to other brokers from event loops that serve no client. */
 final class NetworkPeers implements Peers {
   private final Network network;
+  private final EventLoopGroup eventLoops;
   private final Client client;
   private final Map<Integer, EventLoopScheduler> schedulers = new ConcurrentHashMap<>();
 
-  NetworkPeers(Network network, int brokerId) {
+  NetworkPeers(Network network, EventLoopGroup eventLoops, int brokerId) {
     this.network = network;
+    this.eventLoops = eventLoops;
     client = network.createClient(NodeSettings.Role.BROKER, ClientIds.formatBroker(brokerId));
   }
 
   @Override
   public EventLoopScheduler getScheduler(int brokerId) {
-    return schedulers.computeIfAbsent(
-        brokerId, _ -> new EventLoopScheduler(network.clusterEventLoops().next()));
+    return schedulers.computeIfAbsent(brokerId, _ -> new EventLoopScheduler(eventLoops.next()));
   }
 
   @Override

@@ -36,8 +36,13 @@ public final class TokenBucket {
 
   /** Returns the time until the bucket is no longer overdrawn. */
   public int getDelayMs(long nowNanos) {
-    return (int)
-        Math.ceil(Math.max(0, -getTokenCount(nowNanos)) * MILLIS_PER_SECOND / tokensPerSecond);
+    return getDelayMs(nowNanos, 0);
+  }
+
+  /** Returns the time until the bucket holds {@code reservedSeconds} of its rate. */
+  public int getDelayMs(long nowNanos, double reservedSeconds) {
+    double missingCount = reservedSeconds * tokensPerSecond - getTokenCount(nowNanos);
+    return (int) Math.ceil(Math.max(0, missingCount) * MILLIS_PER_SECOND / tokensPerSecond);
   }
 
   /** Whether a new bucket would behave the same. */

@@ -188,7 +188,10 @@ public final class ResponseReader {
           }
           Records records = mustVerify && !mayBlock ? null : readRecords(plan, mayBlock);
           if (records == null) {
-            (isConsumer ? consumerDiskExecutor : followerDiskExecutor).execute(() -> run(true));
+            // A follower without a session is catching up, and no producer waits for it.
+            boolean isUrgent =
+                !isConsumer && (senderId < 0 || sessionId != FetchSession.NO_SESSION_ID);
+            (isUrgent ? followerDiskExecutor : consumerDiskExecutor).execute(() -> run(true));
             return;
           }
           if (requiresNewCopy(plan, records)) {

@@ -212,7 +212,11 @@ final class SessionEntry implements ReplicaWatcher {
           bounds,
           mustReport,
           isUrgent,
-          isThrottled ? broker.getLeaderThrottle() : null);
+          isThrottled
+              ? broker
+                  .getLeaderThrottle()
+                  .selectPriority(broker.isAddingReplica(current.getId(), followerId))
+              : null);
     } catch (ApiException e) {
       return ReadPlan.ofRefusal(key, position, ReadBounds.ofError(e.error()));
     }

@@ -13,7 +13,9 @@ import java.util.random.RandomGenerator;
  *
  * @param scheduler runs timers and the exchanges with the controller
  * @param diskExecutor runs the reads that may wait for a disk
- * @param clientDiskExecutor runs those of clients, behind which replication must not queue
+ * @param clientDiskExecutor runs those of clients and of catch-up, behind which in-sync replication
+ *     must not queue
+ * @param catchUpPeers has one scheduler for all brokers, on which nothing else waits
  * @param contentionCheck whether the machine's processors were contended since its last call
  */
 public record Environment(
@@ -21,6 +23,7 @@ public record Environment(
     Executor diskExecutor,
     Executor clientDiskExecutor,
     Peers peers,
+    Peers catchUpPeers,
     ControllerChannel controller,
     RandomGenerator random,
     ResourceBudget resources,

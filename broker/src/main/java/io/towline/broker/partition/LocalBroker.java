@@ -6,6 +6,7 @@ import io.towline.broker.partition.leader.DeferredBatches;
 import io.towline.config.concurrent.Scheduler;
 import io.towline.coordinator.shard.RemoteClocks;
 import io.towline.metadata.Broker;
+import io.towline.metadata.BrokerIds;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Partition;
 import io.towline.node.LeadershipLease;
@@ -126,6 +127,11 @@ public final class LocalBroker {
   public boolean isInIsr(PartitionId partitionId, int brokerId) {
     Partition partition = image.getPartition(partitionId.topicId(), partitionId.index());
     return partition != null && partition.isInIsr(brokerId);
+  }
+
+  public boolean isAddingReplica(PartitionId partitionId, int brokerId) {
+    Partition partition = image.getPartition(partitionId.topicId(), partitionId.index());
+    return partition != null && BrokerIds.contains(partition.addingReplicas(), brokerId);
   }
 
   /**

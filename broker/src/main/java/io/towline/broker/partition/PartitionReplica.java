@@ -187,6 +187,16 @@ public final class PartitionReplica {
     return follower.getLag();
   }
 
+  /** Whether the leader's last response has shown this log to be a prefix of its own. */
+  public boolean matchesLeader() {
+    return follower.matchesLeader();
+  }
+
+  /** Whether this log {@link #matchesLeader}, and ends below the leader's high watermark. */
+  public boolean isBehindLeader() {
+    return follower.isBehindLeader();
+  }
+
   AtomicLongArray getPendingTraffic() {
     return pendingTraffic;
   }
@@ -495,11 +505,15 @@ public final class PartitionReplica {
   /**
    * Returns a follower's next fetch position, or null if the log is not yet durable up to it; then
    * {@code retry} runs on {@code executor} once it is, or once the role has changed.
+   *
+   * @param isPipelined whether a position below the leader's high watermark need not be durable
    */
   public synchronized FetchRequest.@Nullable Partition getFetchPosition(
-      int epoch, int maxBytes, Executor executor, Runnable retry) {
+      int epoch, int maxBytes, boolean isPipelined, Executor executor, Runnable retry) {
     PartitionLog current = getLog();
-    if (isFollowing(epoch) && current.getDurableEndOffset() < current.getEndOffset()) {
+    if (isFollowing(epoch)
+        && current.getDurableEndOffset() < current.getEndOffset()
+        && !(isPipelined && follower.isBehindLeader())) {
       waiters.addFetchRetry(current.getEndOffset(), executor, retry);
       return null;
     }

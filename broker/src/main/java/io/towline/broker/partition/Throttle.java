@@ -2,44 +2,70 @@ package io.towline.broker.partition;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.config.concurrent.Scheduler;
 import io.towline.node.TokenBucket;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
-/** Limits the rate of replication bytes. Thread-safe. */
+/** Limits the rate of replication bytes, at one of two priorities. Thread-safe. */
 public final class Throttle {
   private static final int BURST_SECONDS = 1;
 
+  /**
+   * The low priority leaves this much of the burst, so it gets only what the other does not use.
+   */
+  private static final double RESERVED_SECONDS = 0.5;
+
   private final Scheduler scheduler;
 
-  @GuardedBy("this")
+  /** Shared by both priorities, and guarded by its own monitor. */
   private final TokenBucket bucket;
 
-  @GuardedBy("this")
-  private long bytesPerSecond = Long.MAX_VALUE;
+  private final AtomicLong bytesPerSecond;
+  private final @Nullable Throttle lowPriority;
 
   Throttle(Scheduler scheduler) {
     this.scheduler = scheduler;
-    bucket = new TokenBucket((double) bytesPerSecond, BURST_SECONDS, getNowNanos());
+    bytesPerSecond = new AtomicLong(Long.MAX_VALUE);
+    bucket = new TokenBucket((double) Long.MAX_VALUE, BURST_SECONDS, getNowNanos());
+    lowPriority = new Throttle(this);
   }
 
-  public synchronized void setRate(long newBytesPerSecond) {
-    bytesPerSecond = Math.max(1, newBytesPerSecond);
-    bucket.setRate((double) bytesPerSecond, getNowNanos());
+  private Throttle(Throttle highPriority) {
+    scheduler = highPriority.scheduler;
+    bytesPerSecond = highPriority.bytesPerSecond;
+    bucket = highPriority.bucket;
+    lowPriority = null;
+  }
+
+  /** A replica that a reassignment adds yields to one whose return restores the redundancy. */
+  public Throttle selectPriority(boolean isAddingReplica) {
+    return isAddingReplica && lowPriority != null ? lowPriority : this;
+  }
+
+  public void setRate(long newBytesPerSecond) {
+    synchronized (bucket) {
+      bytesPerSecond.set(Math.max(1, newBytesPerSecond));
+      bucket.setRate((double) bytesPerSecond.get(), getNowNanos());
+    }
   }
 
   /** Returns the time until more bytes may be transferred, which is 0 if they may be now. */
-  public synchronized long getDelayMs() {
-    return bucket.getDelayMs(getNowNanos());
+  public long getDelayMs() {
+    synchronized (bucket) {
+      return bucket.getDelayMs(getNowNanos(), lowPriority == null ? RESERVED_SECONDS : 0);
+    }
   }
 
   /** Lowers {@code maxBytes} so that one transfer does not overdraw the bucket by much. */
-  public synchronized int limitBytes(int maxBytes) {
-    return (int) Math.min(maxBytes, bytesPerSecond);
+  public int limitBytes(int maxBytes) {
+    return (int) Math.min(maxBytes, bytesPerSecond.get());
   }
 
-  public synchronized void recordBytes(int byteCount) {
-    bucket.takeTokens(byteCount, getNowNanos());
+  public void recordBytes(int byteCount) {
+    synchronized (bucket) {
+      bucket.takeTokens(byteCount, getNowNanos());
+    }
   }
 
   private long getNowNanos() {

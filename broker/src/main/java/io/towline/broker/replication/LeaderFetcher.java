@@ -6,8 +6,7 @@ import io.towline.broker.partition.IdleTraffic;
 import io.towline.broker.partition.LocalBroker;
 import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.PartitionReplica;
-import io.towline.broker.partition.follower.FetchOutcome;
-import io.towline.broker.replication.stock.StockLookups;
+import io.towline.broker.replication.FollowedPartition.Delay;
 import io.towline.config.concurrent.Scheduler;
 import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataImage;
@@ -15,17 +14,12 @@ import io.towline.network.Futures;
 import io.towline.network.RequestSender;
 import io.towline.node.PeerCapabilities;
 import io.towline.protocol.ErrorCode;
-import io.towline.protocol.MalformedInputException;
-import io.towline.protocol.Records;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.extension.PeerVersion;
 import io.towline.protocol.message.fetch.FetchRequest;
-import io.towline.protocol.message.fetch.FetchRequestBuilder;
 import io.towline.protocol.message.fetch.FetchResponse;
-import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.store.LogStore;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -36,7 +30,6 @@ import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,43 +37,32 @@ import org.slf4j.LoggerFactory;
 /**
  * Copies all the partitions that one other broker leads, through one fetch session with one request
  * in flight. A fetch offset acknowledges the records before it, so the next request waits until the
- * previous response is on disk. All state is confined to the leader's scheduler.
+ * previous response is on disk. A replica that is outside the ISR and behind leaves the session
+ * until the {@link CatchUpFetcher} returns it. All state is confined to the leader's scheduler.
  */
-final class LeaderFetcher {
+final class LeaderFetcher implements ResponseApplier.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(LeaderFetcher.class);
-  private static final long MAX_THROTTLE_STEP_MS = 1_000;
   private static final long OVERLOAD_BACKOFF_MS = 2;
-  private static final int TIMEOUT_MS = 30_000;
+
+  /** What a replica outside the ISR fetches in the session before it knows how far it is behind. */
+  private static final int FIRST_FETCH_BYTES = 16 << 10;
 
   /**
-   * One followed partition. It is in the session, waits to be listed in a request, or is delayed.
+   * How long a partition that has caught up stays in the session. It is behind again by what was
+   * produced while it waited for its disk and for the end of a stock leader's poll.
    */
-  private static final class Entry {
-    final PartitionReplica replica;
-    final int leaderEpoch;
-
-    /** The position that the leader's session holds, or null if it does not hold the partition. */
-    FetchRequest.@Nullable Partition position;
-
-    final Backoff backoff = new Backoff();
-
-    Entry(PartitionReplica replica, int leaderEpoch) {
-      this.replica = replica;
-      this.leaderEpoch = leaderEpoch;
-    }
-  }
-
-  private record Delay(long untilMs, Entry entry) {}
+  private static final long JOIN_PERIOD_MS = 5_000;
 
   private final LocalBroker broker;
   private final int leaderId;
   private final Peers peers;
   private final Scheduler scheduler;
+  private final CatchUpFetcher catchUpFetcher;
   private final FetchLimits limits;
   private final IntSupplier maxResponseBytes;
   private final Consumer<PartitionReplica> progressListener;
-  private final Map<PartitionId, Entry> entries = new LinkedHashMap<>();
-  private final Set<Entry> changed = new LinkedHashSet<>();
+  private final Map<PartitionId, FollowedPartition> entries = new LinkedHashMap<>();
+  private final Set<FollowedPartition> changed = new LinkedHashSet<>();
   private final Set<PartitionId> forgotten = new LinkedHashSet<>();
   private final PriorityQueue<Delay> delays =
       new PriorityQueue<>(Comparator.comparingLong(Delay::untilMs));
@@ -95,6 +77,9 @@ final class LeaderFetcher {
   private boolean isInterrupted;
   private int unsyncedCount;
 
+  /** The number of partitions with a {@code sessionPosition}. */
+  private int sessionSize;
+
   /** A store that was overloaded after an append from the last response. */
   private @Nullable LogStore overloadedStore;
 
@@ -105,12 +90,14 @@ final class LeaderFetcher {
       LocalBroker broker,
       int leaderId,
       Peers peers,
+      CatchUpFetcher catchUpFetcher,
       FetchLimits limits,
       IntSupplier maxResponseBytes,
       Consumer<PartitionReplica> progressListener) {
     this.broker = broker;
     this.leaderId = leaderId;
     this.peers = peers;
+    this.catchUpFetcher = catchUpFetcher;
     this.limits = limits;
     this.maxResponseBytes = maxResponseBytes;
     this.progressListener = progressListener;
@@ -121,13 +108,15 @@ final class LeaderFetcher {
   void update(List<Runnable> tasks) {
     scheduler.execute(() -> {
       tasks.forEach(Runnable::run);
-      interruptPoll();
+      if (!changed.isEmpty()) {
+        interruptPoll();
+      }
       sendFetch();
     });
   }
 
   void add(PartitionReplica replica, int leaderEpoch) {
-    var entry = new Entry(replica, leaderEpoch);
+    var entry = new FollowedPartition(broker, replica, leaderId, leaderEpoch);
     entries.put(replica.getId(), entry);
     changed.add(entry);
     // A broker that has just been elected is probably reachable again.
@@ -141,14 +130,15 @@ final class LeaderFetcher {
   }
 
   void remove(PartitionId id) {
-    Entry entry = entries.remove(id);
+    FollowedPartition entry = entries.remove(id);
     if (entry != null) {
+      entry.isRemoved = true;
       leaveSession(entry);
     }
   }
 
   void close() {
-    entries.clear();
+    List.copyOf(entries.keySet()).forEach(this::remove);
     disconnect();
   }
 
@@ -157,16 +147,13 @@ final class LeaderFetcher {
    * request waits behind it, and this one reads nothing.
    */
   private void interruptPoll() {
-    if (isInFlight && !isInterrupted && !changed.isEmpty() && sender != null) {
+    if (isInFlight && !isInterrupted && sender != null) {
       isInterrupted = true;
       var _ =
           sender.send(
-              new FetchRequestBuilder()
-                  .setReplicaId(broker.getId())
-                  .setReplicaState(new FetchRequest.ReplicaState(broker.getId(), broker.getEpoch()))
-                  .build(),
+              ReplicaFetches.startRequest(broker).build(),
               Fetches.VERSIONS,
-              TIMEOUT_MS + limits.maxWaitMs());
+              ReplicaFetches.TIMEOUT_MS + limits.maxWaitMs());
     }
   }
 
@@ -182,20 +169,17 @@ final class LeaderFetcher {
     }
     overloadedStore = null;
     while (!delays.isEmpty() && canResume(delays.element(), nowMs)) {
-      Entry entry = delays.remove().entry;
-      if (entry.equals(entries.get(entry.replica.getId())) && !delayIfThrottled(entry)) {
+      FollowedPartition entry = delays.remove().partition();
+      if (!entry.isRemoved && !delayIfThrottled(entry)) {
         changed.add(entry);
       }
     }
-    long nextDelayEndMs = delays.isEmpty() ? Long.MAX_VALUE : delays.element().untilMs;
+    long nextDelayEndMs = delays.isEmpty() ? Long.MAX_VALUE : delays.element().untilMs();
     if (entries.isEmpty()) {
       resetSession();
     } else if (nowMs < reconnectMs) {
       timer.arm(scheduler, reconnectMs);
-    } else if (changed.isEmpty()
-        && forgotten.isEmpty()
-        && entries.size() <= delays.size()
-        && !hasSessionEntry()) {
+    } else if (changed.isEmpty() && forgotten.isEmpty() && sessionSize == 0) {
       timer.arm(scheduler, nextDelayEndMs);
     } else {
       int maxWaitMs = getMaxWaitMs();
@@ -223,7 +207,7 @@ final class LeaderFetcher {
       entries.values().stream()
           .filter(entry -> entry.replica.getLeaderEpoch() != entry.leaderEpoch)
           .toList()
-          .forEach(entry -> remove(entry.replica.getId()));
+          .forEach(entry -> remove(entry.getId()));
     }
   }
 
@@ -232,38 +216,30 @@ final class LeaderFetcher {
    * would assume that this follower has the high watermark of a response that it did not apply.
    */
   private boolean canResume(Delay delay, long nowMs) {
-    return delay.untilMs <= nowMs && !forgotten.contains(delay.entry.replica.getId());
+    return delay.untilMs() <= nowMs && !forgotten.contains(delay.partition().getId());
   }
 
   private void listSessionEntries() {
-    entries.values().stream().filter(entry -> entry.position != null).forEach(changed::add);
-  }
-
-  private boolean hasSessionEntry() {
-    return entries.values().stream().anyMatch(entry -> entry.position != null);
+    entries.values().stream().filter(entry -> entry.sessionPosition != null).forEach(changed::add);
   }
 
   private void sendRequest(int maxWaitMs) {
-    Map<Uuid, FetchRequest.Topic> topics = new LinkedHashMap<>();
-    for (Entry entry : changed) {
-      int maxBytes =
-          isThrottled(entry)
-              ? broker.getFollowerThrottle().limitBytes(limits.maxPartitionBytes())
-              : limits.maxPartitionBytes();
+    Map<PartitionId, FetchRequest.Partition> positions = new LinkedHashMap<>();
+    for (FollowedPartition entry : changed) {
       FetchRequest.Partition position =
           entry.replica.getFetchPosition(
-              entry.leaderEpoch, maxBytes, scheduler, durabilityCallback);
+              entry.leaderEpoch,
+              getMaxBytes(entry),
+              /* isPipelined= */ false,
+              scheduler,
+              durabilityCallback);
       if (position == null) {
         unsyncedCount++;
       } else {
-        entry.position = position;
-        forgotten.remove(entry.replica.getId());
-        topics
-            .computeIfAbsent(
-                entry.replica.getId().topicId(),
-                id -> new FetchRequest.Topic("", id, new ArrayList<>()))
-            .partitions()
-            .add(position);
+        sessionSize += entry.sessionPosition == null ? 1 : 0;
+        entry.sessionPosition = position;
+        forgotten.remove(entry.getId());
+        positions.put(entry.getId(), position);
       }
     }
     if (unsyncedCount > 0) {
@@ -277,43 +253,33 @@ final class LeaderFetcher {
       }
     }
     if (sender == null) {
-      handleFailure("it has registered no inter-broker listener");
+      handleConnectionFailure("it has registered no inter-broker listener");
       return;
     }
-    var request =
-        new FetchRequest(
-            broker.getId(),
-            maxWaitMs,
-            /* minBytes= */ 1,
-            maxResponseBytes.getAsInt(),
-            /* isolationLevel= */ (byte) 0,
-            sessionId,
-            sessionEpoch,
-            List.copyOf(topics.values()),
-            forgotten.isEmpty() ? List.of() : listForgottenTopics(),
-            /* rackId= */ "",
-            /* clusterId= */ null,
-            new FetchRequest.ReplicaState(broker.getId(), broker.getEpoch()));
+    FetchRequest request =
+        ReplicaFetches.startRequest(broker)
+            .setMaxWaitMs(maxWaitMs)
+            .setMinBytes(1)
+            .setMaxBytes(maxResponseBytes.getAsInt())
+            .setSessionId(sessionId)
+            .setSessionEpoch(sessionEpoch)
+            .setTopics(ReplicaFetches.listTopics(positions))
+            .setForgottenTopicsData(ReplicaFetches.listForgottenTopics(forgotten))
+            .build();
     changed.clear();
     forgotten.clear();
     isInFlight = true;
     isInterrupted = false;
     Futures.handleResult(
-        sender.send(request, Fetches.VERSIONS, TIMEOUT_MS + maxWaitMs), this::handleResponse);
+        sender.send(request, Fetches.VERSIONS, ReplicaFetches.TIMEOUT_MS + maxWaitMs),
+        this::handleResponse);
   }
 
-  private List<FetchRequest.ForgottenTopic> listForgottenTopics() {
-    return forgotten.stream()
-        .collect(
-            Collectors.groupingBy(PartitionId::topicId, LinkedHashMap::new, Collectors.toList()))
-        .entrySet()
-        .stream()
-        .map(topic ->
-            new FetchRequest.ForgottenTopic(
-                "",
-                topic.getKey(),
-                topic.getValue().stream().mapToInt(PartitionId::index).toArray()))
-        .toList();
+  private int getMaxBytes(FollowedPartition entry) {
+    return entry.limitBytes(
+        entry.isLagKnown || entry.isInIsr()
+            ? limits.maxPartitionBytes()
+            : Math.min(limits.maxPartitionBytes(), FIRST_FETCH_BYTES));
   }
 
   private void handleDurable() {
@@ -324,15 +290,15 @@ final class LeaderFetcher {
   private void handleResponse(@Nullable FetchResponse response, @Nullable Throwable failure) {
     isInFlight = false;
     if (response == null) {
-      handleFailure(String.valueOf(failure));
+      handleConnectionFailure(String.valueOf(failure));
       return;
     }
-    StockLookups lookups = broker.isStockBroker(leaderId) ? new StockLookups(broker) : null;
+    var applier = new ResponseApplier(broker, leaderId, this);
     if (response.errorCode() != ErrorCode.NONE.code()) {
       boolean wasIncremental = sessionEpoch != 0;
       resetSession();
       if (!wasIncremental) {
-        handleFailure(ErrorCode.forCode(response.errorCode()).name());
+        handleConnectionFailure(ErrorCode.forCode(response.errorCode()).name());
       }
     } else {
       reconnectBackoff.reset();
@@ -341,7 +307,7 @@ final class LeaderFetcher {
           .forEach(topic ->
               topic
                   .partitions()
-                  .forEach(partition -> applyPartition(topic.topicId(), partition, lookups)));
+                  .forEach(partition -> applyPartition(topic.topicId(), partition, applier)));
       broker.getFollowerReads().recordResponse(leaderId, scheduler.getNowMs() + getMaxWaitMs());
       sessionId = response.sessionId();
       sessionEpoch = sessionEpoch == Integer.MAX_VALUE ? 1 : sessionEpoch + 1;
@@ -349,16 +315,15 @@ final class LeaderFetcher {
         resetSession();
       }
     }
-    if (lookups != null && !lookups.isEmpty()) {
+    if (applier.needsLookups()) {
       if (sender == null) {
-        handleFailure("the connection is closed");
+        handleConnectionFailure("the connection is closed");
         return;
       }
       isInFlight = true;
       isInterrupted = true;
-      lookups.sendRequests(
+      applier.sendLookups(
           sender,
-          TIMEOUT_MS,
           () -> {
             isInFlight = false;
             sendFetch();
@@ -367,112 +332,82 @@ final class LeaderFetcher {
     sendFetch();
   }
 
-  /** {@code lookups} is null unless the leader is stock. */
   private void applyPartition(
-      Uuid topicId, FetchResponse.Partition response, @Nullable StockLookups lookups) {
-    Entry entry = entries.get(new PartitionId(topicId, response.partitionIndex()));
-    if (entry == null || entry.position == null) {
-      return;
-    }
-    List<RecordBatch> batches;
-    try {
-      batches = Fetches.readBatches(response);
-    } catch (MalformedInputException e) {
-      handlePartitionFailure(entry, e.toString());
-      return;
-    }
-    int byteCount = Objects.requireNonNullElse(response.records(), Records.EMPTY).sizeBytes();
-    if (lookups == null) {
-      applyBatches(entry, response, batches, byteCount);
-      return;
-    }
-    lookups.completeResponse(
-        entry.replica,
-        entry.position,
-        response,
-        batches,
-        (completed, allBatches) -> applyBatches(entry, completed, allBatches, byteCount),
-        problem -> {
-          if (entry.position != null) {
-            handlePartitionFailure(entry, problem);
-          }
-        });
-  }
-
-  private void applyBatches(
-      Entry entry, FetchResponse.Partition response, List<RecordBatch> batches, int byteCount) {
-    if (entry.position == null) {
-      return;
-    }
-    try {
-      switch (entry.replica.applyFetch(entry.position, response, batches)) {
-        case FetchOutcome.Applied _ -> recordProgress(entry, entry.position, byteCount);
-        case FetchOutcome.Unapplied outcome -> handlePartitionFailure(entry, outcome.reason());
-      }
-    } catch (MalformedInputException e) {
-      handlePartitionFailure(entry, e.toString());
+      Uuid topicId, FetchResponse.Partition response, ResponseApplier applier) {
+    FollowedPartition entry = entries.get(new PartitionId(topicId, response.partitionIndex()));
+    if (entry != null && entry.sessionPosition != null) {
+      applier.applyPartition(entry, entry.sessionPosition, response);
     }
   }
 
-  private void handlePartitionFailure(Entry entry, String problem) {
-    // Most errors mean that one of the two brokers is a few milliseconds behind in metadata.
-    if (entry.backoff.increaseDelay()) {
-      LOG.warn(
-          "Cannot replicate {} from broker {}, and will keep trying: {}",
-          entry.replica,
-          leaderId,
-          problem);
-    }
+  @Override
+  public void handleFailure(FollowedPartition entry) {
+    entry.isLagKnown = false;
     delayEntry(entry, entry.backoff.getDelayMs());
   }
 
-  private void recordProgress(Entry entry, FetchRequest.Partition position, int byteCount) {
-    entry.backoff.reset();
+  @Override
+  public void handleProgress(FollowedPartition entry, int byteCount) {
+    FetchRequest.Partition position = Objects.requireNonNull(entry.sessionPosition);
     progressListener.accept(entry.replica);
     if (byteCount > 0 && entry.replica.getStore().isOverloaded()) {
       overloadedStore = entry.replica.getStore();
     }
-    PartitionLog log = entry.replica.getLog();
-    if (byteCount > 0 && isThrottled(entry)) {
-      broker.getFollowerThrottle().recordBytes(byteCount);
-      if (delayIfThrottled(entry)) {
-        return;
-      }
+    if (entry.replica.isBehindLeader()
+        && !entry.isInIsr()
+        && scheduler.getNowMs() >= entry.nextCatchUpMs) {
+      leaveSession(entry);
+      catchUpFetcher.addPartition(entry, this::resumeAfterCatchUp);
+      return;
     }
+    if (byteCount > 0 && delayIfThrottled(entry)) {
+      return;
+    }
+    boolean wasLagKnown = entry.isLagKnown;
+    entry.isLagKnown = entry.replica.matchesLeader();
+    PartitionLog log = entry.replica.getLog();
     if (log.getEndOffset() != position.fetchOffset()
         || log.getStartOffset() != position.logStartOffset()
-        || log.getEpochs().getLastEpoch() != position.lastFetchedEpoch()) {
+        || log.getEpochs().getLastEpoch() != position.lastFetchedEpoch()
+        || (!wasLagKnown && getMaxBytes(entry) > position.partitionMaxBytes())) {
       changed.add(entry);
     }
   }
 
-  private boolean delayIfThrottled(Entry entry) {
-    long delayMs = isThrottled(entry) ? broker.getFollowerThrottle().getDelayMs() : 0;
+  /** Any thread may call it. */
+  private void resumeAfterCatchUp(FollowedPartition entry) {
+    scheduler.execute(() -> {
+      entry.isLagKnown = entry.replica.matchesLeader();
+      if (entry.isLagKnown) {
+        entry.nextCatchUpMs = scheduler.getNowMs() + JOIN_PERIOD_MS;
+      }
+      delays.add(new Delay(scheduler.getNowMs(), entry));
+      interruptPoll();
+      sendFetch();
+    });
+  }
+
+  private boolean delayIfThrottled(FollowedPartition entry) {
+    long delayMs = entry.getThrottleDelayMs();
     if (delayMs > 0) {
-      // The wait is cut into steps, since the operator may raise the rate meanwhile.
-      delayEntry(entry, Math.min(delayMs, MAX_THROTTLE_STEP_MS));
+      delayEntry(entry, delayMs);
     }
     return delayMs > 0;
   }
 
-  private boolean isThrottled(Entry entry) {
-    PartitionId id = entry.replica.getId();
-    return entry.replica.getPolicy().followerThrottled().test(id.index())
-        && !broker.isInIsr(id, broker.getId());
-  }
-
-  private void delayEntry(Entry entry, long delayMs) {
+  private void delayEntry(FollowedPartition entry, long delayMs) {
     leaveSession(entry);
     delays.add(new Delay(scheduler.getNowMs() + delayMs, entry));
   }
 
-  private void leaveSession(Entry entry) {
+  private void leaveSession(FollowedPartition entry) {
     changed.remove(entry);
-    entry.position = null;
-    forgotten.add(entry.replica.getId());
+    sessionSize -= entry.sessionPosition == null ? 0 : 1;
+    entry.sessionPosition = null;
+    forgotten.add(entry.getId());
   }
 
-  private void handleFailure(String reason) {
+  private void handleConnectionFailure(String reason) {
     if (reconnectBackoff.increaseDelay()) {
       LOG.warn("Cannot fetch from broker {}, and will keep trying: {}", leaderId, reason);
     }

@@ -20,15 +20,17 @@ public final class ReplicaFetchers {
   private final LocalBroker broker;
   private final Peers peers;
   private final FetchLimits limits;
+  private final CatchUpFetcher catchUpFetcher;
   private final Map<Integer, LeaderFetcher> fetchers = new ConcurrentHashMap<>();
   private final Map<Integer, ProducerStateFetcher> stateFetchers = new ConcurrentHashMap<>();
   private final Map<PartitionId, Route> routes = new HashMap<>();
   private final Map<LeaderFetcher, List<Runnable>> changes = new LinkedHashMap<>();
 
-  public ReplicaFetchers(LocalBroker broker, Peers peers, FetchLimits limits) {
+  public ReplicaFetchers(LocalBroker broker, Peers peers, Peers catchUpPeers, FetchLimits limits) {
     this.broker = broker;
     this.peers = peers;
     this.limits = limits;
+    catchUpFetcher = new CatchUpFetcher(broker, catchUpPeers, limits);
   }
 
   /** Makes {@code replica} follow {@code leaderId} from the next {@link #commitChanges}. */
@@ -41,6 +43,7 @@ public final class ReplicaFetchers {
                     broker,
                     id,
                     peers,
+                    catchUpFetcher,
                     limits,
                     this::getMaxResponseBytes,
                     this::requestProducerState));

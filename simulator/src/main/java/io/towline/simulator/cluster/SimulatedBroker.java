@@ -277,6 +277,7 @@ final class SimulatedBroker implements MetadataListener, Peers {
                     thread,
                     thread,
                     this,
+                    this,
                     createChannel("data-plane"),
                     random,
                     new ResourceBudget(1 << 30, 1 << 30, 65_536),

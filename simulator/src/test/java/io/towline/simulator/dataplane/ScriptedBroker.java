@@ -66,6 +66,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -84,6 +85,7 @@ final class ScriptedBroker {
   List<Path> paths;
   boolean isDiskStalled;
   boolean isIsolated;
+  boolean isCatchUpIsolated;
   boolean isMetadataDelayed;
   ClientProfile client = ClientProfile.DEFAULT;
   int produceVersion = 12;
@@ -178,7 +180,8 @@ final class ScriptedBroker {
                 scheduler,
                 scheduler,
                 scheduler,
-                new DirectPeers(),
+                new DirectPeers(() -> isIsolated),
+                new DirectPeers(() -> isIsolated || isCatchUpIsolated),
                 cluster.controller,
                 new Random(brokerEpoch),
                 new ResourceBudget(1 << 30, 1 << 30, 65_536),
@@ -347,6 +350,11 @@ final class ScriptedBroker {
   /** Delivers fetches to the other brokers' handlers, and loses those of an isolated broker. */
   private final class DirectPeers implements Peers {
     private final ManualScheduler ownScheduler = scheduler;
+    private final BooleanSupplier isDisconnected;
+
+    DirectPeers(BooleanSupplier isDisconnected) {
+      this.isDisconnected = isDisconnected;
+    }
 
     @Override
     public Scheduler getScheduler(int brokerId) {
@@ -417,7 +425,7 @@ final class ScriptedBroker {
     }
 
     private boolean canReach(ScriptedBroker leader) {
-      return leader.isRunning() && !leader.isIsolated && !isIsolated;
+      return leader.isRunning() && !leader.isIsolated && !isDisconnected.getAsBoolean();
     }
   }
 }

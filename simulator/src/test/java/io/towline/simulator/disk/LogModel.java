@@ -6,6 +6,8 @@ import io.towline.protocol.WireWriter;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordBatchBuilder;
 import io.towline.storage.log.Log;
+import io.towline.storage.log.PartitionLog;
+import io.towline.storage.log.WriteMode;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -82,6 +84,9 @@ final class LogModel {
       batches.add(batch);
       endOffset = RecordBatch.wrap(batch).endOffset();
       writer.writeRaw(batch);
+    }
+    if (log instanceof PartitionLog partition) {
+      partition.setWriteMode(WriteMode.values()[(int) (endOffset % WriteMode.values().length)]);
     }
     log.append(writer.toBuffer());
   }

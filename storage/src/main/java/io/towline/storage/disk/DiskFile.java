@@ -37,6 +37,14 @@ public interface DiskFile extends Closeable {
     }
   }
 
+  /**
+   * Like {@link #write(List, long)} at the end of the file, for bytes that a sync follows and that
+   * are not read soon. It may wait for the device, and still needs that sync.
+   */
+  default void appendUncached(List<ByteBuffer> sources, long position) throws IOException {
+    write(sources, position);
+  }
+
   /** Shortens the file, if it is longer than {@code sizeBytes}. */
   void truncate(long sizeBytes) throws IOException;
 

@@ -4,11 +4,8 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import io.towline.protocol.Records;
 import java.io.Closeable;
-import java.io.EOFException;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -26,12 +23,6 @@ public final class LocalDisk implements Disk {
   public static final LocalDisk INSTANCE = new LocalDisk();
 
   private static final String LOCK_FILE_NAME = ".lock";
-
-  /** The JDK copies a heap buffer through a per-thread direct buffer of the transfer's size. */
-  private static final int MAX_TRANSFER_BYTES = 1 << 20;
-
-  private static final ThreadLocal<ByteBuffer> GATHER_BUFFER =
-      ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(MAX_TRANSFER_BYTES));
 
   /** Closing any descriptor of a file releases the process's lock, so never open one twice. */
   private final Set<Path> lockedDirectories = ConcurrentHashMap.newKeySet();
@@ -162,79 +153,5 @@ public final class LocalDisk implements Disk {
               .formatted(directory));
     }
     return channel;
-  }
-
-  private record LocalFile(Path path, FileChannel channel) implements DiskFile {
-    @Override
-    public long getSize() throws IOException {
-      return channel.size();
-    }
-
-    @Override
-    public void read(ByteBuffer target, long position) throws IOException {
-      long next = position;
-      while (target.hasRemaining()) {
-        int count = channel.read(sliceTransfer(target, target.position()), next);
-        if (count < 0) {
-          throw new EOFException(
-              "%s ends at position=%d, %d bytes early".formatted(path, next, target.remaining()));
-        }
-        target.position(target.position() + count);
-        next += count;
-      }
-    }
-
-    @Override
-    public Records getRegion(long position, int sizeBytes) {
-      return new Records.File(channel, position, sizeBytes);
-    }
-
-    @Override
-    public void write(ByteBuffer source, long position) throws IOException {
-      int written = 0;
-      while (written < source.remaining()) {
-        written +=
-            channel.write(sliceTransfer(source, source.position() + written), position + written);
-      }
-    }
-
-    /** Gathers the sources, since the page cache takes large writes at a lower cost per byte. */
-    @Override
-    public void write(List<ByteBuffer> sources, long position) throws IOException {
-      ByteBuffer gathered = GATHER_BUFFER.get().clear();
-      long next = position;
-      for (ByteBuffer source : sources) {
-        for (int index = source.position(); index < source.limit(); ) {
-          int count = Math.min(source.limit() - index, gathered.remaining());
-          gathered.put(source.slice(index, count));
-          index += count;
-          if (!gathered.hasRemaining()) {
-            write(gathered.flip(), next);
-            next += gathered.limit();
-            gathered.clear();
-          }
-        }
-      }
-      write(gathered.flip(), next);
-    }
-
-    @Override
-    public void truncate(long sizeBytes) throws IOException {
-      channel.truncate(sizeBytes);
-    }
-
-    @Override
-    public void sync() throws IOException {
-      channel.force(false);
-    }
-
-    @Override
-    public void close() throws IOException {
-      channel.close();
-    }
-
-    private static ByteBuffer sliceTransfer(ByteBuffer buffer, int index) {
-      return buffer.slice(index, Math.min(buffer.limit() - index, MAX_TRANSFER_BYTES));
-    }
   }
 }

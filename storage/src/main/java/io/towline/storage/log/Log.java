@@ -288,6 +288,11 @@ public sealed class Log implements Closeable permits PartitionLog {
     return config.segmentMs();
   }
 
+  /** Whether written batches are likely to be read soon. */
+  boolean usesPageCache() {
+    return true;
+  }
+
   /** Called inside the monitor after an append. */
   void onAppend(ByteBuffer batches) {}
 

@@ -107,7 +107,7 @@ final class LogFlusher {
       log.writer.delete(segment);
     }
     for (SegmentWriter.Write write : changes.writes) {
-      log.writer.write(write, syncs);
+      log.writer.write(write, syncs, log.usesPageCache());
     }
   }
 

@@ -27,6 +27,9 @@ public interface LogOwner {
   /** Requests a call of {@link PartitionLog#flushSegments}. */
   void scheduleFlush(PartitionLog log);
 
+  /** The same, at a low priority, after an append of {@code sizeBytes}. */
+  void scheduleCatchUpFlush(PartitionLog log, int sizeBytes);
+
   /** Requests the removal of the renamed file of a deleted segment. */
   void scheduleRemoval(Path path);
 

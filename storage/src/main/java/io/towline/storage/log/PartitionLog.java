@@ -43,6 +43,7 @@ public final class PartitionLog extends Log {
   final RecoveryFiles recoveryFiles = new RecoveryFiles(this);
   private final StartState startState = new StartState(this);
   private volatile LogPolicy policy = LogPolicy.RETAIN_ALL;
+  private volatile WriteMode writeMode = WriteMode.CACHED;
   private volatile long highWatermark;
   private volatile LogOrigin origin = LogOrigin.OWN;
   private volatile long recoveredEndOffset;
@@ -72,7 +73,6 @@ public final class PartitionLog extends Log {
   CompactionProgress compaction = CompactionProgress.NONE;
   private Revision flushed = Revision.INITIAL;
   private boolean isBypassing;
-  private boolean isFlushScheduled;
   long lastRemovalVersion;
   long appendedBytes;
   private long durableBytes;
@@ -150,6 +150,11 @@ public final class PartitionLog extends Log {
 
   public void setPolicy(LogPolicy policy) {
     this.policy = policy;
+  }
+
+  /** Sets the mode of the following appends. */
+  public void setWriteMode(WriteMode mode) {
+    writeMode = mode;
   }
 
   public boolean isCompactionPaused() {
@@ -379,15 +384,7 @@ public final class PartitionLog extends Log {
 
   /** Syncs the segments. */
   public void flushSegments() throws IOException {
-    writeLock.lock();
-    try {
-      synchronized (this) {
-        isFlushScheduled = false;
-      }
-      writeUnlessDeleted(true);
-    } finally {
-      writeLock.unlock();
-    }
+    writeUnlessDeleted(true);
   }
 
   /**
@@ -442,6 +439,11 @@ public final class PartitionLog extends Log {
   }
 
   @Override
+  boolean usesPageCache() {
+    return writeMode == WriteMode.CACHED;
+  }
+
+  @Override
   long getSegmentMs() {
     return policy.segmentMs();
   }
@@ -453,8 +455,10 @@ public final class PartitionLog extends Log {
       appendedBytes += batches.remaining();
       owner.getSpace().countAppend(batches.remaining());
       isBypassing |= appendedBytes - durableBytes >= owner.getBypassBytes();
-      if (isBypassing) {
-        scheduleFlush(owner);
+      if (isBypassing && writeMode == WriteMode.CATCH_UP) {
+        owner.scheduleCatchUpFlush(this, batches.remaining());
+      } else if (isBypassing) {
+        owner.scheduleFlush(this);
       } else {
         owner
             .getWriteAheadLog()
@@ -483,7 +487,7 @@ public final class PartitionLog extends Log {
       if (isBypassing
           || (isRestart && flushed.endOffset() > flushed.startOffset())
           || !owner.getSpace().allowsWrite(SpaceUse.PRODUCE)) {
-        scheduleFlush(owner);
+        owner.scheduleFlush(this);
       }
     }
   }
@@ -573,13 +577,6 @@ public final class PartitionLog extends Log {
     if (owner != null && cachedBytes != reportedCachedBytes) {
       owner.countCachedBytes(cachedBytes - reportedCachedBytes);
       reportedCachedBytes = cachedBytes;
-    }
-  }
-
-  private void scheduleFlush(LogOwner owner) {
-    if (!isFlushScheduled) {
-      isFlushScheduled = true;
-      owner.scheduleFlush(this);
     }
   }
 

@@ -166,7 +166,7 @@ public final class SegmentWriter {
     }
   }
 
-  public void write(Write write, boolean syncs) throws IOException {
+  public void write(Write write, boolean syncs, boolean usesPageCache) throws IOException {
     Segment segment = write.segment;
     prepareDirectory(syncs);
     try (FileCache.Lease lease = files.openForWrite(segment.path)) {
@@ -184,7 +184,11 @@ public final class SegmentWriter {
         truncate(segment, file, write.truncation);
       }
       rewriteUnverified(segment, file, write.position);
-      file.write(write.buffers, write.position);
+      if (usesPageCache || !syncs) {
+        file.write(write.buffers, write.position);
+      } else {
+        file.appendUncached(write.buffers, write.position);
+      }
       adjustFileSize(segment, file, write);
       if (syncs) {
         file.sync();

@@ -13,6 +13,7 @@ import io.towline.storage.disk.Disk;
 import io.towline.storage.disk.Volume;
 import io.towline.storage.log.LogOwner;
 import io.towline.storage.log.PartitionLog;
+import io.towline.storage.log.WriteMode;
 import io.towline.storage.recovery.Checkpoint;
 import io.towline.storage.recovery.RemoteCopy;
 import io.towline.storage.recovery.RepairQueue;
@@ -63,6 +64,9 @@ public final class LogStore implements Closeable {
   /** Appends are delayed when a slow checkpoint lets the write-ahead log grow by this factor. */
   private static final int MAX_WAL_GROWTH = 4;
 
+  /** The unwritten batches of logs that are catching up take at most this part of the cache. */
+  private static final int CATCH_UP_CACHE_DIVISOR = 6;
+
   private static final int WAL_FILL_STEP_COUNT = 256;
 
   /** Each file of the write-ahead log takes about this fraction of a small file system. */
@@ -88,7 +92,7 @@ public final class LogStore implements Closeable {
   private final FileRemover remover;
   private final StoreWorkers workers;
   private final LogOwner owner = new Owner();
-  private final Queue<PartitionLog> bypassingLogs = new ConcurrentLinkedQueue<>();
+  private final FlushQueue flushes = new FlushQueue();
 
   /** Each log waits for its copy before it changes again. */
   private final Queue<StrayCopy> strayCopies = new ConcurrentLinkedQueue<>();
@@ -362,6 +366,12 @@ public final class LogStore implements Closeable {
     }
   }
 
+  /** Returns whether logs in {@link WriteMode#CATCH_UP} must wait before further appends. */
+  public boolean isCatchUpBacklogged() {
+    return flushes.getCatchUpBytes() > config.cacheBytes() / CATCH_UP_CACHE_DIVISOR
+        || isOverloaded();
+  }
+
   public boolean hasFailed() {
     return failure.isDone();
   }
@@ -538,10 +548,18 @@ public final class LogStore implements Closeable {
   }
 
   void flushBypassingLogs() throws IOException {
-    for (PartitionLog log = bypassingLogs.poll(); log != null; log = bypassingLogs.poll()) {
+    for (FlushQueue.Flush flush = flushes.takeFlush(); flush != null; flush = flushes.takeFlush()) {
       long startNanos = System.nanoTime();
-      log.flushSegments();
-      bypassSyncDurations.recordNanos(System.nanoTime() - startNanos);
+      try {
+        flush.log().flushSegments();
+      } finally {
+        flushes.finishFlush(flush);
+      }
+      if (flush.catchUpBytes() > 0) {
+        flush.log().evict(0);
+      } else {
+        bypassSyncDurations.recordNanos(System.nanoTime() - startNanos);
+      }
     }
   }
 
@@ -630,8 +648,16 @@ public final class LogStore implements Closeable {
 
     @Override
     public void scheduleFlush(PartitionLog log) {
-      bypassingLogs.add(log);
-      workers.signalFlusher();
+      if (flushes.addLog(log)) {
+        workers.signalFlusher();
+      }
+    }
+
+    @Override
+    public void scheduleCatchUpFlush(PartitionLog log, int sizeBytes) {
+      if (flushes.addCatchUpLog(log, sizeBytes)) {
+        workers.signalFlusher();
+      }
     }
 
     @Override

@@ -140,7 +140,7 @@ final class StoreWorkers {
   private void commitWriteAheadLog() throws IOException {
     long startNanos = commitNanos + store.config.commitIntervalNanos();
     for (commitNanos = System.nanoTime();
-        commitNanos - startNanos < 0;
+        commitNanos - startNanos < 0 && !store.wal.isCommitUrgent();
         commitNanos = System.nanoTime()) {
       LockSupport.parkNanos(startNanos - commitNanos);
     }

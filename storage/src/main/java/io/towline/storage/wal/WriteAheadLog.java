@@ -24,6 +24,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WriteAheadLog implements Closeable {
 
+  /**
+   * Half of a Java producer's default batch. A producer that fills its batches is limited by its
+   * five requests in flight, and so by the time of each commit.
+   */
+  private static final int URGENT_ENTRY_BYTES = 8 << 10;
+
   private final List<DiskFile> files = new ArrayList<>();
   private final CommitWitness witness;
   private final long salt;
@@ -39,6 +45,7 @@ public final class WriteAheadLog implements Closeable {
   private List<Runnable> completions = new ArrayList<>();
 
   private volatile int pendingBytes;
+  private volatile boolean isCommitUrgent;
 
   private final Lock commitLock = new ReentrantLock();
 
@@ -64,7 +71,7 @@ public final class WriteAheadLog implements Closeable {
    * Opens the files without changing their content.
    *
    * @param fillBytes the step by which a file is extended ahead of the commits
-   * @param commitRequest called when the first entry of a commit is added
+   * @param commitRequest called when the first entry of a commit is added, or its first urgent one
    */
   public WriteAheadLog(
       Disk disk,
@@ -115,6 +122,11 @@ public final class WriteAheadLog implements Closeable {
     return pendingBytes;
   }
 
+  /** Whether the next commit has a large entry, and should not wait for further ones. */
+  public boolean isCommitUrgent() {
+    return isCommitUrgent;
+  }
+
   /** Returns the bytes committed since the last {@link #rotate}. */
   public long getSizeBytes() {
     return position;
@@ -134,8 +146,11 @@ public final class WriteAheadLog implements Closeable {
   public void add(WalEntry entry, @Nullable Runnable completion) {
     boolean isFirst;
     synchronized (this) {
-      isFirst = pendingBytes == 0;
+      int startBytes = pending.sizeBytes();
       WalEntry.write(pending, entry);
+      boolean isUrgent = pending.sizeBytes() - startBytes >= URGENT_ENTRY_BYTES;
+      isFirst = pendingBytes == 0 || (isUrgent && !isCommitUrgent);
+      isCommitUrgent = isCommitUrgent || isUrgent;
       pendingBytes = pending.sizeBytes();
       if (completion != null) {
         completions.add(completion);
@@ -202,6 +217,7 @@ public final class WriteAheadLog implements Closeable {
       pending = spare;
       spare = full;
       pendingBytes = 0;
+      isCommitUrgent = false;
       committed = completions;
       completions = new ArrayList<>();
     }

@@ -3,9 +3,13 @@ package io.towline.storage.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -29,5 +33,29 @@ class LocalDiskTest {
     assertThat(disk.isDirectory(file)).isFalse();
     assertThat(disk.exists(directory.resolve("absent"))).isFalse();
     assertThat(disk.exists(file.resolve("child"))).isFalse();
+  }
+
+  /** The sizes lie around a block, the least size of a direct write, and the gather buffer. */
+  @Test
+  void appendsUncachedBytesAtAnyPositionWithoutPadding() throws IOException {
+    Path path = directory.resolve("file");
+    var random = new Random(1);
+    var expected = new ByteArrayOutputStream();
+    try (DiskFile file = disk.openForWrite(path);
+        DiskFile reader = disk.openForRead(path)) {
+      for (int sizeBytes : new int[] {1 << 20, 1, 131_072, 4_095, 131_071, 1 << 20, 3_000_001, 7}) {
+        byte[] bytes = new byte[sizeBytes];
+        random.nextBytes(bytes);
+        int splitIndex = random.nextInt(sizeBytes);
+        file.appendUncached(
+            List.of(
+                ByteBuffer.wrap(bytes, 0, splitIndex),
+                ByteBuffer.wrap(bytes, splitIndex, sizeBytes - splitIndex)),
+            expected.size());
+        expected.writeBytes(bytes);
+        assertThat(reader.read(0, (int) reader.getSize()).array())
+            .isEqualTo(expected.toByteArray());
+      }
+    }
   }
 }

@@ -14,6 +14,7 @@ import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.message.fetch.FetchResponseBuilder;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.log.PartitionLog;
+import io.towline.storage.log.WriteMode;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +29,7 @@ public final class FollowerRole {
   private int leaderEpoch = -1;
 
   /** Whether the leader's last response has shown this log to be a prefix of its own. */
-  private boolean matchesLeader;
+  private volatile boolean matchesLeader;
 
   /** The log's end after this epoch's latest {@link LastRecordCheck}, or -1. */
   private long checkedEndOffset = -1;
@@ -44,7 +45,8 @@ public final class FollowerRole {
 
   public void startEpoch(Partition state) {
     // A stock leader need not list an idle partition again after a change of only its epoch.
-    matchesLeader &= state.leader() == leaderId && state.leaderEpoch() == leaderEpoch + 1;
+    matchesLeader =
+        matchesLeader && state.leader() == leaderId && state.leaderEpoch() == leaderEpoch + 1;
     leaderId = state.leader();
     lag = 0;
     checkedEndOffset = -1;
@@ -54,6 +56,11 @@ public final class FollowerRole {
 
   public boolean matchesLeader() {
     return matchesLeader;
+  }
+
+  /** The high watermark of one leader epoch never falls, so the log stays below it. */
+  public boolean isBehindLeader() {
+    return matchesLeader && lag > 0;
   }
 
   /** Needs no lock. */
@@ -66,6 +73,9 @@ public final class FollowerRole {
     PartitionLog log = replica.getLog();
     long highWatermark = log.getHighWatermark();
     ProducerStates producers = replica.getReplicaLog().getProducers();
+    if (!batches.isEmpty()) {
+      log.setWriteMode(chooseWriteMode(batches.getLast().endOffset(), response.highWatermark()));
+    }
     FetchOutcome outcome =
         replica.getReplicaLog().applyFetch(response, batches, leaderId, leaderEpoch, broker);
     matchesLeader =
@@ -83,6 +93,13 @@ public final class FollowerRole {
       replica.notifyWatchers(ReplicaWatcher.Change.COMMITTED);
     }
     return outcome;
+  }
+
+  private WriteMode chooseWriteMode(long endOffset, long leaderHighWatermark) {
+    if (endOffset < leaderHighWatermark) {
+      return WriteMode.CATCH_UP;
+    }
+    return hasServedConsumer ? WriteMode.CACHED : WriteMode.UNCACHED;
   }
 
   /** Returns {@code endPosition}, or that of a {@link LastRecordCheck} which must precede it. */

@@ -26,6 +26,7 @@ import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.TransactionMarker;
 import io.towline.storage.batch.Batches;
 import io.towline.storage.log.PartitionLog;
+import io.towline.storage.log.WriteMode;
 import io.towline.storage.segment.FillerSegments;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -59,6 +60,7 @@ public final class LeaderRole {
     leaderEpoch = replica.getLeaderEpoch();
     electionTimeMs = broker.getScheduler().getNowMs();
     leadership = new Leadership(broker, leaderEpoch, getLog().getEndOffset());
+    getLog().setWriteMode(WriteMode.CACHED);
   }
 
   public Leadership getLeadership() {
