@@ -9,7 +9,7 @@ import io.towline.testkit.Node;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Locale;
+import java.util.Optional;
 import org.apache.kafka.common.utils.Utils;
 
 /** A cluster on this machine, with its brokers' CPU time and memory. Its data ends with it. */
@@ -20,11 +20,11 @@ public final class BrokerProcesses implements AutoCloseable {
       throws IOException {
     Distribution distribution =
         switch (system) {
-          case "towline" -> Distribution.TOWLINE;
+          case "towline", "baseline" -> Distribution.TOWLINE;
           case "stock" -> Distribution.STOCK_4_4;
           default ->
               throw new IllegalArgumentException(
-                  "systems has %s, expected towline or stock".formatted(system));
+                  "systems has %s, expected towline, baseline or stock".formatted(system));
         };
     var builder =
         new ClusterBuilder(directory)
@@ -39,11 +39,14 @@ public final class BrokerProcesses implements AutoCloseable {
           brokerIndex < 0
               ? workload.getString("controller.cpus")
               : cpuLists.get(brokerIndex % cpuLists.size());
+      if (system.equals("baseline")) {
+        node.setLauncher(Optional.of(Path.of(workload.getString("baseline.launcher"))));
+      }
       node.setCommandEditor(command -> {
         command
             .environment()
             .put(
-                system.toUpperCase(Locale.ROOT) + "_JAVA_OPTS",
+                distribution.isStock() ? "STOCK_JAVA_OPTS" : "TOWLINE_JAVA_OPTS",
                 workload.getString(system + ".java.options"));
         if (!cpuList.isEmpty()) {
           command.command().addAll(0, List.of("taskset", "-c", cpuList));

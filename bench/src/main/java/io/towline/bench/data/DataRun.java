@@ -2,6 +2,7 @@ package io.towline.bench.data;
 
 import java.io.IOException;
 import java.io.PrintStream;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the phases of a workload once against one cluster, and collects the figures. */
 final class DataRun {
-  private static final double MEBIBYTE = 1 << 20;
+  static final double MEBIBYTE = 1 << 20;
 
   private final Workload workload;
   private final Load load;
@@ -37,6 +38,13 @@ final class DataRun {
   Map<String, Double> run() throws IOException, InterruptedException, ExecutionException {
     timeline.println(
         "epoch_ms,acknowledged,produce_p50_ms,produce_p99_ms,produce_max_ms,consumed,delivery_p99_ms,retries");
+    if (brokers != null && workload.getInt("disk.test.mib") > 0) {
+      Path file = brokers.getCluster().getDirectory().resolve("direct-write");
+      reportFigure(
+          "disk.direct.mib.per.second",
+          DiskRates.measureDirectWrite(file, (long) workload.getInt("disk.test.mib") << 20)
+              / MEBIBYTE);
+    }
     load.createTopics();
     int consumerCount = workload.getInt("consumer.count");
     load.startConsumers(consumerCount);
@@ -53,6 +61,9 @@ final class DataRun {
       for (String fault : workload.getList("faults")) {
         injectFault(brokers, fault);
       }
+      if (workload.getInt("move.mib") > 0) {
+        new MovePhase(load, brokers, this::reportFigure).measureFigures();
+      }
     }
     load.drainProducers();
     if (consumerCount > 0) {
@@ -68,7 +79,7 @@ final class DataRun {
     return figures;
   }
 
-  private static double getMillis(Histogram micros, double percentile) {
+  static double getMillis(Histogram micros, double percentile) {
     return micros.getValueAtPercentile(percentile) / 1000.0;
   }
 
@@ -86,15 +97,14 @@ final class DataRun {
       Window window = measureWindow(workload.getInt("step.seconds"));
       double recordCount = (double) window.produce.getTotalCount();
       String prefix = "producers.%d.".formatted(producerCount);
+      double mebibytes = recordCount * workload.getInt("record.bytes") / MEBIBYTE;
       if (brokers != null) {
-        reportFigure(
-            prefix + "broker.cpu.us.per.record",
-            (brokers.getCpuSeconds() - cpuSeconds) * 1e6 / recordCount);
+        cpuSeconds = brokers.getCpuSeconds() - cpuSeconds;
+        reportFigure(prefix + "broker.cpu.us.per.record", cpuSeconds * 1e6 / recordCount);
+        reportFigure(prefix + "broker.cpu.ms.per.mib", cpuSeconds * 1e3 / mebibytes);
       }
       reportFigure(prefix + "records.per.second", recordCount / window.seconds);
-      reportFigure(
-          prefix + "mib.per.second",
-          recordCount * workload.getInt("record.bytes") / MEBIBYTE / window.seconds);
+      reportFigure(prefix + "mib.per.second", mebibytes / window.seconds);
       reportFigure(
           prefix + "requests.per.second", (meters.requestCount.sum() - requests) / window.seconds);
       reportFigure(prefix + "produce.p50.ms", getMillis(window.produce, 50));

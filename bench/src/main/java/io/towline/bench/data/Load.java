@@ -187,8 +187,7 @@ final class Load implements AutoCloseable {
     return ids.stream().map(CompletableFuture::join).filter(id -> id >= 0).toList();
   }
 
-  private void awaitCount(String verb, LongAdder counter, long expected)
-      throws InterruptedException {
+  void awaitCount(String verb, LongAdder counter, long expected) throws InterruptedException {
     long progressNanos = System.nanoTime();
     for (long count = counter.sum();
         count < expected && context.meters().violationCount.get() == 0; ) {

@@ -94,7 +94,7 @@ final class ProducerGroup {
 
   private long saturate() {
     for (Member member : members.subList(0, activeCount)) {
-      context.meters().offeredCount.add(((WireProducer) member.producer).saturate());
+      context.meters().offeredCount.add(member.producer.saturate());
     }
     return SATURATION_INTERVAL_NANOS;
   }

@@ -117,8 +117,9 @@ final class WireProducer implements LoadProducer {
     routeOutbox(outbox);
   }
 
-  /** Offers whole batches to each stream that has few outstanding, and returns the record count. */
-  int saturate() {
+  /** Offers a whole batch to each stream that has none waiting. */
+  @Override
+  public int saturate() {
     int count = 0;
     for (Outbox outbox : outboxes) {
       if (outbox.unsentDueNanos.isEmpty()) {
