@@ -18,6 +18,8 @@ import java.util.random.RandomGenerator;
 
 /** The expected content of a log, and the contents that a crash may leave. */
 final class LogModel {
+  private static final List<WriteMode> WRITE_MODES = List.of(WriteMode.values());
+
   private final RandomGenerator random;
   private final List<ByteBuffer> batches = new ArrayList<>();
 
@@ -86,7 +88,7 @@ final class LogModel {
       writer.writeRaw(batch);
     }
     if (log instanceof PartitionLog partition) {
-      partition.setWriteMode(WriteMode.values()[(int) (endOffset % WriteMode.values().length)]);
+      partition.setWriteMode(WRITE_MODES.get(Math.floorMod(endOffset, WRITE_MODES.size())));
     }
     log.append(writer.toBuffer());
   }
