@@ -39,6 +39,11 @@ final class SourceChoice {
       this.endpoint = endpoint;
       this.isVoter = isVoter;
     }
+
+    @Override
+    public String toString() {
+      return (isVoter ? "follower " : "relay ") + nodeId;
+    }
   }
 
   private final ReplicaContext context;
@@ -91,10 +96,15 @@ final class SourceChoice {
   /** Excludes {@code source} until a probe finds it current. */
   void recordFailure(Source source, String reason) {
     if (!source.hasFailed) {
-      LOG.info("Not fetching metadata from node {} for now: {}", source.nodeId, reason);
+      LOG.info("Avoiding {} as a source of metadata: {}", source, reason);
     }
     source.hasFailed = true;
     source.nextProbeMs = context.clock().getNowMs() + PROBE_INTERVAL_MS;
+  }
+
+  void recordRecovery(Source source) {
+    LOG.info("Accepting {} as a source of metadata again", source);
+    source.hasFailed = false;
   }
 
   private Source getSource(int nodeId, Endpoint endpoint, boolean isVoter) {

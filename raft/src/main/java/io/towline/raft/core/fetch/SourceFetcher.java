@@ -24,6 +24,8 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Fetches an observer's records from a relay or a follower, for as long as it follows one leader.
@@ -35,6 +37,8 @@ import org.jspecify.annotations.Nullable;
  * watermark, and replaces a primary that stays behind it.
  */
 final class SourceFetcher {
+  private static final Logger LOG = LoggerFactory.getLogger(SourceFetcher.class);
+
   /** With {@link #MAX_LAG_MS}, bounds the delay that a silent or lagging primary causes. */
   static final int HEDGE_INTERVAL_MS = 50;
 
@@ -193,6 +197,9 @@ final class SourceFetcher {
 
   private void setPrimary(@Nullable Source source) {
     if (source == null || !source.equals(primary)) {
+      if (source != null || primary != null) {
+        LOG.info("Fetching metadata from {}", source == null ? "the leader" : source);
+      }
       primary = source;
       targetOffset = NO_TARGET;
       if (isDownloading) {
@@ -238,7 +245,7 @@ final class SourceFetcher {
           if (!source.hasFailed) {
             recordTarget(source.highWatermark);
           } else if (source.highWatermark >= endOffset) {
-            source.hasFailed = false;
+            choice.recordRecovery(source);
           } else {
             choice.recordFailure(source, "it is behind this node");
           }
