@@ -1,12 +1,14 @@
 package io.towline.controller;
 
 import io.towline.config.Config;
+import io.towline.controller.balance.BalanceSettings;
 import io.towline.controller.operation.ChangeSet;
 import io.towline.controller.partition.ReplicaExpansions;
 import io.towline.metadata.ConfigResource;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.MetadataImageBuilder;
 import io.towline.metadata.MetadataView;
+import io.towline.metadata.config.BalanceStore;
 import io.towline.metadata.config.EffectiveConfigs;
 import io.towline.metadata.config.TopicConfigs;
 import io.towline.metadata.log.BootstrapRecords;
@@ -52,6 +54,9 @@ final class Activation {
               new EffectiveConfigs(config)
                   .getStaticValue(TopicConfigs.MIN_INSYNC_REPLICAS)
                   .toString()));
+    }
+    if (config.get(BalanceSettings.ENABLE_AT_BOOTSTRAP)) {
+      changes.append(BalanceStore.createSwitchRecord(true));
     }
     if (usesTransaction) {
       changes.append(new EndTransactionRecord());

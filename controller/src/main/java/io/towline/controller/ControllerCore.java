@@ -2,6 +2,8 @@ package io.towline.controller;
 
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
+import io.towline.controller.balance.Balancer;
+import io.towline.controller.balance.load.BackgroundWork;
 import io.towline.controller.cluster.AllocateProducerIdsHandler;
 import io.towline.controller.cluster.BrokerFencing;
 import io.towline.controller.cluster.BrokerHeartbeatHandler;
@@ -28,6 +30,7 @@ import io.towline.controller.partition.LeaderElections;
 import io.towline.controller.partition.ListReassignmentsHandler;
 import io.towline.controller.partition.MinIsrChanges;
 import io.towline.controller.partition.PartitionSettings;
+import io.towline.controller.partition.Reassignments;
 import io.towline.controller.partition.RefusedExpansions;
 import io.towline.controller.suspicion.FailureDetector;
 import io.towline.controller.topic.CreatePartitionsHandler;
@@ -64,6 +67,7 @@ public final class ControllerCore {
   private final FailureDetector failureDetector;
   private final LeaderElections elections;
   private final LogComparisons comparisons;
+  private final Balancer balancer;
   private final AutomaticMinIsr automaticMinIsr;
   private final RefusedExpansions refusedExpansions = new RefusedExpansions();
   private final List<RequestHandler<?, ?>> handlers;
@@ -73,6 +77,7 @@ public final class ControllerCore {
       String clusterId,
       QuorumAccess quorum,
       BrokerChannel brokerChannel,
+      BackgroundWork background,
       RandomGenerator random) {
     this.quorum = quorum;
     nodeId = config.get(NodeSettings.NODE_ID);
@@ -99,6 +104,16 @@ public final class ControllerCore {
             engine,
             electionRules);
     electionRules.setResponsiveness(failureDetector::getResponsiveness);
+    var reassignments = new Reassignments(electionRules, automaticMinIsr);
+    balancer =
+        new Balancer(
+            config,
+            engine,
+            electionRules,
+            reassignments,
+            new DetectorSignals(failureDetector),
+            brokerChannel,
+            background);
     handlers =
         List.of(
             new BrokerRegistrationHandler(clusterId, quorum.kraftVersion(), sessions, elections),
@@ -107,12 +122,13 @@ public final class ControllerCore {
             new AllocateProducerIdsHandler(),
             new ControllerRegistrationHandler(elections::requestMissingLeaders),
             new UnregisterControllerHandler(nodeId),
-            new CreateTopicsHandler(config, configs, quotas, nameReuseBarrier),
-            new CreatePartitionsHandler(quotas),
+            new CreateTopicsHandler(
+                config, configs, quotas, nameReuseBarrier, balancer::getPlacementAdvice),
+            new CreatePartitionsHandler(quotas, balancer::getPlacementAdvice),
             new DeleteTopicsHandler(config, quotas, nameReuseBarrier),
             new AlterPartitionHandler(
                 electionRules, failureDetector.getPartitions(), minIsrChanges, refusedExpansions),
-            new AlterReassignmentsHandler(electionRules, automaticMinIsr),
+            new AlterReassignmentsHandler(reassignments),
             new ListReassignmentsHandler(),
             new ElectLeadersHandler(electionRules, comparisons::awaitsAnswer),
             new AssignReplicasToDirsHandler(electionRules));
@@ -162,6 +178,10 @@ public final class ControllerCore {
     return failureDetector;
   }
 
+  public Balancer getBalancer() {
+    return balancer;
+  }
+
   public MinIsrChanges getMinIsrChanges() {
     return minIsrChanges;
   }
@@ -195,6 +215,7 @@ public final class ControllerCore {
       sessions.deactivate();
       elections.deactivate();
       comparisons.deactivate();
+      balancer.deactivate();
       failureDetector.resetState(time.monotonicMs());
     }
     if (leaderId == nodeId) {

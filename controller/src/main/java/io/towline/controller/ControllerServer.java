@@ -13,10 +13,13 @@ import io.towline.controller.cluster.DescribeControllersHandler;
 import io.towline.controller.comparison.NetworkBrokerChannel;
 import io.towline.controller.engine.EngineStatistics;
 import io.towline.controller.engine.RequestOperation;
+import io.towline.controller.engine.Task;
+import io.towline.controller.operation.Priority;
 import io.towline.controller.operation.RequestContext;
 import io.towline.controller.operation.RequestHandler;
 import io.towline.controller.suspicion.Suspicion;
 import io.towline.metadata.MetadataImage;
+import io.towline.network.ApiRegistry;
 import io.towline.network.Authorizer;
 import io.towline.network.Exchange;
 import io.towline.network.Futures;
@@ -39,6 +42,7 @@ import io.towline.protocol.extension.EpochFence;
 import io.towline.protocol.extension.IncarnationIds;
 import io.towline.protocol.extension.RelayClientId;
 import io.towline.protocol.extension.StatusKeys;
+import io.towline.protocol.extension.balance.BalanceRequests.Query;
 import io.towline.protocol.message.client.DescribeClusterRequest;
 import io.towline.protocol.message.cluster.BrokerHeartbeatRequest;
 import io.towline.protocol.message.cluster.BrokerHeartbeatResponse;
@@ -48,6 +52,7 @@ import io.towline.raft.MonotonicClock;
 import io.towline.raft.RaftNode;
 import io.towline.storage.MetaProperties;
 import java.security.SecureRandom;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -72,6 +77,7 @@ public final class ControllerServer implements AutoCloseable {
   private final Supplier<MetadataImage> imageSource;
   private final ControllerCore core;
   private final ControllerThread thread;
+  private final BackgroundThread background = new BackgroundThread(this::executeOnControllerThread);
   private final Server server;
   private final EnvelopeOrder envelopeOrder = new EnvelopeOrder();
   private final ControllerChannel registrationChannel;
@@ -110,6 +116,7 @@ public final class ControllerServer implements AutoCloseable {
                 () -> raft.getStatus().kraftVersion()),
             new NetworkBrokerChannel(
                 network, identity.clusterId(), this::executeOnControllerThread),
+            background,
             random);
     thread = new ControllerThread(core.getEngine());
     queueTimeMs = core.getEngine().getStatistics().queueTimeMs.getIntervalHistogram();
@@ -140,7 +147,7 @@ public final class ControllerServer implements AutoCloseable {
     AdminHandlers.create(config, raft, core.getMinIsrChanges(), localAdmin.getLoggers())
         .forEach(this::registerHandler);
     AdminHandlers.scheduleTasks(config, core.getEngine());
-    localAdmin.registerCommonApis(server);
+    localAdmin.registerCommonApis(routeBalancerRequests(server));
     localAdmin
         .getStatusValues()
         .addValue(
@@ -219,6 +226,27 @@ public final class ControllerServer implements AutoCloseable {
   }
 
   /**
+   * Returns a future of the balancer's report, which is empty unless this controller is active. The
+   * load is then measured for ten minutes, even if the balancer is off.
+   */
+  public <T extends Record> CompletableFuture<Optional<T>> queryBalancer(
+      Query query, Class<T> type) {
+    var preparation = new CompletableFuture<Optional<Supplier<Record>>>();
+    thread.execute(() ->
+        core.getEngine()
+            .submit(
+                Task.ofSingleStep(
+                    "report balance",
+                    Priority.NORMAL,
+                    changes ->
+                        preparation.complete(
+                            Optional.of(core.getBalancer().prepareReport(changes, query)))),
+                () -> preparation.complete(Optional.empty())));
+    return preparation.thenCompose(
+        report -> background.submit(() -> report.map(Supplier::get).map(type::cast)));
+  }
+
+  /**
    * Waits for the elections that need a broker's next heartbeat, which a stock successor would not
    * run. Call it before the Raft node hands leadership over.
    */
@@ -248,13 +276,13 @@ public final class ControllerServer implements AutoCloseable {
   public void close() {
     registrationChannel.close();
     thread.close();
+    background.close();
     server.close();
   }
 
   private <Q extends Request<R>, R extends Response> void registerHandler(
       RequestHandler<Q, R> handler) {
-    envelopeOrder
-        .wrapRegistry(server)
+    routeBalancerRequests(envelopeOrder.wrapRegistry(server))
         .register(
             handler.getRequestType(),
             exchange -> {
@@ -283,6 +311,15 @@ public final class ControllerServer implements AutoCloseable {
                     () -> submitRequest(prepared, exchange, context, MonotonicClock.getMs()));
               });
             });
+  }
+
+  private ApiRegistry routeBalancerRequests(ApiRegistry registry) {
+    return new BalanceRouter(registry, core.getBalancer(), this::submitDirectRequest);
+  }
+
+  private <Q extends Request<R>, R extends Response> void submitDirectRequest(
+      RequestHandler<Q, R> handler, Exchange<Q, R> exchange) {
+    submitRequest(handler, exchange, createContext(exchange), MonotonicClock.getMs());
   }
 
   /** Lets a relay pipeline its requests. Returns false if it has refused {@code exchange}. */

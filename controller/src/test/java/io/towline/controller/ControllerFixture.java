@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.config.Config;
+import io.towline.controller.balance.BalanceSettings;
+import io.towline.controller.balance.load.BackgroundWork;
 import io.towline.controller.comparison.LogComparisons;
 import io.towline.controller.engine.RequestOperation;
 import io.towline.controller.engine.Task;
@@ -95,6 +97,7 @@ public final class ControllerFixture {
   public ControllerFixture(MetadataVersion version, Map<String, String> settings) {
     var config =
         new Config("test.properties", Map.of("node.id", Integer.toString(NODE_ID)))
+            .withOverrides(Map.of(BalanceSettings.ENABLE_AT_BOOTSTRAP.name(), "false"))
             .withOverrides(settings);
     ByteBuffer bootstrap =
         MetadataBatchBuilder.encode(
@@ -109,6 +112,7 @@ public final class ControllerFixture {
                 bootstrap::duplicate,
                 () -> 0),
             brokerLogs,
+            BackgroundWork.INLINE,
             random);
     startNewEpoch();
   }

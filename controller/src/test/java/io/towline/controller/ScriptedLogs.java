@@ -6,6 +6,8 @@ import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
 import io.towline.protocol.extension.ReservedValues;
+import io.towline.protocol.message.data.DescribeLogDirsRequest;
+import io.towline.protocol.message.data.DescribeLogDirsResponse;
 import io.towline.protocol.message.data.ListOffsetsRequest;
 import io.towline.protocol.message.data.ListOffsetsResponse;
 import io.towline.protocol.message.fetch.FetchRequest;
@@ -19,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** Brokers that answer log comparisons. Each has the same log for all of its partitions. */
 public final class ScriptedLogs implements BrokerChannel {
@@ -29,6 +32,8 @@ public final class ScriptedLogs implements BrokerChannel {
   private final ArrayDeque<Runnable> pendingResponses = new ArrayDeque<>();
   private final Set<Integer> incompleteBrokerIds = new HashSet<>();
   private final Map<Integer, FetchResponse.SnapshotId> endsAfterGap = new HashMap<>();
+  private Function<Broker, DescribeLogDirsResponse> logDirsSource =
+      _ -> new DescribeLogDirsResponse(0, (short) 0, List.of());
   private boolean isStock;
   private int requestCount;
 
@@ -56,6 +61,10 @@ public final class ScriptedLogs implements BrokerChannel {
     endsAfterGap.put(brokerId, new FetchResponse.SnapshotId(endOffset, epoch));
   }
 
+  public void setLogDirsSource(Function<Broker, DescribeLogDirsResponse> source) {
+    logDirsSource = source;
+  }
+
   public int getRequestCount() {
     return requestCount;
   }
@@ -75,7 +84,10 @@ public final class ScriptedLogs implements BrokerChannel {
     requestCount++;
     var future = new CompletableFuture<R>();
     ScriptedLog log = logs.get(broker.id());
-    if (log == null) {
+    if (request instanceof DescribeLogDirsRequest) {
+      DescribeLogDirsResponse response = logDirsSource.apply(broker);
+      pendingResponses.add(() -> future.complete((R) response));
+    } else if (log == null) {
       pendingResponses.add(() -> future.completeExceptionally(new IOException("refused")));
     } else {
       R response =

@@ -3,6 +3,7 @@ package io.towline.controller;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.config.Config;
+import io.towline.controller.balance.load.BackgroundWork;
 import io.towline.controller.engine.RequestOperation;
 import io.towline.controller.engine.Task;
 import io.towline.controller.operation.Instants;
@@ -91,7 +92,13 @@ final class ZoneCluster {
         new ControllerCore(
             new Config(
                 "test.properties",
-                Map.of("node.id", Integer.toString(NODE_ID), "min.insync.replicas", "2")),
+                Map.of(
+                    "node.id",
+                    Integer.toString(NODE_ID),
+                    "min.insync.replicas",
+                    "2",
+                    "towline.balance.enable.at.bootstrap",
+                    "false")),
             ControllerFixture.CLUSTER_ID,
             new QuorumAccess(
                 log,
@@ -99,6 +106,7 @@ final class ZoneCluster {
                 bootstrap::duplicate,
                 () -> 0),
             new ScriptedLogs(),
+            BackgroundWork.INLINE,
             random);
     core.handleLeaderChange(NODE_ID, 1, image, getTime());
     for (int brokerId = 0; brokerId < brokerCount; brokerId++) {

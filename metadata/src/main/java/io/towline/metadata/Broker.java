@@ -66,6 +66,11 @@ public record Broker(
     return !isFenced && !isInControlledShutdown;
   }
 
+  /** Returns the rack, or the empty name that all brokers without one share. */
+  public String getRackName() {
+    return rack == null ? "" : rack;
+  }
+
   public @Nullable RegisteredEndpoint getEndpoint(String listenerName) {
     for (RegisteredEndpoint endpoint : endpoints) {
       if (endpoint.name().equals(listenerName)) {

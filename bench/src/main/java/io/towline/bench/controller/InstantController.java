@@ -4,6 +4,7 @@ import io.towline.config.Config;
 import io.towline.config.NodeSettings;
 import io.towline.controller.ControllerCore;
 import io.towline.controller.QuorumAccess;
+import io.towline.controller.balance.load.BackgroundWork;
 import io.towline.controller.comparison.BrokerChannel;
 import io.towline.controller.engine.RequestOperation;
 import io.towline.controller.operation.Instants;
@@ -70,7 +71,12 @@ final class InstantController implements ReplicatedLog {
             .withOverrides(Map.of(NodeSettings.NODE_ID.name(), Integer.toString(NODE_ID)));
     core =
         new ControllerCore(
-            config, CLUSTER_ID, quorum, BrokerChannel.DISCONNECTED, new SplittableRandom(1));
+            config,
+            CLUSTER_ID,
+            quorum,
+            BrokerChannel.DISCONNECTED,
+            BackgroundWork.INLINE,
+            new SplittableRandom(1));
     core.handleLeaderChange(NODE_ID, EPOCH, image, time);
     runUntilIdle();
   }

@@ -104,6 +104,18 @@ public final class FailureDetector implements Suspects {
     return suspicions;
   }
 
+  /** Returns what the broker's last heartbeat reported about itself. */
+  public BrokerCondition getCondition(int brokerId) {
+    BrokerHealth health = brokers.get(brokerId);
+    return health == null ? BrokerCondition.NORMAL : health.condition;
+  }
+
+  /** Returns whether the broker has asked not to be suspected, or may be about to. */
+  public boolean isBrokerExempt(int brokerId) {
+    BrokerHealth health = brokers.get(brokerId);
+    return health != null && isExempt(health);
+  }
+
   /** Returns how many suspicions this process has started. Thread-safe. */
   public long getSuspicionCount() {
     return suspicionCount.sum();

@@ -6,9 +6,12 @@ import io.towline.controller.operation.Priority;
 import io.towline.controller.operation.RequestContext;
 import io.towline.controller.operation.RequestHandler;
 import io.towline.controller.operation.RequestItems;
+import io.towline.controller.partition.Reassignments;
 import io.towline.controller.partition.ReplicaTargets;
 import io.towline.metadata.MetadataView;
+import io.towline.metadata.Partition;
 import io.towline.metadata.Topic;
+import io.towline.metadata.config.BalanceStore;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.acl.AclOperation;
@@ -17,6 +20,7 @@ import io.towline.protocol.message.topic.CreatePartitionsRequest;
 import io.towline.protocol.message.topic.CreatePartitionsResponse;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 
 /** Adds partitions to existing topics. */
 public final class CreatePartitionsHandler
@@ -24,9 +28,12 @@ public final class CreatePartitionsHandler
   private static final int STRICT_QUOTA_VERSION = 3;
 
   private final MutationQuotas quotas;
+  private final Function<MetadataView, PlacementAdvice> adviser;
 
-  public CreatePartitionsHandler(MutationQuotas quotas) {
+  public CreatePartitionsHandler(
+      MutationQuotas quotas, Function<MetadataView, PlacementAdvice> adviser) {
     this.quotas = quotas;
+    this.adviser = adviser;
   }
 
   @Override
@@ -54,7 +61,7 @@ public final class CreatePartitionsHandler
   @Override
   public CreatePartitionsResponse handle(
       CreatePartitionsRequest request, RequestContext context, ChangeSet changes) {
-    var partitions = new NewPartitions(changes);
+    var partitions = new NewPartitions(changes, adviser.apply(changes.getImage()));
     MutationQuotas.Account account = quotas.openAccount(context, changes, STRICT_QUOTA_VERSION);
     var results = new ArrayList<CreatePartitionsResponse.Topic>();
     var permittedGrowths = new ArrayList<CreatePartitionsRequest.Topic>();
@@ -79,9 +86,10 @@ public final class CreatePartitionsHandler
     for (CreatePartitionsRequest.Topic growth : permittedGrowths) {
       try {
         Topic topic = Lookups.requireTopic(changes.getImage(), growth.name());
-        List<int[]> assignments = assignReplicas(topic, growth, partitions);
+        List<int[]> assignments = assignReplicas(changes.getImage(), topic, growth, partitions);
         account.charge(assignments.size());
-        partitions.appendPartitions(topic.id(), topic.partitionCount(), assignments);
+        partitions.appendPartitions(
+            topic.id(), topic.partitionCount(), assignments, growth.assignments() != null);
         results.add(new CreatePartitionsResponse.Topic(growth.name(), ErrorCode.NONE.code(), null));
       } catch (ApiException e) {
         results.add(
@@ -90,12 +98,17 @@ public final class CreatePartitionsHandler
     }
     if (request.validateOnly()) {
       changes.discardRecords();
+    } else {
+      partitions.getManualAssignments().appendRecords(changes);
     }
     return new CreatePartitionsResponse(account.getThrottleTimeMs(), results);
   }
 
   private static List<int[]> assignReplicas(
-      Topic topic, CreatePartitionsRequest.Topic growth, NewPartitions partitions) {
+      MetadataView image,
+      Topic topic,
+      CreatePartitionsRequest.Topic growth,
+      NewPartitions partitions) {
     if (growth.count() <= topic.partitionCount()) {
       throw new ApiException(
           ErrorCode.INVALID_PARTITIONS,
@@ -103,8 +116,15 @@ public final class CreatePartitionsHandler
               .formatted(topic.name(), topic.partitionCount(), growth.count()));
     }
     int addedCount = growth.count() - topic.partitionCount();
-    // During a reassignment this counts both sets of replicas, as clients and stock do.
-    int factor = topic.requirePartition(0).replicas().length;
+    Partition first = topic.requirePartition(0);
+    // During an operator's reassignment this counts both sets of replicas, as clients and stock do.
+    boolean isBalancerMove =
+        BalanceStore.hasMove(image, topic.id(), 0)
+            && (growth.assignments() == null
+                || growth.assignments().stream()
+                    .noneMatch(
+                        assignment -> assignment.brokerIds().length == first.replicas().length));
+    int factor = (isBalancerMove ? Reassignments.getTarget(first) : first.replicas()).length;
     if (growth.assignments() == null) {
       return partitions.placeReplicas(addedCount, factor);
     }

@@ -33,6 +33,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Creates topics. All of a request's topics commit in one batch. */
@@ -48,16 +49,22 @@ public final class CreateTopicsHandler
   private final EffectiveConfigs configs;
   private final ConfigValidator validator;
   private final MutationQuotas quotas;
+  private final Function<MetadataView, PlacementAdvice> adviser;
   private final NameReuseBarrier barrier;
   private final int defaultPartitionCount;
   private final Optional<Integer> defaultReplicationFactor;
 
   public CreateTopicsHandler(
-      Config config, EffectiveConfigs configs, MutationQuotas quotas, NameReuseBarrier barrier) {
+      Config config,
+      EffectiveConfigs configs,
+      MutationQuotas quotas,
+      NameReuseBarrier barrier,
+      Function<MetadataView, PlacementAdvice> adviser) {
     this.barrier = barrier;
     this.configs = configs;
     validator = new ConfigValidator(config);
     this.quotas = quotas;
+    this.adviser = adviser;
     defaultPartitionCount = config.get(TopicSettings.NUM_PARTITIONS);
     defaultReplicationFactor = config.find(TopicSettings.DEFAULT_REPLICATION_FACTOR);
   }
@@ -101,7 +108,7 @@ public final class CreateTopicsHandler
   @Override
   public CreateTopicsResponse handle(
       CreateTopicsRequest request, RequestContext context, ChangeSet changes) {
-    var partitions = new NewPartitions(changes);
+    var partitions = new NewPartitions(changes, adviser.apply(changes.getImage()));
     MutationQuotas.Account account = quotas.openAccount(context, changes, STRICT_QUOTA_VERSION);
     // Resolving every key costs ten times as much as creating a small topic.
     var descriptions = new HashMap<Map<String, String>, List<CreateTopicsResponse.ConfigEntry>>();
@@ -145,6 +152,8 @@ public final class CreateTopicsHandler
     ReplicaExpansions.addTopics(changes, expandableIds);
     if (request.validateOnly()) {
       changes.discardRecords();
+    } else {
+      partitions.getManualAssignments().appendRecords(changes);
     }
     return new CreateTopicsResponse(account.getThrottleTimeMs(), results);
   }
@@ -178,7 +187,7 @@ public final class CreateTopicsHandler
     // A new topic has no ELR, so a min.insync.replicas override needs no ClearElrRecord.
     overrides.forEach(
         (key, value) -> changes.append(new ConfigRecord(ConfigResource.TOPIC, name, key, value)));
-    partitions.appendPartitions(topicId, 0, assignments);
+    partitions.appendPartitions(topicId, 0, assignments, !topic.assignments().isEmpty());
 
     var result =
         new CreateTopicsResponseBuilder.Topic()

@@ -10,6 +10,7 @@ import io.towline.controller.operation.RequestItems;
 import io.towline.controller.partition.ReplicaExpansions;
 import io.towline.metadata.MetadataView;
 import io.towline.metadata.Topic;
+import io.towline.metadata.config.BalanceStore;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
@@ -110,6 +111,9 @@ public final class DeleteTopicsHandler
         barrier.appendTombstone(changes, topic);
         changes.append(new RemoveTopicRecord(topic.id()));
         ReplicaExpansions.removeTopic(changes, topic);
+        if (BalanceStore.hasManualPartitions(changes.getImage(), topic.id())) {
+          changes.append(BalanceStore.createManualRemoval(topic.id()));
+        }
         results.add(
             new DeleteTopicsResponse.Topic(topic.name(), topic.id(), ErrorCode.NONE.code(), null));
       } catch (ApiException e) {

@@ -2,6 +2,7 @@ package io.towline.controller.topic;
 
 import io.towline.controller.election.ReplicaLists;
 import io.towline.controller.operation.ChangeSet;
+import io.towline.controller.partition.ManualAssignments;
 import io.towline.controller.partition.ReplicaTargets;
 import io.towline.metadata.Broker;
 import io.towline.metadata.BrokerIds;
@@ -14,6 +15,7 @@ import io.towline.protocol.Uuid;
 import io.towline.protocol.metadata.PartitionRecord;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /** Chooses, checks and writes the partitions that one request adds. */
 final class NewPartitions {
@@ -23,10 +25,16 @@ final class NewPartitions {
 
   private final ChangeSet changes;
   private final MetadataView image;
-  private final ReplicaPlacer placer;
+  private final ManualAssignments manualAssignments = new ManualAssignments();
   private final int candidateCount;
 
-  NewPartitions(ChangeSet changes) {
+  /** Ever larger sets of brokers. The last has every broker that accepts replicas. */
+  private final List<CandidateSet> candidateSets = new ArrayList<>();
+
+  /** Brokers to choose from, and the most replicas that a topic may place on them alone. */
+  private record CandidateSet(ReplicaPlacer placer, int maxFactor, long maxReplicaCount) {}
+
+  NewPartitions(ChangeSet changes, PlacementAdvice advice) {
     this.changes = changes;
     image = changes.getImage();
     var candidates = new ArrayList<ReplicaPlacer.Candidate>();
@@ -35,8 +43,51 @@ final class NewPartitions {
         candidates.add(new ReplicaPlacer.Candidate(broker.id(), broker.rack(), !broker.isActive()));
       }
     }
-    placer = new ReplicaPlacer(candidates, changes.getRandom());
     candidateCount = candidates.size();
+    addCandidateSet(candidates, Long.MAX_VALUE);
+    List<ReplicaPlacer.Candidate> undrained = excludeBrokers(candidates, advice.drainedIds());
+    List<ReplicaPlacer.Candidate> unfilled = excludeBrokers(undrained, advice.fillingIds());
+    List<ReplicaPlacer.Candidate> unloaded = excludeBrokers(unfilled, advice.overloadedIds());
+    if (undrained.size() < candidates.size()) {
+      addCandidateSet(undrained, Long.MAX_VALUE);
+    }
+    if (unfilled.size() < undrained.size() && countRacks(unfilled) == countRacks(undrained)) {
+      addCandidateSet(unfilled, Long.MAX_VALUE);
+    }
+    // If most brokers were avoided, a series of small topics would overload the others.
+    if (unloaded.size() < unfilled.size()
+        && 2 * unloaded.size() >= unfilled.size()
+        && countRacks(unloaded) == countRacks(undrained)) {
+      addCandidateSet(unloaded, 2L * unloaded.size());
+    }
+  }
+
+  private void addCandidateSet(List<ReplicaPlacer.Candidate> candidates, long maxReplicaCount) {
+    int maxFactor = (int) candidates.stream().filter(candidate -> !candidate.isFenced()).count();
+    candidateSets.addFirst(
+        new CandidateSet(
+            new ReplicaPlacer(candidates, changes.getRandom()), maxFactor, maxReplicaCount));
+  }
+
+  private static List<ReplicaPlacer.Candidate> excludeBrokers(
+      List<ReplicaPlacer.Candidate> candidates, Set<Integer> brokerIds) {
+    return brokerIds.isEmpty()
+        ? candidates
+        : candidates.stream()
+            .filter(candidate -> !brokerIds.contains(candidate.brokerId()))
+            .toList();
+  }
+
+  private static long countRacks(List<ReplicaPlacer.Candidate> candidates) {
+    return candidates.stream()
+        .filter(candidate -> !candidate.isFenced())
+        .map(candidate -> String.valueOf(candidate.rack()))
+        .distinct()
+        .count();
+  }
+
+  ManualAssignments getManualAssignments() {
+    return manualAssignments;
   }
 
   /** Returns the cluster's safe replica count, or less if brokers are fully cordoned. */
@@ -55,6 +106,14 @@ final class NewPartitions {
   }
 
   List<int[]> placeReplicas(int partitionCount, int replicationFactor) {
+    ReplicaPlacer placer =
+        candidateSets.stream()
+            .filter(set ->
+                replicationFactor <= set.maxFactor()
+                    && (long) partitionCount * replicationFactor <= set.maxReplicaCount())
+            .findFirst()
+            .orElse(candidateSets.getLast())
+            .placer();
     var assignments = new ArrayList<int[]>(partitionCount);
     for (int index = 0; index < partitionCount; index++) {
       assignments.add(placer.placePartition(replicationFactor));
@@ -77,7 +136,10 @@ final class NewPartitions {
     }
   }
 
-  void appendPartitions(Uuid topicId, int firstIndex, List<int[]> assignments) {
+  void appendPartitions(Uuid topicId, int firstIndex, List<int[]> assignments, boolean isManual) {
+    if (isManual) {
+      manualAssignments.addPartitions(topicId, firstIndex, firstIndex + assignments.size());
+    }
     int index = firstIndex;
     int leaderEpoch = getInitialEpoch(topicId, firstIndex);
     for (int[] replicas : assignments) {

@@ -10,6 +10,7 @@ import io.towline.config.ConfigProviders;
 import io.towline.config.NodeSettings;
 import io.towline.config.Setting;
 import io.towline.controller.admin.TokenSettings;
+import io.towline.controller.balance.BalanceSettings;
 import io.towline.controller.cluster.ClusterSettings;
 import io.towline.controller.engine.EngineSettings;
 import io.towline.controller.partition.PartitionSettings;
@@ -65,6 +66,7 @@ public final class SettingCatalog {
                   ClusterSettings.class,
                   TopicSettings.class,
                   PartitionSettings.class,
+                  BalanceSettings.class,
                   TokenSettings.class,
                   ConfigValidator.class)),
           Map.entry(

@@ -6,6 +6,7 @@ import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.PartitionReplica;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
+import io.towline.controller.balance.BalanceSettings;
 import io.towline.metadata.Partition;
 import io.towline.metadata.Topic;
 import io.towline.metadata.feature.MetadataVersion;
@@ -162,7 +163,8 @@ final class SimulatedCluster {
   }
 
   Config createConfig(QuorumNode node) {
-    return new Config("simulation", settings)
+    return new Config("simulation", Map.of(BalanceSettings.ENABLE_AT_BOOTSTRAP.name(), "false"))
+        .withOverrides(settings)
         .withOverrides(Map.of(NodeSettings.NODE_ID.name(), Integer.toString(node.getId())));
   }
 

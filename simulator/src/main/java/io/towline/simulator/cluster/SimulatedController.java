@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.towline.controller.ControllerCore;
 import io.towline.controller.QuorumAccess;
+import io.towline.controller.balance.load.BackgroundWork;
 import io.towline.controller.cluster.ControllerRegistrar;
 import io.towline.controller.comparison.BrokerChannel;
 import io.towline.controller.engine.RequestOperation;
@@ -87,6 +88,7 @@ final class SimulatedController implements MetadataListener, BrokerChannel {
             QuorumCluster.CLUSTER_ID,
             quorum,
             this,
+            BackgroundWork.INLINE,
             cluster.getScheduler().getRandom());
     var link = new SimulatedLink(host, thread);
     relay = UpstreamRelay.createOnController(link, host.getNode().getId());

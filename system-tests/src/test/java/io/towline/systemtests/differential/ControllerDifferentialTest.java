@@ -49,6 +49,8 @@ class ControllerDifferentialTest {
   private static final int STEP_COUNT = Integer.getInteger("differential.steps", 1_000);
   private static final String TOMBSTONE_KEY = "name=towline.deleted.";
   private static final String EXIT_KEY = "name=towline.exited.";
+  private static final List<String> BALANCER_KEYS =
+      List.of("name=towline.balance.", "name=towline.manual.");
   private static final int STEPS_BETWEEN_FAILOVERS = 400;
   private static final List<Function<RequestChoices, Call>> GENERATORS = new ArrayList<>();
 
@@ -154,6 +156,7 @@ class ControllerDifferentialTest {
     List<String> towlineState =
         towline.printState(compared::hasDifference).stream()
             .filter(line -> !line.contains(TOMBSTONE_KEY) && !line.contains(EXIT_KEY))
+            .filter(line -> BALANCER_KEYS.stream().noneMatch(line::contains))
             .toList();
     assertThat(towlineState)
         .withFailMessage(() ->

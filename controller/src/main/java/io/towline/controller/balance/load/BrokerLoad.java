@@ -12,6 +12,7 @@ import java.util.Arrays;
  * @param keys each replica's {@link #createKey}, sorted
  * @param sizesBytes each replica's size
  * @param byteRates each replica's smoothed growth in bytes per second, or {@link #UNKNOWN}
+ * @param observedSeconds the time that each rate covers, or {@link #UNKNOWN} outside the ISR
  */
 public record BrokerLoad(
     long timeMs,
@@ -20,7 +21,8 @@ public record BrokerLoad(
     Totals totals,
     long[] keys,
     long[] sizesBytes,
-    float[] byteRates) {
+    float[] byteRates,
+    float[] observedSeconds) {
   public static final int UNKNOWN = -1;
 
   /**
@@ -28,9 +30,14 @@ public record BrokerLoad(
    *
    * @param leaderByteRate the bytes per second that producers write to the partitions that it leads
    * @param rackViolationCount how many of those partitions could use more racks
+   * @param laggingCount how many of them have a live replica that has left the ISR
    */
   public record Totals(
-      long sizeBytes, long leaderByteRate, int leaderCount, int rackViolationCount) {}
+      long sizeBytes,
+      long leaderByteRate,
+      int leaderCount,
+      int rackViolationCount,
+      int laggingCount) {}
 
   /** Identifies a partition for one term of the controller, in which topics keep their slots. */
   public static long createKey(Topic topic, int index) {

@@ -1,5 +1,7 @@
 package io.towline.controller.balance.plan;
 
+import io.towline.protocol.extension.balance.BrokerRole;
+import io.towline.protocol.extension.balance.BrokerUsage;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 /** A broker in a {@link Placement}. */
@@ -77,8 +79,8 @@ final class BrokerNode {
     return isAvailable() && getExcess(metric) > getTolerance(metric);
   }
 
-  Plan.Load describeLoad() {
-    return new Plan.Load(
+  BrokerUsage describeLoad() {
+    return new BrokerUsage(
         getLoad(Metric.BYTES),
         getLoad(Metric.LEADER_TRAFFIC),
         (int) getLoad(Metric.REPLICAS),

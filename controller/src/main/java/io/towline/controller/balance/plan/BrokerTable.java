@@ -3,6 +3,7 @@ package io.towline.controller.balance.plan;
 import io.towline.controller.balance.load.BrokerLoad;
 import io.towline.metadata.Broker;
 import io.towline.protocol.extension.IncarnationIds;
+import io.towline.protocol.extension.balance.BrokerRole;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -28,7 +29,7 @@ final class BrokerTable {
     hasExemptBroker = !input.exemptBrokerIds().isEmpty();
     var rackIndexes = new HashMap<String, Integer>();
     for (Broker broker : input.image().getBrokers()) {
-      String rack = Objects.requireNonNullElse(broker.rack(), "");
+      String rack = broker.getRackName();
       rackIndexes.putIfAbsent(rack, rackIndexes.size());
       var node =
           new BrokerNode(

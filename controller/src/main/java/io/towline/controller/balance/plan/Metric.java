@@ -1,5 +1,7 @@
 package io.towline.controller.balance.plan;
 
+import io.towline.controller.balance.load.BrokerLoad;
+
 /** A quantity that the planner evens out across brokers. */
 public enum Metric {
   BYTES(16 << 20),
@@ -17,6 +19,15 @@ public enum Metric {
   /** Returns {@code fraction} of {@code target}, but at least the smallest relevant deviation. */
   public double getMargin(double target, double fraction) {
     return Math.max(target * fraction, minDeviation * fraction * 10);
+  }
+
+  public long getValue(BrokerLoad load) {
+    return switch (this) {
+      case BYTES -> load.totals().sizeBytes();
+      case LEADER_TRAFFIC -> load.totals().leaderByteRate();
+      case REPLICAS -> load.keys().length;
+      case LEADERS -> load.totals().leaderCount();
+    };
   }
 
   @SuppressWarnings("EnumOrdinal") // The index never leaves this process.

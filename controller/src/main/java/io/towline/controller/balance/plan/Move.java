@@ -1,38 +1,26 @@
 package io.towline.controller.balance.plan;
 
+import io.towline.controller.election.ReplicaLists;
 import io.towline.metadata.BrokerIds;
 import io.towline.metadata.Partition;
 import io.towline.protocol.Uuid;
+import io.towline.protocol.extension.balance.MoveReason;
 
 /**
  * A new assignment for one partition. The first of {@code target} is to lead it.
  *
  * @param source the replicas from which the plan started
- * @param sizeBytes the size of one replica
+ * @param sizeBytes the size of one replica, or negative if it is unknown
  */
 public record Move(
-    Uuid topicId, int index, int[] source, int[] target, long sizeBytes, Reason reason) {
+    Uuid topicId, int index, int[] source, int[] target, long sizeBytes, MoveReason reason) {
 
-  /** Why a partition moves, in order of priority. */
-  public enum Reason {
-    REBUILD,
-    REPLICATION_FACTOR,
-    DRAIN,
-    DISK,
-    RACK,
-    BALANCE
-  }
-
-  public int countAddedReplicas() {
-    int count = 0;
-    for (int brokerId : target) {
-      count += BrokerIds.contains(source, brokerId) ? 0 : 1;
-    }
-    return count;
+  public int[] listAddedReplicas() {
+    return ReplicaLists.filter(target, brokerId -> !BrokerIds.contains(source, brokerId));
   }
 
   public long getCopiedBytes() {
-    return sizeBytes * countAddedReplicas();
+    return Math.max(0, sizeBytes) * listAddedReplicas().length;
   }
 
   /**

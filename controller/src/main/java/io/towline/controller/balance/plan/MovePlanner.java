@@ -1,6 +1,9 @@
 package io.towline.controller.balance.plan;
 
 import io.towline.controller.balance.plan.PlanInput.Goal;
+import io.towline.protocol.extension.balance.BalancePlan;
+import io.towline.protocol.extension.balance.BrokerUsage;
+import io.towline.protocol.extension.balance.MoveReason;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -31,21 +34,23 @@ public final class MovePlanner {
 
   private Plan planMoves() {
     List<BrokerNode> brokers = placement.brokers.all;
-    List<Plan.Load> initialLoads = brokers.stream().map(BrokerNode::describeLoad).toList();
+    List<BrokerUsage> initialLoads = brokers.stream().map(BrokerNode::describeLoad).toList();
     var repairs = new Repairs(input, placement);
     repairs.planMoves();
     if (placement.brokers.available.size() > 1) {
       Targets.setTargets(placement, mixesKinds);
       balanceLoads();
     }
+    List<Move> moves = listMoves(repairs);
     return new Plan(
-        listMoves(repairs),
+        moves,
+        moves.stream().mapToLong(Move::getCopiedBytes).sum(),
         repairs.blockedCounts,
         brokers.stream()
             .map(broker ->
-                new Plan.BrokerChange(
+                new BalancePlan.BrokerChange(
                     broker.id, initialLoads.get(broker.index), broker.describeLoad()))
-            .sorted(Comparator.comparingInt(Plan.BrokerChange::brokerId))
+            .sorted(Comparator.comparingInt(BalancePlan.BrokerChange::brokerId))
             .toList());
   }
 
@@ -98,7 +103,7 @@ public final class MovePlanner {
                 partitions.getPartition(number).replicas(),
                 placement.listBrokerIds(number),
                 partitions.sizesBytes[number],
-                Objects.requireNonNullElse(repairs.reasons[number], Move.Reason.BALANCE)));
+                Objects.requireNonNullElse(repairs.reasons[number], MoveReason.BALANCE)));
       }
     }
     moves.sort(Comparator.comparing(Move::reason));

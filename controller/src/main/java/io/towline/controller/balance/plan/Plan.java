@@ -1,5 +1,7 @@
 package io.towline.controller.balance.plan;
 
+import io.towline.protocol.extension.balance.BalancePlan;
+import io.towline.protocol.extension.balance.MoveReason;
 import java.util.List;
 import java.util.Map;
 
@@ -11,15 +13,7 @@ import java.util.Map;
  * @param brokers each broker's load before and after the moves, by id
  */
 public record Plan(
-    List<Move> moves, Map<Move.Reason, Integer> blockedCounts, List<BrokerChange> brokers) {
-
-  /** A broker's load, in which each partition counts for its preferred leader. */
-  public record Load(long sizeBytes, long leaderByteRate, int replicaCount, int leaderCount) {}
-
-  /** The effect of the plan on one broker. */
-  public record BrokerChange(int brokerId, Load before, Load after) {}
-
-  public long getCopiedBytes() {
-    return moves.stream().mapToLong(Move::getCopiedBytes).sum();
-  }
-}
+    List<Move> moves,
+    long copiedBytes,
+    Map<MoveReason, Integer> blockedCounts,
+    List<BalancePlan.BrokerChange> brokers) {}

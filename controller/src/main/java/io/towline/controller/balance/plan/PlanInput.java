@@ -4,6 +4,7 @@ import io.towline.controller.balance.load.BrokerLoad;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Topic;
 import io.towline.protocol.Uuid;
+import io.towline.protocol.extension.balance.BrokerRole;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;

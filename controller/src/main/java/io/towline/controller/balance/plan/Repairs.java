@@ -1,8 +1,9 @@
 package io.towline.controller.balance.plan;
 
 import io.towline.controller.balance.load.BrokerLoad;
-import io.towline.controller.balance.plan.Move.Reason;
 import io.towline.metadata.Partition;
+import io.towline.protocol.extension.balance.BrokerRole;
+import io.towline.protocol.extension.balance.MoveReason;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
@@ -16,10 +17,10 @@ import org.jspecify.annotations.Nullable;
  * violations and filling disks. The largest partitions go first, each to the least loaded broker.
  */
 final class Repairs {
-  final Map<Reason, Integer> blockedCounts = new EnumMap<>(Reason.class);
+  final Map<MoveReason, Integer> blockedCounts = new EnumMap<>(MoveReason.class);
 
   /** Each partition's most urgent reason, or null if no repair moves it. */
-  final @Nullable Reason[] reasons;
+  final @Nullable MoveReason[] reasons;
 
   private final PlanInput input;
   private final Placement placement;
@@ -32,7 +33,7 @@ final class Repairs {
   Repairs(PlanInput input, Placement placement) {
     this.input = input;
     this.placement = placement;
-    reasons = new Reason[placement.partitions.getCount()];
+    reasons = new MoveReason[placement.partitions.getCount()];
     byteRanking = new BrokerRanking(placement.brokers, Metric.BYTES, _ -> true);
     countRanking = new BrokerRanking(placement.brokers, Metric.REPLICAS, _ -> true);
     long totalBytes = placement.brokers.all.stream().mapToLong(b -> b.getLoad(Metric.BYTES)).sum();
@@ -70,9 +71,9 @@ final class Repairs {
     }
     boolean isPlaced = true;
     while (isPlaced && placement.countReplicas(partition) < factor) {
-      isPlaced = tryMove(partition, null, Reason.REPLICATION_FACTOR);
+      isPlaced = tryMove(partition, null, MoveReason.REPLICATION_FACTOR);
     }
-    finishRepair(partition, savepoint, isPlaced, Reason.REPLICATION_FACTOR);
+    finishRepair(partition, savepoint, isPlaced, MoveReason.REPLICATION_FACTOR);
   }
 
   private BrokerNode findLeastUsefulReplica(int partition) {
@@ -98,7 +99,9 @@ final class Repairs {
         if (source.role.isEvacuated()
             && placement.partitions.getPartition(partition).isInIsr(source.id) == (pass == 1)) {
           repairReplica(
-              partition, source, source.role == BrokerRole.LOST ? Reason.REBUILD : Reason.DRAIN);
+              partition,
+              source,
+              source.role == BrokerRole.LOST ? MoveReason.REBUILD : MoveReason.DRAIN);
         }
       }
     }
@@ -110,7 +113,7 @@ final class Repairs {
       if (source.isAvailable()
           && placement.countReplicasInRack(partition, source.rackIndex) > 1
           && countFewestRackReplicas(partition, source) == 0) {
-        repairReplica(partition, source, Reason.RACK);
+        repairReplica(partition, source, MoveReason.RACK);
       }
     }
   }
@@ -142,33 +145,34 @@ final class Repairs {
       if (excessBytes >= (isFirstPass ? sizesBytes[partition] : 1)
           && placement.hasReplica(partition, source)) {
         int savepoint = placement.createSavepoint();
-        keepIfValid(partition, savepoint, tryMove(partition, source, Reason.DISK), Reason.DISK);
+        keepIfValid(
+            partition, savepoint, tryMove(partition, source, MoveReason.DISK), MoveReason.DISK);
       }
     }
     if (source.getLoad(Metric.BYTES) > Math.max(0, maxBytes)) {
-      blockedCounts.merge(Reason.DISK, 1, Integer::sum);
+      blockedCounts.merge(MoveReason.DISK, 1, Integer::sum);
     }
   }
 
-  private void repairReplica(int partition, BrokerNode source, Reason reason) {
+  private void repairReplica(int partition, BrokerNode source, MoveReason reason) {
     int savepoint = placement.createSavepoint();
     finishRepair(partition, savepoint, tryMove(partition, source, reason), reason);
   }
 
-  private void finishRepair(int partition, int savepoint, boolean isPlaced, Reason reason) {
+  private void finishRepair(int partition, int savepoint, boolean isPlaced, MoveReason reason) {
     if (!keepIfValid(partition, savepoint, isPlaced, reason)) {
       blockedCounts.merge(reason, 1, Integer::sum);
     }
   }
 
-  private boolean keepIfValid(int partition, int savepoint, boolean isPlaced, Reason reason) {
+  private boolean keepIfValid(int partition, int savepoint, boolean isPlaced, MoveReason reason) {
     boolean isValid =
         isPlaced
             && !placement.frozen.get(partition)
             && Move.canComplete(
                 placement.partitions.getPartition(partition), placement.listBrokerIds(partition));
     placement.releaseSavepoint(savepoint, isValid);
-    Reason previous = reasons[partition];
+    MoveReason previous = reasons[partition];
     if (isValid && (previous == null || reason.compareTo(previous) < 0)) {
       reasons[partition] = reason;
     }
@@ -176,9 +180,9 @@ final class Repairs {
   }
 
   /** Moves the replica on {@code source}, or adds one if that is null. Prefers the same kind. */
-  private boolean tryMove(int partition, @Nullable BrokerNode source, Reason reason) {
+  private boolean tryMove(int partition, @Nullable BrokerNode source, MoveReason reason) {
     long sizeBytes = placement.partitions.sizesBytes[partition];
-    boolean usesReserve = reason == Reason.REBUILD || reason == Reason.DRAIN;
+    boolean usesReserve = reason == MoveReason.REBUILD || reason == MoveReason.DRAIN;
     IntPredicate acceptsRack = createRackFilter(partition, source, reason);
     BrokerRanking ranking = sizeBytes < minRelevantSizeBytes ? countRanking : byteRanking;
     for (boolean mixesKinds : List.of(false, true)) {
@@ -198,8 +202,9 @@ final class Repairs {
     return false;
   }
 
-  private IntPredicate createRackFilter(int partition, @Nullable BrokerNode source, Reason reason) {
-    if (reason == Reason.REBUILD && source != null && source.rackIndex != BrokerNode.NO_RACK) {
+  private IntPredicate createRackFilter(
+      int partition, @Nullable BrokerNode source, MoveReason reason) {
+    if (reason == MoveReason.REBUILD && source != null && source.rackIndex != BrokerNode.NO_RACK) {
       return rackIndex -> rackIndex == source.rackIndex;
     }
     int maxCount = countFewestRackReplicas(partition, source);

@@ -12,6 +12,7 @@ import io.towline.metadata.PartitionEntry;
 import io.towline.metadata.Topic;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.extension.IncarnationIds;
+import io.towline.protocol.extension.balance.BrokerRole;
 import io.towline.protocol.metadata.PartitionRecord;
 import io.towline.protocol.metadata.RegisterBrokerRecord;
 import io.towline.protocol.metadata.TopicRecord;
@@ -244,10 +245,11 @@ final class ModelCluster {
         0,
         capacityBytes,
         capacityBytes - sizeBytes,
-        new BrokerLoad.Totals(sizeBytes, 0, 0, 0),
+        new BrokerLoad.Totals(sizeBytes, 0, 0, 0, 0),
         mapEntries(entries, entry -> BrokerLoad.createKey(entry.topic(), entry.index())),
         sizesBytes,
-        rates);
+        rates,
+        new float[rates.length]);
   }
 
   private long[] getValues(PartitionEntry entry) {

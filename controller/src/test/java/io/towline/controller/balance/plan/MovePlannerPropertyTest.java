@@ -3,6 +3,8 @@ package io.towline.controller.balance.plan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.metadata.BrokerIds;
+import io.towline.protocol.extension.balance.BrokerRole;
+import io.towline.protocol.extension.balance.MoveReason;
 import java.lang.management.ManagementFactory;
 import java.util.Arrays;
 import java.util.List;
@@ -122,7 +124,7 @@ class MovePlannerPropertyTest {
               .count();
       assertThat(cluster.countRacks(move.target()))
           .isGreaterThanOrEqualTo(Math.min(cluster.countRacks(source), remainingRackCount));
-      if (move.reason() == Move.Reason.BALANCE) {
+      if (move.reason() == MoveReason.BALANCE) {
         assertThat(cluster.manualPartitions).doesNotContain(ModelCluster.getNumber(move));
         assertThat(source[0] != 0 || move.target()[0] == 0).as("exempt leader").isTrue();
       }
@@ -155,7 +157,7 @@ class MovePlannerPropertyTest {
           "%d moves in %d ms of CPU time, %.3f times the least bytes%n",
           plan.moves().size(),
           (threads.getCurrentThreadCpuTime() - startNanos) / 1_000_000,
-          plan.getCopiedBytes() / cluster.computeLeastBytes());
+          plan.copiedBytes() / cluster.computeLeastBytes());
     }
     assertBalancedCheaply(cluster);
   }

@@ -3,7 +3,8 @@ package io.towline.controller.balance.plan;
 import static io.towline.controller.balance.plan.ModelCluster.MIB;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.towline.controller.balance.plan.Move.Reason;
+import io.towline.protocol.extension.balance.BrokerRole;
+import io.towline.protocol.extension.balance.MoveReason;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +19,7 @@ class MovePlannerTest {
     for (int index = 0; index < 30; index++) {
       cluster.addPartition(100 * MIB, index < 3 ? MIB : 1_000, 0, 1, 2);
     }
-    assertThat(cluster.applyPlans()).allMatch(move -> move.countAddedReplicas() == 0);
+    assertThat(cluster.applyPlans()).allMatch(move -> move.listAddedReplicas().length == 0);
     assertThat(cluster.getMaxRatio(Metric.LEADER_TRAFFIC)).isLessThan(1.02);
     assertThat(cluster.sumLoads(Metric.LEADERS)).containsOnly(10);
   }
@@ -41,7 +42,9 @@ class MovePlannerTest {
       cluster.addPartition(0, 0, index % 3, (index + 1) % 3, (index + 2) % 3);
     }
     cluster.addBrokers(1, 1);
-    assertThat(cluster.applyPlans().stream().mapToInt(Move::countAddedReplicas).sum()).isEqualTo(6);
+    assertThat(
+            cluster.applyPlans().stream().mapToInt(move -> move.listAddedReplicas().length).sum())
+        .isEqualTo(6);
     assertThat(cluster.sumLoads(Metric.REPLICAS)).containsOnly(6);
     assertThat(cluster.sumLoads(Metric.LEADERS)).containsOnly(2);
   }
@@ -67,7 +70,7 @@ class MovePlannerTest {
         .allSatisfy(move -> assertThat(move.target()).contains(4).doesNotContain(1));
     cluster.roles.put(4, BrokerRole.UNAVAILABLE);
     assertThat(cluster.computePlan().moves()).isEmpty();
-    assertThat(cluster.computePlan().blockedCounts()).containsOnlyKeys(Reason.REBUILD);
+    assertThat(cluster.computePlan().blockedCounts()).containsOnlyKeys(MoveReason.REBUILD);
   }
 
   @Test
@@ -85,7 +88,7 @@ class MovePlannerTest {
     cluster.addBrokers(3, 1).addRandomPartitions(5, 3, 0).goals.clear();
     cluster.roles.put(0, BrokerRole.DRAINING);
     assertThat(cluster.computePlan().moves()).isEmpty();
-    assertThat(cluster.computePlan().blockedCounts()).isEqualTo(Map.of(Reason.DRAIN, 5));
+    assertThat(cluster.computePlan().blockedCounts()).isEqualTo(Map.of(MoveReason.DRAIN, 5));
   }
 
   @Test
@@ -101,7 +104,7 @@ class MovePlannerTest {
   void repairsRackViolationOfManualPartition() {
     cluster.addBrokers(9, 3).addPartition(MIB, 0, 0, 3, 6);
     cluster.manualPartitions.add(0);
-    assertThat(cluster.applyPlans()).extracting(Move::reason).containsExactly(Reason.RACK);
+    assertThat(cluster.applyPlans()).extracting(Move::reason).containsExactly(MoveReason.RACK);
     assertThat(cluster.countRacks(cluster.assignments.getFirst())).isEqualTo(3);
     assertThat(cluster.assignments.getFirst()[0]).isZero();
   }
@@ -113,7 +116,7 @@ class MovePlannerTest {
       cluster.addPartition(100 * MIB, 0, index % 3);
     }
     cluster.capacitiesBytes.put(0, 10_000 * MIB);
-    assertThat(cluster.applyPlans()).allMatch(move -> move.reason() == Reason.DISK);
+    assertThat(cluster.applyPlans()).allMatch(move -> move.reason() == MoveReason.DISK);
     assertThat(cluster.sumLoads(Metric.BYTES)[0]).isBetween(7_900 * MIB, 8_000 * MIB);
   }
 

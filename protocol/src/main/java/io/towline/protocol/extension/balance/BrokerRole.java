@@ -1,4 +1,4 @@
-package io.towline.controller.balance.plan;
+package io.towline.protocol.extension.balance;
 
 /** What a plan may do with a broker. */
 public enum BrokerRole {
@@ -11,7 +11,7 @@ public enum BrokerRole {
   /** It has been absent for too long, so its replicas are rebuilt within its rack. */
   LOST;
 
-  boolean isEvacuated() {
+  public boolean isEvacuated() {
     return this == DRAINING || this == LOST;
   }
 }

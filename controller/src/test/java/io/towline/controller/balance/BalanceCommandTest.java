@@ -1,0 +1,161 @@
+package io.towline.controller.balance;
+
+import static io.towline.controller.balance.BalancedCluster.MIB;
+import static io.towline.controller.balance.BalancedCluster.MINUTE_MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.extension.balance.BalanceCommand;
+import io.towline.protocol.extension.balance.BalancePlan;
+import io.towline.protocol.extension.balance.BalanceRequests;
+import io.towline.protocol.extension.balance.BalanceRequests.Query;
+import io.towline.protocol.extension.balance.BalanceStatus.Activity;
+import io.towline.protocol.extension.balance.Hotspots;
+import io.towline.protocol.extension.balance.MoveReason;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** The commands, in a cluster whose log has no switch, as after a swap from stock. */
+class BalanceCommandTest {
+  private final BalancedCluster cluster =
+      new BalancedCluster(Map.of(BalanceSettings.ENABLE_AT_BOOTSTRAP.name(), "false"))
+          .startBrokers(0, 3)
+          .createTopic("events", 12, 3)
+          .startBrokers(3, 6);
+
+  private BalancePlan computePlan(BalanceCommand command) {
+    return BalanceRequests.decodeReport(
+        cluster.sendQuery(new Query.DryRun(command)), BalancePlan.class);
+  }
+
+  private void runCommand(BalanceCommand command) {
+    assertThat(cluster.sendCommand(command)).isEqualTo(ErrorCode.NONE);
+    cluster.runFor(MINUTE_MS);
+  }
+
+  @Test
+  void onlyReportsUntilEnabled() {
+    cluster.cordonedIds.add(0);
+    cluster.runFor(20 * MINUTE_MS);
+    assertThat(cluster.controller.brokerLogs.getRequestCount()).isZero();
+    assertThat(computePlan(new BalanceCommand.SetEnabled(true)).isLoadComplete()).isFalse();
+    cluster.runFor(5_000);
+    BalancePlan plan = computePlan(new BalanceCommand.SetEnabled(true));
+    assertThat(plan.isLoadComplete()).isTrue();
+    assertThat(plan.copiedBytes()).isEqualTo(24 * 100 * MIB);
+    cluster.runFor(MINUTE_MS);
+    assertThat(cluster.getStatus().isEnabled()).isFalse();
+    assertThat(cluster.takeReassignmentCount()).isZero();
+
+    runCommand(new BalanceCommand.SetEnabled(true));
+    assertThat(cluster.countReplicas(0)).isZero();
+    assertThat(cluster.getStatus().progress().copiedBytes()).isEqualTo(plan.copiedBytes());
+    runCommand(new BalanceCommand.SetEnabled(false));
+    cluster.startBrokers(7, 9).runFor(MINUTE_MS);
+    assertThat(cluster.countReplicas(7)).isZero();
+  }
+
+  @Test
+  void rebalancesOnceAndAdoptsManualPartitionsOnRequest() {
+    assertThat(cluster.sendCommand(new BalanceCommand.Start(false))).isEqualTo(ErrorCode.NONE);
+    assertThat(cluster.getStatus().activity()).isEqualTo(Activity.PLANNING);
+    cluster.runFor(MINUTE_MS);
+    assertThat(cluster.liveIds).allMatch(id -> cluster.countReplicas(id) == 6);
+    assertThat(cluster.getStatus().activity()).isEqualTo(Activity.IDLE);
+    for (int index = 0; index < 20; index++) {
+      cluster.controller.createTopic("manual-" + index, 0, 1, 2);
+    }
+    runCommand(new BalanceCommand.Start(false));
+    assertThat(cluster.countReplicas(0)).isEqualTo(20);
+    runCommand(new BalanceCommand.Start(true));
+    assertThat(cluster.countReplicas(0)).isEqualTo(16);
+  }
+
+  @Test
+  void drainsBrokerAndKeepsNewPartitionsAway() {
+    runCommand(new BalanceCommand.Drain(List.of(0)));
+    cluster.controller.startNewEpoch();
+    cluster.createTopic("later", 6, 3);
+    assertThat(cluster.countReplicas(0)).isZero();
+    assertThat(cluster.countReplicas(3)).isEqualTo(18);
+    runCommand(new BalanceCommand.Undrain(List.of(0)));
+    cluster.createTopic("latest", 6, 3);
+    assertThat(cluster.countReplicas(0)).isPositive();
+  }
+
+  @Test
+  void reportsBlockedDrain() {
+    runCommand(new BalanceCommand.Drain(List.of(0, 3, 4, 5)));
+    assertThat(cluster.getStatus().activity()).isEqualTo(Activity.BLOCKED);
+    assertThat(cluster.getStatus().blockedCounts()).isEqualTo(Map.of(MoveReason.DRAIN, 12));
+    runCommand(new BalanceCommand.Undrain(List.of(3)));
+    assertThat(cluster.countReplicas(0)).isZero();
+  }
+
+  @Test
+  void cancelRevertsOnlyItsOwnMoves() {
+    cluster.isCatchingUp = false;
+    cluster.controller.reassignPartition("events", 3, 4, 5);
+    runCommand(new BalanceCommand.Drain(List.of(0)));
+    assertThat(cluster.listReassignments()).hasSizeGreaterThan(1);
+    runCommand(new BalanceCommand.Cancel());
+    assertThat(cluster.listReassignments()).singleElement().matches(entry -> entry.index() == 0);
+    assertThat(cluster.countReplicas(0)).isEqualTo(12);
+    assertThat(cluster.getStatus().activity()).isEqualTo(Activity.IDLE);
+  }
+
+  @Test
+  void changesReplicationFactor() {
+    for (int factor : List.of(4, 2)) {
+      runCommand(new BalanceCommand.SetReplicationFactor("events", factor));
+      assertThat(cluster.listPartitions())
+          .allMatch(entry -> entry.partition().replicas().length == factor);
+      assertThat(cluster.getStatus().replicationFactors()).isEmpty();
+    }
+  }
+
+  @Test
+  void refusesInvalidCommandsAndStoresNothing() {
+    cluster.controller.takeRecords();
+    Map.<BalanceCommand, ErrorCode>of(
+            new BalanceCommand.Drain(List.of(0, 9)), ErrorCode.BROKER_ID_NOT_REGISTERED,
+            new BalanceCommand.Drain(List.of(0, 1, 2, 3, 4, 5)),
+                ErrorCode.INVALID_REPLICA_ASSIGNMENT,
+            new BalanceCommand.SetReplicationFactor("absent", 2),
+                ErrorCode.UNKNOWN_TOPIC_OR_PARTITION,
+            new BalanceCommand.SetReplicationFactor("events", 7),
+                ErrorCode.INVALID_REPLICATION_FACTOR,
+            new BalanceCommand.SetReplicationFactor("events", 1),
+                ErrorCode.INVALID_REPLICATION_FACTOR)
+        .forEach((command, error) -> {
+          assertThat(cluster.sendCommand(command)).isEqualTo(error);
+          assertThat(cluster.sendQuery(new Query.DryRun(command)).errorCode())
+              .isEqualTo(error.code());
+        });
+    assertThat(cluster.controller.takeRecords()).isEmpty();
+  }
+
+  @Test
+  void requiresPermissionOnTheCluster() {
+    cluster.controller.setAuthorizer((_, _, _, _, _) -> false);
+    assertThat(cluster.sendCommand(new BalanceCommand.Start(false)))
+        .isEqualTo(ErrorCode.CLUSTER_AUTHORIZATION_FAILED);
+    assertThat(cluster.sendQuery(new Query.Status()).errorCode())
+        .isEqualTo(ErrorCode.CLUSTER_AUTHORIZATION_FAILED.code());
+  }
+
+  @Test
+  void reportsLoadAndHotspots() {
+    cluster.byteRates = entry -> entry.index() == 5 ? MIB : 0;
+    cluster.getStatus();
+    cluster.runFor(MINUTE_MS);
+    Hotspots hotspots =
+        BalanceRequests.decodeReport(cluster.sendQuery(new Query.Busiest()), Hotspots.class);
+    assertThat(hotspots.topics()).extracting(Hotspots.Topic::byteRate).containsExactly(MIB);
+    Hotspots.Partition busiest = hotspots.partitions().getFirst();
+    assertThat(busiest.index()).isEqualTo(5);
+    assertThat(cluster.getStatus().brokers().get(busiest.leaderId()).usage().leaderByteRate())
+        .isEqualTo(MIB);
+  }
+}

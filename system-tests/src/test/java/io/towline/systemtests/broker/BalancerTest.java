@@ -1,0 +1,92 @@
+package io.towline.systemtests.broker;
+
+import static io.towline.testkit.AdminOperations.describePartitions;
+import static io.towline.testkit.AdminOperations.setConfig;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.protocol.extension.balance.BalanceCommand;
+import io.towline.protocol.extension.balance.BalanceStatus;
+import io.towline.server.client.BalanceClient;
+import io.towline.server.client.QuorumClient;
+import io.towline.server.client.ToolClient;
+import io.towline.testkit.Cluster;
+import io.towline.testkit.ClusterBuilder;
+import io.towline.testkit.Distribution;
+import io.towline.testkit.Node;
+import io.towline.testkit.ProducerWorkload;
+import io.towline.testkit.Security;
+import io.towline.testkit.Waits;
+import java.nio.file.Path;
+import java.util.List;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.config.ConfigResource;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Grows and drains a cluster under {@code acks=all} load, without a reassignment by hand. */
+class BalancerTest {
+  private static final String TOPIC = "shipments";
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @EnumSource(names = {"TOWLINE", "STOCK_4_4"})
+  void fillsNewBrokerAndDrainsCordonedOne(Distribution brokers) throws Exception {
+    try (Cluster cluster =
+            new ClusterBuilder(directory)
+                .addControllers(1, Distribution.TOWLINE)
+                .addBrokers(3, brokers)
+                .format();
+        var quorum =
+            new QuorumClient(
+                ToolClient.openPlaintext(), List.of(cluster.getNode(1).getSocketAddress()))) {
+      List.of(1, 101, 102).forEach(id -> cluster.getNode(id).start());
+      cluster.waitUntilServing();
+      var balancer = new BalanceClient(quorum, Waits.TIMEOUT);
+      try (var producer =
+          ProducerWorkload.start(
+              cluster.buildClientProperties(Security.NODE_USER),
+              new NewTopic(TOPIC, 12, (short) 2))) {
+        Node newBroker = cluster.getNode(103);
+        newBroker.start();
+        waitForReplicaCounts(cluster, balancer, List.of(8, 8, 8));
+        assertThat(balancer.getStatus().brokers())
+            .allMatch(broker -> broker.usage().sizeBytes() > 0);
+        assertThat(balancer.getHotspots().topics().getFirst().name()).isEqualTo(TOPIC);
+        assertThat(
+                balancer.computePlan(new BalanceCommand.Drain(List.of(101))).copiedReplicaCount())
+            .isEqualTo(8);
+
+        setConfig(
+            cluster.getAdmin(),
+            new ConfigResource(ConfigResource.Type.BROKER, "101"),
+            "cordoned.log.dirs",
+            "*");
+        waitForReplicaCounts(cluster, balancer, List.of(0, 12, 12));
+        balancer.sendCommand(new BalanceCommand.SetEnabled(false));
+        assertThat(balancer.getStatus().isEnabled()).isFalse();
+        producer.waitForProgress(100);
+        producer.stop();
+        producer.verifyRecords();
+      }
+      assertThat(describePartitions(cluster.getAdmin(), TOPIC))
+          .allMatch(partition -> partition.isr().size() == 2);
+      assertThat(cluster.findStockFaults()).isEmpty();
+    }
+  }
+
+  private static void waitForReplicaCounts(
+      Cluster cluster, BalanceClient balancer, List<Integer> expectedCounts) {
+    cluster.waitUntil(
+        "an idle balancer and the replica counts " + expectedCounts,
+        () -> {
+          BalanceStatus status = balancer.getStatus();
+          return status.activity() == BalanceStatus.Activity.IDLE
+              && status.brokers().stream()
+                  .map(broker -> broker.usage().replicaCount())
+                  .toList()
+                  .equals(expectedCounts);
+        });
+  }
+}
