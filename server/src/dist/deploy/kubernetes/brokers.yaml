@@ -13,6 +13,7 @@ data:
     controller.listener.names=CONTROLLER
     listeners=PLAINTEXT://0.0.0.0:9092
     advertised.listeners=PLAINTEXT://${env:POD_NAME}.towline-broker.${env:POD_NAMESPACE}.svc:9092
+    broker.rack=${env:ZONE}
     log.dirs=/var/lib/towline/data/log
     towline.http.listener=0.0.0.0:9640
     towline.witness.dir=/var/lib/towline/witness
@@ -76,6 +77,13 @@ spec:
               labelSelector:
                 matchLabels:
                   app: towline-broker
+      topologySpreadConstraints:
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector:
+            matchLabels:
+              app: towline-broker
       initContainers:
         - name: format
           image: towline:0.3.0
@@ -98,6 +106,11 @@ spec:
               valueFrom:
                 fieldRef:
                   fieldPath: metadata.namespace
+            # The PodTopologyLabelsAdmission feature copies this label from the node. Without it, every broker has the same, empty rack.
+            - name: ZONE
+              valueFrom:
+                fieldRef:
+                  fieldPath: metadata.labels['topology.kubernetes.io/zone']
             - name: NODE_ID
               valueFrom:
                 fieldRef:

@@ -77,6 +77,13 @@ spec:
               labelSelector:
                 matchLabels:
                   app: towline-controller
+      topologySpreadConstraints:
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector:
+            matchLabels:
+              app: towline-controller
       initContainers:
         - name: format
           image: towline:0.3.0

@@ -3,6 +3,7 @@ package io.towline.server.inspect;
 import io.towline.config.ConfigException;
 import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataImage;
+import io.towline.metadata.PartitionEntry;
 import io.towline.protocol.message.quorum.DescribeQuorumResponse.ReplicaState;
 import io.towline.server.client.QuorumClient;
 import io.towline.server.client.QuorumClient.Description;
@@ -15,25 +16,30 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code towline quorum safe-to-stop}. */
 @Command(
     name = "safe-to-stop",
     description = {
-      "Checks whether the cluster stays writable without a node.",
+      "Checks whether the cluster stays writable without some nodes, or without a whole rack.",
       "Exits with 0 if the other voters that are caught up form a majority and no partition falls below its minimum ISR. Exits with 4 if waiting cannot help, because a partition needs all of its replicas or the quorum all of its voters. Exits with 1 otherwise, or if the answer is unknown."
     },
     footer = {
       "",
-      "Example:",
-      "  towline quorum safe-to-stop 3 --config controller.properties && systemctl stop towline"
+      "Examples:",
+      "  towline quorum safe-to-stop 3 --config controller.properties && systemctl stop towline",
+      "  towline quorum safe-to-stop --rack us-east-1a --config broker.properties"
     })
 public final class SafeToStopCommand implements Callable<Integer> {
   private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(3);
@@ -45,25 +51,37 @@ public final class SafeToStopCommand implements Callable<Integer> {
 
   @Mixin private QuorumOptions quorumOptions = new QuorumOptions();
 
-  @Parameters(paramLabel = "ID", description = "The id of a voter or a broker.")
-  private int nodeId;
+  @Parameters(paramLabel = "ID", description = "The ids of voters or brokers that stop together.")
+  private List<Integer> requestedIds = new ArrayList<>();
+
+  @Option(
+      names = "--rack",
+      paramLabel = "RACK",
+      description =
+          "Also stop every broker with this broker.rack. Controllers have no rack, so add their ids.")
+  private @Nullable String rack;
+
+  private final Set<Integer> nodeIds = new TreeSet<>();
 
   @Override
   public Integer call() throws IOException {
+    if (requestedIds.isEmpty() && rack == null) {
+      throw new ConfigException("Name the nodes to stop with their ids, or with --rack RACK.");
+    }
     try (QuorumClient quorum = quorumOptions.connect()) {
       MetadataImage image = ImageReader.readRemote(quorum);
       Description start = quorum.describeQuorum();
-      boolean isVoter =
-          start.partition().currentVoters().stream().anyMatch(voter -> voter.replicaId() == nodeId);
-      if (!isVoter && image.getBroker(nodeId) == null) {
-        throw new ConfigException(
-            "Node %d is neither a voter nor a registered broker.".formatted(nodeId));
-      }
-      int voterCount = start.partition().currentVoters().size();
-      if (isVoter && voterCount < MIN_REDUNDANT_VOTER_COUNT) {
+      List<Integer> voterIds =
+          start.partition().currentVoters().stream().map(ReplicaState::replicaId).toList();
+      String subject = selectNodes(image, voterIds);
+      long remainingVoterCount = voterIds.stream().filter(id -> !nodeIds.contains(id)).count();
+      boolean isVoter = remainingVoterCount < voterIds.size();
+      if (remainingVoterCount <= voterIds.size() / 2) {
         System.out.printf(
-            "Not safe to stop node %d, and waiting does not help. The quorum needs each of its %d voters.%n",
-            nodeId, voterCount);
+            "Not safe to stop %s, and waiting does not help. The quorum needs %s of its %d voters.%n",
+            subject,
+            voterIds.size() < MIN_REDUNDANT_VOTER_COUNT ? "each" : voterIds.size() / 2 + 1,
+            voterIds.size());
         return EXIT_NEVER_SAFE;
       }
       List<String> dependentPartitions;
@@ -74,18 +92,63 @@ public final class SafeToStopCommand implements Callable<Integer> {
         }
         dependentPartitions = checkPartitions(quorum, start, image);
       } catch (RequestException e) {
-        System.out.printf("Not safe to stop node %d. %s%n", nodeId, e.getMessage());
+        System.out.printf("Not safe to stop %s. %s%n", subject, e.getMessage());
         return Failures.EXIT_FAILURE;
       }
       if (!dependentPartitions.isEmpty()) {
         System.out.printf(
-            "Not safe to stop node %d, and waiting does not help. %s They need every replica: add one, or lower min.insync.replicas.%n",
-            nodeId, describeRefusals(dependentPartitions));
+            "Not safe to stop %s, and waiting does not help. %s %s, or lower min.insync.replicas.%n",
+            subject,
+            describeRefusals(dependentPartitions),
+            nodeIds.size() == 1
+                ? "They need every replica: add one"
+                : "They have too few replicas on other brokers: stop fewer at once, spread the replicas over racks");
         return EXIT_NEVER_SAFE;
       }
-      System.out.printf("Safe to stop node %d.%n", nodeId);
+      System.out.printf("Safe to stop %s.%n", subject);
       return 0;
     }
+  }
+
+  /** Fills {@link #nodeIds}, and returns their description. */
+  private String selectNodes(MetadataImage image, List<Integer> voterIds) {
+    for (int nodeId : requestedIds) {
+      if (!voterIds.contains(nodeId) && image.getBroker(nodeId) == null) {
+        throw new ConfigException(
+            "Node %d is neither a voter nor a registered broker.".formatted(nodeId));
+      }
+    }
+    nodeIds.addAll(requestedIds);
+    if (rack != null) {
+      List<Integer> brokerIds =
+          image.getBrokers().stream()
+              .filter(broker -> Objects.equals(rack, broker.rack()))
+              .map(Broker::id)
+              .toList();
+      if (brokerIds.isEmpty()) {
+        throw new ConfigException(
+            "--rack=%s: no registered broker has that rack. The racks are %s."
+                .formatted(
+                    rack,
+                    image.getBrokers().stream()
+                        .map(Broker::rack)
+                        .filter(Objects::nonNull)
+                        .collect(Collectors.toCollection(TreeSet::new))));
+      }
+      nodeIds.addAll(brokerIds);
+    }
+    return nodeIds.stream()
+        .map(String::valueOf)
+        .collect(Collectors.joining(" ", nodeIds.size() == 1 ? "node " : "nodes ", ""));
+  }
+
+  private Stream<PartitionEntry> streamAffectedPartitions(MetadataImage image) {
+    return LongStream.of(
+            image.listPartitionKeys(nodeIds.stream().mapToInt(Integer::intValue).toArray()))
+        .distinct()
+        .mapToObj(image::findEntry)
+        .filter(Objects::nonNull)
+        .filter(entry -> IntStream.of(entry.partition().replicas()).anyMatch(nodeIds::contains));
   }
 
   /**
@@ -99,7 +162,7 @@ public final class SafeToStopCommand implements Callable<Integer> {
     List<Integer> caughtUpIds =
         voters.stream()
             .filter(voter ->
-                voter.replicaId() != nodeId
+                !nodeIds.contains(voter.replicaId())
                     && voter.lastFetchTimestamp() > leaderAtStart.lastFetchTimestamp()
                     && voter.logEndOffset() >= leaderAtStart.logEndOffset())
             .map(ReplicaState::replicaId)
@@ -120,9 +183,9 @@ public final class SafeToStopCommand implements Callable<Integer> {
   private List<String> checkPartitions(QuorumClient quorum, Description start, MetadataImage image)
       throws IOException {
     List<Broker> peers =
-        image.getPartitionsOfBroker(nodeId).stream()
+        streamAffectedPartitions(image)
             .flatMapToInt(entry -> IntStream.of(entry.partition().isr()))
-            .filter(id -> id != nodeId)
+            .filter(id -> !nodeIds.contains(id))
             .distinct()
             .sorted()
             .mapToObj(image::getBroker)
@@ -166,24 +229,27 @@ public final class SafeToStopCommand implements Callable<Integer> {
   }
 
   /**
-   * Returns the partitions that need this broker although all of their replicas are in sync.
+   * Returns the partitions that need the stopping brokers although all other replicas are in sync.
    *
-   * @throws RequestException if a partition needs it while another replica is not in sync
+   * @throws RequestException if a partition needs them while another replica is not in sync
    */
   private List<String> listDependentPartitions(MetadataImage image, Set<Integer> servingIds)
       throws RequestException {
     var minimumIsr = new MinimumIsr(image, quorumOptions.findNodeConfig());
     var dependentNames = new ArrayList<String>();
     var underReplicatedNames = new ArrayList<String>();
-    for (var entry : image.getPartitionsOfBroker(nodeId)) {
-      if (entry.partition().isInIsr(nodeId)) {
+    for (var entry : streamAffectedPartitions(image).toList()) {
+      if (IntStream.of(entry.partition().isr()).anyMatch(nodeIds::contains)) {
         int[] remainingIds =
             IntStream.of(entry.partition().isr())
-                .filter(id -> id != nodeId && servingIds.contains(id))
+                .filter(id -> !nodeIds.contains(id) && servingIds.contains(id))
                 .toArray();
         if (!minimumIsr.isReachedBy(entry.topic().name(), remainingIds)) {
           boolean isFullyReplicated =
-              remainingIds.length == entry.partition().replicas().length - 1;
+              remainingIds.length
+                  == IntStream.of(entry.partition().replicas())
+                      .filter(id -> !nodeIds.contains(id))
+                      .count();
           (isFullyReplicated ? dependentNames : underReplicatedNames)
               .add(entry.topic().name() + "-" + entry.index());
         }

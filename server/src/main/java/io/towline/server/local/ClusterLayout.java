@@ -30,6 +30,7 @@ import java.util.stream.Stream;
 public record ClusterLayout(Path directory, int controllerCount, int brokerCount, int basePort) {
   public static final String HOST = "127.0.0.1";
   public static final int FIRST_BROKER_ID = 101;
+  private static final int RACK_COUNT = 3;
 
   /** Writes each node's properties, and formats the nodes that are new. */
   public void formatNodes(Uuid clusterId, Map<String, String> overrides) throws IOException {
@@ -88,6 +89,10 @@ public record ClusterLayout(Path directory, int controllerCount, int brokerCount
     return getRole(nodeId) + "-" + nodeId;
   }
 
+  public static String getRack(int brokerId) {
+    return "rack-" + ((brokerId - FIRST_BROKER_ID) % RACK_COUNT + 1);
+  }
+
   public Path getConfigFile(int nodeId) {
     return directory.resolve(getName(nodeId) + ".properties");
   }
@@ -117,6 +122,9 @@ public record ClusterLayout(Path directory, int controllerCount, int brokerCount
         "listeners",
         (isBroker(nodeId) ? "PLAINTEXT://" : "CONTROLLER://")
             + ToolClient.formatAddress(getAddress(nodeId)));
+    if (isBroker(nodeId)) {
+      values.put("broker.rack", getRack(nodeId));
+    }
     values.put("log.dirs", directory.resolve(getName(nodeId)).toString());
     values.put("towline.witness.dir", directory.resolve("witness").toString());
     values.put("towline.http.listener", getHttpAddress(nodeId));

@@ -28,7 +28,7 @@ import picocli.CommandLine.Option;
     name = "up",
     description = {
       "Runs a local cluster on loopback, one process per node, until Ctrl-C.",
-      "Its data is kept for the next run."
+      "The brokers are in three racks, unless you pass --set broker.rack=. The data is kept for the next run."
     },
     footer = {"", "Example:", "  towline up --brokers 5 --set num.partitions=6"})
 public final class UpCommand implements Callable<Integer> {

@@ -99,7 +99,9 @@ class SafeToStopTest {
                 .addBrokers(2, Distribution.TOWLINE)
                 .format();
         var _ = new ProxyNetwork(cluster)) {
-      cluster.getNodes().forEach(Node::start);
+      for (Node node : cluster.getNodes()) {
+        node.start();
+      }
       cluster.waitUntilServing();
       new TopicFixture(
               cluster,
@@ -115,12 +117,50 @@ class SafeToStopTest {
     }
   }
 
+  @Test
+  void checksAllBrokersOfARackTogether() throws Exception {
+    try (Cluster cluster =
+        new ClusterBuilder(directory)
+            .addControllers(1, Distribution.TOWLINE)
+            .addBrokers(3, Distribution.TOWLINE)
+            .format()) {
+      for (Node broker : cluster.getBrokers()) {
+        broker.setProperty("broker.rack", broker.getId() == 103 ? "b" : "a");
+      }
+      for (Node node : cluster.getNodes()) {
+        node.start();
+      }
+      cluster.waitUntil(
+          "3 brokers", () -> cluster.getAdmin().describeCluster().nodes().get().size() == 3);
+      new TopicFixture(
+              cluster,
+              new NewTopic("orders", 1, (short) 3).configs(Map.of("min.insync.replicas", "2")))
+          .waitForIsrSize(3);
+
+      cluster.waitUntil(
+          "exit status 0", () -> runSafeToStop(cluster, "--rack=b").exitStatus() == 0);
+      ChildProcess.Result result = runSafeToStop(cluster, "--rack=a");
+      assertThat(result.exitStatus()).isEqualTo(4);
+      assertThat(result.output()).contains("nodes 101 102", "1 partitions", "[orders-0]");
+      result = runSafeToStop(cluster, "--rack=c");
+      assertThat(result.exitStatus()).isEqualTo(2);
+      assertThat(result.output()).contains("The racks are [a, b]");
+
+      cluster.getNode(101).kill();
+      assertThat(runSafeToStop(cluster, "--rack=b").exitStatus()).isEqualTo(1);
+    }
+  }
+
   private ChildProcess.Result runSafeToStop(Cluster cluster) {
+    return runSafeToStop(cluster, "101");
+  }
+
+  private ChildProcess.Result runSafeToStop(Cluster cluster, String nodes) {
     return ChildProcess.run(
         Distribution.TOWLINE.createCommand(
             "quorum",
             "safe-to-stop",
-            "101",
+            nodes,
             "--config",
             cluster.getNode(101).getConfigFile().toString()),
         directory);
