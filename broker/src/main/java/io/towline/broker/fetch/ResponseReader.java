@@ -137,6 +137,10 @@ public final class ResponseReader {
     private final int requestMaxBytes;
     private final boolean isConsumer;
     private final boolean isStockFollower;
+
+    /** A follower without a session is catching up, and no producer waits for it. */
+    private final boolean isCatchUp;
+
     private final boolean acceptsFollower;
     private final FetchOrigin fetcher;
     private final Map<SessionEntry.Key, FetchResponse.Topic> topics = new LinkedHashMap<>();
@@ -160,6 +164,7 @@ public final class ResponseReader {
       senderId = request.getSenderId();
       isConsumer = senderId == -1;
       isStockFollower = senderId >= 0 && replicas.getBroker().isStockBroker(senderId);
+      isCatchUp = senderId >= 0 && sessionId == FetchSession.NO_SESSION_ID;
       requestMaxBytes = request.maxBytes();
       remainingBytes = Math.min(requestMaxBytes, maxResponseBytes);
     }
@@ -188,10 +193,7 @@ public final class ResponseReader {
           }
           Records records = mustVerify && !mayBlock ? null : readRecords(plan, mayBlock);
           if (records == null) {
-            // A follower without a session is catching up, and no producer waits for it.
-            boolean isUrgent =
-                !isConsumer && (senderId < 0 || sessionId != FetchSession.NO_SESSION_ID);
-            (isUrgent ? followerDiskExecutor : consumerDiskExecutor).execute(() -> run(true));
+            (isConsumer || isCatchUp ? consumerDiskExecutor : followerDiskExecutor).execute(() -> run(true));
             return;
           }
           if (requiresNewCopy(plan, records)) {
@@ -338,6 +340,7 @@ public final class ResponseReader {
               maxOffset,
               maxBytes,
               !hasRecords,
+              /* usesPageCache= */ !isCatchUp,
               fetcher.memory()::allocateResponseBuffer);
       return new Records.Memory(fileRead.getBatches());
     }

@@ -13,6 +13,11 @@ public interface DiskFile extends Closeable {
   /** Fills the remainder of {@code target}, or throws {@link java.io.EOFException}. */
   void read(ByteBuffer target, long position) throws IOException;
 
+  /** Like {@link #read(ByteBuffer, long)}, but adds nothing to the page cache. */
+  default void readUncached(ByteBuffer target, long position) throws IOException {
+    read(target, position);
+  }
+
   /** Returns exactly {@code sizeBytes} bytes in a new heap buffer. */
   default ByteBuffer read(long position, int sizeBytes) throws IOException {
     var buffer = ByteBuffer.allocate(sizeBytes);

@@ -1,5 +1,8 @@
 package io.towline.storage.disk;
 
+import static java.nio.file.StandardOpenOption.READ;
+import java.nio.file.OpenOption;
+import java.lang.foreign.Arena;
 import static io.towline.storage.disk.DirectIo.BLOCK_BYTES;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -83,7 +86,7 @@ final class LocalFile implements DiskFile {
       sizeBytes += source.remaining();
     }
     // A second descriptor for each open segment would halve the number that the limit allows.
-    try (FileChannel direct = sizeBytes < MIN_DIRECT_BYTES ? null : tryOpenDirect()) {
+    try (FileChannel direct = sizeBytes < MIN_DIRECT_BYTES ? null : tryOpenDirect(WRITE)) {
       int prefixBytes = direct == null ? 0 : (int) (position % BLOCK_BYTES);
       ByteBuffer gathered = GATHER_BUFFER.get().clear();
       read(gathered.limit(prefixBytes), position - prefixBytes);
@@ -91,9 +94,52 @@ final class LocalFile implements DiskFile {
     }
   }
 
-  private @Nullable FileChannel tryOpenDirect() {
+  /** A read through the page cache would also start a readahead, of megabytes on some devices. */
+  @Override
+  public void readUncached(ByteBuffer target, long position) throws IOException {
+    try (FileChannel direct = isCached(position, target.remaining()) ? null : tryOpenDirect(READ)) {
+      long next = position;
+      while (direct != null && target.hasRemaining()) {
+        int skippedBytes = (int) (next % BLOCK_BYTES);
+        int count = Math.min(target.remaining(), MAX_TRANSFER_BYTES - skippedBytes);
+        ByteBuffer blocks =
+            GATHER_BUFFER.get().clear().limit(Math.ceilDiv(skippedBytes + count, BLOCK_BYTES) * BLOCK_BYTES);
+        if (tryReadDirect(direct, blocks, next - skippedBytes) < skippedBytes + count) {
+          break;
+        }
+        target.put(blocks.slice(skippedBytes, count));
+        next += count;
+      }
+      // This also reports whatever has ended the direct reads.
+      read(target, next);
+    }
+  }
+
+  /** Whether the page cache has the whole range. The mapping touches no page. */
+  private boolean isCached(long position, int sizeBytes) throws IOException {
+    if (!supportsDirectIo || position + sizeBytes > channel.size()) {
+      return true;
+    }
+    try (Arena arena = Arena.ofConfined()) {
+      return channel.map(FileChannel.MapMode.READ_ONLY, position, sizeBytes, arena).isLoaded();
+    } catch (IOException _) {
+      supportsDirectIo = false;
+      return true;
+    }
+  }
+
+  private int tryReadDirect(FileChannel direct, ByteBuffer blocks, long position) {
     try {
-      return supportsDirectIo ? DirectIo.openChannel(path, WRITE) : null;
+      return direct.read(blocks, position);
+    } catch (IOException _) {
+      supportsDirectIo = false;
+      return 0;
+    }
+  }
+
+  private @Nullable FileChannel tryOpenDirect(OpenOption mode) {
+    try {
+      return supportsDirectIo ? DirectIo.openChannel(path, mode) : null;
     } catch (IOException _) {
       supportsDirectIo = false;
       return null;

@@ -227,7 +227,7 @@ public sealed class Log implements Closeable permits PartitionLog {
       return cached.toBuffer();
     }
     try (var read =
-        VerifiedRead.open(this, offset, maxOffset, maxBytes, minOneBatch, ByteBuffer::allocate)) {
+        VerifiedRead.open(this, offset, maxOffset, maxBytes, minOneBatch, /* usesPageCache= */ true, ByteBuffer::allocate)) {
       return read.getBatches();
     }
   }

@@ -78,6 +78,7 @@ final class SegmentReads {
       long maxOffset,
       int maxBytes,
       boolean minOneBatch,
+      boolean usesPageCache,
       IntFunction<ByteBuffer> allocator)
       throws IOException {
     Plan plan;
@@ -90,6 +91,7 @@ final class SegmentReads {
     }
     try (FileCache.Lease lease = log.files.openForRead(plan.segment.getPath())) {
       SegmentScanner scanner = plan.openScanner(lease);
+      scanner.setUsesPageCache(usesPageCache);
       ByteBuffer batches;
       try {
         scanner.seek(offset);
@@ -104,6 +106,10 @@ final class SegmentReads {
         if (plan.truncationCount == log.segments.getTruncationCount()) {
           plan.segment.addReadHint(scanner.getBoundary());
         }
+      }
+      if (!usesPageCache) {
+        // A transfer from the file would read it again.
+        return new VerifiedRead(log, batches, null);
       }
       Boundary end = scanner.getBoundary();
       return new VerifiedRead(

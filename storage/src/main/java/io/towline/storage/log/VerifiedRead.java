@@ -19,7 +19,7 @@ public final class VerifiedRead implements Closeable {
   private final ByteBuffer batches;
   private final @Nullable Source source;
 
-  /** {@code source} is null if the batches come from the cache. */
+  /** {@code source} is null if the batches come from the cache, or have bypassed the page cache. */
   VerifiedRead(Log log, ByteBuffer batches, @Nullable Source source) {
     this.log = log;
     this.batches = batches;
@@ -33,11 +33,12 @@ public final class VerifiedRead implements Closeable {
       long maxOffset,
       int maxBytes,
       boolean minOneBatch,
+      boolean usesPageCache,
       IntFunction<ByteBuffer> allocator)
       throws IOException {
     log.fileLock.readLock().lock();
     try {
-      return SegmentReads.readBatches(log, offset, maxOffset, maxBytes, minOneBatch, allocator);
+      return SegmentReads.readBatches(log, offset, maxOffset, maxBytes, minOneBatch, usesPageCache, allocator);
     } finally {
       log.fileLock.readLock().unlock();
     }

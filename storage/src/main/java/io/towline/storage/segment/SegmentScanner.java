@@ -33,6 +33,7 @@ public final class SegmentScanner {
   private int rangeIndex;
 
   private int verifiedRangeIndex = -1;
+  private boolean usesPageCache = true;
 
   /** Starts at {@code start} and never reads past the byte position {@code limit}. */
   public SegmentScanner(DiskFile file, Path path, Boundary start, long limit, int windowBytes) {
@@ -55,6 +56,11 @@ public final class SegmentScanner {
     offset = start.offset();
     position = start.position();
     windowPosition = position;
+  }
+
+  /** Set it to false for batches that no other reader is likely to need. */
+  public void setUsesPageCache(boolean usesPageCache) {
+    this.usesPageCache = usesPageCache;
   }
 
   public Boundary getBoundary() {
@@ -255,7 +261,7 @@ public final class SegmentScanner {
     if (position - windowPosition + target.limit() <= window.limit()) {
       target.put(peek(target.limit()));
     } else {
-      file.read(target, position);
+      readAtCursor(target);
     }
     window = target.flip();
     windowPosition = position;
@@ -266,9 +272,19 @@ public final class SegmentScanner {
     int size = (int) Math.min(sizeBytes, limit - position);
     if (position - windowPosition + size > window.limit()) {
       windowPosition = position;
-      window = file.read(position, (int) Math.min(Math.max(size, windowBytes), limit - position));
+      ByteBuffer bytes = ByteBuffer.allocate((int) Math.min(Math.max(size, windowBytes), limit - position));
+      readAtCursor(bytes);
+      window = bytes.flip();
     }
     return window.slice(position - windowPosition, size);
+  }
+
+  private void readAtCursor(ByteBuffer target) throws IOException {
+    if (usesPageCache) {
+      file.read(target, position);
+    } else {
+      file.readUncached(target, position);
+    }
   }
 
   private CorruptLogException createCorruptionError() {

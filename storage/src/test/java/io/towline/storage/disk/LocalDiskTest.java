@@ -1,5 +1,6 @@
 package io.towline.storage.disk;
 
+import java.io.EOFException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -52,7 +53,13 @@ class LocalDiskTest {
                 ByteBuffer.wrap(bytes, 0, splitIndex),
                 ByteBuffer.wrap(bytes, splitIndex, sizeBytes - splitIndex)),
             expected.size());
+        int start = expected.size() / 2;
         expected.writeBytes(bytes);
+        ByteBuffer suffix = ByteBuffer.allocate(expected.size() - start);
+        reader.readUncached(suffix, start);
+        assertThat(suffix.flip()).isEqualTo(ByteBuffer.wrap(expected.toByteArray()).position(start));
+        assertThatThrownBy(() -> reader.readUncached(ByteBuffer.allocate(2), expected.size() - 1))
+            .isInstanceOf(EOFException.class);
         assertThat(reader.read(0, (int) reader.getSize()).array())
             .isEqualTo(expected.toByteArray());
       }

@@ -37,6 +37,7 @@ public final class FollowerRole {
   private @Nullable LastRecordCheck lastRecordCheck;
   private boolean hasServedConsumer;
   private volatile long lag;
+  private volatile long leaderHighWatermark = -1;
 
   public FollowerRole(PartitionReplica replica, LocalBroker broker) {
     this.replica = replica;
@@ -49,6 +50,7 @@ public final class FollowerRole {
         matchesLeader && state.leader() == leaderId && state.leaderEpoch() == leaderEpoch + 1;
     leaderId = state.leader();
     lag = 0;
+    leaderHighWatermark = -1;
     checkedEndOffset = -1;
     lastRecordCheck = null;
     leaderEpoch = state.leaderEpoch();
@@ -60,7 +62,7 @@ public final class FollowerRole {
 
   /** The high watermark of one leader epoch never falls, so the log stays below it. */
   public boolean isBehindLeader() {
-    return matchesLeader && lag > 0;
+    return matchesLeader && replica.getLog().getEndOffset() < leaderHighWatermark;
   }
 
   /** Needs no lock. */
@@ -86,6 +88,7 @@ public final class FollowerRole {
       replica.getStateTransfer().forgetSources();
     }
     if (response.highWatermark() >= 0) {
+      leaderHighWatermark = response.highWatermark();
       lag = Math.max(0, response.highWatermark() - log.getEndOffset());
     }
     broker.getTraffic().recordReplication(replica, batches);
