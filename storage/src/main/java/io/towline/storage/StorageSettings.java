@@ -22,7 +22,7 @@ public final class StorageSettings {
   public static final Setting<Integer> WAL_BYPASS_BYTES =
       Setting.defineInt(
           "towline.log.wal.bypass.bytes",
-          32 << 10,
+          128 << 10,
           0,
           "A partition with this many bytes waiting for a sync writes them to its segment only, not to the write-ahead log.");
 

@@ -96,6 +96,7 @@ final class MovePhase {
     Histogram micros = load.context.meters().produceMicros.getIntervalHistogram();
     double p99Ms = DataRun.getMillis(micros, 99);
     reporter.accept(name + ".produce.p50.ms", DataRun.getMillis(micros, 50));
+    reporter.accept(name + ".produce.p90.ms", DataRun.getMillis(micros, 90));
     reporter.accept(name + ".produce.p99.ms", p99Ms);
     double mebibytes = task.get().mebibytes;
     if (mebibytes > 0) {

@@ -193,7 +193,8 @@ public final class ResponseReader {
           }
           Records records = mustVerify && !mayBlock ? null : readRecords(plan, mayBlock);
           if (records == null) {
-            (isConsumer || isCatchUp ? consumerDiskExecutor : followerDiskExecutor).execute(() -> run(true));
+            (isConsumer || isCatchUp ? consumerDiskExecutor : followerDiskExecutor)
+                .execute(() -> run(true));
             return;
           }
           if (requiresNewCopy(plan, records)) {

@@ -88,7 +88,8 @@ final class LogModel {
       writer.writeRaw(batch);
     }
     if (log instanceof PartitionLog partition) {
-      partition.setWriteMode(WRITE_MODES.get(Math.floorMod(endOffset, WRITE_MODES.size())));
+      partition.prepareAppends(
+          WRITE_MODES.get(Math.floorMod(endOffset, WRITE_MODES.size())), writer.sizeBytes());
     }
     log.append(writer.toBuffer());
   }

@@ -30,11 +30,10 @@ public final class TailCache {
     final int heapBytes;
     ByteBuffer bytes;
 
-    @SuppressWarnings("ByteBufferBackingArray") // A slice retains the whole array.
-    Block(Boundary start, ByteBuffer bytes) {
+    Block(Boundary start, ByteBuffer bytes, int arrayBytes) {
       this.start = start;
       this.bytes = bytes;
-      heapBytes = bytes.array().length + BLOCK_OVERHEAD_BYTES;
+      heapBytes = arrayBytes + BLOCK_OVERHEAD_BYTES;
     }
 
     int getEndPosition() {
@@ -58,20 +57,29 @@ public final class TailCache {
     return !blocks.isEmpty() && blocks.getFirst().start.offset() <= offset;
   }
 
-  /** Adds {@code batches}, which follow the boundary at {@code offset} and {@code position}. */
-  public void append(ByteBuffer batches, long offset, int position) {
+  /**
+   * Adds {@code batches}, which follow the boundary at {@code offset} and {@code position}.
+   *
+   * @param isTransient whether the caller evicts them as soon as it has written them. They may then
+   *     keep the rest of their array in memory, without being counted for it
+   */
+  @SuppressWarnings("ByteBufferBackingArray") // A slice retains the whole array.
+  public void append(ByteBuffer batches, long offset, int position, boolean isTransient) {
     int size = batches.remaining();
     lastAppendOffset = offset;
     ByteBuffer last = blocks.isEmpty() ? Batches.NONE : blocks.getLast().bytes;
     if (last.capacity() - last.limit() < size) {
       if (size >= MAX_BLOCK_BYTES / 2) {
-        addBlock(new Boundary(offset, position), takeOwnership(batches));
+        ByteBuffer bytes = isTransient ? batches.slice() : takeOwnership(batches);
+        addBlock(
+            new Block(
+                new Boundary(offset, position), bytes, isTransient ? size : bytes.array().length));
         lastAppendIndex = 0;
         return;
       }
       // Blocks grow geometrically, so a partition with little traffic holds little memory.
       last = ByteBuffer.allocate(Math.clamp(2L * last.capacity(), size, MAX_BLOCK_BYTES)).limit(0);
-      addBlock(new Boundary(offset, position), last);
+      addBlock(new Block(new Boundary(offset, position), last, last.capacity()));
     }
     lastAppendIndex = last.limit();
     last.limit(lastAppendIndex + size).put(lastAppendIndex, batches, batches.position(), size);
@@ -164,9 +172,9 @@ public final class TailCache {
         : ByteBuffer.wrap(Arrays.copyOfRange(batches.array(), start, start + size));
   }
 
-  private void addBlock(Boundary start, ByteBuffer bytes) {
-    blocks.add(new Block(start, bytes));
-    heapBytes += blocks.getLast().heapBytes;
+  private void addBlock(Block block) {
+    blocks.add(block);
+    heapBytes += block.heapBytes;
   }
 
   /** Returns the index of the last block that starts at or before {@code offset}. */

@@ -1,16 +1,16 @@
 package io.towline.storage.disk;
 
-import static java.nio.file.StandardOpenOption.READ;
-import java.nio.file.OpenOption;
-import java.lang.foreign.Arena;
 import static io.towline.storage.disk.DirectIo.BLOCK_BYTES;
+import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.towline.protocol.Records;
 import java.io.EOFException;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -103,7 +103,10 @@ final class LocalFile implements DiskFile {
         int skippedBytes = (int) (next % BLOCK_BYTES);
         int count = Math.min(target.remaining(), MAX_TRANSFER_BYTES - skippedBytes);
         ByteBuffer blocks =
-            GATHER_BUFFER.get().clear().limit(Math.ceilDiv(skippedBytes + count, BLOCK_BYTES) * BLOCK_BYTES);
+            GATHER_BUFFER
+                .get()
+                .clear()
+                .limit(Math.ceilDiv(skippedBytes + count, BLOCK_BYTES) * BLOCK_BYTES);
         if (tryReadDirect(direct, blocks, next - skippedBytes) < skippedBytes + count) {
           break;
         }

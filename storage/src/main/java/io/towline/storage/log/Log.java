@@ -143,7 +143,7 @@ public sealed class Log implements Closeable permits PartitionLog {
    */
   public final synchronized void append(ByteBuffer batches) {
     if (batches.hasRemaining()) {
-      segments.append(batches, getSegmentBytes(), getSegmentMs());
+      segments.append(batches, getSegmentBytes(), getSegmentMs(), areAppendsTransient());
       version++;
       onAppend(batches);
     }
@@ -227,7 +227,14 @@ public sealed class Log implements Closeable permits PartitionLog {
       return cached.toBuffer();
     }
     try (var read =
-        VerifiedRead.open(this, offset, maxOffset, maxBytes, minOneBatch, /* usesPageCache= */ true, ByteBuffer::allocate)) {
+        VerifiedRead.open(
+            this,
+            offset,
+            maxOffset,
+            maxBytes,
+            minOneBatch,
+            /* usesPageCache= */ true,
+            ByteBuffer::allocate)) {
       return read.getBatches();
     }
   }
@@ -291,6 +298,11 @@ public sealed class Log implements Closeable permits PartitionLog {
   /** Whether written batches are likely to be read soon. */
   boolean usesPageCache() {
     return true;
+  }
+
+  /** Whether a flush follows the next append, and evicts its batches. Inside the monitor. */
+  boolean areAppendsTransient() {
+    return false;
   }
 
   /** Called inside the monitor after an append. */

@@ -75,6 +75,10 @@ public final class PartitionLog extends Log {
   private boolean isBypassing;
   long lastRemovalVersion;
   long appendedBytes;
+
+  /** The latest append that a flush must evict, or -1. */
+  private long transientVersion = -1;
+
   private long durableBytes;
   private long durableVersion;
   private long reportedCachedBytes;
@@ -152,9 +156,13 @@ public final class PartitionLog extends Log {
     this.policy = policy;
   }
 
-  /** Sets the mode of the following appends. */
-  public void setWriteMode(WriteMode mode) {
+  /** Announces that appends of {@code sizeBytes} in all follow, and sets the mode from them on. */
+  public synchronized void prepareAppends(WriteMode mode, long sizeBytes) {
     writeMode = mode;
+    LogOwner owner = store;
+    if (owner != null && sizeBytes > 0) {
+      updateBypassing(owner, sizeBytes);
+    }
   }
 
   public boolean isCompactionPaused() {
@@ -162,7 +170,7 @@ public final class PartitionLog extends Log {
   }
 
   /** A pass that is running may still replace one run of segments. */
-  public void setCompactionPaused(boolean isPaused) {
+  public synchronized void setCompactionPaused(boolean isPaused) {
     isCompactionPaused = isPaused;
   }
 
@@ -444,6 +452,12 @@ public final class PartitionLog extends Log {
   }
 
   @Override
+  boolean areAppendsTransient() {
+    // A move to another directory, which pauses the compaction, ends with batches from the cache.
+    return isBypassing && writeMode != WriteMode.CACHED && !isCompactionPaused;
+  }
+
+  @Override
   long getSegmentMs() {
     return policy.segmentMs();
   }
@@ -454,7 +468,10 @@ public final class PartitionLog extends Log {
     if (owner != null) {
       appendedBytes += batches.remaining();
       owner.getSpace().countAppend(batches.remaining());
-      isBypassing |= appendedBytes - durableBytes >= owner.getBypassBytes();
+      if (areAppendsTransient()) {
+        transientVersion = version;
+      }
+      updateBypassing(owner, 0);
       if (isBypassing && writeMode == WriteMode.CATCH_UP) {
         owner.scheduleCatchUpFlush(this, batches.remaining());
       } else if (isBypassing) {
@@ -536,6 +553,10 @@ public final class PartitionLog extends Log {
   @Override
   void onFlush(Revision revision) {
     flushed = revision;
+    if (transientVersion >= 0) {
+      evict(0);
+      transientVersion = revision.version() < transientVersion ? transientVersion : -1;
+    }
     LogOwner owner = store;
     if (owner != null) {
       isBypassing &= revision.version() < version;
@@ -566,6 +587,10 @@ public final class PartitionLog extends Log {
       write.segment().markSyncedUpTo(write.endPosition());
     }
     return intact;
+  }
+
+  private void updateBypassing(LogOwner owner, long expectedBytes) {
+    isBypassing |= appendedBytes + expectedBytes - durableBytes >= owner.getBypassBytes();
   }
 
   private Completion createCompletion() {

@@ -38,7 +38,8 @@ public final class VerifiedRead implements Closeable {
       throws IOException {
     log.fileLock.readLock().lock();
     try {
-      return SegmentReads.readBatches(log, offset, maxOffset, maxBytes, minOneBatch, usesPageCache, allocator);
+      return SegmentReads.readBatches(
+          log, offset, maxOffset, maxBytes, minOneBatch, usesPageCache, allocator);
     } finally {
       log.fileLock.readLock().unlock();
     }

@@ -5,9 +5,9 @@ public enum WriteMode {
   /** Producers wait for them, and consumers read them, so they stay in the page cache. */
   CACHED,
 
-  /** Producers wait for them, but they are read only after a change of leader. */
+  /** Producers wait for them, but nothing reads them soon, so no cache keeps large ones. */
   UNCACHED,
 
-  /** They are committed already. Their syncs yield to all others, and no cache keeps them. */
+  /** The same, but they are committed already, so their syncs yield to all others. */
   CATCH_UP
 }

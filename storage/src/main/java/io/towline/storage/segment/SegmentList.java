@@ -96,7 +96,7 @@ public final class SegmentList {
     return segments.get(index);
   }
 
-  public void append(ByteBuffer batches, int segmentBytes, long segmentMs) {
+  public void append(ByteBuffer batches, int segmentBytes, long segmentMs, boolean isTransient) {
     EpochCache newEpochs = validate(batches);
     Segment last = getLast();
     if ((long) last.sizeBytes + batches.remaining() > segmentBytes
@@ -107,7 +107,7 @@ public final class SegmentList {
       last = getLast();
     }
     cachedBytes -= last.cache.getHeapBytes();
-    last.cache.append(batches, last.endOffset, last.sizeBytes);
+    last.cache.append(batches, last.endOffset, last.sizeBytes, isTransient);
     cachedBytes += last.cache.getHeapBytes();
     for (int index = batches.position();
         index < batches.limit();

@@ -272,7 +272,8 @@ public final class SegmentScanner {
     int size = (int) Math.min(sizeBytes, limit - position);
     if (position - windowPosition + size > window.limit()) {
       windowPosition = position;
-      ByteBuffer bytes = ByteBuffer.allocate((int) Math.min(Math.max(size, windowBytes), limit - position));
+      ByteBuffer bytes =
+          ByteBuffer.allocate((int) Math.min(Math.max(size, windowBytes), limit - position));
       readAtCursor(bytes);
       window = bytes.flip();
     }

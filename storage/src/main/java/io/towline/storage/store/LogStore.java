@@ -555,9 +555,7 @@ public final class LogStore implements Closeable {
       } finally {
         flushes.finishFlush(flush);
       }
-      if (flush.catchUpBytes() > 0) {
-        flush.log().evict(0);
-      } else {
+      if (flush.catchUpBytes() == 0) {
         bypassSyncDurations.recordNanos(System.nanoTime() - startNanos);
       }
     }

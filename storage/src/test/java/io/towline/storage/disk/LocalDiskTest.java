@@ -1,10 +1,10 @@
 package io.towline.storage.disk;
 
-import java.io.EOFException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -57,7 +57,8 @@ class LocalDiskTest {
         expected.writeBytes(bytes);
         ByteBuffer suffix = ByteBuffer.allocate(expected.size() - start);
         reader.readUncached(suffix, start);
-        assertThat(suffix.flip()).isEqualTo(ByteBuffer.wrap(expected.toByteArray()).position(start));
+        assertThat(suffix.flip())
+            .isEqualTo(ByteBuffer.wrap(expected.toByteArray()).position(start));
         assertThatThrownBy(() -> reader.readUncached(ByteBuffer.allocate(2), expected.size() - 1))
             .isInstanceOf(EOFException.class);
         assertThat(reader.read(0, (int) reader.getSize()).array())

@@ -58,6 +58,7 @@ class VerifiedReadTest {
   }
 
   private static VerifiedRead openRead(Log log) throws IOException {
-    return VerifiedRead.open(log, 2, 7, 1 << 20, true, /* usesPageCache= */ true, ByteBuffer::allocate);
+    return VerifiedRead.open(
+        log, 2, 7, 1 << 20, true, /* usesPageCache= */ true, ByteBuffer::allocate);
   }
 }

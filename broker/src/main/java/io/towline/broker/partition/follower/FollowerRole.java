@@ -1,5 +1,7 @@
 package io.towline.broker.partition.follower;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.towline.broker.partition.LocalBroker;
 import io.towline.broker.partition.LogBounds;
 import io.towline.broker.partition.PartitionReplica;
@@ -9,6 +11,7 @@ import io.towline.broker.producer.ProducerStates;
 import io.towline.metadata.BrokerIds;
 import io.towline.metadata.Partition;
 import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Records;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.message.fetch.FetchResponseBuilder;
@@ -76,7 +79,9 @@ public final class FollowerRole {
     long highWatermark = log.getHighWatermark();
     ProducerStates producers = replica.getReplicaLog().getProducers();
     if (!batches.isEmpty()) {
-      log.setWriteMode(chooseWriteMode(batches.getLast().endOffset(), response.highWatermark()));
+      log.prepareAppends(
+          chooseWriteMode(batches.getLast().endOffset(), response.highWatermark()),
+          requireNonNullElse(response.records(), Records.EMPTY).sizeBytes());
     }
     FetchOutcome outcome =
         replica.getReplicaLog().applyFetch(response, batches, leaderId, leaderEpoch, broker);

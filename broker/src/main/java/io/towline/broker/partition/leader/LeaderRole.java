@@ -60,7 +60,7 @@ public final class LeaderRole {
     leaderEpoch = replica.getLeaderEpoch();
     electionTimeMs = broker.getScheduler().getNowMs();
     leadership = new Leadership(broker, leaderEpoch, getLog().getEndOffset());
-    getLog().setWriteMode(WriteMode.CACHED);
+    getLog().prepareAppends(WriteMode.CACHED, 0);
   }
 
   public Leadership getLeadership() {
