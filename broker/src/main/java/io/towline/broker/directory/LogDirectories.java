@@ -223,7 +223,7 @@ public final class LogDirectories {
         }
         removeLog(log, false, UNKNOWN_PARTITION_REASON);
       } else if (current == null) {
-        log.releaseStrays(/* isRedundant= */ true);
+        log.getStrays().releaseStrays(/* isRedundant= */ true);
         log.getStore().delete(log.get());
       } else {
         removeReassignedLog(log, current, previous.leaderEpoch());
@@ -315,7 +315,7 @@ public final class LogDirectories {
     // Metadata that was restored from a backup may name replicas that no longer have the records.
     int epochGap = partition.leaderEpoch() - Math.max(knownEpoch, log.getEpochs().getLastEpoch());
     boolean isRedundant =
-        !replicaLog.cancelStrayCopy()
+        !replicaLog.getStrays().cancelStrayCopy()
             && log.getOrigin() == LogOrigin.OWN
             && partition.hasLeader()
             && epochGap >= 0
@@ -330,7 +330,7 @@ public final class LogDirectories {
   /** Deletes {@code log} if it is empty or {@code isRedundant}, and otherwise keeps its files. */
   private void removeLog(ReplicaLog log, boolean isRedundant, String reason) {
     DataDirectory directory = getDirectory(log.getStore());
-    log.releaseStrays(isRedundant);
+    log.getStrays().releaseStrays(isRedundant);
     if (isRedundant || log.get().getSizeBytes() == 0) {
       LOG.info("Deleting {}: {}", log.get().getDirectory(), reason);
       log.getStore().delete(log.get());

@@ -45,7 +45,7 @@ public final class LogCopy {
    * keeps every tombstone that a copy needs, but a stock leader only for {@code
    * delete.retention.ms}.
    */
-  boolean expireIfOlder(long maxAgeMs, long nowMs) {
+  public boolean expireIfOlder(long maxAgeMs, long nowMs) {
     boolean isExpired = isRunning && nowMs - startMs > Math.max(MIN_DURATION_MS, maxAgeMs);
     isRunning &= !isExpired;
     return isExpired;

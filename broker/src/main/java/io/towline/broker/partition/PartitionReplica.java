@@ -524,8 +524,8 @@ public final class PartitionReplica {
     }
     // After a role change the position is only a placeholder, which no leader counts as progress.
     return isFollowing(epoch)
-        ? follower.choosePosition(log.getFetchPosition(epoch, maxBytes))
-        : log.getFetchPosition(Integer.MAX_VALUE, maxBytes);
+        ? follower.choosePosition(log.getReplicator().getFetchPosition(epoch, maxBytes))
+        : log.getReplicator().getFetchPosition(Integer.MAX_VALUE, maxBytes);
   }
 
   /**

@@ -19,7 +19,7 @@ import java.util.Map;
  * @param leaderEpoch the epoch in which the discarded log was a prefix of the leader's
  * @param openOffsets the first offset of each open transaction, by producer id
  */
-public record DiscardedLog(
+record DiscardedLog(
     LogStore store,
     StrayCopy stray,
     Revision end,
@@ -28,17 +28,17 @@ public record DiscardedLog(
     Map<Long, Long> openOffsets,
     int leaderEpoch) {
   /** Returns whether the leader may have lost records of this log, which {@code batch} replaces. */
-  public boolean mayHaveOnlyCopy(RecordBatch batch, long previousEndOffset) {
+  boolean mayHaveOnlyCopy(RecordBatch batch, long previousEndOffset) {
     return previousEndOffset < end.endOffset() && FillerSegments.replacesLostRecords(batch);
   }
 
   /** Requires that {@code copy} has reached its leader's high watermark. */
-  public void startComparison(PartitionLog copy) {
+  void startComparison(PartitionLog copy) {
     store.compareStray(new StrayComparison(stray, end.endOffset(), aborted, openOffsets, copy));
   }
 
   /** Returns whether the unfinished {@code copy} needs no stray of its own. */
-  public boolean includesCopy(PartitionLog copy, int currentEpoch) {
+  boolean includesCopy(PartitionLog copy, int currentEpoch) {
     if (copy.getEndOffset() > end.endOffset()) {
       // The rest came from a leader that has not restarted since.
       return currentEpoch == leaderEpoch;
@@ -48,7 +48,7 @@ public record DiscardedLog(
   }
 
   /** Requires that {@code copy} has reached the end offset. */
-  public boolean matchesHistory(PartitionLog copy, int currentEpoch) {
+  boolean matchesHistory(PartitionLog copy, int currentEpoch) {
     return currentEpoch == leaderEpoch
         || copy.getEpochs().getEpochAt(end.endOffset() - 1) == end.lastEpoch();
   }

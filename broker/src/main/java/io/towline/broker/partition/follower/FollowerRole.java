@@ -84,7 +84,10 @@ public final class FollowerRole {
           requireNonNullElse(response.records(), Records.EMPTY).sizeBytes());
     }
     FetchOutcome outcome =
-        replica.getReplicaLog().applyFetch(response, batches, leaderId, leaderEpoch, broker);
+        replica
+            .getReplicaLog()
+            .getReplicator()
+            .applyFetch(response, batches, leaderId, leaderEpoch, broker);
     matchesLeader =
         outcome instanceof FetchOutcome.Applied
             && response.errorCode() == ErrorCode.NONE.code()
