@@ -88,6 +88,22 @@ class RelaySourceTest {
   }
 
   @Test
+  void staysWithTheRelaysIfBothAreSlow() {
+    startQuorum(3);
+    quorum.network.setExtraDelayUs(message -> {
+      boolean isToChild = message.destinationId() == child.getId();
+      return isToChild && message.sourceId() > 3
+          ? (message.sourceId() == relay.getId() ? 300_000 : 120_000)
+          : 0;
+    });
+
+    for (int round = 0; round < 50; round++) {
+      measureMaxDelayMs(1);
+      assertThat(getSource(child).isController()).isFalse();
+    }
+  }
+
+  @Test
   void followsTheNextLeaderThroughTheTree() {
     startQuorum(3);
     quorum.getLeader().kill();

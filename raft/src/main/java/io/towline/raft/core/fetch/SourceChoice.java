@@ -32,6 +32,7 @@ final class SourceChoice {
 
     boolean isRequestInFlight;
     boolean hasFailed;
+    boolean isSlow;
     long nextProbeMs;
 
     private Source(int nodeId, Endpoint endpoint, boolean isVoter) {
@@ -102,9 +103,26 @@ final class SourceChoice {
     source.nextProbeMs = context.clock().getNowMs() + PROBE_INTERVAL_MS;
   }
 
+  /** Like {@link #recordFailure}, for a source that is silent or lags. */
+  void recordDelay(Source source, String reason) {
+    recordFailure(source, reason);
+    source.isSlow = true;
+  }
+
+  /** Returns whether a source that precedes {@code source} is avoided for its delay. */
+  boolean followsSlowSource(Source source) {
+    for (Source other : sources) {
+      if (other.equals(source) || other.isSlow) {
+        return !other.equals(source);
+      }
+    }
+    return false;
+  }
+
   void recordRecovery(Source source) {
     LOG.info("Accepting {} as a source of metadata again", source);
     source.hasFailed = false;
+    source.isSlow = false;
   }
 
   private Source getSource(int nodeId, Endpoint endpoint, boolean isVoter) {

@@ -43,6 +43,13 @@ final class SourceFetcher {
   static final int HEDGE_INTERVAL_MS = 50;
 
   private static final int MAX_LAG_MS = 50;
+
+  /**
+   * Applies to a primary that has replaced a slow one. Two slow sources suggest overload, in which
+   * the brokers must not all move to the followers and then to the leader.
+   */
+  private static final int MAX_OVERLOAD_LAG_MS = 500;
+
   private static final long NO_TARGET = -1;
 
   private final ReplicaContext context;
@@ -68,10 +75,12 @@ final class SourceFetcher {
 
   private boolean hasTakenOverCatchUp;
 
-  /** Another node's high watermark, which the primary must report by {@code targetDeadlineMs}. */
+  /**
+   * Another node's high watermark, which the primary must report soon after {@code targetStartMs}.
+   */
   private long targetOffset = NO_TARGET;
 
-  private long targetDeadlineMs;
+  private long targetStartMs;
 
   SourceFetcher(
       ReplicaContext context,
@@ -157,7 +166,7 @@ final class SourceFetcher {
   void recordTarget(long highWatermark) {
     if (targetOffset == NO_TARGET) {
       targetOffset = highWatermark;
-      targetDeadlineMs = clock.getNowMs() + MAX_LAG_MS;
+      targetStartMs = clock.getNowMs();
     }
   }
 
@@ -180,7 +189,7 @@ final class SourceFetcher {
           && !source.hasFailed
           && clock.hasExpired(source.requestMs + timeoutMs)
           && !effects.isReceivingFetchResponse(source.nodeId, source.endpoint, timeoutMs)) {
-        choice.recordFailure(source, "no response for " + timeoutMs + " ms");
+        choice.recordDelay(source, "no response for " + timeoutMs + " ms");
       }
     }
     // A primary that has reported the target is not at fault if this node is slow to fetch it.
@@ -189,9 +198,12 @@ final class SourceFetcher {
         || isDownloading
         || targetOffset <= Math.max(primary.highWatermark, log.getHighWatermark())) {
       targetOffset = NO_TARGET;
-    } else if (clock.hasExpired(targetDeadlineMs)) {
-      choice.recordFailure(
-          primary, "it lacks offset %d after %d ms".formatted(targetOffset - 1, MAX_LAG_MS));
+      return;
+    }
+    int maxLagMs = choice.followsSlowSource(primary) ? MAX_OVERLOAD_LAG_MS : MAX_LAG_MS;
+    if (clock.hasExpired(targetStartMs + maxLagMs)) {
+      choice.recordDelay(
+          primary, "it lacks offset %d after %d ms".formatted(targetOffset - 1, maxLagMs));
     }
   }
 
@@ -246,6 +258,7 @@ final class SourceFetcher {
             recordTarget(source.highWatermark);
           } else if (source.highWatermark >= endOffset) {
             choice.recordRecovery(source);
+            targetOffset = NO_TARGET;
           } else {
             choice.recordFailure(source, "it is behind this node");
           }
