@@ -217,6 +217,10 @@ public final class Heartbeats implements AutoCloseable {
         requested == Goal.SHUT_DOWN || (requested == Goal.UNFENCED && isFenced);
     HeartbeatPhase phase = HeartbeatPhase.decode(response);
     int delayMs = lease.applyResponse(phase.response(), sentMs, intervalMs);
+    if (requested == Goal.FENCED && isFenced) {
+      // No lease needs renewal, and the starting brokers of a zone would fill the leader's link.
+      return intervalMs;
+    }
     if (phase.delayMs() > 0) {
       delayMs = Math.min(delayMs, phase.delayMs());
     }

@@ -86,7 +86,7 @@ public final class DataPlane {
             environment.contentionCheck(),
             createFollowerReads(config),
             checks);
-    replicas = new Replicas(broker, environment.controller());
+    replicas = new Replicas(broker, proposalChannels.urgent());
     produceHandler = new ProduceHandler(replicas);
     markerHandler = new MarkerHandler(replicas);
     fetchHandler =

@@ -9,6 +9,7 @@ import io.towline.node.ActiveControllerChannel;
 import io.towline.node.LeadershipLease;
 import io.towline.node.follower.MetadataUpdate;
 import io.towline.protocol.Uuid;
+import io.towline.protocol.extension.LeaseGrant;
 import io.towline.protocol.message.cluster.BrokerHeartbeatRequest;
 import io.towline.protocol.message.cluster.BrokerHeartbeatResponse;
 import io.towline.protocol.message.cluster.BrokerHeartbeatResponseBuilder;
@@ -43,6 +44,16 @@ final class HeartbeatsTest {
     answerHeartbeat(RELEASED);
     assertThat(release).isCompletedWithValue(true);
     assertThat(link.takeRequests(ONE_HOUR_MS)).isEmpty();
+  }
+
+  @Test
+  void usesTheFullIntervalUntilItAsksToBeUnfenced() {
+    Heartbeats heartbeats = startHeartbeats(2_000);
+    answerHeartbeat(LeaseGrant.create(600, false, false).encode(FENCED));
+    assertThat(link.takeRequests(1_000)).isEmpty();
+
+    heartbeats.setGoal(Heartbeats.Goal.UNFENCED);
+    assertThat(answerHeartbeat(FENCED).wantFence()).isFalse();
   }
 
   @Test

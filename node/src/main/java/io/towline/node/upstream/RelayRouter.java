@@ -8,6 +8,7 @@ import io.towline.node.upstream.HedgedRequest.Call;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
 import io.towline.protocol.extension.RelayClientId.Lane;
+import io.towline.protocol.message.cluster.AlterPartitionRequest;
 import io.towline.protocol.message.cluster.BrokerHeartbeatRequest;
 import io.towline.protocol.message.cluster.BrokerHeartbeatResponse;
 import java.util.ArrayList;
@@ -84,9 +85,10 @@ final class RelayRouter {
     if (call.request() instanceof BrokerHeartbeatRequest heartbeat) {
       routeHeartbeat(heartbeat, call, direct);
     } else {
+      RelayRoute route = call.request() instanceof AlterPartitionRequest ? proposalRoute : null;
       new HedgedRequest<>(link, lane, call, direct, (_, _) -> {})
           .start(
-              proposalRoute == null ? List.of() : List.of(proposalRoute),
+              route == null ? List.of() : List.of(route),
               lane == Lane.URGENT ? URGENT_HEDGE_DELAY_MS : EXPANSION_HEDGE_DELAY_MS);
     }
   }
