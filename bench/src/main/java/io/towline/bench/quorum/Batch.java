@@ -1,6 +1,8 @@
 package io.towline.bench.quorum;
 
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +20,9 @@ final class Batch {
   final int crc;
   volatile boolean committed;
 
+  /** Whether {@link ClusterView} has applied it. The write publishes {@code changedLogCounts}. */
+  volatile boolean isInView;
+
   /** The batch that last followed this one in a response. It saves a lookup and may be stale. */
   volatile @Nullable Batch successorHint;
 
@@ -29,6 +34,8 @@ final class Batch {
 
   private final AtomicLong sharedVisibleNanos = new AtomicLong(Long.MIN_VALUE);
 
+  private @Nullable Map<Integer, Integer> changedLogCounts;
+
   Batch(long baseOffset, long endOffset, int epoch, int crc, byte[] bytes, int observerLoopCount) {
     this.baseOffset = baseOffset;
     this.endOffset = endOffset;
@@ -37,6 +44,19 @@ final class Batch {
     this.bytes = bytes;
     visibleNanosByLoop = new long[(observerLoopCount + 1) * SLOT_STRIDE];
     Arrays.fill(visibleNanosByLoop, Long.MIN_VALUE);
+  }
+
+  /** Notes a change of one replica, which opens or deletes {@code logCount} logs of its broker. */
+  void recordReplicaChange(int brokerId, int logCount) {
+    if (changedLogCounts == null) {
+      changedLogCounts = new HashMap<>();
+    }
+    changedLogCounts.merge(brokerId, logCount, Integer::sum);
+  }
+
+  /** Returns the logs that a broker opens or deletes, or -1 if none of its replicas changes. */
+  int getChangedLogCount(int brokerId) {
+    return changedLogCounts == null ? -1 : changedLogCounts.getOrDefault(brokerId, -1);
   }
 
   void markVisible(int loopIndex, long nowNanos) {

@@ -13,7 +13,7 @@ abstract sealed class Broker permits StockBroker, TowlineBroker {
     CRASHING
   }
 
-  private record DeferredChange(long requiredOffset, Change change) {}
+  private record DeferredChange(long requiredOffset, Runnable submission) {}
 
   final int id;
   State state = State.STOPPED;
@@ -36,6 +36,11 @@ abstract sealed class Broker permits StockBroker, TowlineBroker {
 
   abstract Observer getObserver();
 
+  /** Returns how long a new replica on this broker waits before it fetches from a leader. */
+  long getFirstFetchDelayMs(int leaderId) {
+    return 0;
+  }
+
   abstract void start();
 
   abstract void beginControlledShutdown();
@@ -46,9 +51,13 @@ abstract sealed class Broker permits StockBroker, TowlineBroker {
   /** Queues an ISR change for the next AlterPartition request. */
   abstract void submitChange(Change change);
 
-  /** Queues an ISR change once this broker's visible offset has reached {@code requiredOffset}. */
+  /** Queues an ISR change once this broker's applied offset has reached {@code requiredOffset}. */
   final void submitChangeWhenVisible(long requiredOffset, Change change) {
-    deferredChanges.add(new DeferredChange(requiredOffset, change));
+    runWhenApplied(requiredOffset, () -> submitChange(change));
+  }
+
+  final void runWhenApplied(long requiredOffset, Runnable submission) {
+    deferredChanges.add(new DeferredChange(requiredOffset, submission));
     if (deferredChanges.size() == 1) {
       releaseDeferredChanges();
     }
@@ -58,14 +67,14 @@ abstract sealed class Broker permits StockBroker, TowlineBroker {
     Observer observer = getObserver();
     while (!deferredChanges.isEmpty()) {
       long requiredOffset = deferredChanges.getFirst().requiredOffset();
-      if (observer.visibleOffset < requiredOffset) {
+      if (observer.appliedOffset < requiredOffset) {
         observer.notificationOffset = requiredOffset;
         // The second read covers an advance between the first read and the write above.
-        if (observer.visibleOffset < requiredOffset) {
+        if (observer.appliedOffset < requiredOffset) {
           return;
         }
       }
-      submitChange(deferredChanges.removeFirst().change());
+      deferredChanges.removeFirst().submission().run();
     }
   }
 }

@@ -44,6 +44,9 @@ final class ClusterView {
   /** Receives each broker that leaves an ISR without a request of the leader. */
   ObjIntConsumer<Partition> isrRemovalListener = (_, _) -> {};
 
+  /** Whether each batch gets the replica changes that {@link StockLoader} needs. */
+  boolean recordsReplicaChanges;
+
   private final ChangeTracker tracker;
 
   ClusterView(ChangeTracker tracker) {
@@ -62,6 +65,7 @@ final class ClusterView {
     if (endsBatch) {
       appliedBatch = batch;
       appliedOffset = batch.endOffset;
+      batch.isInView = true;
     }
   }
 
@@ -83,9 +87,25 @@ final class ClusterView {
     partitionsByTopicName
         .computeIfAbsent(partition.topicName, _ -> new ArrayList<>())
         .add(partition);
+    recordReplicaChanges(batch, new int[0], partition.replicas);
     Change creation = tracker.changesByKey.get(partition.topicName);
     if (creation != null) {
       creation.batch = batch;
+    }
+  }
+
+  private void recordReplicaChanges(Batch batch, int[] previousReplicas, int[] replicas) {
+    if (!recordsReplicaChanges) {
+      return;
+    }
+    for (int brokerId : replicas) {
+      batch.recordReplicaChange(
+          brokerId, Partition.containsBroker(previousReplicas, brokerId) ? 0 : 1);
+    }
+    for (int brokerId : previousReplicas) {
+      if (!Partition.containsBroker(replicas, brokerId)) {
+        batch.recordReplicaChange(brokerId, 1);
+      }
     }
   }
 
@@ -99,6 +119,7 @@ final class ClusterView {
         && Arrays.equals(replicas, partition.replicas)) {
       tracker.recordEpochBump(partition, batch);
     }
+    recordReplicaChanges(batch, partition.replicas, replicas);
     int[] previousIsr = partition.isr;
     partition.isr = isr;
     partition.replicas = replicas;

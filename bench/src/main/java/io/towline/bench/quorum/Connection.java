@@ -11,6 +11,7 @@ import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.SocketChannel;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
@@ -25,14 +26,25 @@ import org.jspecify.annotations.Nullable;
 /**
  * A non-blocking socket to one controller with at most one request in flight. It connects on
  * demand, negotiates versions with ApiVersions, and is confined to its event loop.
+ *
+ * <p>It emulates a round trip itself, since not every kernel has netem: each request waits that
+ * long, and so does each read after one that has emptied a full receive buffer.
  */
 final class Connection {
+  private interface SocketStep {
+    void run() throws IOException;
+  }
+
   private static final short API_VERSIONS_VERSION = 4;
   private static final int MAX_FRAME_BYTES = 128 << 20;
+
+  /** Stock's default {@code socket.receive.buffer.bytes}. */
+  private static final int RECEIVE_BUFFER_BYTES = 100 << 10;
 
   private final EventLoop loop;
   private final InetSocketAddress address;
   private final @Nullable SslContext tlsContext;
+  private final int roundTripMs;
   private @Nullable Transport transport;
   private boolean isEstablished;
   private @Nullable ApiVersionsResponseData apiVersions;
@@ -41,12 +53,14 @@ final class Connection {
   private ApiKeys sentApiKey = ApiKeys.API_VERSIONS;
   private short sentVersion;
   private int correlationId;
+  private int windowIndex;
   private @Nullable ApiMessage request;
   private Consumer<ApiMessage> responseHandler = _ -> {};
   private Runnable failureHandler = () -> {};
   private long deadlineNanos;
 
-  Connection(EventLoop loop, InetSocketAddress address, @Nullable SslContext tlsContext) {
+  Connection(EventLoop loop, InetSocketAddress address, @Nullable SslContext tlsContext, int roundTripMs) {
+    this.roundTripMs = roundTripMs;
     this.loop = loop;
     this.address = address;
     this.tlsContext = tlsContext;
@@ -71,12 +85,30 @@ final class Connection {
     try {
       if (transport == null) {
         connect();
-      } else {
+      } else if (roundTripMs == 0) {
         writeRequest(request);
+      } else {
+        runAfterRoundTrip(() -> writeRequest(request));
       }
     } catch (IOException e) {
       fail();
     }
+  }
+
+  /** Drops {@code step} if the socket closes first. */
+  private void runAfterRoundTrip(SocketStep step) {
+    Transport expectedTransport = transport;
+    loop.schedule(
+        roundTripMs,
+        () -> {
+          try {
+            if (Objects.equals(transport, expectedTransport)) {
+              step.run();
+            }
+          } catch (IOException e) {
+            fail();
+          }
+        });
   }
 
   /** Closes the socket and drops the request in flight without calling a handler. */
@@ -115,10 +147,20 @@ final class Connection {
         transport.write(sendBuffer);
       } else {
         readFrame(transport);
+        if (roundTripMs > 0 && receiveBuffer != null && isNextWindow(receiveBuffer.position())) {
+          key.interestOps(0);
+          runAfterRoundTrip(() -> key.interestOps(SelectionKey.OP_READ));
+        }
       }
     } catch (IOException e) {
       fail();
     }
+  }
+
+  private boolean isNextWindow(int receivedBytes) {
+    int previousIndex = windowIndex;
+    windowIndex = receivedBytes / RECEIVE_BUFFER_BYTES;
+    return windowIndex > previousIndex;
   }
 
   private void fail() {
@@ -133,6 +175,9 @@ final class Connection {
     var socket = SocketChannel.open();
     socket.configureBlocking(false);
     socket.setOption(StandardSocketOptions.TCP_NODELAY, true);
+    if (roundTripMs > 0) {
+      socket.setOption(StandardSocketOptions.SO_RCVBUF, RECEIVE_BUFFER_BYTES);
+    }
     SelectionKey key = socket.register(loop.selector, SelectionKey.OP_CONNECT, this);
     transport =
         tlsContext == null
@@ -162,6 +207,7 @@ final class Connection {
   }
 
   private void writeRequest(ApiMessage message) throws IOException {
+    windowIndex = 0;
     sentApiKey = ApiKeys.forId(message.apiKey());
     sentVersion = selectVersion(sentApiKey);
     short headerVersion = sentApiKey.requestHeaderVersion(sentVersion);

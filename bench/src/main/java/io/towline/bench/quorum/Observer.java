@@ -11,6 +11,9 @@ abstract sealed class Observer permits StockObserver, TowlineObserver {
   /** Records below this offset are held and known to be committed. */
   volatile long visibleOffset;
 
+  /** The broker has also acted on the records below this offset. */
+  volatile long appliedOffset;
+
   /** Whether this observer counts toward "visible on the last broker". */
   volatile boolean measured;
 
@@ -21,7 +24,7 @@ abstract sealed class Observer permits StockObserver, TowlineObserver {
   /** The first time since the start at which visibleOffset reached the high watermark, or 0. */
   volatile long caughtUpNanos;
 
-  /** When visibleOffset reaches this value, it is reset and the visibility listener runs. */
+  /** When appliedOffset reaches this value, it is reset and the visibility listener runs. */
   volatile long notificationOffset = Long.MAX_VALUE;
 
   private final Runnable visibilityListener;
@@ -32,10 +35,20 @@ abstract sealed class Observer permits StockObserver, TowlineObserver {
   }
 
   final void publishVisibleOffset(long offset, long highWatermark, long nowNanos) {
+    publishImage(offset, highWatermark, nowNanos);
+    publishAppliedOffset(offset);
+  }
+
+  /** Makes records visible before the broker has acted on them. */
+  final void publishImage(long offset, long highWatermark, long nowNanos) {
     visibleOffset = offset;
     if (caughtUpNanos == 0 && highWatermark > 0 && offset >= highWatermark) {
       caughtUpNanos = nowNanos;
     }
+  }
+
+  final void publishAppliedOffset(long offset) {
+    appliedOffset = offset;
     if (offset >= notificationOffset) {
       notificationOffset = Long.MAX_VALUE;
       visibilityListener.run();

@@ -88,7 +88,8 @@ final class Rebalance {
     int[] targetReplicas = partition.replicas.clone();
     targetReplicas[movedIndex] = targetId;
     Change change = partition.beginChange(Change.Kind.REASSIGNMENT, targetReplicas, 0);
-    change.logListener = _ -> submitCompletion(partition, change.getBatch().endOffset);
+    Broker target = simulation.getBroker(targetId);
+    change.logListener = _ -> startCopy(partition, target, change.getBatch().endOffset);
     change.responseListener =
         _ -> {
           if (change.rejected) {
@@ -103,6 +104,19 @@ final class Rebalance {
     if (!requests.isEmpty()) {
       requests.removeFirst().accept(this::sendNextRequest);
     }
+  }
+
+  private void startCopy(Partition partition, Broker target, long requiredOffset) {
+    if (!simulation.view.recordsReplicaChanges) {
+      submitCompletion(partition, requiredOffset);
+      return;
+    }
+    target.runWhenApplied(
+        requiredOffset,
+        () ->
+            simulation.controlLoop.schedule(
+                target.getFirstFetchDelayMs(partition.leaderId),
+                () -> submitCompletion(partition, requiredOffset)));
   }
 
   private void submitCompletion(Partition partition, long requiredOffset) {

@@ -56,6 +56,7 @@ final class Simulation {
     this.workload = workload;
     this.quorum = quorum;
     seedSource = new Random(workload.getInt("seed"));
+    view.recordsReplicaChanges = workload.getDouble("broker.apply.slowdown") > 0;
     var decoder = new LogDecoder(checks, controlLoop, view);
     boolean hasTowlineBrokers = workload.getStockBrokerPercent() < 100;
     log =

@@ -25,6 +25,7 @@ final class StockBroker extends Broker {
   private static final int TRANSITION_HEARTBEAT_INTERVAL_MS = 50;
   private static final int HEARTBEAT_TIMEOUT_MS = 4500;
   private static final int ALTER_PARTITION_TIMEOUT_MS = 30_000;
+  private static final int REPLICA_FETCH_WAIT_MS = 500;
 
   private final StockObserver observer;
   private final Simulation simulation;
@@ -54,6 +55,13 @@ final class StockBroker extends Broker {
   @Override
   Observer getObserver() {
     return observer;
+  }
+
+  /** The fetcher for that leader adds a partition when its long poll ends. */
+  @Override
+  long getFirstFetchDelayMs(int leaderId) {
+    long phaseMs = id * 7919L + leaderId * 104_729L;
+    return Math.floorMod(phaseMs - System.nanoTime() / 1_000_000, REPLICA_FETCH_WAIT_MS);
   }
 
   @Override
@@ -149,7 +157,7 @@ final class StockBroker extends Broker {
             new BrokerHeartbeatRequestData()
                 .setBrokerId(id)
                 .setBrokerEpoch(epoch)
-                .setCurrentMetadataOffset(observer.visibleOffset - 1)
+                .setCurrentMetadataOffset(observer.appliedOffset - 1)
                 .setWantFence(state == State.STARTING && observer.caughtUpNanos == 0)
                 .setWantShutDown(state == State.SHUTTING_DOWN),
         response -> handleHeartbeatResponse((BrokerHeartbeatResponseData) response));

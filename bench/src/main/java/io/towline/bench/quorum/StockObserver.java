@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,11 +40,14 @@ final class StockObserver extends Observer {
   private final Quorum quorum;
   private final Uuid directoryId = Uuid.randomUuid();
   private final Random random;
+  private final @Nullable StockLoader loader;
   private final Map<Integer, Connection> connections = new HashMap<>();
   private final ArrayDeque<Batch> uncommittedBatches = new ArrayDeque<>();
   private @Nullable Batch lastReceivedBatch;
   private int epoch;
-  private int visibleEpoch;
+  private long committedOffset;
+  private long highWatermark;
+  private int committedEpoch;
   private int generation;
   private FetchSnapshotRequestData.@Nullable SnapshotId snapshotId;
   private long snapshotPosition;
@@ -57,6 +61,17 @@ final class StockObserver extends Observer {
     clusterId = simulation.workload.getString("cluster.id");
     quorum = simulation.quorum;
     random = new Random(simulation.workload.getInt("seed") * 1_000_003L + replicaId);
+    double slowdown = simulation.workload.getDouble("broker.apply.slowdown");
+    loader =
+        slowdown == 0
+            ? null
+            : new StockLoader(
+                replicaId,
+                loop,
+                slowdown,
+                new Random(random.nextLong()),
+                this::publishBatches,
+                offset -> publishAppliedOffset(Math.max(offset, appliedOffset)));
   }
 
   void start() {
@@ -75,7 +90,7 @@ final class StockObserver extends Observer {
   }
 
   private long getEndOffset() {
-    return uncommittedBatches.isEmpty() ? visibleOffset : uncommittedBatches.getLast().endOffset;
+    return uncommittedBatches.isEmpty() ? committedOffset : uncommittedBatches.getLast().endOffset;
   }
 
   private int selectOtherVoter(int excludedId) {
@@ -124,9 +139,9 @@ final class StockObserver extends Observer {
             .setCurrentLeaderEpoch(epoch)
             .setFetchOffset(getEndOffset())
             .setLastFetchedEpoch(
-                uncommittedBatches.isEmpty() ? visibleEpoch : uncommittedBatches.getLast().epoch)
+                uncommittedBatches.isEmpty() ? committedEpoch : uncommittedBatches.getLast().epoch)
             .setReplicaDirectoryId(directoryId)
-            .setHighWatermark(visibleOffset == 0 ? -1 : visibleOffset);
+            .setHighWatermark(committedOffset == 0 ? -1 : committedOffset);
     var topic =
         new FetchRequestData.FetchTopic()
             .setTopicId(Uuid.METADATA_TOPIC_ID)
@@ -209,18 +224,18 @@ final class StockObserver extends Observer {
       if (partition.records() instanceof MemoryRecords records) {
         appendBatches(records.buffer(), partition.highWatermark());
       }
-      advanceVisibleOffset(partition.highWatermark());
+      advanceCommittedOffset(partition.highWatermark());
     }
     sendRequest(voterId);
   }
 
   private void truncateLog(int divergingEpoch, long divergingEndOffset) {
-    if (divergingEndOffset < visibleOffset || divergingEpoch < visibleEpoch) {
+    if (divergingEndOffset < committedOffset || divergingEpoch < committedEpoch) {
       checks.reportViolation(
           ("Observer %d was told to truncate to offset=%d epoch=%d, below committed offset=%d"
                   + " epoch=%d")
               .formatted(
-                  replicaId, divergingEndOffset, divergingEpoch, visibleOffset, visibleEpoch));
+                  replicaId, divergingEndOffset, divergingEpoch, committedOffset, committedEpoch));
     }
     uncommittedBatches.removeIf(
         batch -> batch.epoch > divergingEpoch || batch.endOffset > divergingEndOffset);
@@ -270,20 +285,33 @@ final class StockObserver extends Observer {
             .formatted(replicaId, position, buffer.limit(), start, end - 1));
   }
 
-  private void advanceVisibleOffset(long highWatermark) {
-    long nowNanos = System.nanoTime();
-    long newVisibleOffset = visibleOffset;
+  private void advanceCommittedOffset(long newHighWatermark) {
+    highWatermark = newHighWatermark;
+    var batches = new ArrayList<Batch>();
     while (!uncommittedBatches.isEmpty()
         && uncommittedBatches.getFirst().endOffset <= highWatermark) {
       Batch batch = uncommittedBatches.removeFirst();
       log.commitBatch(batch);
-      if (measured) {
-        batch.markVisible(loopIndex, nowNanos);
-      }
-      visibleEpoch = batch.epoch;
-      newVisibleOffset = batch.endOffset;
+      batches.add(batch);
+      committedEpoch = batch.epoch;
+      committedOffset = batch.endOffset;
     }
-    publishVisibleOffset(newVisibleOffset, highWatermark, nowNanos);
+    if (loader != null && measured) {
+      loader.addBatches(batches);
+    } else {
+      publishBatches(batches);
+      publishVisibleOffset(committedOffset, highWatermark, System.nanoTime());
+    }
+  }
+
+  private void publishBatches(List<Batch> batches) {
+    long nowNanos = System.nanoTime();
+    if (measured) {
+      batches.forEach(batch -> batch.markVisible(loopIndex, nowNanos));
+    }
+    if (!batches.isEmpty() && batches.getLast().endOffset > visibleOffset) {
+      publishImage(batches.getLast().endOffset, highWatermark, nowNanos);
+    }
   }
 
   private void handleSnapshotResponse(int voterId, FetchSnapshotResponseData response) {
@@ -298,11 +326,11 @@ final class StockObserver extends Observer {
       return;
     }
     var fetchedId = requireNonNull(snapshotId);
-    if (partition.position() != snapshotPosition || fetchedId.endOffset() < visibleOffset) {
+    if (partition.position() != snapshotPosition || fetchedId.endOffset() < committedOffset) {
       checks.reportViolation(
           "Observer %d at offset=%d received position=%d of %s, expected position=%d"
               .formatted(
-                  replicaId, visibleOffset, partition.position(), snapshotId, snapshotPosition));
+                  replicaId, committedOffset, partition.position(), snapshotId, snapshotPosition));
       return;
     }
     snapshotPosition += partition.unalignedRecords().sizeInBytes();
@@ -313,8 +341,12 @@ final class StockObserver extends Observer {
         log.markRangeVisible(visibleOffset, fetchedId.endOffset(), loopIndex, System.nanoTime());
       }
       uncommittedBatches.clear();
-      visibleEpoch = fetchedId.epoch();
-      visibleOffset = fetchedId.endOffset();
+      if (loader != null) {
+        loader.clearBacklog();
+      }
+      committedEpoch = fetchedId.epoch();
+      committedOffset = fetchedId.endOffset();
+      visibleOffset = committedOffset;
       snapshotId = null;
     }
     sendRequest(voterId);
