@@ -2,6 +2,8 @@ package io.towline.controller.engine;
 
 import io.towline.config.Config;
 import io.towline.raft.ReplicatedLog;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /** The {@link AdmissionWindow}s of one leader epoch, and the brokers' offsets that move them. */
 final class AdmissionControl {
@@ -10,6 +12,9 @@ final class AdmissionControl {
 
   /** The slowest 10% of the brokers do not delay writes. With 50, half could lag without bound. */
   private static final int BULK_PERCENTILE = 90;
+
+  /** The resolution at which the progress of a round of replies is known. */
+  private static final int PERCENTILE_STEP = Integer.getInteger("x.step", 5);
 
   /** Producers wait for some small changes, so this many brokers, up to half, cannot slow them. */
   private static final int MIN_IGNORED_BROKER_COUNT = 5;
@@ -20,17 +25,47 @@ final class AdmissionControl {
   /** A stock broker needs at least this long for a bulk batch, and a Towline broker a third. */
   private static final int MIN_SLOW_APPLY_DELAY_MS = 100;
 
-  private final ApplyDelays applyDelays;
+  /** A stock broker's cost is that of its own replicas: about 20 records for each broker. */
+  private static final long MIN_UNAPPLIED_BYTES_PER_BROKER = Integer.getInteger("x.perBroker", 2600);
+
+  private static final boolean EXEMPT = !Boolean.getBoolean("x.noExempt");
+
+  /** The bulk writes that the slow brokers of one kind have not applied. */
+  private final class ApplyStage {
+    final ApplyDelays delays;
+    final AdmissionWindow window;
+
+    ApplyStage(int ignoredPercent, long maxBacklogMs) {
+      delays = new ApplyDelays(ignoredPercent);
+      // With a second batch waiting, the faster brokers stay busy while the slowest applies the
+      // first.
+      window =
+          new AdmissionWindow(
+              2 * MIN_WINDOW_BYTES,
+              maxBacklogMs,
+              nowMs ->
+                  new long[] {
+                    Math.min(
+                        commits.findOffset(nowMs - delays.getDelayMs(nowMs)),
+                        getFetchedOffset(BULK_PERCENTILE))
+                  });
+    }
+  }
+
+  private final ReplicatedLog log;
+  private final WritePipeline pipeline;
+  private final CommitHistory commits;
   private final AdmissionWindow unfetchedSmall;
   private final AdmissionWindow unfetchedBulk;
-  private final AdmissionWindow unappliedBulk;
-  private long committedOffset;
-
+  private final ApplyStage stockBrokers;
+  private final ApplyStage towlineBrokers;
+  private final List<ApplyStage> applyStages;
   private long updateMs = Long.MIN_VALUE;
 
   AdmissionControl(Config config, ReplicatedLog log, WritePipeline pipeline) {
-    committedOffset = pipeline.getPendingEndOffset();
-    applyDelays = new ApplyDelays(committedOffset);
+    this.log = log;
+    this.pipeline = pipeline;
+    commits = new CommitHistory(pipeline.getPendingEndOffset());
     int maxBacklogMs = config.get(EngineSettings.MAX_BACKLOG_MS);
     unfetchedSmall =
         new AdmissionWindow(
@@ -39,33 +74,39 @@ final class AdmissionControl {
             _ -> {
               int ignoredPercent =
                   100 * MIN_IGNORED_BROKER_COUNT / Math.max(1, pipeline.getBrokerCount());
-              return getFetchedOffset(log, Math.clamp(100L - ignoredPercent, 50, BULK_PERCENTILE));
+              return new long[] {
+                getFetchedOffset(Math.clamp(100L - ignoredPercent, 50, BULK_PERCENTILE))
+              };
             });
     unfetchedBulk =
         new AdmissionWindow(
             MIN_WINDOW_BYTES,
             config.get(EngineSettings.BULK_DELAY_MS),
-            _ -> getFetchedOffset(log, BULK_PERCENTILE));
-    // With a second batch waiting, the faster brokers stay busy while the slowest applies the
-    // first.
-    unappliedBulk =
-        new AdmissionWindow(
-            2 * MIN_WINDOW_BYTES,
-            maxBacklogMs,
-            nowMs ->
-                Math.min(
-                    applyDelays.getAppliedOffset(nowMs), getFetchedOffset(log, BULK_PERCENTILE)));
+            _ ->
+                IntStream.iterate(
+                        BULK_PERCENTILE,
+                        percentile -> percentile > 0,
+                        percentile -> percentile - PERCENTILE_STEP)
+                    .mapToLong(this::getFetchedOffset)
+                    .sorted()
+                    .toArray());
+    stockBrokers = new ApplyStage(Integer.getInteger("x.ignored", 1), maxBacklogMs);
+    towlineBrokers =
+        new ApplyStage(
+            100 - BULK_PERCENTILE, Integer.getInteger("x.towlineBacklog", maxBacklogMs / 10));
+    applyStages = List.of(stockBrokers, towlineBrokers);
   }
 
   void recordCommit(long nowMs, long endOffset) {
-    committedOffset = endOffset;
     updateMs = Long.MIN_VALUE;
-
-    applyDelays.recordCommit(nowMs, endOffset);
+    commits.recordCommit(nowMs, endOffset);
   }
 
+  /** Notes that an unfenced broker has applied the records below {@code appliedEndOffset}. */
   void recordHeartbeat(long nowMs, int brokerId, long appliedEndOffset) {
-    applyDelays.recordHeartbeat(nowMs, brokerId, appliedEndOffset);
+    // A broker that is further behind than the history is catching up, and gets a delay of 0.
+    (pipeline.isTowlineBroker(brokerId) ? towlineBrokers : stockBrokers)
+        .delays.recordDelay(nowMs, brokerId, commits.findAgeMs(nowMs, appliedEndOffset));
   }
 
   /** Reads the brokers' offsets. That inspects every broker, so it happens once a millisecond. */
@@ -73,7 +114,10 @@ final class AdmissionControl {
     if (nowMs > updateMs) {
       updateMs = nowMs;
       unfetchedBulk.releaseWrites(nowMs);
-      unappliedBulk.releaseWrites(nowMs);
+      stockBrokers.window.setMinBytes(
+          Math.max(
+              2 * MIN_WINDOW_BYTES, MIN_UNAPPLIED_BYTES_PER_BROKER * pipeline.getBrokerCount()));
+      applyStages.forEach(stage -> stage.window.releaseWrites(nowMs));
       if (!unfetchedSmall.hasCapacity()) {
         unfetchedSmall.releaseWrites(nowMs);
       }
@@ -85,19 +129,28 @@ final class AdmissionControl {
   }
 
   boolean canAdmitBulkBatch() {
-    return unfetchedBulk.hasCapacity() && unappliedBulk.hasCapacity();
+    // Bytes that are still being delivered are no backlog of the brokers.
+    return unfetchedBulk.hasCapacity()
+        && canApply(EXEMPT ? unfetchedBulk.getOutstandingBytes() : 0);
   }
 
   boolean canAdmitCompletions() {
-    return unappliedBulk.hasCapacity();
+    return canApply(0);
+  }
+
+  private boolean canApply(long exemptBytes) {
+    return stockBrokers.window.hasCapacity(exemptBytes)
+        && towlineBrokers.window.hasCapacity(exemptBytes);
   }
 
   boolean hasSlowBrokers(long nowMs) {
-    return applyDelays.getDelayMs(nowMs) >= MIN_SLOW_APPLY_DELAY_MS;
+    return stockBrokers.delays.getDelayMs(nowMs) >= MIN_SLOW_APPLY_DELAY_MS
+        || towlineBrokers.delays.getDelayMs(nowMs) >= MIN_SLOW_APPLY_DELAY_MS
+        || unfetchedBulk.getLastRoundTripMs() >= MIN_SLOW_APPLY_DELAY_MS;
   }
 
   boolean hasUnfetchedBulkBatch() {
-    return !unfetchedBulk.isEmpty();
+    return unfetchedBulk.getOutstandingBytes() > 0;
   }
 
   void addSmallChange(long nowMs, long endOffset, long sizeBytes) {
@@ -105,25 +158,22 @@ final class AdmissionControl {
   }
 
   void addBulkBatch(long nowMs, long startOffset, long endOffset, long writtenBytes) {
-    long sizeBytes = computeCostBytes(endOffset - startOffset, writtenBytes);
-    unfetchedBulk.addWrite(nowMs, endOffset, sizeBytes);
-    unappliedBulk.addWrite(nowMs, endOffset, sizeBytes);
+    unfetchedBulk.addWrite(
+        nowMs, endOffset, computeCostBytes(endOffset - startOffset, writtenBytes));
+    addCompletions(nowMs, startOffset, endOffset, writtenBytes);
   }
 
   /** Counts completions outside a bulk batch. */
   void addCompletions(long nowMs, long startOffset, long endOffset, long writtenBytes) {
-    if (endOffset > startOffset) {
-      unfetchedBulk.addRoundTripSample(nowMs, endOffset);
-    }
-    unappliedBulk.addWrite(
-        nowMs, endOffset, computeCostBytes(endOffset - startOffset, writtenBytes));
+    long sizeBytes = computeCostBytes(endOffset - startOffset, writtenBytes);
+    applyStages.forEach(stage -> stage.window.addWrite(nowMs, endOffset, sizeBytes));
   }
 
   private static long computeCostBytes(long recordCount, long writtenBytes) {
     return Math.max(writtenBytes, recordCount * MIN_BULK_RECORD_BYTES);
   }
 
-  private long getFetchedOffset(ReplicatedLog log, int percentile) {
-    return Math.min(committedOffset, log.getObserverOffset(percentile));
+  private long getFetchedOffset(int percentile) {
+    return Math.min(commits.getCommittedOffset(), log.getObserverOffset(percentile));
   }
 }

@@ -1,72 +1,58 @@
 package io.towline.controller.engine;
 
-import java.util.HashMap;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.NavigableSet;
+import java.util.SequencedMap;
+import java.util.TreeSet;
 
 /**
- * Estimates the offset that the slow brokers have applied. A fetch offset does not show that: a
- * stock broker fetches ahead by seconds while it opens replicas. A heartbeat does, but stock sends
- * one only every two seconds, so a broker is assumed to keep the delay of its last heartbeat.
+ * Estimates how long after a commit the slow brokers have applied it. A fetch offset does not show
+ * that: a stock broker fetches ahead by seconds while it opens replicas, and a broker behind a
+ * relay does not fetch from the leader. A heartbeat does, but stock sends one only every two
+ * seconds, so a broker is assumed to keep the delay of its last heartbeat.
  */
 final class ApplyDelays {
-  /** Older reports are from stopped brokers, and longer delays from those that catch up. */
-  private static final long HISTORY_MS = 5_000;
+  private record Report(int brokerId, long timeMs, long delayMs) {}
 
-  private record Report(long timeMs, long delayMs) {}
+  private final int ignoredPercent;
+  private final SequencedMap<Integer, Report> reportsByBrokerId = new LinkedHashMap<>();
+  private final NavigableSet<Report> longestFirst =
+      new TreeSet<>(
+          Comparator.comparingLong(Report::delayMs).reversed().thenComparingInt(Report::brokerId));
 
-  private final NavigableMap<Long, Long> commitTimesByEndOffset = new TreeMap<>();
-  private final NavigableMap<Long, Long> startOffsetsByCommitTime = new TreeMap<>();
-  private final Map<Integer, Report> reportsByBrokerId = new HashMap<>();
-  private long committedOffset;
-
-  ApplyDelays(long committedOffset) {
-    this.committedOffset = committedOffset;
+  /** The slowest {@code ignoredPercent} of the brokers, rounded down, do not count. */
+  ApplyDelays(int ignoredPercent) {
+    this.ignoredPercent = ignoredPercent;
   }
 
-  void recordCommit(long nowMs, long endOffset) {
-    if (startOffsetsByCommitTime.putIfAbsent(nowMs, committedOffset) != null) {
-      commitTimesByEndOffset.pollLastEntry();
+  void recordDelay(long nowMs, int brokerId, long delayMs) {
+    var report = new Report(brokerId, nowMs, delayMs);
+    Report previous = reportsByBrokerId.putLast(brokerId, report);
+    if (previous != null) {
+      longestFirst.remove(previous);
     }
-    commitTimesByEndOffset.put(endOffset, nowMs);
-    committedOffset = endOffset;
-    while (startOffsetsByCommitTime.firstKey() < nowMs - HISTORY_MS) {
-      startOffsetsByCommitTime.pollFirstEntry();
-      commitTimesByEndOffset.pollFirstEntry();
-    }
-  }
-
-  /** Notes that an unfenced broker has applied the records below {@code appliedEndOffset}. */
-  void recordHeartbeat(long nowMs, int brokerId, long appliedEndOffset) {
-    Map.Entry<Long, Long> unapplied = commitTimesByEndOffset.higherEntry(appliedEndOffset);
-    if (unapplied == null || appliedEndOffset < startOffsetsByCommitTime.firstEntry().getValue()) {
-      reportsByBrokerId.remove(brokerId);
-    } else {
-      reportsByBrokerId.put(brokerId, new Report(nowMs, nowMs - unapplied.getValue()));
-    }
-  }
-
-  long getAppliedOffset(long nowMs) {
-    Map.Entry<Long, Long> unapplied =
-        startOffsetsByCommitTime.higherEntry(nowMs - getDelayMs(nowMs));
-    return unapplied == null ? committedOffset : unapplied.getValue();
+    longestFirst.add(report);
   }
 
   /**
-   * Returns the longest recent delay, capped at twice the second longest so that one stalled broker
-   * does not limit the admission rate.
+   * Returns the longest delay that counts, capped at twice the next so that one stalled broker of a
+   * small cluster does not limit the admission rate.
    */
   long getDelayMs(long nowMs) {
-    long longestMs = 0;
-    long secondLongestMs = 0;
-    for (Report report : reportsByBrokerId.values()) {
-      if (report.timeMs < nowMs - HISTORY_MS) {
-        continue;
-      }
-      secondLongestMs = Math.max(secondLongestMs, Math.min(longestMs, report.delayMs));
-      longestMs = Math.max(longestMs, report.delayMs);
+    // Older reports are from stopped brokers.
+    while (!reportsByBrokerId.isEmpty()
+        && reportsByBrokerId.firstEntry().getValue().timeMs < nowMs - CommitHistory.RETENTION_MS) {
+      longestFirst.remove(reportsByBrokerId.pollFirstEntry().getValue());
     }
-    return Math.min(longestMs, 2 * secondLongestMs);
+    if (longestFirst.size() < 2) {
+      return 0;
+    }
+    Iterator<Report> reports = longestFirst.iterator();
+    for (int count = longestFirst.size() * ignoredPercent / 100; count > 0; count--) {
+      reports.next();
+    }
+    return Math.min(reports.next().delayMs, 2 * reports.next().delayMs);
   }
 }

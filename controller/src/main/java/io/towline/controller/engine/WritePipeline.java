@@ -2,7 +2,9 @@ package io.towline.controller.engine;
 
 import io.towline.controller.operation.ChangeSet;
 import io.towline.controller.operation.Instants;
+import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataImage;
+import io.towline.protocol.extension.IncarnationIds;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.raft.ReplicatedLog;
@@ -97,6 +99,11 @@ final class WritePipeline {
 
   int getBrokerCount() {
     return pendingImage.cluster().brokers().size();
+  }
+
+  boolean isTowlineBroker(int brokerId) {
+    Broker broker = pendingImage.getBroker(brokerId);
+    return broker != null && IncarnationIds.isFromTowline(broker.incarnationId());
   }
 
   long getAppendedBatchCount() {
