@@ -13,6 +13,7 @@ import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
@@ -90,7 +91,17 @@ public final class EffectiveConfigs {
   /** Returns the entries of a resource with {@code overrides}, in order of name. */
   public List<ConfigEntry> describe(
       MetadataView metadata, ConfigKeys keys, Map<String, String> overrides) {
+    return describe(metadata, keys, overrides, _ -> true);
+  }
+
+  /** Resolves only the keys whose names satisfy {@code isSelected}. */
+  public List<ConfigEntry> describe(
+      MetadataView metadata,
+      ConfigKeys keys,
+      Map<String, String> overrides,
+      Predicate<String> isSelected) {
     return keys.list().stream()
+        .filter(key -> isSelected.test(key.name()))
         .filter(key -> !key.isInternal() || overrides.containsKey(key.name()))
         .map(key -> resolve(metadata, overrides, key, keys.overrideSource()))
         .toList();

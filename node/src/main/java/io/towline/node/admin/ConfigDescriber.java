@@ -33,12 +33,17 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Function;
+import java.util.function.BiFunction;
+import java.util.function.Predicate;
 
 /** Answers DescribeConfigs. A key whose type is unknown counts as sensitive. */
 final class ConfigDescriber {
-  /** What the entries of a resource depend on. Most topics have the same overrides. */
-  private record EntrySource(byte resourceType, String nodeName, Map<String, String> overrides) {}
+  /**
+   * What the entries of a resource depend on. Most topics have the same overrides.
+   *
+   * @param keys the keys to resolve, or empty for all
+   */
+  private record EntrySource(byte resourceType, String nodeName, Map<String, String> overrides, Set<String> keys) {}
 
   private static final String BROKER_ID = "broker.id";
 
@@ -59,15 +64,15 @@ final class ConfigDescriber {
   DescribeConfigsResponse describe(
       DescribeConfigsRequest request, Caller caller, MetadataImage image, MemoryMeter memory) {
     var entriesBySource = new HashMap<EntrySource, List<Entry>>();
-    Function<ConfigResource, List<Entry>> describer =
-        resource -> {
+    BiFunction<ConfigResource, Set<String>, List<Entry>> describer =
+        (resource, keys) -> {
           boolean isNode =
               resource.type() == ConfigResource.BROKER
                   || resource.type() == ConfigResource.BROKER_LOGGER;
           return entriesBySource.computeIfAbsent(
               new EntrySource(
-                  resource.type(), isNode ? resource.name() : "", image.configs().get(resource)),
-              _ -> createEntries(request, resource, image, memory));
+                  resource.type(), isNode ? resource.name() : "", image.configs().get(resource), isNode ? Set.of() : keys),
+              source -> createEntries(request, resource, source.keys(), image, memory));
         };
     return new DescribeConfigsResponse(
         0,
@@ -80,14 +85,14 @@ final class ConfigDescriber {
       DescribeConfigsRequest.Resource requested,
       Caller caller,
       MetadataImage image,
-      Function<ConfigResource, List<Entry>> describer) {
+      BiFunction<ConfigResource, Set<String>, List<Entry>> describer) {
     var resource = new ConfigResource(requested.resourceType(), requested.resourceName());
     Set<String> keys =
         new HashSet<>(Objects.requireNonNullElse(requested.configurationKeys(), List.of()));
     try {
       ConfigAccess.authorize(caller, AclOperation.DESCRIBE_CONFIGS, resource);
       validateResource(resource, image);
-      List<Entry> all = describer.apply(resource);
+      List<Entry> all = describer.apply(resource, keys);
       List<Entry> entries =
           keys.isEmpty() ? all : all.stream().filter(entry -> keys.contains(entry.name())).toList();
       return new Result(ErrorCode.NONE.code(), "", resource.type(), resource.name(), entries);
@@ -111,21 +116,23 @@ final class ConfigDescriber {
   private List<Entry> createEntries(
       DescribeConfigsRequest request,
       ConfigResource resource,
+      Set<String> keys,
       MetadataImage image,
       MemoryMeter memory) {
     boolean isNode = resource.type() == ConfigResource.BROKER;
-    List<ConfigEntry> entries = getEntries(resource, image);
+    List<ConfigEntry> entries = getEntries(resource, keys, image);
     memory.reserve(entries.size() * LocalAdminApis.ENTRY_BYTES);
     return entries.stream().map(entry -> toResponseEntry(entry, isNode, request)).toList();
   }
 
-  private List<ConfigEntry> getEntries(ConfigResource resource, MetadataImage image) {
+  private List<ConfigEntry> getEntries(ConfigResource resource, Set<String> keys, MetadataImage image) {
+    Predicate<String> isSelected = key -> keys.isEmpty() || keys.contains(key);
     Map<String, String> overrides = image.configs().get(resource);
     return switch (resource.type()) {
-      case ConfigResource.TOPIC -> effectiveConfigs.describe(image, TopicConfigs.KEYS, overrides);
-      case ConfigResource.GROUP -> effectiveConfigs.describe(image, GroupConfigs.KEYS, overrides);
+      case ConfigResource.TOPIC -> effectiveConfigs.describe(image, TopicConfigs.KEYS, overrides, isSelected);
+      case ConfigResource.GROUP -> effectiveConfigs.describe(image, GroupConfigs.KEYS, overrides, isSelected);
       case ConfigResource.CLIENT_METRICS ->
-          effectiveConfigs.describe(image, ClientMetricsConfigs.KEYS, overrides);
+          effectiveConfigs.describe(image, ClientMetricsConfigs.KEYS, overrides, isSelected);
       case ConfigResource.BROKER ->
           resource.name().isEmpty()
               ? describeClusterDefaults(overrides)
