@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.SocketChannel;
 import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
@@ -31,6 +32,18 @@ import org.jspecify.annotations.Nullable;
  * long, and so does each read after one that has emptied a full receive buffer.
  */
 final class Connection {
+  /** A round trip, to which a busy machine adds a log-normal delay with the given median. */
+  record Latency(int roundTripMs, double medianJitterMs) {
+    boolean isZero() {
+      return roundTripMs == 0 && medianJitterMs == 0;
+    }
+
+    long sampleMs() {
+      return roundTripMs
+          + Math.round(medianJitterMs * Math.exp(ThreadLocalRandom.current().nextGaussian()));
+    }
+  }
+
   private interface SocketStep {
     void run() throws IOException;
   }
@@ -44,7 +57,7 @@ final class Connection {
   private final EventLoop loop;
   private final InetSocketAddress address;
   private final @Nullable SslContext tlsContext;
-  private final int roundTripMs;
+  private final Latency latency;
   private @Nullable Transport transport;
   private boolean isEstablished;
   private @Nullable ApiVersionsResponseData apiVersions;
@@ -59,8 +72,8 @@ final class Connection {
   private Runnable failureHandler = () -> {};
   private long deadlineNanos;
 
-  Connection(EventLoop loop, InetSocketAddress address, @Nullable SslContext tlsContext, int roundTripMs) {
-    this.roundTripMs = roundTripMs;
+  Connection(EventLoop loop, InetSocketAddress address, @Nullable SslContext tlsContext, Latency latency) {
+    this.latency = latency;
     this.loop = loop;
     this.address = address;
     this.tlsContext = tlsContext;
@@ -85,7 +98,7 @@ final class Connection {
     try {
       if (transport == null) {
         connect();
-      } else if (roundTripMs == 0) {
+      } else if (latency.isZero()) {
         writeRequest(request);
       } else {
         runAfterRoundTrip(() -> writeRequest(request));
@@ -99,7 +112,7 @@ final class Connection {
   private void runAfterRoundTrip(SocketStep step) {
     Transport expectedTransport = transport;
     loop.schedule(
-        roundTripMs,
+        latency.sampleMs(),
         () -> {
           try {
             if (Objects.equals(transport, expectedTransport)) {
@@ -147,7 +160,7 @@ final class Connection {
         transport.write(sendBuffer);
       } else {
         readFrame(transport);
-        if (roundTripMs > 0 && receiveBuffer != null && isNextWindow(receiveBuffer.position())) {
+        if (!latency.isZero() && receiveBuffer != null && isNextWindow(receiveBuffer.position())) {
           key.interestOps(0);
           runAfterRoundTrip(() -> key.interestOps(SelectionKey.OP_READ));
         }
@@ -175,7 +188,7 @@ final class Connection {
     var socket = SocketChannel.open();
     socket.configureBlocking(false);
     socket.setOption(StandardSocketOptions.TCP_NODELAY, true);
-    if (roundTripMs > 0) {
+    if (!latency.isZero()) {
       socket.setOption(StandardSocketOptions.SO_RCVBUF, RECEIVE_BUFFER_BYTES);
     }
     SelectionKey key = socket.register(loop.selector, SelectionKey.OP_CONNECT, this);

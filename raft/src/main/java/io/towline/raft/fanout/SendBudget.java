@@ -26,7 +26,8 @@ final class SendBudget {
   private static final long TRANSFER_TIMEOUT_MS = 200;
 
   /** Replies that are sent within this time of each other often arrive out of order. */
-  private static final long REORDERING_WINDOW_MS = 20;
+  private static final long REORDERING_WINDOW_MS = Integer.getInteger("x.reorder", 8);
+  private static final boolean FLOOR = !Boolean.getBoolean("x.noFloor");
 
   /** A receiver may delay its acknowledgement of the last segment, which is at most this large. */
   private static final int DELAYED_ACK_BYTES = 9000;
@@ -85,7 +86,7 @@ final class SendBudget {
     }
     long allowedBytes =
         Math.max(
-            (long) ((double) limitBytes * limitFraction),
+            (long) ((double) limitBytes * Math.min(1, limitFraction * (FLOOR ? countWindowsPerReply() : 1))),
             estimateSentBytes(QUEUE_DELAY_MS * countWindowsPerReply(), nowMs));
     for (int count = transfers.size(); count > 0 && inFlightBytes >= allowedBytes; count--) {
       Transfer transfer = transfers.removeFirst();

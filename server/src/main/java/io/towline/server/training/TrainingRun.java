@@ -8,6 +8,7 @@ import io.towline.metadata.ConfigResource;
 import io.towline.network.NetworkSettings;
 import io.towline.node.follower.SnapshotSettings;
 import io.towline.protocol.Uuid;
+import io.towline.protocol.message.admin.DescribeConfigsRequest;
 import io.towline.protocol.message.admin.IncrementalAlterConfigsRequest;
 import io.towline.protocol.message.topic.AlterPartitionReassignmentsRequest;
 import io.towline.protocol.message.topic.AlterPartitionReassignmentsRequestBuilder;
@@ -149,6 +150,9 @@ final class TrainingRun implements AutoCloseable {
                     new IncrementalAlterConfigsRequest.Resource(
                         ConfigResource.TOPIC, name, List.of(operation))),
                 false));
+    var described =
+        new DescribeConfigsRequest.Resource(ConfigResource.TOPIC, name, List.of("retention.ms"));
+    quorum.getClient().send(broker, new DescribeConfigsRequest(List.of(described), false, false));
     var replicas = new ArrayList<>(layout.getBrokerIds());
     Collections.rotate(replicas, changeIndex / TOPIC_COUNT);
     List<AlterPartitionReassignmentsRequest.Partition> moves =
