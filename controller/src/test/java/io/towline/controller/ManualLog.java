@@ -32,8 +32,8 @@ public class ManualLog implements ReplicatedLog {
   }
 
   @Override
-  public long getObserverOffset(int percentile) {
-    return observerOffset;
+  public long[] getObserverOffsets() {
+    return new long[] {observerOffset};
   }
 
   @Override

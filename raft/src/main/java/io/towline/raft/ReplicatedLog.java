@@ -19,11 +19,8 @@ public interface ReplicatedLog {
   /** Gives up the leadership of {@code epoch}, if the node holds it. */
   void resign(int epoch);
 
-  /**
-   * Returns the fetch offset of the live observer at {@code percentile} (1 to 100, where 100 is the
-   * slowest), or {@link Long#MAX_VALUE} if there is none, for the admission of writes.
-   */
-  long getObserverOffset(int percentile);
+  /** Returns the offsets of the live observers that fetch from this node, in ascending order. */
+  long[] getObserverOffsets();
 
   /**
    * Reports the end of the records that a broker's heartbeat shows as applied. The leader has no

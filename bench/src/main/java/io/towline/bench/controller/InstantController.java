@@ -124,8 +124,8 @@ final class InstantController implements ReplicatedLog {
   }
 
   @Override
-  public long getObserverOffset(int percentile) {
-    return Long.MAX_VALUE;
+  public long[] getObserverOffsets() {
+    return new long[0];
   }
 
   @Override

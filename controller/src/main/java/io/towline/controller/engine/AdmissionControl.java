@@ -3,7 +3,8 @@ package io.towline.controller.engine;
 import io.towline.config.Config;
 import io.towline.raft.ReplicatedLog;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** The {@link AdmissionWindow}s of one leader epoch, and the brokers' offsets that move them. */
 final class AdmissionControl {
@@ -11,10 +12,9 @@ final class AdmissionControl {
   static final long MIN_WINDOW_BYTES = 128 << 10;
 
   /** The slowest 10% of the brokers do not delay writes. With 50, half could lag without bound. */
-  private static final int BULK_PERCENTILE = 90;
+  private static final int IGNORED_PERCENT = 10;
 
-  /** The resolution at which the progress of a round of replies is known. */
-  private static final int PERCENTILE_STEP = Integer.getInteger("x.step", 5);
+  private static final boolean FLUID = Integer.getInteger("x.step", 5) < 100;
 
   /** Producers wait for some small changes, so this many brokers, up to half, cannot slow them. */
   private static final int MIN_IGNORED_BROKER_COUNT = 5;
@@ -47,7 +47,7 @@ final class AdmissionControl {
                   new long[] {
                     Math.min(
                         commits.findOffset(nowMs - delays.getDelayMs(nowMs)),
-                        getFetchedOffset(BULK_PERCENTILE))
+                        getFetchOffsets(IGNORED_PERCENT)[0])
                   });
     }
   }
@@ -62,6 +62,9 @@ final class AdmissionControl {
   private final List<ApplyStage> applyStages;
   private long updateMs = Long.MIN_VALUE;
 
+  /** Read from the log at most once in an update, and only if a window has writes. */
+  private long @Nullable [] observerOffsets;
+
   AdmissionControl(Config config, ReplicatedLog log, WritePipeline pipeline) {
     this.log = log;
     this.pipeline = pipeline;
@@ -74,26 +77,17 @@ final class AdmissionControl {
             _ -> {
               int ignoredPercent =
                   100 * MIN_IGNORED_BROKER_COUNT / Math.max(1, pipeline.getBrokerCount());
-              return new long[] {
-                getFetchedOffset(Math.clamp(100L - ignoredPercent, 50, BULK_PERCENTILE))
-              };
+              return new long[] {getFetchOffsets(Math.clamp(ignoredPercent, IGNORED_PERCENT, 50))[0]};
             });
     unfetchedBulk =
         new AdmissionWindow(
             MIN_WINDOW_BYTES,
             config.get(EngineSettings.BULK_DELAY_MS),
-            _ ->
-                IntStream.iterate(
-                        BULK_PERCENTILE,
-                        percentile -> percentile > 0,
-                        percentile -> percentile - PERCENTILE_STEP)
-                    .mapToLong(this::getFetchedOffset)
-                    .sorted()
-                    .toArray());
+            _ -> FLUID ? getFetchOffsets(IGNORED_PERCENT) : new long[] {getFetchOffsets(IGNORED_PERCENT)[0]});
     stockBrokers = new ApplyStage(Integer.getInteger("x.ignored", 1), maxBacklogMs);
     towlineBrokers =
         new ApplyStage(
-            100 - BULK_PERCENTILE, Integer.getInteger("x.towlineBacklog", maxBacklogMs / 10));
+            IGNORED_PERCENT, Integer.getInteger("x.towlineBacklog", maxBacklogMs / 10));
     applyStages = List.of(stockBrokers, towlineBrokers);
   }
 
@@ -113,6 +107,7 @@ final class AdmissionControl {
   void updateWindows(long nowMs) {
     if (nowMs > updateMs) {
       updateMs = nowMs;
+      observerOffsets = null;
       unfetchedBulk.releaseWrites(nowMs);
       stockBrokers.window.setMinBytes(
           Math.max(
@@ -149,6 +144,10 @@ final class AdmissionControl {
         || unfetchedBulk.getLastRoundTripMs() >= MIN_SLOW_APPLY_DELAY_MS;
   }
 
+  long getMedianFetchOffset() {
+    return getFetchOffsets(50)[0];
+  }
+
   boolean hasUnfetchedBulkBatch() {
     return unfetchedBulk.getOutstandingBytes() > 0;
   }
@@ -173,7 +172,21 @@ final class AdmissionControl {
     return Math.max(writtenBytes, recordCount * MIN_BULK_RECORD_BYTES);
   }
 
-  private long getFetchedOffset(int percentile) {
-    return Math.min(commits.getCommittedOffset(), log.getObserverOffset(percentile));
+  /**
+   * Returns the ascending offsets of the brokers that fetch from the leader, without the slowest
+   * {@code ignoredPercent}. If relays serve all but that share of the brokers, none counts.
+   */
+  private long[] getFetchOffsets(int ignoredPercent) {
+    if (observerOffsets == null) {
+      observerOffsets = log.getObserverOffsets();
+    }
+    int count = observerOffsets.length;
+    long committedOffset = commits.getCommittedOffset();
+    if (count <= pipeline.getBrokerCount() * IGNORED_PERCENT / 100) {
+      return new long[] {committedOffset};
+    }
+    long[] offsets = Arrays.copyOfRange(observerOffsets, count * ignoredPercent / 100, count);
+    Arrays.setAll(offsets, index -> Math.min(offsets[index], committedOffset));
+    return offsets;
   }
 }

@@ -46,7 +46,7 @@ final class AdmissionWindow {
    * Creates an empty window.
    *
    * @param minBytes the outstanding bytes below which a write is always admitted
-   * @param brokerOffsets returns the end offsets of equal shares of the brokers at a given time, in
+   * @param brokerOffsets returns the end offsets of one or more brokers at a given time, in
    *     ascending order
    */
   AdmissionWindow(long minBytes, long maxDelayMs, LongFunction<long[]> brokerOffsets) {
@@ -129,11 +129,11 @@ final class AdmissionWindow {
   }
 
   private static long computeDeliveredBytes(Admission admission, long[] offsets) {
-    int shareCount = 0;
-    for (long offset : offsets) {
-      shareCount += offset >= admission.endOffset ? 1 : 0;
+    int lackingCount = 0;
+    while (lackingCount < offsets.length && offsets[lackingCount] < admission.endOffset) {
+      lackingCount++;
     }
-    return admission.sizeBytes * shareCount / offsets.length;
+    return admission.sizeBytes * (offsets.length - lackingCount) / offsets.length;
   }
 
   private long getDeliveredBytes() {

@@ -3,6 +3,7 @@ package io.towline.controller.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -18,7 +19,7 @@ class AdmissionWindowTest {
   private long reportedOffset;
   private int roundMs = 1;
   private final AdmissionWindow window =
-      new AdmissionWindow(AdmissionControl.MIN_WINDOW_BYTES, MAX_DELAY_MS, _ -> reportedOffset);
+      new AdmissionWindow(AdmissionControl.MIN_WINDOW_BYTES, MAX_DELAY_MS, _ -> new long[] {reportedOffset});
   private long nowMs;
   private long endOffset;
   private long longestQueueBytes;
@@ -70,15 +71,37 @@ class AdmissionWindowTest {
             AdmissionControl.MIN_WINDOW_BYTES + bytesPerMs * (roundMs + JITTER_MS + MAX_DELAY_MS));
   }
 
-  @Test
-  void roundTripSampleKeepsTransferTimeOutOfTheWindow() {
-    var timedWindow = new AdmissionWindow(1_000, 0, nowMs -> nowMs < 10 ? 1 : 2);
-    timedWindow.addRoundTripSample(0, 1);
-    timedWindow.addWrite(0, 2, 1_000);
-    timedWindow.releaseWrites(3);
-    timedWindow.releaseWrites(10);
-    timedWindow.addWrite(10, 3, 1_000);
-    assertThat(timedWindow.hasCapacity()).isFalse();
+  /** The leader sends each broker in turn all that it lacks, and a batch takes 300 ms for all. */
+  @ParameterizedTest
+  @CsvSource({"10", "40"})
+  void commitsTheNextBatchJustBeforeARoundEnds(int commitMs) {
+    int batchBytes = 256 << 10;
+    var offsets = new long[300];
+    var rounds =
+        new AdmissionWindow(
+            AdmissionControl.MIN_WINDOW_BYTES,
+            2,
+            _ -> Arrays.stream(offsets).sorted().skip(30).toArray());
+    int brokerIndex = 0;
+    int idleMs = 0;
+    long longestLagBytes = 0;
+    for (; nowMs < 10_000; nowMs++) {
+      rounds.releaseWrites(nowMs);
+      if (rounds.hasCapacity()) {
+        endOffset += batchBytes;
+        rounds.addWrite(nowMs, endOffset, batchBytes);
+      }
+      uncommittedEndOffsets.add(endOffset);
+      long committedOffset = nowMs < commitMs ? 0 : uncommittedEndOffsets.remove();
+      longestLagBytes = Math.max(longestLagBytes, committedOffset - offsets[brokerIndex]);
+      if (offsets[brokerIndex] == committedOffset) {
+        idleMs += nowMs > 1_000 ? 1 : 0;
+      } else if ((offsets[brokerIndex] += batchBytes) == committedOffset) {
+        brokerIndex = (brokerIndex + 1) % offsets.length;
+      }
+    }
+    assertThat(idleMs).isZero();
+    assertThat(longestLagBytes).isLessThanOrEqualTo(2 * batchBytes);
   }
 
   @Test

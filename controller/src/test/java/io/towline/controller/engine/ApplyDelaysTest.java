@@ -4,38 +4,58 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 
-/** One record commits in each millisecond, so an offset is also its commit time. */
 class ApplyDelaysTest {
-  private final ApplyDelays delays = new ApplyDelays(0);
+  private final CommitHistory commits = new CommitHistory(0);
+  private final ApplyDelays delays = new ApplyDelays(1);
   private long nowMs;
 
   private void commitUntil(long endMs) {
     for (; nowMs < endMs; nowMs++) {
-      delays.recordCommit(nowMs, nowMs + 1);
+      commits.recordCommit(nowMs, nowMs + 1);
     }
+  }
+
+  private void recordHeartbeat(int brokerId, long appliedEndOffset) {
+    delays.recordDelay(nowMs, brokerId, commits.findAgeMs(nowMs, appliedEndOffset));
+  }
+
+  private long getAppliedOffset() {
+    return commits.findOffset(nowMs - delays.getDelayMs(nowMs));
   }
 
   @Test
   void followsTheSlowBrokersBetweenHeartbeats() {
     commitUntil(1_000);
-    delays.recordHeartbeat(nowMs, 1, 100);
-    assertThat(delays.getAppliedOffset(nowMs)).as("one stuck broker").isEqualTo(1_000);
-    delays.recordHeartbeat(nowMs, 2, 700);
-    delays.recordHeartbeat(nowMs, 3, 900);
+    recordHeartbeat(1, 100);
+    assertThat(getAppliedOffset()).as("one stuck broker").isEqualTo(1_000);
+    recordHeartbeat(2, 700);
+    recordHeartbeat(3, 900);
     commitUntil(1_500);
-    assertThat(delays.getAppliedOffset(nowMs)).isEqualTo(901);
-    delays.recordHeartbeat(nowMs, 2, 1_500);
-    assertThat(delays.getAppliedOffset(nowMs)).isEqualTo(1_301);
+    assertThat(getAppliedOffset()).isEqualTo(901);
+    recordHeartbeat(2, 1_500);
+    assertThat(getAppliedOffset()).isEqualTo(1_301);
   }
 
   @Test
   void ignoresBrokersThatHaveStoppedOrAreCatchingUp() {
     commitUntil(1_000);
-    delays.recordHeartbeat(nowMs, 1, 100);
-    delays.recordHeartbeat(nowMs, 2, 100);
+    recordHeartbeat(1, 100);
+    recordHeartbeat(2, 100);
     commitUntil(10_000);
-    delays.recordHeartbeat(nowMs, 3, 100);
-    delays.recordHeartbeat(nowMs, 4, 100);
-    assertThat(delays.getAppliedOffset(nowMs)).isEqualTo(10_000);
+    recordHeartbeat(3, 100);
+    recordHeartbeat(4, 100);
+    assertThat(getAppliedOffset()).isEqualTo(10_000);
+  }
+
+  @Test
+  void ignoresTheSlowestShareOfALargeCluster() {
+    commitUntil(1_000);
+    for (int brokerId = 0; brokerId < 1_000; brokerId++) {
+      recordHeartbeat(brokerId, brokerId < 10 ? 100 : 950);
+    }
+    assertThat(delays.getDelayMs(nowMs)).isEqualTo(50);
+    recordHeartbeat(10, 100);
+    recordHeartbeat(11, 100);
+    assertThat(delays.getDelayMs(nowMs)).isEqualTo(900);
   }
 }

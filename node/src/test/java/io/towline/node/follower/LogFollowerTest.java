@@ -317,8 +317,8 @@ class LogFollowerTest {
     }
 
     @Override
-    public long getObserverOffset(int percentile) {
-      return Long.MAX_VALUE;
+    public long[] getObserverOffsets() {
+      return new long[0];
     }
 
     @Override

@@ -227,8 +227,8 @@ public final class RaftDriver implements RaftNode {
   }
 
   @Override
-  public long getObserverOffset(int percentile) {
-    return fanOut.getObserverOffset(percentile);
+  public long[] getObserverOffsets() {
+    return fanOut.getObserverOffsets();
   }
 
   @Override

@@ -152,9 +152,9 @@ public final class FanOut {
     }
   }
 
-  /** Implements {@link ReplicatedLog#getObserverOffset}. */
-  public long getObserverOffset(int percentile) {
-    return sessions.getFetchOffset(percentile);
+  /** Implements {@link ReplicatedLog#getObserverOffsets}. */
+  public long[] getObserverOffsets() {
+    return sessions.getFetchOffsets();
   }
 
   /** Implements {@link ReplicatedLog#recordObserverProgress}. */

@@ -4,8 +4,6 @@ import io.netty.util.AttributeKey;
 import io.towline.config.concurrent.Scheduler;
 import io.towline.network.Connection;
 import io.towline.network.Exchange;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -27,14 +25,10 @@ final class ObserverSessions {
 
   private static final int REQUESTS_PER_ROUND_TRIP_SAMPLE = 256;
 
-  /** Serves all percentiles of one millisecond. */
-  private record OffsetSample(long timeMs, LongList offsets) {}
-
   private final int loopCount;
   private final Scheduler clock;
   private final AtomicInteger nextLoopIndex = new AtomicInteger();
   private final List<ObserverSession> sessions = new CopyOnWriteArrayList<>();
-  private volatile OffsetSample latestSample = new OffsetSample(Long.MIN_VALUE, LongList.of());
 
   ObserverSessions(int loopCount, Scheduler clock) {
     this.clock = clock;
@@ -56,20 +50,9 @@ final class ObserverSessions {
     return session;
   }
 
-  /** Returns the offset of the live observer at {@code percentile}, or {@link Long#MAX_VALUE}. */
-  long getFetchOffset(int percentile) {
-    long nowMs = clock.getNowMs();
-    OffsetSample sample = latestSample;
-    if (sample.timeMs != nowMs) {
-      sample = new OffsetSample(nowMs, sortLiveOffsets(nowMs));
-      latestSample = sample;
-    }
-    int count = sample.offsets.size();
-    return count == 0 ? Long.MAX_VALUE : sample.offsets.getLong(count * (100 - percentile) / 100);
-  }
-
-  private LongList sortLiveOffsets(long nowMs) {
-    long oldestLiveMs = nowMs - LIVENESS_TIMEOUT_MS;
+  /** Returns the offsets of the live observers, in ascending order. */
+  long[] getFetchOffsets() {
+    long oldestLiveMs = clock.getNowMs() - LIVENESS_TIMEOUT_MS;
     var offsets = new long[sessions.size()];
     int count = 0;
     for (ObserverSession session : sessions) {
@@ -83,7 +66,7 @@ final class ObserverSessions {
       }
     }
     Arrays.sort(offsets, 0, count);
-    return LongArrayList.wrap(offsets, count);
+    return Arrays.copyOf(offsets, count);
   }
 
   /** Returns the lowest offset from which a live observer reads, or {@link Long#MAX_VALUE}. */

@@ -106,7 +106,7 @@ class SendBudgetTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"20, 30000, true", "19, 30000, false", "20, 29999, false"})
+  @CsvSource({"8, 30000, true", "7, 30000, false", "8, 29999, false"})
   void lostReplyStopsCountingWhenLaterOneOfSimilarSizeIsDelivered(
       long laterSentMs, int laterSizeBytes, boolean expectedCapacity) {
     var laterSession = new ObserverSession(connection, 0);

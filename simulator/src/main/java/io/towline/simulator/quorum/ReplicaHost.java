@@ -250,8 +250,8 @@ public final class ReplicaHost implements RaftEffects, ReplicatedLog, RelayedLog
   }
 
   @Override
-  public long getObserverOffset(int percentile) {
-    return fanOut == null ? Long.MAX_VALUE : fanOut.getObserverOffset(percentile);
+  public long[] getObserverOffsets() {
+    return fanOut == null ? new long[0] : fanOut.getObserverOffsets();
   }
 
   @Override
