@@ -71,7 +71,7 @@ final class ObserverLoop {
       return;
     }
     long nowMs = thread.getNowMs();
-    processFetch(fetch, nowMs, throttledFetches.isEmpty() && budget.hasCapacity(nowMs));
+    processFetch(fetch, nowMs, throttledFetches.isEmpty() && hasCapacity(nowMs));
     sendThrottledFetches(nowMs);
   }
 
@@ -91,7 +91,7 @@ final class ObserverLoop {
       processFetch(
           parkedFetches.removeFirst(),
           nowMs,
-          throttledFetches.isEmpty() && budget.hasCapacity(nowMs));
+          throttledFetches.isEmpty() && hasCapacity(nowMs));
     }
     sendThrottledFetches(nowMs);
   }
@@ -113,13 +113,17 @@ final class ObserverLoop {
   }
 
   private void sendThrottledFetches(long nowMs) {
-    while (!throttledFetches.isEmpty() && budget.hasCapacity(nowMs)) {
+    while (!throttledFetches.isEmpty() && hasCapacity(nowMs)) {
       processFetch(throttledFetches.remove(), nowMs, true);
     }
     if (!throttledFetches.isEmpty() && !isRetryScheduled) {
       isRetryScheduled = true;
       thread.schedule(this::retryThrottledFetches, SendBudget.RETRY_MS);
     }
+  }
+
+  private boolean hasCapacity(long nowMs) {
+    return budget.hasCapacity(nowMs, parkedFetches.size() + throttledFetches.size());
   }
 
   private void retryThrottledFetches() {

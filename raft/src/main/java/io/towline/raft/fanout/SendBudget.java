@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Bytes in flight beyond bandwidth times round trip only queue. So nearby observers get a part
  * of the configured limit, or what the thread sends in {@value #QUEUE_DELAY_MS} ms for each receive
- * window of a reply, if the link is fast enough for that to be more. See
+ * window of a reply, if the link is fast enough for that to be more. Busy machines take longer
+ * than that to receive a reply on an idle link, so a long round may have more in flight. See
  * journal/decisions/delivery/observer-fan-out.md.
  */
 final class SendBudget {
@@ -26,8 +27,7 @@ final class SendBudget {
   private static final long TRANSFER_TIMEOUT_MS = 200;
 
   /** Replies that are sent within this time of each other often arrive out of order. */
-  private static final long REORDERING_WINDOW_MS = Integer.getInteger("x.reorder", 8);
-  private static final boolean FLOOR = !Boolean.getBoolean("x.noFloor");
+  private static final long REORDERING_WINDOW_MS = 20;
 
   /** A receiver may delay its acknowledgement of the last segment, which is at most this large. */
   private static final int DELAYED_ACK_BYTES = 9000;
@@ -41,6 +41,12 @@ final class SendBudget {
   private static final long MAX_CREDIT_MS = 50;
 
   private static final long QUEUE_DELAY_MS = 8;
+
+  /** This part of a round of replies may be in flight, so it adds little to the round's delay. */
+  private static final int ROUND_DIVISOR = Integer.getInteger("x.divisor", 4);
+
+  /** Bounds that part on a slow link, far below the voters' timeouts. */
+  private static final long MAX_ROUND_SHARE_MS = Integer.getInteger("x.share", 64);
 
   /** Stock's default {@code socket.receive.buffer.bytes}. */
   private static final int RECEIVE_WINDOW_BYTES = 100 << 10;
@@ -81,13 +87,23 @@ final class SendBudget {
 
   /** Returns whether another reply, of any size, may be sent. */
   boolean hasCapacity(long nowMs) {
+    return hasCapacity(nowMs, 0);
+  }
+
+  /** Like {@link #hasCapacity(long)}, while {@code waitingCount} fetches wait for a reply. */
+  boolean hasCapacity(long nowMs, int waitingCount) {
     if (nextReplyMs > (double) nowMs) {
       return false;
     }
     long allowedBytes =
         Math.max(
-            (long) ((double) limitBytes * Math.min(1, limitFraction * (FLOOR ? countWindowsPerReply() : 1))),
+            (long) ((double) limitBytes * limitFraction),
             estimateSentBytes(QUEUE_DELAY_MS * countWindowsPerReply(), nowMs));
+    long roundBytes = (waitingCount + transfers.size()) * getMeanReplyBytes();
+    allowedBytes =
+        Math.max(
+            allowedBytes,
+            Math.min(roundBytes / ROUND_DIVISOR, estimateSentBytes(MAX_ROUND_SHARE_MS, nowMs)));
     for (int count = transfers.size(); count > 0 && inFlightBytes >= allowedBytes; count--) {
       Transfer transfer = transfers.removeFirst();
       boolean isDelivered = isDelivered(transfer);
@@ -136,8 +152,11 @@ final class SendBudget {
 
   /** Only one receive window of a reply is on the network. The rest waits in its own socket. */
   private int countWindowsPerReply() {
-    long replyBytes = inFlightBytes / Math.max(1, transfers.size());
-    return Math.clamp(Math.ceilDiv(replyBytes, RECEIVE_WINDOW_BYTES), 1, MAX_WINDOWS_PER_REPLY);
+    return Math.clamp(Math.ceilDiv(getMeanReplyBytes(), RECEIVE_WINDOW_BYTES), 1, MAX_WINDOWS_PER_REPLY);
+  }
+
+  private long getMeanReplyBytes() {
+    return inFlightBytes / Math.max(1, transfers.size());
   }
 
   private void updateRate(long nowMs) {

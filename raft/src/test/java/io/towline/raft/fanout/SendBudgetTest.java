@@ -106,7 +106,7 @@ class SendBudgetTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"8, 30000, true", "7, 30000, false", "8, 29999, false"})
+  @CsvSource({"20, 30000, true", "19, 30000, false", "20, 29999, false"})
   void lostReplyStopsCountingWhenLaterOneOfSimilarSizeIsDelivered(
       long laterSentMs, int laterSizeBytes, boolean expectedCapacity) {
     var laterSession = new ObserverSession(connection, 0);
@@ -151,6 +151,25 @@ class SendBudgetTest {
       var _ = fastBudget.hasCapacity(1000);
     }
     assertThat(replyCount).isEqualTo(expectedReplyCount);
+  }
+
+  /** The link carries 100,000 bytes a millisecond, which is 2 replies. */
+  @ParameterizedTest
+  @CsvSource({"16, 16", "200, 50", "1000, 128"})
+  void quarterOfALongRoundMayBeInFlight(int observerCount, int expectedReplyCount) {
+    var fastBudget = new SendBudget(100_000, 1_000_000);
+    for (long nowMs = 0; nowMs < 2000; nowMs++) {
+      fastBudget.addTransfer(session, 50_000, nowMs);
+      fastBudget.addTransfer(session, 50_000, nowMs);
+      session.requestCount.incrementAndGet();
+      var _ = fastBudget.hasCapacity(nowMs);
+    }
+    int replyCount = 0;
+    for (; fastBudget.hasCapacity(2000, observerCount - replyCount); replyCount++) {
+      fastBudget.addTransfer(session, 50_000, 2000);
+    }
+    // The replies of the last millisecond raise the measured rate by up to a half.
+    assertThat(replyCount).isBetween(expectedReplyCount, expectedReplyCount * 3 / 2);
   }
 
   @Test
