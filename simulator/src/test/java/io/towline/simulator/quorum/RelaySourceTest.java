@@ -50,7 +50,7 @@ class RelaySourceTest {
 
     assertThat(getSource(child)).isEqualTo(relay);
     assertThat(getSource(relay)).isIn(quorum.getFollowers());
-    assertThat(quorum.getLeader().getHost().getObserverOffset(100)).isEqualTo(Long.MAX_VALUE);
+    assertThat(quorum.getLeader().getHost().getObserverOffsets()).isEmpty();
     quorum.runFor(30_000);
     assertThat(quorum.getEpoch()).isOne();
     assertThat(getSource(child)).isEqualTo(relay);
