@@ -5,15 +5,21 @@ import io.towline.raft.LogPosition;
 import io.towline.raft.ReplicatedLog;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Iterator;
 
 /** A log in memory whose batches commit when a test says so. */
 public class ManualLog implements ReplicatedLog {
   final ArrayDeque<ByteBuffer> uncommittedBatches = new ArrayDeque<>();
   private long observerOffset = Long.MAX_VALUE;
+  private int observerCount = 200;
 
   public int getUncommittedBatchCount() {
     return uncommittedBatches.size();
+  }
+
+  public void setObserverCount(int count) {
+    observerCount = count;
   }
 
   public void setObserverOffset(long offset) {
@@ -33,7 +39,9 @@ public class ManualLog implements ReplicatedLog {
 
   @Override
   public long[] getObserverOffsets() {
-    return new long[] {observerOffset};
+    var offsets = new long[observerCount];
+    Arrays.fill(offsets, observerOffset);
+    return offsets;
   }
 
   @Override

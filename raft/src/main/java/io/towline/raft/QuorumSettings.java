@@ -147,7 +147,7 @@ public final class QuorumSettings {
           "towline.quorum.observer.in.flight.bytes",
           4L << 20,
           64 << 10,
-          "The log bytes that a leader has on the network at once to observers with a round trip of 12 ms or more. Nearer observers get a proportional part, at least a quarter, or the bytes that the link carries in 8 ms, or up to 24 ms for replies above 100 KiB, if those are more. Raise it if bandwidth times round trip exceeds it; any excess delays commits during a burst.");
+          "The log bytes that a leader has on the network at once to observers with a round trip of 12 ms or more. Nearer observers get a proportional part, at least a quarter, or the bytes that the link carries in 8 ms, or up to 24 ms for replies above 100 KiB, if those are more. A quarter of a round of replies may always be in flight, up to 64 ms of the link. Raise it if bandwidth times round trip exceeds it; any excess delays commits during a burst.");
 
   public static final Setting<Integer> OBSERVER_REPLY_RATE =
       Setting.defineInt(

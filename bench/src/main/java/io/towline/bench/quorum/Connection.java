@@ -72,7 +72,8 @@ final class Connection {
   private Runnable failureHandler = () -> {};
   private long deadlineNanos;
 
-  Connection(EventLoop loop, InetSocketAddress address, @Nullable SslContext tlsContext, Latency latency) {
+  Connection(
+      EventLoop loop, InetSocketAddress address, @Nullable SslContext tlsContext, Latency latency) {
     this.latency = latency;
     this.loop = loop;
     this.address = address;

@@ -80,7 +80,11 @@ final class Quorum {
 
   Connection createConnection(EventLoop loop, int id) {
     return new Connection(
-        loop, voterAddresses.getOrDefault(id, files.getListenerAddress(id)), tlsContext, new Connection.Latency(workload.getInt("link.round.trip.ms"), workload.getDouble("link.jitter.ms")));
+        loop,
+        voterAddresses.getOrDefault(id, files.getListenerAddress(id)),
+        tlsContext,
+        new Connection.Latency(
+            workload.getInt("link.round.trip.ms"), workload.getDouble("link.jitter.ms")));
   }
 
   /** Returns the properties of a simulated Towline broker. */

@@ -3,18 +3,19 @@ package io.towline.controller.engine;
 import io.towline.config.Config;
 import io.towline.raft.ReplicatedLog;
 import java.util.List;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** The {@link AdmissionWindow}s of one leader epoch, and the brokers' offsets that move them. */
+/**
+ * The {@link AdmissionWindow}s of one leader epoch, and the brokers' offsets that move them. A bulk
+ * write passes two stages, delivery and application, each with its own window so that they overlap.
+ * See journal/decisions/delivery/busy-link.md.
+ */
 final class AdmissionControl {
   /** About 1,000 reassignments. Smaller batches compress worse and cost more replies. */
   static final long MIN_WINDOW_BYTES = 128 << 10;
 
   /** The slowest 10% of the brokers do not delay writes. With 50, half could lag without bound. */
   private static final int IGNORED_PERCENT = 10;
-
-  private static final boolean FLUID = Integer.getInteger("x.step", 5) < 100;
 
   /** Producers wait for some small changes, so this many brokers, up to half, cannot slow them. */
   private static final int MIN_IGNORED_BROKER_COUNT = 5;
@@ -26,9 +27,15 @@ final class AdmissionControl {
   private static final int MIN_SLOW_APPLY_DELAY_MS = 100;
 
   /** A stock broker's cost is that of its own replicas: about 20 records for each broker. */
-  private static final long MIN_UNAPPLIED_BYTES_PER_BROKER = Integer.getInteger("x.perBroker", 2600);
+  private static final long MIN_UNAPPLIED_BYTES_PER_BROKER = 20 * MIN_BULK_RECORD_BYTES;
 
-  private static final boolean EXEMPT = !Boolean.getBoolean("x.noExempt");
+  /**
+   * Their backlog lasts seconds, so few are ignored; but the longest delay grows with the count.
+   */
+  private static final int IGNORED_STOCK_PERCENT = 1;
+
+  /** Towline brokers apply a batch in a tenth of stock's time, and report 16 times as often. */
+  private static final int TOWLINE_BACKLOG_DIVISOR = 10;
 
   /** The bulk writes that the slow brokers of one kind have not applied. */
   private final class ApplyStage {
@@ -44,11 +51,9 @@ final class AdmissionControl {
               2 * MIN_WINDOW_BYTES,
               maxBacklogMs,
               nowMs ->
-                  new long[] {
-                    Math.min(
-                        commits.findOffset(nowMs - delays.getDelayMs(nowMs)),
-                        getFetchOffsets(IGNORED_PERCENT)[0])
-                  });
+                  Math.min(
+                      commits.findOffset(nowMs - delays.getDelayMs(nowMs)),
+                      getFetchOffset(IGNORED_PERCENT)));
     }
   }
 
@@ -77,17 +82,15 @@ final class AdmissionControl {
             _ -> {
               int ignoredPercent =
                   100 * MIN_IGNORED_BROKER_COUNT / Math.max(1, pipeline.getBrokerCount());
-              return new long[] {getFetchOffsets(Math.clamp(ignoredPercent, IGNORED_PERCENT, 50))[0]};
+              return getFetchOffset(Math.clamp(ignoredPercent, IGNORED_PERCENT, 50));
             });
     unfetchedBulk =
         new AdmissionWindow(
             MIN_WINDOW_BYTES,
             config.get(EngineSettings.BULK_DELAY_MS),
-            _ -> FLUID ? getFetchOffsets(IGNORED_PERCENT) : new long[] {getFetchOffsets(IGNORED_PERCENT)[0]});
-    stockBrokers = new ApplyStage(Integer.getInteger("x.ignored", 1), maxBacklogMs);
-    towlineBrokers =
-        new ApplyStage(
-            IGNORED_PERCENT, Integer.getInteger("x.towlineBacklog", maxBacklogMs / 10));
+            _ -> getFetchOffset(IGNORED_PERCENT));
+    stockBrokers = new ApplyStage(IGNORED_STOCK_PERCENT, maxBacklogMs);
+    towlineBrokers = new ApplyStage(IGNORED_PERCENT, maxBacklogMs / TOWLINE_BACKLOG_DIVISOR);
     applyStages = List.of(stockBrokers, towlineBrokers);
   }
 
@@ -125,8 +128,7 @@ final class AdmissionControl {
 
   boolean canAdmitBulkBatch() {
     // Bytes that are still being delivered are no backlog of the brokers.
-    return unfetchedBulk.hasCapacity()
-        && canApply(EXEMPT ? unfetchedBulk.getOutstandingBytes() : 0);
+    return unfetchedBulk.hasCapacity() && canApply(unfetchedBulk.getOutstandingBytes());
   }
 
   boolean canAdmitCompletions() {
@@ -145,7 +147,7 @@ final class AdmissionControl {
   }
 
   long getMedianFetchOffset() {
-    return getFetchOffsets(50)[0];
+    return getFetchOffset(50);
   }
 
   boolean hasUnfetchedBulkBatch() {
@@ -173,20 +175,16 @@ final class AdmissionControl {
   }
 
   /**
-   * Returns the ascending offsets of the brokers that fetch from the leader, without the slowest
-   * {@code ignoredPercent}. If relays serve all but that share of the brokers, none counts.
+   * Returns the offset of the brokers that fetch from the leader, without the slowest {@code
+   * ignoredPercent}. If relays serve all but a few brokers, those few do not count.
    */
-  private long[] getFetchOffsets(int ignoredPercent) {
+  private long getFetchOffset(int ignoredPercent) {
     if (observerOffsets == null) {
       observerOffsets = log.getObserverOffsets();
     }
     int count = observerOffsets.length;
-    long committedOffset = commits.getCommittedOffset();
-    if (count <= pipeline.getBrokerCount() * IGNORED_PERCENT / 100) {
-      return new long[] {committedOffset};
-    }
-    long[] offsets = Arrays.copyOfRange(observerOffsets, count * ignoredPercent / 100, count);
-    Arrays.setAll(offsets, index -> Math.min(offsets[index], committedOffset));
-    return offsets;
+    return count <= pipeline.getBrokerCount() * IGNORED_PERCENT / 100
+        ? commits.getCommittedOffset()
+        : Math.min(commits.getCommittedOffset(), observerOffsets[count * ignoredPercent / 100]);
   }
 }

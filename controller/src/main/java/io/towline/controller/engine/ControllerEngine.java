@@ -280,7 +280,8 @@ public final class ControllerEngine {
   private boolean canAdmitMassFailover(WritePipeline active, Instants time) {
     return !massFailoverQueue.isEmpty()
         && !isQuorumBehind(active)
-        && (active.getPendingEndOffset() - getAdmission().getMedianFetchOffset() < MAX_MASS_FAILOVER_BACKLOG
+        && (active.getPendingEndOffset() - getAdmission().getMedianFetchOffset()
+                < MAX_MASS_FAILOVER_BACKLOG
             || time.monotonicMs() - massFailoverQueue.element().arrivalMs()
                 >= MAX_MASS_FAILOVER_DELAY_MS);
   }

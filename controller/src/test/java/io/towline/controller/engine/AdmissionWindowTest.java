@@ -3,7 +3,6 @@ package io.towline.controller.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -19,7 +18,7 @@ class AdmissionWindowTest {
   private long reportedOffset;
   private int roundMs = 1;
   private final AdmissionWindow window =
-      new AdmissionWindow(AdmissionControl.MIN_WINDOW_BYTES, MAX_DELAY_MS, _ -> new long[] {reportedOffset});
+      new AdmissionWindow(AdmissionControl.MIN_WINDOW_BYTES, MAX_DELAY_MS, _ -> reportedOffset);
   private long nowMs;
   private long endOffset;
   private long longestQueueBytes;
@@ -69,39 +68,6 @@ class AdmissionWindowTest {
     assertThat(longestQueueBytes)
         .isLessThan(
             AdmissionControl.MIN_WINDOW_BYTES + bytesPerMs * (roundMs + JITTER_MS + MAX_DELAY_MS));
-  }
-
-  /** The leader sends each broker in turn all that it lacks, and a batch takes 300 ms for all. */
-  @ParameterizedTest
-  @CsvSource({"10", "40"})
-  void commitsTheNextBatchJustBeforeARoundEnds(int commitMs) {
-    int batchBytes = 256 << 10;
-    var offsets = new long[300];
-    var rounds =
-        new AdmissionWindow(
-            AdmissionControl.MIN_WINDOW_BYTES,
-            2,
-            _ -> Arrays.stream(offsets).sorted().skip(30).toArray());
-    int brokerIndex = 0;
-    int idleMs = 0;
-    long longestLagBytes = 0;
-    for (; nowMs < 10_000; nowMs++) {
-      rounds.releaseWrites(nowMs);
-      if (rounds.hasCapacity()) {
-        endOffset += batchBytes;
-        rounds.addWrite(nowMs, endOffset, batchBytes);
-      }
-      uncommittedEndOffsets.add(endOffset);
-      long committedOffset = nowMs < commitMs ? 0 : uncommittedEndOffsets.remove();
-      longestLagBytes = Math.max(longestLagBytes, committedOffset - offsets[brokerIndex]);
-      if (offsets[brokerIndex] == committedOffset) {
-        idleMs += nowMs > 1_000 ? 1 : 0;
-      } else if ((offsets[brokerIndex] += batchBytes) == committedOffset) {
-        brokerIndex = (brokerIndex + 1) % offsets.length;
-      }
-    }
-    assertThat(idleMs).isZero();
-    assertThat(longestLagBytes).isLessThanOrEqualTo(2 * batchBytes);
   }
 
   @Test

@@ -179,6 +179,33 @@ class ControllerEngineTest {
     assertThat(getError(controller.awaitResponse(bulk))).isEqualTo(ErrorCode.NONE);
   }
 
+  /** 3,000 partitions exceed the smallest window of 3 brokers, but not that of 300. */
+  @Test
+  void largerClusterMayHaveMoreUnappliedWork() {
+    controller.startBrokers(IntStream.rangeClosed(4, 300).toArray());
+    long appliedOffset = controller.getImage().endOffset() - 1;
+    reportApplyDelay(400);
+    for (int brokerId = 3; brokerId <= 30; brokerId++) {
+      controller.call(
+          controller.beginHeartbeat(brokerId).setCurrentMetadataOffset(appliedOffset).build());
+    }
+    controller.call(buildCreation("unapplied", 3_000, 3));
+    var bulk = controller.submit(buildCreation("bulk", 2_000, 3));
+    controller.runFor(200);
+    assertThat(bulk).isDone();
+  }
+
+  @Test
+  void fewDirectFetchersDoNotPaceAClusterWithRelays() {
+    controller.startBrokers(IntStream.rangeClosed(4, 10).toArray());
+    controller.log.setObserverCount(1);
+    controller.log.setObserverOffset(0);
+    controller.call(buildCreation("first", 2_000, 3));
+    var bulk = controller.submit(buildCreation("second", 2_000, 3));
+    controller.runFor(10);
+    assertThat(bulk).isDone();
+  }
+
   @Test
   void bulkWorkProceedsWhenBrokersNeverCatchUp() {
     controller.log.setObserverOffset(0);

@@ -43,7 +43,8 @@ final class ConfigDescriber {
    *
    * @param keys the keys to resolve, or empty for all
    */
-  private record EntrySource(byte resourceType, String nodeName, Map<String, String> overrides, Set<String> keys) {}
+  private record EntrySource(
+      byte resourceType, String nodeName, Map<String, String> overrides, Set<String> keys) {}
 
   private static final String BROKER_ID = "broker.id";
 
@@ -71,7 +72,10 @@ final class ConfigDescriber {
                   || resource.type() == ConfigResource.BROKER_LOGGER;
           return entriesBySource.computeIfAbsent(
               new EntrySource(
-                  resource.type(), isNode ? resource.name() : "", image.configs().get(resource), isNode ? Set.of() : keys),
+                  resource.type(),
+                  isNode ? resource.name() : "",
+                  image.configs().get(resource),
+                  isNode ? Set.of() : keys),
               source -> createEntries(request, resource, source.keys(), image, memory));
         };
     return new DescribeConfigsResponse(
@@ -125,12 +129,15 @@ final class ConfigDescriber {
     return entries.stream().map(entry -> toResponseEntry(entry, isNode, request)).toList();
   }
 
-  private List<ConfigEntry> getEntries(ConfigResource resource, Set<String> keys, MetadataImage image) {
+  private List<ConfigEntry> getEntries(
+      ConfigResource resource, Set<String> keys, MetadataImage image) {
     Predicate<String> isSelected = key -> keys.isEmpty() || keys.contains(key);
     Map<String, String> overrides = image.configs().get(resource);
     return switch (resource.type()) {
-      case ConfigResource.TOPIC -> effectiveConfigs.describe(image, TopicConfigs.KEYS, overrides, isSelected);
-      case ConfigResource.GROUP -> effectiveConfigs.describe(image, GroupConfigs.KEYS, overrides, isSelected);
+      case ConfigResource.TOPIC ->
+          effectiveConfigs.describe(image, TopicConfigs.KEYS, overrides, isSelected);
+      case ConfigResource.GROUP ->
+          effectiveConfigs.describe(image, GroupConfigs.KEYS, overrides, isSelected);
       case ConfigResource.CLIENT_METRICS ->
           effectiveConfigs.describe(image, ClientMetricsConfigs.KEYS, overrides, isSelected);
       case ConfigResource.BROKER ->

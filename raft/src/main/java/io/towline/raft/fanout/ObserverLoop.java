@@ -89,9 +89,7 @@ final class ObserverLoop {
     long nowMs = thread.getNowMs();
     for (int count = parkedFetches.size(); count > 0; count--) {
       processFetch(
-          parkedFetches.removeFirst(),
-          nowMs,
-          throttledFetches.isEmpty() && hasCapacity(nowMs));
+          parkedFetches.removeFirst(), nowMs, throttledFetches.isEmpty() && hasCapacity(nowMs));
     }
     sendThrottledFetches(nowMs);
   }

@@ -15,9 +15,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Bytes in flight beyond bandwidth times round trip only queue. So nearby observers get a part
  * of the configured limit, or what the thread sends in {@value #QUEUE_DELAY_MS} ms for each receive
- * window of a reply, if the link is fast enough for that to be more. Busy machines take longer
- * than that to receive a reply on an idle link, so a long round may have more in flight. See
- * journal/decisions/delivery/observer-fan-out.md.
+ * window of a reply, if the link is fast enough for that to be more. Busy machines take longer than
+ * that to receive a reply on an idle link, so a long round may have more in flight. See
+ * journal/decisions/delivery/observer-fan-out.md and busy-link.md.
  */
 final class SendBudget {
   /** How soon a thread that found the budget exhausted should look again. */
@@ -43,10 +43,10 @@ final class SendBudget {
   private static final long QUEUE_DELAY_MS = 8;
 
   /** This part of a round of replies may be in flight, so it adds little to the round's delay. */
-  private static final int ROUND_DIVISOR = Integer.getInteger("x.divisor", 4);
+  private static final int ROUND_DIVISOR = 4;
 
   /** Bounds that part on a slow link, far below the voters' timeouts. */
-  private static final long MAX_ROUND_SHARE_MS = Integer.getInteger("x.share", 64);
+  private static final long MAX_ROUND_SHARE_MS = 64;
 
   /** Stock's default {@code socket.receive.buffer.bytes}. */
   private static final int RECEIVE_WINDOW_BYTES = 100 << 10;
@@ -99,12 +99,9 @@ final class SendBudget {
         Math.max(
             (long) ((double) limitBytes * limitFraction),
             estimateSentBytes(QUEUE_DELAY_MS * countWindowsPerReply(), nowMs));
-    long roundBytes = (waitingCount + transfers.size()) * getMeanReplyBytes();
-    allowedBytes =
-        Math.max(
-            allowedBytes,
-            Math.min(roundBytes / ROUND_DIVISOR, estimateSentBytes(MAX_ROUND_SHARE_MS, nowMs)));
-    for (int count = transfers.size(); count > 0 && inFlightBytes >= allowedBytes; count--) {
+    for (int count = transfers.size();
+        count > 0 && isFull(allowedBytes, waitingCount, nowMs);
+        count--) {
       Transfer transfer = transfers.removeFirst();
       boolean isDelivered = isDelivered(transfer);
       if (isDelivered && (newestDelivered == null || transfer.sentMs > newestDelivered.sentMs)) {
@@ -116,7 +113,14 @@ final class SendBudget {
         transfers.addLast(transfer);
       }
     }
-    return inFlightBytes < allowedBytes;
+    return !isFull(allowedBytes, waitingCount, nowMs);
+  }
+
+  private boolean isFull(long allowedBytes, int waitingCount, long nowMs) {
+    long roundBytes = (waitingCount + transfers.size()) * getMeanReplyBytes();
+    return inFlightBytes >= allowedBytes
+        && inFlightBytes
+            >= Math.min(roundBytes / ROUND_DIVISOR, estimateSentBytes(MAX_ROUND_SHARE_MS, nowMs));
   }
 
   /** Returns the bytes that this thread sends in {@code durationMs} at its recent rate. */
@@ -152,7 +156,8 @@ final class SendBudget {
 
   /** Only one receive window of a reply is on the network. The rest waits in its own socket. */
   private int countWindowsPerReply() {
-    return Math.clamp(Math.ceilDiv(getMeanReplyBytes(), RECEIVE_WINDOW_BYTES), 1, MAX_WINDOWS_PER_REPLY);
+    return Math.clamp(
+        Math.ceilDiv(getMeanReplyBytes(), RECEIVE_WINDOW_BYTES), 1, MAX_WINDOWS_PER_REPLY);
   }
 
   private long getMeanReplyBytes() {
