@@ -1,5 +1,7 @@
 package io.towline.bench.harness;
 
+import io.towline.storage.disk.Disk;
+import io.towline.testkit.ChildProcess;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -16,6 +18,18 @@ public final class ProcessUsage {
             .orElseThrow()
             .toNanos()
         / 1e9;
+  }
+
+  /** Forces a full collection, and writes the class histogram to {@code histogramFile}. */
+  public static long measureLiveHeapBytes(long pid, Path histogramFile) throws IOException {
+    var command =
+        new ProcessBuilder(
+            Path.of(System.getProperty("java.home"), "bin", "jcmd").toString(),
+            Long.toString(pid),
+            "GC.class_histogram");
+    String histogram = ChildProcess.run(command, Disk.getParent(histogramFile)).requireSuccess().strip();
+    Files.writeString(histogramFile, histogram);
+    return Long.parseLong(histogram.substring(histogram.lastIndexOf(' ') + 1));
   }
 
   public static long getResidentBytes(long pid) {

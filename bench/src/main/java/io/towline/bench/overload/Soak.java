@@ -35,12 +35,13 @@ final class Soak {
       loads.values().forEach(Load::requireNoFailure);
       minutes = (double) (System.nanoTime() - startNanos) / 60e9;
       for (Node node : cluster.getNodes()) {
+        Path histogram = node.getDirectory().resolve(String.format(Locale.ROOT, "histogram-%05.1f.txt", minutes));
         System.out.printf(
             Locale.ROOT,
             "%.1f,%d,%.1f,%.0f,%d%n",
             minutes,
             node.getId(),
-            (double) measureLiveHeapBytes(node, minutes) / BYTES_PER_MIB,
+            (double) ProcessUsage.measureLiveHeapBytes(node.getPid(), histogram) / BYTES_PER_MIB,
             (double) ProcessUsage.getResidentBytes(node.getPid()) / BYTES_PER_MIB,
             countOpenFiles(node));
       }
@@ -49,20 +50,6 @@ final class Soak {
       load.close();
     }
     loads.forEach((name, load) -> System.out.printf("# %s: %d steps%n", name, load.getStepCount()));
-  }
-
-  /** Forces a full collection, and keeps the class histogram in the node's directory. */
-  private static long measureLiveHeapBytes(Node node, double minutes) throws IOException {
-    var command =
-        new ProcessBuilder(
-            Path.of(System.getProperty("java.home"), "bin", "jcmd").toString(),
-            Long.toString(node.getPid()),
-            "GC.class_histogram");
-    String histogram = ChildProcess.run(command, node.getDirectory()).requireSuccess().strip();
-    Files.writeString(
-        node.getDirectory().resolve(String.format(Locale.ROOT, "histogram-%05.1f.txt", minutes)),
-        histogram);
-    return Long.parseLong(histogram.substring(histogram.lastIndexOf(' ') + 1));
   }
 
   private static long countOpenFiles(Node node) throws IOException {

@@ -53,6 +53,14 @@ public final class DeletedBatchReader implements AutoCloseable {
     if (plan == null) {
       return cachedBatches.getOrDefault(offset, Records.EMPTY).toBuffer();
     }
+    if (plan.needsIndexFile()) {
+      log.writeLock.lock();
+      try {
+        StoredIndexes.loadEntries(log, plan.segment());
+      } finally {
+        log.writeLock.unlock();
+      }
+    }
     FileCache.Lease kept;
     FileCache.Lease lease;
     synchronized (this) {
@@ -60,7 +68,7 @@ public final class DeletedBatchReader implements AutoCloseable {
       lease = kept == null ? log.files.openForRead(plan.segment().getPath()) : kept;
     }
     try (var _ = kept == null ? lease : null) {
-      var scanner = plan.openScanner(lease);
+      var scanner = plan.openScanner(log, offset, lease);
       scanner.seek(offset);
       return scanner.read(
           Long.MAX_VALUE, 1, true, plan.epochs(), plan.segmentEndOffset(), ByteBuffer::allocate);

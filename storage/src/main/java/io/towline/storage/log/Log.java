@@ -314,6 +314,9 @@ public sealed class Log implements Closeable permits PartitionLog {
   /** Called when the bytes of {@code segment} at {@code offset} are invalid or unreadable. */
   void onReadFailure(Segment segment, long offset, IOException failure) {}
 
+  /** Called before a write collects its changes, with the {@code writeLock}. */
+  void prepareIndexes(boolean syncs) {}
+
   /** Called before files change; {@code removes} tells whether they will lose bytes. */
   void beforeWrite(boolean removes) throws IOException {}
 

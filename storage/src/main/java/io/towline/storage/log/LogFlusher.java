@@ -34,6 +34,7 @@ final class LogFlusher {
       if (failure != null) {
         throw new IOException("Cannot write: " + failure.getMessage(), failure);
       }
+      log.prepareIndexes(syncs);
       Changes changes = collectChanges(syncs);
       try {
         applyChanges(changes, syncs);
@@ -96,7 +97,11 @@ final class LogFlusher {
     log.beforeWrite(removes);
     log.writer.deleteObsoleteFiles();
     for (Segment segment : changes.expired) {
-      log.deletedBatchReaders.forEach(reader -> reader.tryKeepFile(segment));
+      for (DeletedBatchReader reader : log.deletedBatchReaders) {
+        if (reader.tryKeepFile(segment)) {
+          StoredIndexes.loadEntries(log, segment);
+        }
+      }
       Path deleted = log.writer.renameToDeleted(segment);
       if (deleted != null) {
         log.removeExpiredFile(deleted);
@@ -107,6 +112,9 @@ final class LogFlusher {
       log.writer.delete(segment);
     }
     for (SegmentWriter.Write write : changes.writes) {
+      if (write.truncation() < write.segment().getIndexedBytes()) {
+        StoredIndexes.loadEntries(log, write.segment());
+      }
       log.writer.write(write, syncs, log.usesPageCache());
     }
   }
@@ -115,6 +123,7 @@ final class LogFlusher {
     synchronized (log) {
       for (SegmentWriter.Write write : changes.writes) {
         write.segment().markWrittenUpTo(write.endPosition());
+        write.segment().unloadIndex();
       }
       if (syncs) {
         log.onFlush(changes.revision);

@@ -1,5 +1,6 @@
 package io.towline.storage.log;
 
+import java.util.List;
 import io.towline.storage.EpochCache;
 import io.towline.storage.segment.IndexFile;
 import io.towline.storage.segment.Segment;
@@ -177,20 +178,37 @@ public final class RecoveryFiles {
     }
   }
 
-  /** Saves the outdated index of each synced segment. Requires the write lock. */
+  /**
+   * Saves the outdated index of each synced segment, and unloads what the files hold. Requires the
+   * write lock.
+   */
   private void saveIndexes() throws IOException {
-    var contents = new LinkedHashMap<Segment, byte[]>();
+    List<Segment> outdated;
     synchronized (log) {
-      for (Segment segment : log.segments.copySegments()) {
-        if (!segment.needsSync() && segment.isIndexOutdated()) {
-          contents.put(segment, IndexFile.encode(segment, log.getEpochs()));
-          segment.markIndexed();
+      outdated = log.segments.copySegments().stream().filter(RecoveryFiles::needsIndex).toList();
+    }
+    for (Segment segment : outdated) {
+      StoredIndexes.loadEntries(log, segment);
+      byte[] content;
+      synchronized (log) {
+        // An incomplete index has lost its file, and the next start scans its segment.
+        if (!needsIndex(segment)
+            || !segment.getIndex().isComplete()
+            || log.segments.find(segment.getBaseOffset()) != segment) {
+          continue;
         }
+        content = IndexFile.encode(segment, log.getEpochs());
+        segment.markIndexed();
       }
+      IndexFile.write(log.files.getDisk(), segment, content);
     }
-    for (var entry : contents.entrySet()) {
-      IndexFile.write(log.files.getDisk(), entry.getKey(), entry.getValue());
+    synchronized (log) {
+      log.segments.copySegments().forEach(Segment::unloadIndex);
     }
+  }
+
+  private static boolean needsIndex(Segment segment) {
+    return !segment.needsSync() && segment.isIndexOutdated();
   }
 
   private void saveState(StateSnapshot state, long removalVersion) throws IOException {

@@ -23,6 +23,7 @@ final class SegmentReads {
   record Plan(
       Segment segment,
       Boundary floor,
+      boolean needsIndexFile,
       int limit,
       long segmentEndOffset,
       EpochCache epochs,
@@ -30,9 +31,11 @@ final class SegmentReads {
       long truncationCount) {
     static Plan create(Log log, long offset) {
       Segment segment = log.segments.find(offset);
+      Boundary floor = segment.findFloor(offset);
       return new Plan(
           segment,
-          segment.findFloor(offset),
+          floor,
+          floor.offset() != offset && segment.getIndex().hasUnloadedEntriesAt(offset),
           segment.getWrittenBytes(),
           segment.getEndOffset(),
           log.getEpochs(),
@@ -40,9 +43,10 @@ final class SegmentReads {
           log.segments.getTruncationCount());
     }
 
-    SegmentScanner openScanner(FileCache.Lease lease) {
+    SegmentScanner openScanner(Log log, long offset, FileCache.Lease lease) {
+      Boundary start = StoredIndexes.findFloor(log, this, offset);
       return new SegmentScanner(
-          lease.getFile(), segment.getPath(), floor, limit, SEEK_WINDOW_BYTES, gapRanges);
+          lease.getFile(), segment.getPath(), start, limit, SEEK_WINDOW_BYTES, gapRanges);
     }
   }
 
@@ -58,7 +62,7 @@ final class SegmentReads {
       plan = Plan.create(log, offset);
     }
     try (FileCache.Lease lease = log.files.openForRead(plan.segment.getPath())) {
-      SegmentScanner scanner = plan.openScanner(lease);
+      SegmentScanner scanner = plan.openScanner(log, offset, lease);
       scanner.seek(offset);
       synchronized (log) {
         if (plan.truncationCount == log.segments.getTruncationCount()) {
@@ -90,7 +94,7 @@ final class SegmentReads {
       plan = Plan.create(log, offset);
     }
     try (FileCache.Lease lease = log.files.openForRead(plan.segment.getPath())) {
-      SegmentScanner scanner = plan.openScanner(lease);
+      SegmentScanner scanner = plan.openScanner(log, offset, lease);
       scanner.setUsesPageCache(usesPageCache);
       ByteBuffer batches;
       try {

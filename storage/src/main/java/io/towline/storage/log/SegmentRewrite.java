@@ -104,6 +104,7 @@ public record SegmentRewrite(PartitionLog log, List<Segment> run, long truncatio
     try {
       // The output lacks the records below the start offset, so their deletion must be durable.
       log.beforeWrite(true);
+      StoredIndexes.loadEntries(log, run.getFirst());
       IndexFile.delete(disk, run.getFirst());
       log.fileLock.writeLock().lock();
       try {

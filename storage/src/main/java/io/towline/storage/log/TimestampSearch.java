@@ -1,5 +1,6 @@
 package io.towline.storage.log;
 
+import io.towline.storage.segment.SegmentIndex;
 import io.towline.protocol.MemoryMeter;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordCursor;
@@ -23,7 +24,10 @@ final class TimestampSearch {
         if (segment.getMaxTimestamp() < timestamp) {
           continue;
         }
-        long firstOffset = segment.getIndex().findOffsetBefore(timestamp);
+      }
+      SegmentIndex index = StoredIndexes.readIndex(log, segment);
+      synchronized (log) {
+        long firstOffset = index.findOffsetBefore(timestamp);
         batches = new BatchCursor(log, firstOffset, Math.min(segment.getEndOffset(), maxOffset));
       }
       for (ByteBuffer bytes = batches.next(); bytes != null; bytes = batches.next()) {
@@ -76,12 +80,15 @@ final class TimestampSearch {
         if (segment.getMaxTimestamp() <= maxTimestamp || segment.getBaseOffset() >= maxOffset) {
           continue;
         }
+      }
+      SegmentIndex index = StoredIndexes.readIndex(log, segment);
+      synchronized (log) {
         long firstOffset = segment.getBaseOffset();
         // The index also counts records below the start offset, so that segment is scanned whole.
         if (usesIndexes && firstOffset >= log.getStartOffset()) {
-          firstOffset = segment.getIndex().findFloorOffset(maxOffset);
+          firstOffset = index.findFloorOffset(maxOffset);
           maxTimestamp =
-              Math.max(maxTimestamp, segment.getIndex().getTimestampBeforeFloor(maxOffset));
+              Math.max(maxTimestamp, index.getTimestampBeforeFloor(maxOffset));
         }
         batches = new BatchCursor(log, firstOffset, Math.min(segment.getEndOffset(), maxOffset));
       }

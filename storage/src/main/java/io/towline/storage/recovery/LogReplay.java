@@ -189,6 +189,7 @@ final class LogReplay {
 
   private LogLoader loadSegments(MissingSegments missingSegments) throws IOException {
     var loader = new LogLoader(missingSegments.disk(), missingSegments.directory(), true, 0);
+    loader.enableIndexUnloading();
     // Beyond the recovery point, a power loss can leave a gap between unsynced segments.
     loader.setGapFiller((previous, endOffset) ->
         flushed == null

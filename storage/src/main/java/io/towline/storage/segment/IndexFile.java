@@ -1,5 +1,6 @@
 package io.towline.storage.segment;
 
+import org.jspecify.annotations.Nullable;
 import io.towline.protocol.WireReader;
 import io.towline.storage.EpochCache;
 import io.towline.storage.disk.ChecksummedFile;
@@ -63,7 +64,28 @@ public final class IndexFile {
   }
 
   public static void write(Disk disk, Segment segment, byte[] content) throws IOException {
-    ChecksummedFile.writeUnsynced(disk, segment.getSibling(SUFFIX), content);
+    synchronized (segment.indexFileLock) {
+      ChecksummedFile.writeUnsynced(disk, segment.getSibling(SUFFIX), content);
+    }
+  }
+
+  /** Returns null if the file is absent, damaged or unreadable. */
+  public static @Nullable SegmentIndex readEntries(Disk disk, Segment segment) {
+    WireReader reader;
+    synchronized (segment.indexFileLock) {
+      try {
+        reader = ChecksummedFile.read(disk, segment.getSibling(SUFFIX)).orElse(null);
+      } catch (IOException _) {
+        return null;
+      }
+    }
+    if (reader == null) {
+      return null;
+    }
+    reader.skipBytes(Integer.BYTES + 3 * Long.BYTES);
+    var index = new SegmentIndex(segment.baseOffset);
+    index.read(reader);
+    return index;
   }
 
   /** Fills a new {@code segment}, unless the file is unusable or the segment is to be scanned. */

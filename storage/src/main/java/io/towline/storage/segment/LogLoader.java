@@ -56,6 +56,7 @@ public final class LogLoader {
 
   private final List<Path> segmentFiles = new ArrayList<>();
   private boolean hasLoaded;
+  private boolean unloadsIndexes;
   private GapFiller gapFiller = (_, _) -> null;
   private final TreeSet<Long> baseOffsets = new TreeSet<>();
   private final Disk disk;
@@ -78,6 +79,11 @@ public final class LogLoader {
 
   public void setGapFiller(GapFiller gapFiller) {
     this.gapFiller = gapFiller;
+  }
+
+  /** Makes {@link #load} free the index entries that the index files hold. */
+  public void enableIndexUnloading() {
+    unloadsIndexes = true;
   }
 
   public @Nullable String getDamage() {
@@ -138,6 +144,9 @@ public final class LogLoader {
         loadSegment(segment, indexFiles.contains(indexFile), segment == candidates.getLast());
         if (segment.indexedBytes > 0) {
           indexFiles.remove(indexFile);
+          if (unloadsIndexes) {
+            segment.unloadIndex();
+          }
         }
       } else {
         rejected.add(segment.path);

@@ -29,7 +29,7 @@ public final class PartitionMetadataFile {
     return matcher.matches() ? Optional.of(Uuid.parse(matcher.group(1))) : Optional.empty();
   }
 
-  static void writeUnsynced(Disk disk, Path directory, Uuid topicId) throws IOException {
+  public static void writeUnsynced(Disk disk, Path directory, Uuid topicId) throws IOException {
     ChecksummedFile.writeUnsynced(
         disk, directory.resolve(NAME), (PREFIX + topicId).getBytes(US_ASCII));
   }

@@ -20,10 +20,13 @@ public final class Segment {
 
   final long baseOffset;
   final Path path;
-  final SegmentIndex index;
   final GapIndex gaps = new GapIndex();
   final TailCache cache = new TailCache();
 
+  /** Held while the index file is written or read, since it is overwritten in place. */
+  final Object indexFileLock = new Object();
+
+  SegmentIndex index;
   long endOffset;
   int sizeBytes;
   long firstTimestamp = Batches.NO_TIMESTAMP;
@@ -214,6 +217,19 @@ public final class Segment {
     // A filler has no record, and an operator may overwrite it with the segment that was missing.
     return sizeBytes - indexedBytes >= IndexFile.MIN_UNINDEXED_BYTES
         || (sizeBytes > Batches.HEADER_BYTES && gaps.hasUnsavedRange(indexedBytes));
+  }
+
+  /** Frees the entries that the index file holds. The caller excludes the writer. */
+  public void unloadIndex() {
+    // The file is about to be deleted, and describes the bytes before the truncation.
+    if (pendingTruncation >= indexedBytes) {
+      index.unloadEntries(indexedBytes);
+    }
+  }
+
+  /** Restores the unloaded entries from the result of {@link IndexFile#readEntries}. */
+  public void loadIndex(SegmentIndex stored) {
+    index = index.mergeInto(stored);
   }
 
   /** Records that an index file for the whole segment is being written. */

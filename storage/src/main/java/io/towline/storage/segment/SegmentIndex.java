@@ -10,11 +10,15 @@ import java.util.Arrays;
 
 /**
  * A sparse index of one segment by offset and by timestamp. Its memory is bounded: when it is full,
- * it drops every second entry and doubles its interval.
+ * it drops every second entry and doubles its interval. The entries that an {@link IndexFile} holds
+ * can be unloaded, after which lookups return earlier boundaries.
  */
 public final class SegmentIndex {
   private static final int MIN_INTERVAL_BYTES = 16 << 10;
   private static final int MAX_ENTRY_COUNT = 4096;
+
+  /** The latest entries stay loaded, since most reads that miss the cache are near the end. */
+  private static final int RETAINED_ENTRY_COUNT = 8;
 
   private final LongArrayList offsets = new LongArrayList(1);
 
@@ -26,7 +30,11 @@ public final class SegmentIndex {
 
   private int intervalBytes = MIN_INTERVAL_BYTES;
 
+  /** The entries after the first and up to this offset are unloaded, if it is above the first. */
+  private long unloadedEndOffset;
+
   public SegmentIndex(long baseOffset) {
+    unloadedEndOffset = baseOffset;
     addEntry(baseOffset, 0, Batches.NO_TIMESTAMP);
   }
 
@@ -88,6 +96,44 @@ public final class SegmentIndex {
 
   void truncate(long endOffset) {
     setEntryCount(findIndex(endOffset) + 1);
+    unloadedEndOffset = Math.min(unloadedEndOffset, endOffset);
+  }
+
+  public boolean isComplete() {
+    return unloadedEndOffset <= offsets.getLong(0);
+  }
+
+  /** Returns whether an unloaded entry may be the floor of {@code offset}. */
+  public boolean hasUnloadedEntriesAt(long offset) {
+    return !isComplete() && findIndex(offset) == 0;
+  }
+
+  /** Frees the entries that an index file for the first {@code storedBytes} holds. */
+  void unloadEntries(int storedBytes) {
+    int endIndex = offsets.size() - RETAINED_ENTRY_COUNT;
+    while (endIndex > 1 && decodePosition(positions.getInt(endIndex - 1)) >= storedBytes) {
+      endIndex--;
+    }
+    if (endIndex > RETAINED_ENTRY_COUNT) {
+      unloadedEndOffset = offsets.getLong(endIndex - 1);
+      offsets.removeElements(1, endIndex);
+      positions.removeElements(1, endIndex);
+      timestamps.removeElements(1, endIndex);
+      offsets.trim();
+      positions.trim();
+      timestamps.trim();
+    }
+  }
+
+  /** Completes {@code stored}, which is from the index file, with the loaded entries. */
+  public SegmentIndex mergeInto(SegmentIndex stored) {
+    stored.truncate(unloadedEndOffset);
+    stored.intervalBytes = Math.max(stored.intervalBytes, intervalBytes);
+    for (int index = findIndex(unloadedEndOffset) + 1; index < offsets.size(); index++) {
+      stored.halveIfFull();
+      stored.addEntry(offsets.getLong(index), positions.getInt(index), timestamps.getLong(index));
+    }
+    return stored;
   }
 
   /** Writes the entries after the first, which is implied. */
@@ -104,7 +150,11 @@ public final class SegmentIndex {
   /** Loads what {@link #write} wrote into a new index. */
   void read(WireReader reader) {
     intervalBytes = reader.readInt();
-    for (int count = reader.readInt(); count > 0; count--) {
+    int entryCount = reader.readInt();
+    offsets.ensureCapacity(entryCount + 1);
+    positions.ensureCapacity(entryCount + 1);
+    timestamps.ensureCapacity(entryCount + 1);
+    for (int count = entryCount; count > 0; count--) {
       addEntry(reader.readLong(), reader.readInt(), reader.readLong());
     }
   }
