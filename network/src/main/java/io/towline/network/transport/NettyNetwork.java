@@ -113,6 +113,8 @@ public final class NettyNetwork implements Network {
                 resources.getPool(MemoryOwner.CLUSTER_TRAFFIC),
                 System::nanoTime),
             createEventLoops("cluster", Math.ceilDiv(loopCount, 2)),
+            eventLoops,
+            security.usesTls() ? createEventLoops("handshake", loopCount) : eventLoops,
             createEventLoops("bulk", loopCount),
             new ConnectionSlots(resources));
     if (security.usesTls()) {

@@ -1,5 +1,6 @@
 package io.towline.network.transport;
 
+import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -70,6 +71,33 @@ final class TlsTest {
     try (var node = new TestNode(createConfig("PEM", issueCertificate("node", TestNode.HOST)))) {
       PooledTransfer.verifyTransfer(node, closeTime);
     }
+  }
+
+  @Test
+  void completesAHandshakeBesideTheSharedEventLoopsAndThenMovesThere() throws Exception {
+    Map<String, String> config = createConfig("PEM", issueCertificate("node", TestNode.HOST));
+    config.put("ssl.client.auth", "none");
+    SSLContext context = SSLContext.getInstance("TLS");
+    context.init(null, new TrustManager[] {authority.toTrustManager()}, null);
+    var threadName = new CompletableFuture<String>();
+    var release = new CompletableFuture<Void>();
+    try (var node = new TestNode(config)) {
+      FileTransfer.serveRecords(
+          node,
+          _ -> {
+            threadName.complete(Thread.currentThread().getName());
+            return Records.EMPTY;
+          });
+      node.start().network.eventLoops().forEach(loop -> loop.execute(release::join));
+      try (var client = new RawClient(node.port, context.getSocketFactory())) {
+        client.startTlsHandshake();
+        release.complete(null);
+        client.send(new FetchRequestBuilder().build(), 17);
+      } finally {
+        release.complete(null);
+      }
+    }
+    assertThat(threadName.join()).startsWith("network-");
   }
 
   @Test

@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps an accepted connection on the event loop that fits its traffic: a shared one for a client's
- * small requests, a bulk one for its large requests, and a cluster one for another node. All state
+ * small requests, a bulk one for its large requests, and a cluster one for another node. A TLS
+ * handshake has its own. All state
  * belongs to the connection's current event loop.
  */
 final class LoopAssignment {
@@ -24,8 +25,8 @@ final class LoopAssignment {
   private final ServerConnection connection;
   private final EpollSocketChannel channel;
   private final Traffic traffic;
-  private final EventLoop sharedLoop;
 
+  private EventLoop sharedLoop;
   private @Nullable EventLoop nextLoop;
 
   /** Not null during a move. */
@@ -52,6 +53,16 @@ final class LoopAssignment {
 
   boolean hasPendingMove() {
     return nextLoop != null;
+  }
+
+  /** Moves a TLS connection to a shared event loop, before its first request. */
+  void leaveHandshakeLoop() {
+    // A renegotiation also completes a handshake.
+    if (traffic.handshakeLoops().equals(sharedLoop.parent())) {
+      sharedLoop = traffic.sharedLoops().next();
+      requestMove(sharedLoop);
+      startPendingMove();
+    }
   }
 
   void setClusterTraffic(boolean value) {

@@ -167,6 +167,9 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
     if (event instanceof SslHandshakeCompletionEvent completion) {
       identity.completeTlsHandshake(
           completion, context.pipeline().get(SslHandler.class).engine().getSession());
+      if (completion.isSuccess()) {
+        loops.leaveHandshakeLoop();
+      }
     } else if (event instanceof ChannelInputShutdownEvent
         || event instanceof SslCloseCompletionEvent) {
       handleEndOfInput();
