@@ -1,36 +1,37 @@
 package io.towline.bench.dense;
 
-import org.apache.kafka.clients.admin.NewPartitions;
-import java.util.Map;
 import io.towline.bench.data.BrokerProcesses;
 import io.towline.bench.harness.ProcessUsage;
 import io.towline.bench.harness.WorkloadProperties;
+import io.towline.protocol.Records;
 import io.towline.protocol.Uuid;
+import io.towline.protocol.message.data.ProduceRequest;
+import io.towline.protocol.message.data.ProduceResponse;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchRequestBuilder;
 import io.towline.protocol.message.fetch.FetchResponse;
-import io.towline.protocol.message.data.ProduceRequest;
-import io.towline.protocol.message.data.ProduceResponse;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordBatchBuilder;
-import io.towline.protocol.Records;
 import io.towline.testkit.Cluster;
 import io.towline.testkit.Node;
 import io.towline.testkit.Waits;
 import io.towline.testkit.WireConnection;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 
-/** The {@code dense-broker} command. It exits with 1 if a request fails or returns a wrong batch. */
+/**
+ * The {@code dense-broker} command. It exits with 1 if a request fails or returns a wrong batch.
+ */
 public final class DenseBroker {
   private static final String TOPIC = "dense";
   private static final int MAX_NEW_PARTITION_COUNT = 5_000;
@@ -52,7 +53,8 @@ public final class DenseBroker {
     this.cluster = cluster;
     broker = cluster.getBrokers().getFirst();
     replicaCount = workload.getInt("replica.count");
-    logs = new SparseLogs(workload.getInt("segments.per.replica"), workload.getInt("segment.bytes"));
+    logs =
+        new SparseLogs(workload.getInt("segments.per.replica"), workload.getInt("segment.bytes"));
   }
 
   public static void main(String[] arguments) throws Exception {
@@ -114,7 +116,11 @@ public final class DenseBroker {
     cluster.getAdmin().createTopics(List.of(topic)).all().get();
     for (int count = topic.numPartitions(); count < replicaCount; ) {
       count = Math.min(replicaCount, count + MAX_NEW_PARTITION_COUNT);
-      cluster.getAdmin().createPartitions(Map.of(TOPIC, NewPartitions.increaseTo(count))).all().get();
+      cluster
+          .getAdmin()
+          .createPartitions(Map.of(TOPIC, NewPartitions.increaseTo(count)))
+          .all()
+          .get();
     }
     waitForLeaderships();
   }

@@ -23,8 +23,8 @@ import java.util.List;
 
 /**
  * Fills the empty logs of a stopped broker with sparse segments and their real index files. A batch
- * has one record of zeros, so it is valid once its first bytes are written. Only the middle batch of
- * each segment is, and a read that does not find it through the index fails.
+ * has one record of zeros, so it is valid once its first bytes are written. Only the middle batch
+ * of each segment is, and a read that does not find it through the index fails.
  */
 record SparseLogs(int segmentCount, int segmentBytes) {
   private static final Disk DISK = LocalDisk.INSTANCE;

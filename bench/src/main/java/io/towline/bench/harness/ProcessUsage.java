@@ -27,7 +27,8 @@ public final class ProcessUsage {
             Path.of(System.getProperty("java.home"), "bin", "jcmd").toString(),
             Long.toString(pid),
             "GC.class_histogram");
-    String histogram = ChildProcess.run(command, Disk.getParent(histogramFile)).requireSuccess().strip();
+    String histogram =
+        ChildProcess.run(command, Disk.getParent(histogramFile)).requireSuccess().strip();
     Files.writeString(histogramFile, histogram);
     return Long.parseLong(histogram.substring(histogram.lastIndexOf(' ') + 1));
   }

@@ -2,7 +2,6 @@ package io.towline.bench.overload;
 
 import io.towline.bench.harness.ProcessUsage;
 import io.towline.bench.harness.WorkloadProperties;
-import io.towline.testkit.ChildProcess;
 import io.towline.testkit.Cluster;
 import io.towline.testkit.Node;
 import java.io.IOException;
@@ -35,7 +34,9 @@ final class Soak {
       loads.values().forEach(Load::requireNoFailure);
       minutes = (double) (System.nanoTime() - startNanos) / 60e9;
       for (Node node : cluster.getNodes()) {
-        Path histogram = node.getDirectory().resolve(String.format(Locale.ROOT, "histogram-%05.1f.txt", minutes));
+        Path histogram =
+            node.getDirectory()
+                .resolve(String.format(Locale.ROOT, "histogram-%05.1f.txt", minutes));
         System.out.printf(
             Locale.ROOT,
             "%.1f,%d,%.1f,%.0f,%d%n",

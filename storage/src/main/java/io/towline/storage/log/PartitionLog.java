@@ -514,7 +514,8 @@ public final class PartitionLog extends Log {
     if (segment.getSizeBytes() == 0 && segment.getFileBytes() < 0) {
       return null;
     }
-    boolean savesIndex = recoveryFiles.isIndexDue(segment, syncs) && segment.getIndex().isComplete();
+    boolean savesIndex =
+        recoveryFiles.isIndexDue(segment, syncs) && segment.getIndex().isComplete();
     return segments.collectWrite(
         segment, savesIndex ? IndexFile.encode(segment, getEpochs()) : null);
   }
@@ -523,7 +524,10 @@ public final class PartitionLog extends Log {
   void prepareIndexes(boolean syncs) {
     List<Segment> due;
     synchronized (this) {
-      due = segments.getUnsynced().stream().filter(segment -> recoveryFiles.isIndexDue(segment, syncs)).toList();
+      due =
+          segments.getUnsynced().stream()
+              .filter(segment -> recoveryFiles.isIndexDue(segment, syncs))
+              .toList();
     }
     due.forEach(segment -> StoredIndexes.loadEntries(this, segment));
   }

@@ -1,13 +1,12 @@
 package io.towline.storage.log;
 
-import java.util.List;
 import io.towline.storage.EpochCache;
 import io.towline.storage.segment.IndexFile;
 import io.towline.storage.segment.Segment;
 import io.towline.storage.segment.SegmentWriter;
 import io.towline.storage.wal.WriteAheadLog;
 import java.io.IOException;
-import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

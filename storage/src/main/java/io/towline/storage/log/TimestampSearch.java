@@ -1,11 +1,11 @@
 package io.towline.storage.log;
 
-import io.towline.storage.segment.SegmentIndex;
 import io.towline.protocol.MemoryMeter;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordCursor;
 import io.towline.storage.batch.Batches;
 import io.towline.storage.segment.Segment;
+import io.towline.storage.segment.SegmentIndex;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -87,8 +87,7 @@ final class TimestampSearch {
         // The index also counts records below the start offset, so that segment is scanned whole.
         if (usesIndexes && firstOffset >= log.getStartOffset()) {
           firstOffset = index.findFloorOffset(maxOffset);
-          maxTimestamp =
-              Math.max(maxTimestamp, index.getTimestampBeforeFloor(maxOffset));
+          maxTimestamp = Math.max(maxTimestamp, index.getTimestampBeforeFloor(maxOffset));
         }
         batches = new BatchCursor(log, firstOffset, Math.min(segment.getEndOffset(), maxOffset));
       }

@@ -1,6 +1,5 @@
 package io.towline.storage.segment;
 
-import org.jspecify.annotations.Nullable;
 import io.towline.protocol.WireReader;
 import io.towline.storage.EpochCache;
 import io.towline.storage.disk.ChecksummedFile;
@@ -11,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Saves what a scan of a segment's synced prefix would compute, so that a restart skips the scan.

@@ -90,7 +90,10 @@ class StoredIndexesTest {
   private void assertUnloadedAndIndexed() throws IOException {
     List<Segment> segments = log.getSegments().copySegments();
     for (Segment segment : segments) {
-      assertThat(FieldSupport.EXTRACTION.fieldValue("index.offsets", LongArrayList.class, segment).size())
+      assertThat(
+              FieldSupport.EXTRACTION
+                  .fieldValue("index.offsets", LongArrayList.class, segment)
+                  .size())
           .isLessThan(MAX_LOADED_ENTRY_COUNT);
       SegmentIndex index = StoredIndexes.readIndex(log, segment);
       for (long offset = segment.getBaseOffset(); offset < segment.getEndOffset(); offset++) {

@@ -9,8 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps an accepted connection on the event loop that fits its traffic: a shared one for a client's
  * small requests, a bulk one for its large requests, and a cluster one for another node. A TLS
- * handshake has its own. All state
- * belongs to the connection's current event loop.
+ * handshake has its own. All state belongs to the connection's current event loop.
  */
 final class LoopAssignment {
   /** A connection leaves its bulk loop after this many requests without bulk work. */

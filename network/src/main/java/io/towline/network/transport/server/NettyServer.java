@@ -156,7 +156,10 @@ public final class NettyServer implements Server {
     Endpoint endpoint = listener.endpoint();
     ChannelFuture bound =
         new ServerBootstrap()
-            .group(listener.security().tls() == null ? eventLoops : listener.traffic().handshakeLoops())
+            .group(
+                listener.security().tls() == null
+                    ? eventLoops
+                    : listener.traffic().handshakeLoops())
             .channel(EpollServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
             .option(ChannelOption.SO_BACKLOG, config.get(NetworkSettings.LISTEN_BACKLOG))
