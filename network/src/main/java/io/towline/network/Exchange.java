@@ -7,6 +7,7 @@ import io.towline.protocol.ApiKey;
 import io.towline.protocol.Principal;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
+import io.towline.protocol.extension.EnvelopeSignals;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -87,7 +88,7 @@ public interface Exchange<Q extends Request<R>, R extends Response> {
 
   /**
    * Inside an Envelope, makes the response carry {@code endOffset}: see {@link
-   * Envelopes#writeCommitOffset}.
+   * EnvelopeSignals#writeCommitOffset}.
    */
   default void setCommitOffset(long endOffset) {}
 
@@ -101,7 +102,7 @@ public interface Exchange<Q extends Request<R>, R extends Response> {
 
   /**
    * Like {@link #sendNotController}, but an Envelope also states that the request takes no effect:
-   * see {@link Envelopes#createFinalRefusal}.
+   * see {@link EnvelopeSignals#createFinalRefusal}.
    */
   default void sendFinalRefusal(R response) {
     sendNotController(response);
