@@ -114,6 +114,33 @@ class ZoneFailureTest {
     assertThat(countIsrsWithRack()).isZero();
   }
 
+  @Test
+  void movesNoLeadershipWhileBrokersInAllRacksAreStarved() {
+
+    for (int maxStallMs = 400; maxStallMs < 3_000; maxStallMs += 200) {
+      int remainder = maxStallMs / 200 % 5;
+      cluster.isSilent = brokerId -> brokerId % 5 == remainder;
+      cluster.runFor(maxStallMs);
+    }
+    assertThat(cluster.core.getFailureDetector().getSuspicionCount()).isZero();
+
+    cluster.isSilent = _ -> false;
+    cluster.runFor(16_000);
+    cluster.isSilent = brokerId -> brokerId == 1;
+    cluster.runFor(700);
+    assertThat(cluster.core.getFailureDetector().getSuspicions()).containsOnlyKeys(1);
+  }
+
+  @Test
+  void suspectsASilentBrokerWithoutDelayAfterOneRackWasLate() {
+    cluster.isSilent = ZoneFailureTest::isInRack;
+    cluster.runFor(400);
+    cluster.isSilent = brokerId -> brokerId == 1;
+    cluster.runFor(700);
+
+    assertThat(cluster.core.getFailureDetector().getSuspicions()).containsOnlyKeys(1);
+  }
+
   private void failRack(boolean isKilled) {
     if (isKilled) {
       IntStream.range(0, BROKER_COUNT)

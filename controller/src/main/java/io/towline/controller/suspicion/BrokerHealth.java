@@ -47,6 +47,11 @@ final class BrokerHealth {
   long heartbeatMs;
   long leaseEndMs;
 
+  /** The last heartbeat that {@link LateHeartbeats} has counted, and the longest recent gap. */
+  long lateHeartbeatMs = NEVER_MS;
+
+  long longestGapMs;
+
   /** Whether the broker may hold a long lease from a controller that suspects no one. */
   boolean mayHoldLongLease;
 

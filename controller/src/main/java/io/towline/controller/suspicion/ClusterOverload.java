@@ -16,15 +16,17 @@ final class ClusterOverload {
   private static final int MIN_FAULT_LIMIT = 2;
   private static final int MAX_FAULT_LIMIT = 5;
 
+  /** Raises that limit for a large cluster, which always has some faulty machines. */
+  private static final int BROKERS_PER_FURTHER_FAULT = 50;
+
   /** The set of slow brokers in an overloaded cluster changes from second to second. */
-  private static final long RECOVERY_MS = 15_000;
+  static final long RECOVERY_MS = 15_000;
 
   private long recoveredMs = Long.MIN_VALUE;
 
   /** Records the brokers, of {@code brokerCount}, that send heartbeats but look slow. */
   void recordSlowBrokers(List<Broker> slowBrokers, int brokerCount, long nowMs) {
-    int faultLimit = Math.clamp(brokerCount / BROKERS_PER_FAULT, MIN_FAULT_LIMIT, MAX_FAULT_LIMIT);
-    if (slowBrokers.size() <= faultLimit || areInOneRack(slowBrokers)) {
+    if (slowBrokers.size() <= getFaultLimit(brokerCount) || areInOneRack(slowBrokers)) {
       return;
     }
     if (!isOverloaded(nowMs)) {
@@ -33,6 +35,13 @@ final class ClusterOverload {
           slowBrokers.stream().map(Broker::id).toList());
     }
     recoveredMs = nowMs + RECOVERY_MS;
+  }
+
+  /** Returns how many of {@code brokerCount} machines may be faulty independently. */
+  static int getFaultLimit(int brokerCount) {
+    return Math.max(
+        Math.clamp(brokerCount / BROKERS_PER_FAULT, MIN_FAULT_LIMIT, MAX_FAULT_LIMIT),
+        brokerCount / BROKERS_PER_FURTHER_FAULT);
   }
 
   boolean isOverloaded(long nowMs) {

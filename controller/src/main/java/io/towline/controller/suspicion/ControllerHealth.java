@@ -12,6 +12,7 @@ final class ControllerHealth {
   private long awaitedEndOffset;
   private long awaitedSinceMs;
   private long reliableFromMs;
+  private long resumeMs;
 
   /** Starts a term, in which a check or a commit may take {@code maxDelayMs}. */
   ControllerHealth(long maxDelayMs, long nowMs) {
@@ -24,6 +25,11 @@ final class ControllerHealth {
   /** Returns false if records wait for their commit, as they do on a deposed controller. */
   boolean isCommitting(long nowMs) {
     return nowMs - awaitedSinceMs <= maxDelayMs;
+  }
+
+  /** Returns the time since {@code startMs}, or since a later pause of this thread. */
+  long getObservedMs(long startMs, long nowMs) {
+    return nowMs - lastCheckMs > maxDelayMs ? 0 : nowMs - Math.max(startMs, resumeMs);
   }
 
   /**
@@ -40,6 +46,9 @@ final class ControllerHealth {
     if (isHalfUnresponsive || nowMs - lastCheckMs > maxDelayMs || !isCommitting(nowMs)) {
       // The heartbeats of that time may still be unread, or on their way.
       reliableFromMs = nowMs + maxDelayMs;
+    }
+    if (nowMs - lastCheckMs > maxDelayMs) {
+      resumeMs = nowMs;
     }
     lastCheckMs = nowMs;
     return nowMs >= reliableFromMs;

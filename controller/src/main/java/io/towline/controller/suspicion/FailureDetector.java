@@ -70,6 +70,7 @@ public final class FailureDetector implements Suspects {
   private ControllerHealth controller = new ControllerHealth(0, 0);
   private ReplicaBursts bursts = new ReplicaBursts();
   private ClusterOverload overload = new ClusterOverload();
+  private LateHeartbeats lateHeartbeats = new LateHeartbeats(0);
   private long nextRoundMs;
 
   /** Whether a heartbeat of this term has reported any {@link SuspicionExemption}. */
@@ -130,6 +131,7 @@ public final class FailureDetector implements Suspects {
     controller = new ControllerHealth(timeoutMs / 2, nowMs);
     bursts = new ReplicaBursts();
     overload = new ClusterOverload();
+    lateHeartbeats = new LateHeartbeats(timeoutMs);
     nextRoundMs = nowMs;
     hasReportedExemption = false;
     isAnyBrokerExempt = false;
@@ -151,6 +153,10 @@ public final class FailureDetector implements Suspects {
     }
     long nowMs = changes.getMonotonicMs();
     BrokerHealth health = getOrCreateHealth(changes, broker);
+    // The first heartbeat of a term or after a fence follows no earlier one.
+    if (!health.isFenced) {
+      lateHeartbeats.recordGap(health, controller.getObservedMs(health.heartbeatMs, nowMs), nowMs);
+    }
     health.heartbeatMs = nowMs;
     health.appliedOffset = request.currentMetadataOffset();
     health.isExempt = SuspicionExemption.SENDER.isReportedIn(request.offlineLogDirs());
@@ -261,12 +267,13 @@ public final class FailureDetector implements Suspects {
             .toList(),
         monitored.size(),
         nowMs);
+    long silenceTimeoutMs = lateHeartbeats.computeTimeoutMs(changes.getImage(), monitored, nowMs);
     var current = new TreeMap<Integer, Suspicion>();
     for (BrokerHealth health : monitored) {
 
       // A suspicion that precedes the exemption continues until the readmission.
       if (!health.mayHoldLongLease && (health.findSuspicion() != null || !isExempt(health))) {
-        updateSuspicion(health, isReliable, minRemovalCount, nowMs);
+        updateSuspicion(health, isReliable, silenceTimeoutMs, minRemovalCount, nowMs);
       }
       if (isRoundDue
           && health.getResponsiveness() == Responsiveness.SLOW
@@ -321,10 +328,15 @@ public final class FailureDetector implements Suspects {
   }
 
   private void updateSuspicion(
-      BrokerHealth health, boolean isReliable, int minRemovalCount, long nowMs) {
+      BrokerHealth health,
+      boolean isReliable,
+      long silenceTimeoutMs,
+      int minRemovalCount,
+      long nowMs) {
     Responsiveness state = health.getResponsiveness();
     if (nowMs - health.heartbeatMs > timeoutMs) {
-      if (isReliable || state == Responsiveness.SILENT) {
+      if ((isReliable && nowMs - health.heartbeatMs > silenceTimeoutMs)
+          || state == Responsiveness.SILENT) {
         suspectBroker(health, silence, nowMs);
       }
     } else if (state == Responsiveness.SILENT) {
@@ -335,6 +347,7 @@ public final class FailureDetector implements Suspects {
     } else if (state == Responsiveness.NORMAL
         && isReliable
         && !overload.isOverloaded(nowMs)
+        && silenceTimeoutMs == timeoutMs
         && health.condition != BrokerCondition.CPU_BOUND
         && health.hasSlownessEvidence(minRemovalCount)) {
       List<Integer> leaderIds = health.listExcludingLeaders(bursts.hasRecentBurst(nowMs), nowMs);
