@@ -27,6 +27,9 @@ final class BrokerLatency {
   /** No distance explains a longer round trip. */
   private static final long MAX_NETWORK_ROUND_TRIP_MS = 400;
 
+  /** After a longer wait, the controller has usually fenced the broker. */
+  private static final long MIN_OUTAGE_MS = 8_000;
+
   /** The recent time in which some record waited for this broker for longer than it should. */
   @GuardedBy("this")
   private final RecentDuration overdue;
@@ -45,6 +48,10 @@ final class BrokerLatency {
   @GuardedBy("this")
   private long lastSampleMs = Long.MIN_VALUE / 2;
 
+  /** When a wait that spanned an outage has last ended. */
+  @GuardedBy("this")
+  private long returnMs = Long.MIN_VALUE;
+
   private volatile boolean isSlow;
   private volatile long networkRoundTripMs;
 
@@ -60,9 +67,22 @@ final class BrokerLatency {
     followerReturn.recordRemoval();
   }
 
-  FollowerReturn.Phase updateReturnPhase(long nowMs) {
-    return followerReturn.updatePhase(
+  boolean updateProbation(long nowMs) {
+    return followerReturn.updateProbation(
         !hasRecentSample(nowMs), getOverdueMs(nowMs) <= RECOVERED_OVERDUE_MS, nowMs);
+  }
+
+  /**
+   * Returns whether a wait from {@code startMs} to {@code nowMs} began in an outage, and is no
+   * sample. The end of an outage also discards the earlier samples, as if the broker had restarted.
+   */
+  synchronized boolean checkOutage(long startMs, long waitMs, long nowMs) {
+    if (startMs >= returnMs && waitMs >= MIN_OUTAGE_MS) {
+      returnMs = nowMs;
+      meanMs = 0;
+      overdue.clear();
+    }
+    return startMs < returnMs;
   }
 
   /** Adds the time from an append until this broker's acknowledgement. */

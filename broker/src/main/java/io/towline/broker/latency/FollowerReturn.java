@@ -7,51 +7,30 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
  * code, and every ISR that it joined meanwhile would wait for it. Thread-safe.
  */
 final class FollowerReturn {
-  /** How a follower may join the ISRs that do not need it. */
-  enum Phase {
-    /** It may join none of them. */
-    PROBATION,
-    /** At a limited rate. */
-    PACED,
-    COMPLETE
-  }
-
   private static final long MIN_PROBATION_MS = 500;
   private static final long MAX_PROBATION_MS = 10_000;
-  private static final long MAX_RETURN_MS = 30_000;
 
   @GuardedBy("this")
   private boolean isOutsideIsr;
 
   @GuardedBy("this")
-  private Phase phase = Phase.COMPLETE;
-
-  @GuardedBy("this")
-  private long startMs;
+  private long startMs = Long.MIN_VALUE / 2;
 
   synchronized void recordRemoval() {
     isOutsideIsr = true;
   }
 
   /**
-   * Returns the phase at a fetch of a replica that is outside its ISR.
+   * Returns whether a replica that fetches outside its ISR may join it only if it is needed.
    *
    * @param wasAbsent whether this follower has recently synced no record of this leader
    * @param isFast whether records have rarely waited for this follower recently
    */
-  synchronized Phase updatePhase(boolean wasAbsent, boolean isFast, long nowMs) {
-    if (nowMs - startMs > MAX_RETURN_MS) {
-      phase = Phase.COMPLETE;
-    }
-    if (isOutsideIsr && wasAbsent && phase == Phase.COMPLETE) {
-      phase = Phase.PROBATION;
+  synchronized boolean updateProbation(boolean wasAbsent, boolean isFast, long nowMs) {
+    if (isOutsideIsr && wasAbsent && nowMs - startMs > MAX_PROBATION_MS) {
       startMs = nowMs;
     }
     isOutsideIsr = false;
-    if (phase == Phase.PROBATION
-        && nowMs - startMs >= (isFast ? MIN_PROBATION_MS : MAX_PROBATION_MS)) {
-      phase = Phase.PACED;
-    }
-    return phase;
+    return nowMs - startMs < (isFast ? MIN_PROBATION_MS : MAX_PROBATION_MS);
   }
 }

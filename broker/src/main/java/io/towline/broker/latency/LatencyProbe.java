@@ -15,7 +15,7 @@ public final class LatencyProbe {
   private boolean isAwaitingRecord;
   private long startMs;
   private long lastLatencyMs;
-  private FollowerReturn.Phase returnPhase = FollowerReturn.Phase.COMPLETE;
+  private boolean isOnProbation;
 
   LatencyProbe(LatencyMonitor monitor, BrokerLatency broker) {
     this.monitor = monitor;
@@ -48,6 +48,10 @@ public final class LatencyProbe {
     if (isWaiting() && endOffset > awaitedOffset) {
       lastLatencyMs = getWaitMs(nowMs);
       awaitedOffset = IDLE;
+      if (broker.checkOutage(startMs, lastLatencyMs, nowMs)) {
+        lastLatencyMs = 0;
+        return;
+      }
       if (isAwaitingRecord) {
         // lastLatencyMs omits a pause of this process, so it can be less than a round trip.
         broker.addRoundTrip(nowMs - startMs, nowMs);
@@ -68,18 +72,12 @@ public final class LatencyProbe {
 
   /** Notes a fetch while the replica is outside the ISR. */
   public void recordFetchOutsideIsr(long nowMs) {
-    FollowerReturn.Phase phase = broker.updateReturnPhase(nowMs);
-    returnPhase = monitor.hasTraffic(nowMs) ? phase : FollowerReturn.Phase.COMPLETE;
+    isOnProbation = broker.updateProbation(nowMs) && monitor.hasTraffic(nowMs);
   }
 
-  /** Returns whether the follower was returning from an outage at that fetch. */
-  public boolean isReturning() {
-    return returnPhase != FollowerReturn.Phase.COMPLETE;
-  }
-
-  /** Returns whether a returning follower may now join an ISR that does not need it. */
-  public boolean tryAcquireRejoin(long nowMs) {
-    return returnPhase == FollowerReturn.Phase.PACED && monitor.tryAcquireRejoin(nowMs);
+  /** Returns whether, at that fetch, the follower could join only the ISRs that need it. */
+  public boolean isOnProbation() {
+    return isOnProbation;
   }
 
   /** Returns the longer of the current wait and the previous one. */

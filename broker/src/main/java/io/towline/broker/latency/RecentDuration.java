@@ -23,4 +23,8 @@ final class RecentDuration {
     sumMs = Math.min(MAX_SUM_MS, getMs(nowMs) + (double) durationMs);
     decayedAtMs = Math.max(decayedAtMs, nowMs);
   }
+
+  void clear() {
+    sumMs = 0;
+  }
 }

@@ -77,16 +77,26 @@ final class LatencyMonitorTest {
   }
 
   @Test
-  void pacesTheRejoinsOfAReturningFollowerForALimitedTime() {
+  void endsTheProbationOfAFastReturningFollower() {
     runLoad(1_000, 0, 2, 2, 2, 2);
     LatencyProbe returning = monitor.createProbe(4);
     returning.recordRemoval();
-    assertThat(countRejoins(returning)).isZero();
+    assertThat(isOnProbation(returning)).isTrue();
     runLoad(600, 0, 2, 2, 2, 2);
-    assertThat(countRejoins(returning)).isBetween(25L, 26L);
-    runLoad(30_000, 0, 2, 2, 2, 2);
-    returning.recordFetchOutsideIsr(nowMs);
-    assertThat(returning.isReturning()).isFalse();
+    assertThat(isOnProbation(returning)).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, false", "200, true"})
+  void judgesAFollowerAfterALongPauseByItsLaterWaits(int latencyMs, boolean isOnProbation) {
+    LatencyProbe returning = probes.get(3);
+    runLoad(1_000, 0, 2, 2, 2, 2);
+    runLoad(10_000, 0, 2, 2, 2, 20_000);
+    returning.recordRemoval();
+    returning.recordProgress(Long.MAX_VALUE, nowMs);
+    assertThat(isOnProbation(returning)).isTrue();
+    runLoad(1_000, 0, 2, 2, 2, latencyMs);
+    assertThat(isOnProbation(returning)).isEqualTo(isOnProbation);
   }
 
   @ParameterizedTest
@@ -149,9 +159,9 @@ final class LatencyMonitorTest {
     assertThat(probes.get(3).getResponsiveness(2, nowMs)).isEqualTo(Responsiveness.NORMAL);
   }
 
-  private long countRejoins(LatencyProbe probe) {
+  private boolean isOnProbation(LatencyProbe probe) {
     probe.recordFetchOutsideIsr(nowMs);
-    return IntStream.range(0, 1_000).filter(_ -> probe.tryAcquireRejoin(nowMs)).count();
+    return probe.isOnProbation();
   }
 
   private @Nullable BrokerCondition findCondition() {

@@ -329,9 +329,8 @@ public final class Leadership {
         || (requiresAcknowledgedRecords(minIsrSize) && lacksAcknowledgedRecords(follower))
         || !isEligible(follower)
         || isExcluded(follower.brokerId, minIsrSize, nowMs)
-        || (follower.probe.isReturning()
-            && isExcludedAs(Responsiveness.SLOW, follower.brokerId, minIsrSize, nowMs)
-            && !follower.probe.tryAcquireRejoin(nowMs))) {
+        || (follower.probe.isOnProbation()
+            && isExcludedAs(Responsiveness.SLOW, follower.brokerId, minIsrSize, nowMs))) {
       return null;
     }
     return createProposal(
@@ -553,7 +552,7 @@ public final class Leadership {
         && nowMs >= nextProposalMs
         && isEligible(follower)
         && (RackDiversity.addsSecondRack(broker.getImage(), follower.brokerId, isr)
-            || (!follower.probe.isReturning()
+            || (!follower.probe.isOnProbation()
                 && getResponsiveness(follower.brokerId, nowMs) == Responsiveness.NORMAL));
   }
 
