@@ -33,6 +33,8 @@ public final class SimulatorCommand implements Callable<Integer> {
               new ClusterScenario(),
               "relays",
               ClusterScenario.createWithRelays(),
+              "racks",
+              ClusterScenario.createWithRacks(),
               "quorum-relays",
               QuorumScenario.createWithRelays(),
               "compaction",

@@ -50,6 +50,7 @@ public final class ClusterScenario implements Scenario {
     TRANSACTIONS,
     SHARED_EPOCHS,
     COMPACTION,
+    RACKS,
     RELAYS
   }
 
@@ -57,6 +58,7 @@ public final class ClusterScenario implements Scenario {
   private final boolean sharesEpochs;
   private final boolean hasCompaction;
   private final boolean hasRelays;
+  private final boolean hasRacks;
 
   public ClusterScenario() {
     this(Variant.PLAIN);
@@ -65,6 +67,7 @@ public final class ClusterScenario implements Scenario {
   private ClusterScenario(Variant variant) {
     hasCompaction = variant == Variant.COMPACTION;
     hasRelays = variant == Variant.RELAYS;
+    hasRacks = variant == Variant.RACKS;
     sharesEpochs = variant == Variant.SHARED_EPOCHS;
     hasTransactions = sharesEpochs || variant == Variant.TRANSACTIONS;
   }
@@ -95,6 +98,11 @@ public final class ClusterScenario implements Scenario {
     return new ClusterScenario(Variant.RELAYS);
   }
 
+  /** Has six brokers in three racks, and adds failures of a whole rack. */
+  public static ClusterScenario createWithRacks() {
+    return new ClusterScenario(Variant.RACKS);
+  }
+
   @Override
   public void run(Scheduler scheduler, boolean isTracing) {
     try (var failures = new UncaughtFailures()) {
@@ -120,6 +128,9 @@ public final class ClusterScenario implements Scenario {
       var cluster = new SimulatedCluster(scheduler, failures, spec, version, settings);
       if (hasCompaction) {
         cluster.addSecondDirectories();
+      }
+      if (hasRacks) {
+        cluster.assignRacks();
       }
       startCluster(cluster);
       List<DataClients> clients =
@@ -206,7 +217,8 @@ public final class ClusterScenario implements Scenario {
         ClusterSpec.create(scheduler.pickRandom(List.of(1, 3, 3, 3, 5)))
             .withObservers(
                 Collections.nCopies(
-                    scheduler.pickRandom(hasRelays ? List.of(4, 5, 6) : List.of(3, 3, 4)),
+                    scheduler.pickRandom(
+                        hasRacks ? List.of(6) : hasRelays ? List.of(4, 5, 6) : List.of(3, 3, 4)),
                     Implementation.TOWLINE));
     return scheduler.getRandom().nextInt(5) == 0 ? spec.withDynamicVoters(1, false) : spec;
   }
@@ -261,7 +273,7 @@ public final class ClusterScenario implements Scenario {
     cluster.openTrackers();
   }
 
-  private static void runFaults(SimulatedCluster cluster, boolean losesDisks) {
+  private void runFaults(SimulatedCluster cluster, boolean losesDisks) {
     Scheduler scheduler = cluster.getScheduler();
     RandomGenerator random = scheduler.getRandom();
     var admin = new AdminClients(cluster);
@@ -278,6 +290,10 @@ public final class ClusterScenario implements Scenario {
     if (random.nextBoolean()) {
       slowMachines.start((int) scheduler.drawLogUniform(2_000, 20_000));
     }
+    var rackFaults = new RackFaults(cluster);
+    if (hasRacks) {
+      rackFaults.start((int) scheduler.drawLogUniform(1_000, 4_000));
+    }
     FaultInjector faults =
         FaultInjector.start(
             cluster.getQuorum(),
@@ -290,6 +306,7 @@ public final class ClusterScenario implements Scenario {
     brokerFaults.stop();
     replicationFaults.stop();
     slowMachines.stop();
+    rackFaults.stop();
     admin.stop();
     forwarding.stop();
     long endOffset = cluster.getHistory().getLatestImage().endOffset();

@@ -63,6 +63,7 @@ final class SimulatedCluster {
   private final List<QuorumNode> brokerNodes;
   private final List<RecordTracker> trackers = new ArrayList<>();
   private boolean hasTwoDirectories;
+  private boolean hasRacks;
 
   SimulatedCluster(
       Scheduler scheduler,
@@ -165,7 +166,13 @@ final class SimulatedCluster {
   Config createConfig(QuorumNode node) {
     return new Config("simulation", Map.of(BalanceSettings.ENABLE_AT_BOOTSTRAP.name(), "false"))
         .withOverrides(settings)
-        .withOverrides(Map.of(NodeSettings.NODE_ID.name(), Integer.toString(node.getId())));
+        .withOverrides(Map.of(NodeSettings.NODE_ID.name(), Integer.toString(node.getId())))
+        .withOverrides(hasRacks ? Map.of("broker.rack", RackFaults.getRack(node)) : Map.of());
+  }
+
+  /** Gives each broker that starts later the rack of {@link RackFaults#getRack}. */
+  void assignRacks() {
+    hasRacks = true;
   }
 
   ByteBuffer createBootstrapBatch() {

@@ -72,6 +72,12 @@ class ClusterScenarioTest {
   }
 
   @Test
+  void keepsRecordsAndGivesNoWrongAnswerWhileRacksFail() {
+    SeedSuite.assertSeedsPass("racks", ClusterScenario.createWithRacks(), 80)
+        .assertReached("rack killed", "rack without power", "rack paused", "rack partitioned");
+  }
+
+  @Test
   void seedDeterminesTheWholeRun() {
     SeedRunner.Report first = SeedRunner.run(new ClusterScenario(), 0, 30, 2, 1);
     assertThat(SeedRunner.run(new ClusterScenario(), 0, 30, 2, 1)).isEqualTo(first);
