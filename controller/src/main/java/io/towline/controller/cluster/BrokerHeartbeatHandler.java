@@ -12,6 +12,7 @@ import io.towline.controller.partition.LeaderElections;
 import io.towline.controller.suspicion.FailureDetector;
 import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataView;
+import io.towline.node.Responsiveness;
 import io.towline.node.upstream.HeartbeatStates;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
@@ -198,6 +199,7 @@ public final class BrokerHeartbeatHandler
         .brokers()
         .streamValues()
         .filter(Broker::isActive)
+        .filter(broker -> failureDetector.getResponsiveness(broker.id()) != Responsiveness.SILENT)
         .allMatch(broker -> sessions.getSession(broker).appliedOffset >= offset);
   }
 

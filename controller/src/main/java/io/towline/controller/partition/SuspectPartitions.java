@@ -91,7 +91,8 @@ public final class SuspectPartitions {
     boolean isAllowed = true;
     for (int brokerId : isr) {
       if (!partition.isInIsr(brokerId)) {
-        suspects.recordProposedAddition(brokerId, leaderId, changes.getMonotonicMs());
+        suspects.recordProposedAddition(
+            brokerId, leaderId, !partition.isReassigning(), changes.getMonotonicMs());
         isAllowed &= !isExcluded(changes.getImage(), topic, partition, leaderId, brokerId);
       }
     }

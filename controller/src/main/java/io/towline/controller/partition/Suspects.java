@@ -9,6 +9,10 @@ public interface Suspects {
   /** Notes that {@code leaderId} has removed {@code followerId} from an ISR. */
   void recordRemoval(int followerId, int leaderId, long nowMs);
 
-  /** Notes that {@code leaderId} proposes to add {@code followerId} to an ISR. */
-  void recordProposedAddition(int followerId, int leaderId, long nowMs);
+  /**
+   * Notes that {@code leaderId} proposes to add {@code followerId} to an ISR.
+   *
+   * @param isRejoin whether the replica is not new
+   */
+  void recordProposedAddition(int followerId, int leaderId, boolean isRejoin, long nowMs);
 }

@@ -32,6 +32,12 @@ final class BrokerHealth {
   /** After this long without a suspicion, the readmission delay starts at its minimum again. */
   private static final long DELAY_RESET_MS = 300_000;
 
+  /** A broker that still joins ISRs is copying its backlog, and would be a slow leader. */
+  private static final long SETTLING_AFTER_ADDITION_MS = 500;
+
+  /** Bounds the time from one removal of a slow follower to the next. */
+  private static final long SETTLING_AFTER_REMOVAL_MS = 3_000;
+
   private static final long MIN_SCAN_INTERVAL_MS = 250;
   private static final long NEVER_MS = Long.MIN_VALUE / 2;
 
@@ -77,6 +83,9 @@ final class BrokerHealth {
 
   long scanMs = NEVER_MS;
 
+  /** No leadership returns before this, because its ISR memberships are still changing. */
+  private long settledMs = NEVER_MS;
+
   /** The leaders of the partitions whose ISR this broker could be in but was not, at the scan. */
   private IntSet excludingLeaderIds = IntSets.emptySet();
 
@@ -116,6 +125,15 @@ final class BrokerHealth {
 
   void recordRemoval(int leaderId, long nowMs) {
     removalTimesMs.putIfAbsent(leaderId, nowMs);
+    settledMs = nowMs + SETTLING_AFTER_REMOVAL_MS;
+  }
+
+  void recordRejoin(long nowMs) {
+    settledMs = Math.max(settledMs, nowMs + SETTLING_AFTER_ADDITION_MS);
+  }
+
+  boolean isSettled(long nowMs) {
+    return nowMs >= settledMs;
   }
 
   void recordProposedAddition(int leaderId, long nowMs) {

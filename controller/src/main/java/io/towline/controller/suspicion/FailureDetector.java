@@ -200,10 +200,13 @@ public final class FailureDetector implements Suspects {
   }
 
   @Override
-  public void recordProposedAddition(int followerId, int leaderId, long nowMs) {
+  public void recordProposedAddition(int followerId, int leaderId, boolean isRejoin, long nowMs) {
     BrokerHealth health = brokers.get(followerId);
     if (health != null) {
       health.recordProposedAddition(leaderId, nowMs);
+      if (isRejoin) {
+        health.recordRejoin(nowMs);
+      }
     }
   }
 

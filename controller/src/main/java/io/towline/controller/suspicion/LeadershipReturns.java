@@ -115,7 +115,9 @@ final class LeadershipReturns {
     for (int visitCount = 0; visitCount < MAX_VISITS_PER_STEP && !round.isEmpty(); ) {
       BrokerHealth health = round.remove();
       Moved moved = movedByBrokerId.get(health.brokerId);
-      if (moved != null && health.findSuspicion() == null) {
+      if (moved != null
+          && health.findSuspicion() == null
+          && health.isSettled(changes.getMonotonicMs())) {
         visitCount += findPreferredLeaderships(changes.getImage(), health.brokerId, moved);
         visitCount += returnLeaderships(changes, health, moved);
         if (moved.preferredLeaderIds.isEmpty()) {
