@@ -67,8 +67,8 @@ final class BrokerLatency {
     followerReturn.recordRemoval();
   }
 
-  boolean updateProbation(long nowMs) {
-    return followerReturn.updateProbation(
+  FollowerReturn.Phase updateReturnPhase(long nowMs) {
+    return followerReturn.updatePhase(
         !hasRecentSample(nowMs), getOverdueMs(nowMs) <= RECOVERED_OVERDUE_MS, nowMs);
   }
 
@@ -81,6 +81,7 @@ final class BrokerLatency {
       returnMs = nowMs;
       meanMs = 0;
       overdue.clear();
+      followerReturn.recordResumption(nowMs);
     }
     return startMs < returnMs;
   }

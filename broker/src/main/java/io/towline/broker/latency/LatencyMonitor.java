@@ -1,6 +1,10 @@
 package io.towline.broker.latency;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.node.LeadershipLease;
+import io.towline.node.TokenBucket;
 import io.towline.protocol.extension.BrokerCondition;
 import java.util.HashMap;
 import java.util.List;
@@ -55,7 +59,15 @@ public final class LatencyMonitor {
    */
   private static final int LOCAL_STALL_RATIO = 3;
 
+  /** The ISR expansions for followers that return, each of which may also return a leadership. */
+  private static final double REJOINS_PER_SECOND = 50;
+
+  private static final double REJOIN_BURST_SECONDS = 0.5;
+
   private final int localId;
+
+  @GuardedBy("itself")
+  private final TokenBucket rejoinTokens;
 
   private final long minStallMs;
   private final LeadershipLease lease;
@@ -86,6 +98,8 @@ public final class LatencyMonitor {
       BooleanSupplier contentionCheck,
       IntFunction<@Nullable String> rackFinder,
       long nowMs) {
+    rejoinTokens =
+        new TokenBucket(REJOINS_PER_SECOND, REJOIN_BURST_SECONDS, MILLISECONDS.toNanos(nowMs));
     this.localId = localId;
     this.minStallMs = minStallMs;
     this.lease = lease;
@@ -162,6 +176,18 @@ public final class LatencyMonitor {
         && !areAllDisksSlow
         && waitMs > Math.max(minStallMs, adaptiveStallMs)
         && waitMs / STALL_RATIO > fastestLatencyMs;
+  }
+
+  /** Returns whether a returning follower may join one more ISR, and counts that if so. */
+  boolean tryAcquireRejoin(long nowMs) {
+    long nowNanos = MILLISECONDS.toNanos(nowMs);
+    synchronized (rejoinTokens) {
+      boolean isAcquired = rejoinTokens.getDelayMs(nowNanos) == 0;
+      if (isAcquired) {
+        rejoinTokens.takeTokens(1, nowNanos);
+      }
+      return isAcquired;
+    }
   }
 
   /** Returns whether this leader has producers, which a returning follower could delay. */

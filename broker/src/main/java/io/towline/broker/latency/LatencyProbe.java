@@ -15,7 +15,7 @@ public final class LatencyProbe {
   private boolean isAwaitingRecord;
   private long startMs;
   private long lastLatencyMs;
-  private boolean isOnProbation;
+  private FollowerReturn.Phase returnPhase = FollowerReturn.Phase.COMPLETE;
 
   LatencyProbe(LatencyMonitor monitor, BrokerLatency broker) {
     this.monitor = monitor;
@@ -72,12 +72,18 @@ public final class LatencyProbe {
 
   /** Notes a fetch while the replica is outside the ISR. */
   public void recordFetchOutsideIsr(long nowMs) {
-    isOnProbation = broker.updateProbation(nowMs) && monitor.hasTraffic(nowMs);
+    FollowerReturn.Phase phase = broker.updateReturnPhase(nowMs);
+    returnPhase = monitor.hasTraffic(nowMs) ? phase : FollowerReturn.Phase.COMPLETE;
   }
 
-  /** Returns whether, at that fetch, the follower could join only the ISRs that need it. */
-  public boolean isOnProbation() {
-    return isOnProbation;
+  /** Returns whether the follower was returning from an outage at that fetch. */
+  public boolean isReturning() {
+    return returnPhase != FollowerReturn.Phase.COMPLETE;
+  }
+
+  /** Returns whether a returning follower may now join an ISR that does not need it. */
+  public boolean tryAcquireRejoin(long nowMs) {
+    return returnPhase == FollowerReturn.Phase.PACED && monitor.tryAcquireRejoin(nowMs);
   }
 
   /** Returns the longer of the current wait and the previous one. */

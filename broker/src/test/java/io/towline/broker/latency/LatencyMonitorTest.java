@@ -77,26 +77,28 @@ final class LatencyMonitorTest {
   }
 
   @Test
-  void endsTheProbationOfAFastReturningFollower() {
+  void pacesTheRejoinsOfAReturningFollowerForALimitedTime() {
     runLoad(1_000, 0, 2, 2, 2, 2);
     LatencyProbe returning = monitor.createProbe(4);
     returning.recordRemoval();
-    assertThat(isOnProbation(returning)).isTrue();
+    assertThat(countRejoins(returning)).isZero();
     runLoad(600, 0, 2, 2, 2, 2);
-    assertThat(isOnProbation(returning)).isFalse();
+    assertThat(countRejoins(returning)).isBetween(25L, 26L);
+    runLoad(3_000, 0, 2, 2, 2, 2);
+    assertThat(isReturning(returning)).isFalse();
   }
 
   @ParameterizedTest
   @CsvSource({"2, false", "200, true"})
-  void judgesAFollowerAfterALongPauseByItsLaterWaits(int latencyMs, boolean isOnProbation) {
+  void judgesAFollowerAfterALongPauseByItsLaterWaits(int latencyMs, boolean isReturning) {
     LatencyProbe returning = probes.get(3);
     runLoad(1_000, 0, 2, 2, 2, 2);
     runLoad(10_000, 0, 2, 2, 2, 20_000);
     returning.recordRemoval();
     returning.recordProgress(Long.MAX_VALUE, nowMs);
-    assertThat(isOnProbation(returning)).isTrue();
+    assertThat(isReturning(returning)).isTrue();
     runLoad(1_000, 0, 2, 2, 2, latencyMs);
-    assertThat(isOnProbation(returning)).isEqualTo(isOnProbation);
+    assertThat(isReturning(returning)).isEqualTo(isReturning);
   }
 
   @ParameterizedTest
@@ -159,9 +161,14 @@ final class LatencyMonitorTest {
     assertThat(probes.get(3).getResponsiveness(2, nowMs)).isEqualTo(Responsiveness.NORMAL);
   }
 
-  private boolean isOnProbation(LatencyProbe probe) {
+  private long countRejoins(LatencyProbe probe) {
     probe.recordFetchOutsideIsr(nowMs);
-    return probe.isOnProbation();
+    return IntStream.range(0, 1_000).filter(_ -> probe.tryAcquireRejoin(nowMs)).count();
+  }
+
+  private boolean isReturning(LatencyProbe probe) {
+    probe.recordFetchOutsideIsr(nowMs);
+    return probe.isReturning();
   }
 
   private @Nullable BrokerCondition findCondition() {

@@ -329,8 +329,9 @@ public final class Leadership {
         || (requiresAcknowledgedRecords(minIsrSize) && lacksAcknowledgedRecords(follower))
         || !isEligible(follower)
         || isExcluded(follower.brokerId, minIsrSize, nowMs)
-        || (follower.probe.isOnProbation()
-            && isExcludedAs(Responsiveness.SLOW, follower.brokerId, minIsrSize, nowMs))) {
+        || (follower.probe.isReturning()
+            && isExcludedAs(Responsiveness.SLOW, follower.brokerId, minIsrSize, nowMs)
+            && !follower.probe.tryAcquireRejoin(nowMs))) {
       return null;
     }
     return createProposal(
@@ -552,7 +553,7 @@ public final class Leadership {
         && nowMs >= nextProposalMs
         && isEligible(follower)
         && (RackDiversity.addsSecondRack(broker.getImage(), follower.brokerId, isr)
-            || (!follower.probe.isOnProbation()
+            || (!follower.probe.isReturning()
                 && getResponsiveness(follower.brokerId, nowMs) == Responsiveness.NORMAL));
   }
 
