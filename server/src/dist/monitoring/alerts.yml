@@ -153,3 +153,10 @@ groups:
           severity: warning
         annotations:
           description: '{{ $value }} partitions on {{ $labels.instance }} cannot be compacted. See its log.'
+      - alert: TowlineMovesStuck
+        expr: towline_blocked_reassignments > 0 or towline_broker_stalled_copies > 0 or towline_balancer_blocked > 0
+        for: 15m
+        labels:
+          severity: warning
+        annotations:
+          description: '{{ $labels.instance }} reports partitions that cannot move. Run towline status.'

@@ -1,5 +1,9 @@
 package io.towline.broker;
 
+import java.util.function.LongSupplier;
+import io.towline.broker.activity.LeaderEndOffsets;
+import io.towline.broker.activity.GroupLagMonitor;
+import io.towline.broker.activity.ActivityMeter;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.broker.admin.TopicCreator;
@@ -192,6 +196,11 @@ public final class BrokerCore {
 
   TopicCreator getTopicCreator() {
     return topicCreator;
+  }
+
+  ActivityMeter createActivityMeter(int brokerId, LongSupplier clockMs) {
+    var endOffsets = new LeaderEndOffsets(brokerId, plane.getPeers(), getBroker()::getImage);
+    return new ActivityMeter(brokerId, plane.getReplicas(), new GroupLagMonitor(groups::readOffsets, endOffsets), clockMs);
   }
 
   CompletableFuture<GroupCounts> countGroups() {

@@ -1,5 +1,7 @@
 package io.towline.broker;
 
+import io.towline.raft.MonotonicClock;
+import io.towline.broker.activity.ActivityMeter;
 import io.netty.channel.EventLoop;
 import io.towline.broker.admin.AdminApis;
 import io.towline.broker.directory.LogDirectories;
@@ -66,6 +68,7 @@ public final class BrokerServer implements Closeable {
   private final BrokerCore core;
   private final AdminApis admin;
   private final ClientQuotas quotas;
+  private final ActivityMeter activityMeter;
   private final ExecutorService diskExecutor = createDiskExecutor("disk-read-");
   private final ExecutorService clientDiskExecutor = createDiskExecutor("client-disk-read-");
 
@@ -145,6 +148,7 @@ public final class BrokerServer implements Closeable {
             core.getTopicCreator(),
             localAdmin);
     quotas = new ClientQuotas(config, server, publisher::getImage);
+    activityMeter = core.createActivityMeter(brokerId, MonotonicClock::getMs);
     core.registerApis(quotas);
     admin.registerApis(quotas, server::getApiVersions, new SuccessorLookup(core.getDataPlane()));
     core.getMetadataListeners().forEach(publisher::addListener);
@@ -165,6 +169,10 @@ public final class BrokerServer implements Closeable {
   public BrokerLifecycle.State getState() {
     return core.getLifecycle().getState();
   }
+
+  public ActivityMeter getActivityMeter() {
+ return activityMeter;
+ }
 
   public QuotaStatus getQuotaStatus() {
     return quotas.getStatus();

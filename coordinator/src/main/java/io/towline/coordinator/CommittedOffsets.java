@@ -78,6 +78,10 @@ final class CommittedOffsets {
     pending.endTransaction(producerId, isCommit, this::put);
   }
 
+  Set<String> getGroupIds() {
+    return offsetsByGroup.keySet();
+  }
+
   long countOffsets() {
     return offsetsByGroup.values().stream().mapToLong(Map::size).sum();
   }

@@ -56,6 +56,10 @@ public final class GroupCoordinator extends Coordinator<GroupShard> {
     }
   }
 
+  public CompletableFuture<GroupOffsets.Page> readOffsets(String firstGroupId, int maxOffsetCount) {
+    return inspectShards(shards -> GroupOffsets.readPage(shards, firstGroupId, maxOffsetCount));
+  }
+
   public CompletableFuture<GroupCounts> countGroups() {
     return inspectShards(GroupCounts::countGroups);
   }

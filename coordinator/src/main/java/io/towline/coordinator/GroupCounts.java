@@ -17,6 +17,6 @@ public record GroupCounts(Map<Category, Long> groupCounts, long offsetCount) {
                 Collectors.groupingBy(
                     group -> new Category(group.groupType(), group.groupState()),
                     Collectors.counting())),
-        shards.stream().mapToLong(GroupShard::countOffsets).sum());
+        shards.stream().mapToLong(shard -> shard.getCommittedOffsets().countOffsets()).sum());
   }
 }

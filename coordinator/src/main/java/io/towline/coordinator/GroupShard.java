@@ -377,8 +377,8 @@ public final class GroupShard implements Shard {
     context.getHost().submitTask(() -> offsetTopics.handleDeletion(topicIds));
   }
 
-  long countOffsets() {
-    return offsets.countOffsets();
+  CommittedOffsets getCommittedOffsets() {
+    return offsets;
   }
 
   public DescribeGroupsResponse.Group describeClassicGroup(String groupId) {

@@ -1,5 +1,6 @@
 package io.towline.network;
 
+import java.util.List;
 import io.netty.channel.EventLoopGroup;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings.Role;
@@ -59,6 +60,9 @@ public interface Network extends AutoCloseable {
   void validate(Config config);
 
   NetworkStatus getStatus();
+
+  /** Returns the clients' traffic since the previous call. */
+  List<ClientTraffic> takeClientTraffic();
 
   /** Closes every connection and stops every event loop. */
   @Override

@@ -1,5 +1,11 @@
 package io.towline.server;
 
+import io.towline.config.NodeSettings.Role;
+import io.towline.server.http.ReportSources;
+import io.towline.server.http.PageAddress;
+import io.towline.node.admin.StatusValues;
+import io.towline.server.status.LoadMonitor;
+import io.towline.server.status.HealthTracker;
 import io.towline.config.Config;
 import io.towline.server.client.ToolClient;
 import io.towline.server.http.HttpEndpoints;
@@ -32,6 +38,8 @@ final class Monitoring implements AutoCloseable {
   private final Config config;
   private final NodeComponents node;
   private final QuorumHistory history = new QuorumHistory(System::nanoTime);
+  private final HealthTracker health;
+  private final LoadMonitor load;
   private final NodeMetrics metrics;
   private final MBeanExporter beans;
   private final ScheduledExecutorService timer =
@@ -39,10 +47,12 @@ final class Monitoring implements AutoCloseable {
           Thread.ofPlatform().daemon().name("metrics").factory());
   private volatile @Nullable HttpEndpoints http;
 
-  Monitoring(Config config, NodeComponents node, Supplier<MBeanServer> beanServer) {
+  Monitoring(Config config, NodeComponents node, StatusValues statusValues, Supplier<MBeanServer> beanServer) {
     this.config = config;
     this.node = node;
-    metrics = new NodeMetrics(config, node, history, HttpSettings.showsTopics(config));
+    health = new HealthTracker(config);
+    load = new LoadMonitor(node, statusValues);
+    metrics = new NodeMetrics(config, node, history, health, HttpSettings.showsTopics(config));
     beans = new MBeanExporter(metrics, beanServer);
     node.raft().setLatencyListener(history);
   }
@@ -65,7 +75,11 @@ final class Monitoring implements AutoCloseable {
 
   private void startHttp(InetSocketAddress address) {
     try {
-      http = new HttpEndpoints(address, node, metrics, history);
+      http = new HttpEndpoints(address, new ReportSources(node, metrics, history, health, load, HttpSettings.showsTopics(config)));
+      Role role = node.broker() != null ? Role.BROKER : Role.CONTROLLER;
+      node.network().listeners().getAdvertised(role).stream()
+          .findFirst()
+          .ifPresent(endpoint -> load.setPageAddress(PageAddress.chooseAddress(address, endpoint.host())));
       LOG.info("Status page at http://{}/", ToolClient.formatAddress(address));
     } catch (IOException e) {
       if (config.isSet(HttpSettings.LISTENER)) {
@@ -83,9 +97,11 @@ final class Monitoring implements AutoCloseable {
   private void updateMetrics() {
     history.startInterval();
     try {
+      health.releaseIfIdle();
+      load.takeSample();
       beans.updateRegistrations();
     } catch (JMException | RuntimeException e) {
-      LOG.warn("Cannot update the MBeans", e);
+      LOG.warn("Cannot update the metrics", e);
     }
   }
 }

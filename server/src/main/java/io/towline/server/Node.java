@@ -123,7 +123,8 @@ public final class Node implements AutoCloseable {
         new Monitoring(
             config,
             new NodeComponents(identity, network, raft, publisher, controller, broker),
-            beanServer);
+            adminApis.getStatusValues(),
+ beanServer);
   }
 
   /** Binds the listeners and joins the cluster. A broker returns once it serves clients. */

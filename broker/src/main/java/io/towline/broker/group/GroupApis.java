@@ -1,5 +1,6 @@
 package io.towline.broker.group;
 
+import io.towline.coordinator.GroupOffsets;
 import io.towline.broker.coordinator.CoordinatorListings;
 import io.towline.broker.coordinator.CoordinatorThread;
 import io.towline.broker.manager.DataPlane;
@@ -50,6 +51,10 @@ public final class GroupApis {
   /** See {@link GroupCoordinator#handleMetadata}. */
   public void handleMetadata(MetadataImage image) {
     coordinator.handleMetadata(image);
+  }
+
+  public CompletableFuture<GroupOffsets.Page> readOffsets(String firstGroupId, int maxOffsetCount) {
+    return coordinator.readOffsets(firstGroupId, maxOffsetCount);
   }
 
   public CompletableFuture<GroupCounts> countGroups() {

@@ -48,6 +48,9 @@ public final class TrafficCounters {
   /** Totals since start-up, and each topic's counts since its first traffic. */
   public record Snapshot(Map<Kind, Long> totals, Map<String, Map<Kind, Long>> topics) {}
 
+  /** The bytes that clients wrote to and read from one replica. */
+  public record ReplicaBytes(long produced, long consumed) {}
+
   private record TopicCounts(String name, Map<Kind, Long> counts) {}
 
   private static final List<Kind> KINDS = List.of(Kind.values());
@@ -63,6 +66,10 @@ public final class TrafficCounters {
 
   @GuardedBy("this")
   private final Map<Uuid, TopicCounts> topics = new HashMap<>();
+
+  /** The open replicas with traffic since the last {@link #takeReplicaBytes}. */
+  @GuardedBy("this")
+  private Map<PartitionReplica, ReplicaBytes> bytesByReplica = new HashMap<>();
 
   TrafficCounters() {
     for (Kind kind : KINDS) {
@@ -120,6 +127,16 @@ public final class TrafficCounters {
       var countsByTopic = new HashMap<String, Map<Kind, Long>>();
       topics.values().forEach(topic -> countsByTopic.put(topic.name(), Map.copyOf(topic.counts())));
       return new Snapshot(Map.copyOf(totals), countsByTopic);
+    }
+  }
+
+  /** Returns the traffic of {@code localReplicas} since the previous call. */
+  public Map<PartitionReplica, ReplicaBytes> takeReplicaBytes(Collection<PartitionReplica> localReplicas) {
+    localReplicas.forEach(this::drainCounts);
+    synchronized (this) {
+      Map<PartitionReplica, ReplicaBytes> result = bytesByReplica;
+      bytesByReplica = new HashMap<>();
+      return result;
     }
   }
 
@@ -183,7 +200,21 @@ public final class TrafficCounters {
           && kind != Kind.REPLICATION_BYTES_IN
           && kind != Kind.REPLICATION_BYTES_OUT) {
         addToTopic(replica, kind, amount);
+        addToReplica(replica, kind, amount);
       }
+    }
+    if (pending.get(CLOSED_INDEX) != 0) {
+      bytesByReplica.remove(replica);
+    }
+  }
+
+  @GuardedBy("this")
+  private void addToReplica(PartitionReplica replica, Kind kind, long amount) {
+    if (kind == Kind.PRODUCED_BYTES || kind == Kind.CONSUMED_BYTES) {
+      bytesByReplica.merge(
+          replica,
+          kind == Kind.PRODUCED_BYTES ? new ReplicaBytes(amount, 0) : new ReplicaBytes(0, amount),
+          (first, second) -> new ReplicaBytes(first.produced() + second.produced(), first.consumed() + second.consumed()));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.towline.network.transport;
 
+import io.towline.network.ClientTraffic;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -240,6 +241,11 @@ public final class NettyNetwork implements Network {
   @Override
   public NetworkStatus getStatus() {
     return counters.getStatus(security.getCertificateExpiries());
+  }
+
+  @Override
+  public List<ClientTraffic> takeClientTraffic() {
+    return counters.takeClientTraffic();
   }
 
   @Override

@@ -11,5 +11,14 @@ public final class StatusKeys {
   /** A voter's latest handover of the quorum's leadership. */
   public static final String HANDOVER = "towline.status.handover";
 
+  /** The HOST:PORT of a node's status page for links from other pages, or an empty string. */
+  public static final String PAGE_ADDRESS = "towline.status.page.address";
+
+  /** A {@link BrokerActivity}. */
+  public static final String BROKER_ACTIVITY = "towline.status.broker.activity";
+
+  /** A controller's {@link ClusterActivity}. */
+  public static final String CLUSTER_ACTIVITY = "towline.status.cluster.activity";
+
   private StatusKeys() {}
 }

@@ -31,14 +31,15 @@ final class LatencyTracker {
 
   /** Raft thread only. */
   void recordView(QuorumView view) {
-    if (view.highWatermark() > highWatermark) {
-      highWatermark = view.highWatermark();
-      commitNanos = System.nanoTime();
-    }
     if (view.confirmedLeaderId() != leaderId || view.epoch() != epoch) {
       leaderId = view.confirmedLeaderId();
       epoch = view.epoch();
       listener.recordLeader(leaderId, epoch, System.nanoTime() - commitNanos);
+    }
+    // A new leader's first commit ends the gap that the listener was given.
+    if (view.highWatermark() > highWatermark) {
+      highWatermark = view.highWatermark();
+      commitNanos = System.nanoTime();
     }
     if (view.role() != RoleName.LEADER) {
       uncommittedAppends.clear();

@@ -1,5 +1,8 @@
 package io.towline.server.cli;
 
+import io.towline.server.balance.TopicCommands;
+import io.towline.server.balance.BrokerCommands;
+import io.towline.server.balance.BalanceCommands;
 import io.towline.protocol.extension.BuildId;
 import io.towline.server.CheckpointCommand;
 import io.towline.server.demo.DemoCommand;
@@ -37,6 +40,9 @@ final class TowlineCommand implements CommandLine.IVersionProvider, CommandRunne
           RandomUuidCommand.class,
           ServerCommand.class,
           StatusCommand.class,
+          BalanceCommands.class,
+ BrokerCommands.class,
+ TopicCommands.class,
           PreflightCommand.class,
           CheckpointCommand.class,
           QuorumCommand.class,

@@ -1,5 +1,6 @@
 package io.towline.server.cli;
 
+import io.towline.server.status.PartitionHealth;
 import io.towline.config.ConfigException;
 import io.towline.metadata.MetadataImage;
 import io.towline.protocol.ErrorCode;
@@ -64,7 +65,7 @@ final class TransferCommand implements Callable<Integer> {
         requestTransfer(
             quorum,
             description,
-            findHealthyVoter(ClusterStatus.create(description.partition(), image), targetId));
+            findHealthyVoter(ClusterStatus.create(description.partition(), image, PartitionHealth.HEALTHY), targetId));
         description = waitForNextEpoch(quorum, description.leader());
       }
       System.out.printf("Node %d leads epoch %d.%n", targetId, description.leader().epoch());

@@ -1,5 +1,6 @@
 package io.towline.server.demo;
 
+import io.towline.server.client.BalanceClient;
 import io.towline.protocol.Uuid;
 import io.towline.server.client.BrokerClient;
 import io.towline.server.client.QuorumClient;
@@ -28,7 +29,7 @@ import picocli.CommandLine.Command;
 @Command(
     name = "demo",
     description = {
-      "Starts a temporary cluster, streams shipment events with acks=all, kills the leading controller and a broker, and reads everything back.",
+      "Starts a temporary cluster, streams shipment events with acks=all, adds a broker, kills the leading controller and a broker, and reads everything back.",
       "Exits with 1 on any loss."
     },
     footer = {"", "Example:", "  towline demo"})
@@ -43,7 +44,7 @@ public final class DemoCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    try (var temporary = TemporaryLayout.create("towline-demo-", NODES_PER_ROLE)) {
+    try (var temporary = TemporaryLayout.create("towline-demo-", NODES_PER_ROLE, NODES_PER_ROLE + 1)) {
       return runDemo(temporary.getLayout());
     }
   }
@@ -56,7 +57,7 @@ public final class DemoCommand implements Callable<Integer> {
       printLine(
           "Starting %d controllers and %d brokers in %s"
               .formatted(NODES_PER_ROLE, NODES_PER_ROLE, layout.directory()));
-      cluster.start(Uuid.generate(new SecureRandom()), Map.of());
+      cluster.start(Uuid.generate(new SecureRandom()), Map.of(), layout.getBrokerIds().subList(0, NODES_PER_ROLE));
       EventTally tally = streamThroughFailures(layout, cluster);
       System.out.printf(
           "%nacknowledged %,d%nfound        %,d%nlost         %,d%nduplicated or out of order %,d%n",
@@ -92,6 +93,7 @@ public final class DemoCommand implements Callable<Integer> {
           streams.stream().map(stream -> executor.submit(stream::produceAndVerify)).toList();
       try {
         printProgress(streams);
+        new BrokerJoin(cluster, new BalanceClient(quorum, ShipmentStream.TIMEOUT), this::printLine).addBroker(layout.getBrokerIds().getLast());
         killLeadingController(cluster, quorum, admin);
         printProgress(streams);
         int brokerId =

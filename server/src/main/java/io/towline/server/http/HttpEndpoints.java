@@ -1,5 +1,7 @@
 package io.towline.server.http;
 
+import io.towline.server.metrics.LoadMetrics;
+import io.towline.server.metrics.Samples;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
@@ -30,18 +32,16 @@ public final class HttpEndpoints implements AutoCloseable {
   }
 
   private final NodeComponents node;
-  private final NodeMetrics metrics;
-  private final QuorumHistory history;
+  private final ReportSources sources;
   private final VoterProbes probes;
   private final HttpServer server;
 
   /** Binds {@code address} and starts to serve. */
   public HttpEndpoints(
-      InetSocketAddress address, NodeComponents node, NodeMetrics metrics, QuorumHistory history)
+      InetSocketAddress address, ReportSources sources)
       throws IOException {
-    this.node = node;
-    this.metrics = metrics;
-    this.history = history;
+    this.sources = sources;
+    node = sources.node();
     probes = new VoterProbes(node);
     // The JDK's server takes its limits from system properties only.
     System.setProperty("jdk.httpserver.maxConnections", "256");
@@ -89,7 +89,7 @@ public final class HttpEndpoints implements AutoCloseable {
                 HttpURLConnection.HTTP_OK,
                 "application/json",
                 Json.MAPPER.writeValueAsBytes(
-                    NodeReport.create(node, history, probes.refreshContacts())));
+                    NodeReport.create(sources, probes.refreshContacts())));
         case "/metrics" -> formatMetrics();
         case "/live" -> {
           // Any answer shows that the Raft thread runs. Liveness never depends on a leader.
@@ -114,7 +114,11 @@ public final class HttpEndpoints implements AutoCloseable {
 
   private Reply formatMetrics() throws IOException {
     var body = new ByteArrayOutputStream();
-    PrometheusTextFormatWriter.create().write(body, metrics.getSamples().toPrometheus());
+    PrometheusTextFormatWriter.create().write(body, sources.metrics().getSamples().toPrometheus());
+    var samples = new Samples();
+    sources.load().readLocalActivity().ifPresent(activity -> LoadMetrics.addBroker(samples, activity, sources.showsNames()));
+    sources.load().readRunningBalancer().ifPresent(status -> LoadMetrics.addBalancer(samples, status));
+    PrometheusTextFormatWriter.create().write(body, samples.toPrometheus());
     return new Reply(
         HttpURLConnection.HTTP_OK, PrometheusTextFormatWriter.CONTENT_TYPE, body.toByteArray());
   }

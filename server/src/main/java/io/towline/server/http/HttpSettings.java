@@ -27,7 +27,7 @@ public final class HttpSettings {
       Setting.defineBoolean(
           "towline.http.topic.metrics",
           null,
-          "Whether /metrics has series by topic, which show topic names without authentication. By default it has them unless authorizer.class.name is set.");
+          "Whether /metrics and the status page name topics, partitions, groups and client ids, which anybody who reaches them can read. By default they do unless authorizer.class.name is set.");
 
   private HttpSettings() {}
 

@@ -31,8 +31,9 @@ final class VoterProbes {
    * The {@code address} of a voter's controller listener, and whether it answered there.
    *
    * @param handover the voter's {@link Handovers#describeLastHandover}, or null if it reported none
+   * @param pageAddress see {@link StatusKeys#PAGE_ADDRESS}
    */
-  record Contact(String address, boolean reachable, @Nullable String handover) {}
+  record Contact(String address, boolean reachable, @Nullable String handover, @Nullable String pageAddress) {}
 
   private final NodeComponents node;
 
@@ -80,17 +81,18 @@ final class VoterProbes {
             .createSender(listener.host(), listener.port());
     return sender
         .send(ApiVersionsRequest.DEFAULT, TIMEOUT_MS)
-        .thenCompose(_ ->
-            sender
-                .send(StatusValues.buildRequest(voterId, StatusKeys.HANDOVER), TIMEOUT_MS)
-                .thenApply(StatusValues::readValue)
-                .exceptionally(_ -> Optional.empty()))
-        .thenApply(handover ->
-            new Contact(
-                address,
-                /* reachable= */ true,
-                handover.filter(text -> !text.isEmpty()).orElse(null)))
-        .exceptionally(_ -> new Contact(address, /* reachable= */ false, null))
+        .thenCompose(_ -> readValue(sender, voterId, StatusKeys.HANDOVER))
+        .thenCompose(handover ->
+            readValue(sender, voterId, StatusKeys.PAGE_ADDRESS)
+                .thenApply(pageAddress -> new Contact(address, /* reachable= */ true, handover.orElse(null), pageAddress.orElse(null))))
+        .exceptionally(_ -> new Contact(address, /* reachable= */ false, null, null))
         .whenComplete((_, _) -> sender.close());
+  }
+
+  private static CompletableFuture<Optional<String>> readValue(RequestSender sender, int voterId, String key) {
+    return sender
+        .send(StatusValues.buildRequest(voterId, key), TIMEOUT_MS)
+        .thenApply(response -> StatusValues.readValue(response).filter(text -> !text.isEmpty()))
+        .exceptionally(_ -> Optional.empty());
   }
 }

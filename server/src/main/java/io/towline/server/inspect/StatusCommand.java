@@ -1,5 +1,8 @@
 package io.towline.server.inspect;
 
+import io.towline.server.status.HealthTracker;
+import io.towline.server.status.ClusterLoad;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.towline.controller.suspicion.Suspicion;
 import io.towline.protocol.extension.StatusKeys;
 import io.towline.server.client.QuorumClient;
@@ -27,7 +30,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "status",
     description = {
-      "Shows the quorum's leader and voters, and unhealthy brokers and partitions.",
+      "Shows the quorum's leader and voters, unhealthy brokers and partitions, the load, and moves.",
       "Works on stock and mixed quorums."
     },
     footer = {"", "Example:", "  towline status --bootstrap-controller controller-1:9093 --watch"})
@@ -35,6 +38,11 @@ public final class StatusCommand implements Callable<Integer> {
   private static final Duration WATCH_INTERVAL = Duration.ofSeconds(1);
   private static final int VOTER_TIMEOUT_MS = 700;
   private static final String CLEAR_SCREEN = "\033[H\033[2J";
+
+  private static final Duration MEASUREMENT_TIMEOUT = Duration.ofSeconds(1);
+
+  /** The JSON has the components of {@code status}, and {@code load}. */
+  private record Report(@JsonUnwrapped ClusterStatus status, ClusterLoad load) {}
 
   @Mixin private QuorumOptions quorumOptions = new QuorumOptions();
 
@@ -49,8 +57,10 @@ public final class StatusCommand implements Callable<Integer> {
     try (QuorumClient quorum = quorumOptions.connect()) {
       var images = new ImageReader();
       var log = new RemoteLogReader(quorum, images);
+      var health = new HealthTracker(quorumOptions.findNodeConfig());
+      var loads = new LoadReader(quorum);
       if (!watches) {
-        printStatus(readStatus(quorum, log, images));
+        printStatus(readReport(quorum, log, images, health, loads));
       }
       // checkError ends the loop when the reader of a pipe has gone.
       while (watches && !System.out.checkError()) {
@@ -62,9 +72,9 @@ public final class StatusCommand implements Callable<Integer> {
                     WATCH_INTERVAL.toMillis(),
                     TimeUnit.MILLISECONDS);
         try {
-          ClusterStatus status = readStatus(quorum, log, images);
+          Report report = readReport(quorum, log, images, health, loads);
           notice.cancel(false);
-          printStatus(status);
+          printStatus(report);
         } catch (RequestException e) {
           notice.cancel(false);
           printProblem(String.valueOf(e.getMessage()));
@@ -75,8 +85,8 @@ public final class StatusCommand implements Callable<Integer> {
     }
   }
 
-  private static ClusterStatus readStatus(
-      QuorumClient quorum, RemoteLogReader log, ImageReader images) throws IOException {
+  private Report readReport(
+      QuorumClient quorum, RemoteLogReader log, ImageReader images, HealthTracker health, LoadReader loads) throws IOException {
     log.readToHighWatermark();
     QuorumClient.Description description = quorum.describeQuorum();
     QuorumClient.Leader leader = description.leader();
@@ -92,12 +102,14 @@ public final class StatusCommand implements Callable<Integer> {
         ClusterStatus.create(
             description.partition(),
             images.getImage(),
+ health.computeHealth(images.getImage()),
             Suspicion.parseReasons(reasons)::get,
             readHandovers(reader, description)::get);
-    return images.getImage().metadataVersion().supportsControllerRegistration()
+    return new Report(images.getImage().metadataVersion().supportsControllerRegistration()
         ? status
         : status.withVoterKinds(
-            VoterKinds.readKinds(quorum.getClient(), description, VOTER_TIMEOUT_MS));
+            VoterKinds.readKinds(quorum.getClient(), description, VOTER_TIMEOUT_MS)),
+ loads.readLoad(leader, watches ? Duration.ZERO : MEASUREMENT_TIMEOUT));
   }
 
   /** Asks every voter, because only a former leader knows why it handed over. */
@@ -129,9 +141,14 @@ public final class StatusCommand implements Callable<Integer> {
     System.err.println(message);
   }
 
-  private synchronized void printStatus(ClusterStatus status) {
+  private synchronized void printStatus(Report report) {
     clearScreen();
-    System.out.println(printsJson ? Json.format(status) : StatusText.formatStatus(status));
+    if (printsJson) {
+      System.out.println(Json.format(report));
+    } else {
+      System.out.println(StatusText.formatStatus(report.status()));
+      LoadText.formatLoad(report.load()).forEach(System.out::println);
+    }
   }
 
   private void clearScreen() {

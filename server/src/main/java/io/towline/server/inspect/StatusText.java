@@ -1,5 +1,6 @@
 package io.towline.server.inspect;
 
+import io.towline.server.text.BalanceText;
 import io.towline.broker.lifecycle.StockFeatureCheck;
 import io.towline.metadata.config.BrokerConfigs;
 import io.towline.server.status.ClusterStatus;
@@ -62,13 +63,22 @@ final class StatusText {
             lines.add("Brokers on %s: %s".formatted(software, formatIds(brokers))));
     var partitions = status.partitions();
     lines.add(
-        "Partitions: %,d in %,d topics, %,d offline, %,d under-replicated, %,d reassigning"
+        "Partitions: %,d in %,d topics, %,d offline, %,d under-replicated, %,d reassigning, %,d below their minimum ISR"
             .formatted(
                 partitions.total(),
                 partitions.topicCount(),
                 partitions.offline(),
                 partitions.underReplicated(),
-                partitions.reassigning()));
+                partitions.reassigning(), partitions.underMinIsr()));
+    status.unhealthyPartitions().stream()
+        .limit(MAX_LISTED_TOPICS)
+        .forEach(partition ->
+            lines.add(
+                "  %s-%d: %s, without brokers %s"
+                    .formatted(partition.topic(), partition.index(), BalanceText.formatName(partition.problem()), partition.missingBrokerIds())));
+    if (partitions.underMinIsr() > 0) {
+      lines.add("Partitions below their minimum ISR refuse acks=all writes. Start their missing replicas.");
+    }
     if (partitions.offline() > 0) {
       lines.add(
           "Offline partitions: start their replicas, or accept a loss with kafka-leader-election --election-type unclean.");
@@ -79,6 +89,11 @@ final class StatusText {
       lines.add(
           "Reassignment: %,d partitions left, %,d new replicas still copying"
               .formatted(partitions.reassigning(), partitions.copyingReplicas()));
+    }
+    if (partitions.blockedReassignments() > 0) {
+      lines.add(
+          "Blocked reassignments: %,d wait for a leader or for a broker that is not active. Start it, or cancel them."
+              .formatted(partitions.blockedReassignments()));
     }
     List<String> topicNames = status.topicsWithMinIsrOne();
     if (!topicNames.isEmpty()) {

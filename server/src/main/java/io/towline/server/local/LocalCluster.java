@@ -1,5 +1,6 @@
 package io.towline.server.local;
 
+import java.util.stream.Stream;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.protocol.Uuid;
 import io.towline.server.client.BrokerClient;
@@ -43,6 +44,11 @@ public final class LocalCluster implements AutoCloseable {
    * serves.
    */
   public void start(Uuid clusterId, Map<String, String> overrides) throws IOException {
+    start(clusterId, overrides, layout.getBrokerIds());
+  }
+
+  /** Starts only {@code brokerIds} of the brokers. {@link #startNode} starts another later. */
+  public void start(Uuid clusterId, Map<String, String> overrides, List<Integer> brokerIds) throws IOException {
     layout
         .findBusyPort()
         .ifPresent(port -> {
@@ -51,10 +57,10 @@ public final class LocalCluster implements AutoCloseable {
                   .formatted(port, layout.getPortCount()));
         });
     layout.formatNodes(clusterId, overrides);
-    for (int nodeId : layout.getNodeIds()) {
+    for (int nodeId : Stream.concat(layout.getControllerIds().stream(), brokerIds.stream()).toList()) {
       startNode(nodeId);
     }
-    waitUntilServing();
+    waitUntilServing(brokerIds);
   }
 
   /** Sends SIGKILL to a node and waits for its exit. */
@@ -89,7 +95,7 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
-  private synchronized void startNode(int nodeId) throws IOException {
+  public synchronized void startNode(int nodeId) throws IOException {
     if (isClosed) {
       throw new CommandException("Stopped during start-up.");
     }
@@ -117,14 +123,14 @@ public final class LocalCluster implements AutoCloseable {
     processes.put(nodeId, builder.start());
   }
 
-  private void waitUntilServing() throws IOException {
-    try (var client = new BrokerClient(layout.getAddresses(layout.getBrokerIds()))) {
+  private void waitUntilServing(List<Integer> brokerIds) throws IOException {
+    try (var client = new BrokerClient(layout.getAddresses(brokerIds))) {
       Retry.runUntilSuccess(
           START_TIMEOUT,
           () -> {
             requireNodesAlive();
-            for (int index = 0; index < layout.brokerCount(); index++) {
-              if (client.countLiveBrokers() < layout.brokerCount()) {
+            for (int index = 0; index < brokerIds.size(); index++) {
+              if (client.countLiveBrokers() < brokerIds.size()) {
                 throw new RequestException(
                     "Not every broker has started. See the logs in " + layout.directory());
               }

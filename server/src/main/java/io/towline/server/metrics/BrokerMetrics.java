@@ -23,7 +23,8 @@ record BrokerMetrics(Samples samples, RecentActivity recent, boolean showsTopics
 
   private record Meter(@Nullable String objectName, String name, String help) {}
 
-  void addBroker(BrokerServer broker) {
+  /** Returns the durations of all directories' recent syncs. */
+  Histogram addBroker(BrokerServer broker) {
     samples
         .addGauge(
             "broker_state",
@@ -34,8 +35,8 @@ record BrokerMetrics(Samples samples, RecentActivity recent, boolean showsTopics
     addReplicas(status);
     addTraffic(status.traffic());
     status.stores().forEach(this::addSpace);
-    addSyncs(status.stores());
     addCompaction(status.stores());
+    return addSyncs(status.stores());
   }
 
   private void addReplicas(ReplicaStatus status) {
@@ -198,7 +199,7 @@ record BrokerMetrics(Samples samples, RecentActivity recent, boolean showsTopics
         directory);
   }
 
-  private void addSyncs(List<StoreStatus> stores) {
+  private Histogram addSyncs(List<StoreStatus> stores) {
     long syncCount = 0;
     Histogram allDurations = RecentActivity.createHistogram();
     for (StoreStatus store : stores) {
@@ -218,6 +219,7 @@ record BrokerMetrics(Samples samples, RecentActivity recent, boolean showsTopics
         "broker_syncs", "Syncs of produced records in online directories.", syncCount);
     samples.addHistogramBean(SYNCS, allDurations, RecentActivity.HISTOGRAM_UNIT, syncCount);
     recent.addMeterBean(samples, SYNCS, syncCount);
+ return allDurations;
   }
 
   private void addCompaction(List<StoreStatus> stores) {

@@ -1,5 +1,8 @@
 package io.towline.server.metrics;
 
+import io.towline.metadata.MetadataImage;
+import org.HdrHistogram.Histogram;
+import io.towline.server.status.HealthTracker;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.config.Config;
 import io.towline.config.resource.MemoryOwner;
@@ -22,6 +25,7 @@ public final class NodeMetrics {
 
   private final NodeComponents node;
   private final QuorumHistory history;
+  private final HealthTracker health;
   private final boolean hasStaticVoters;
   private final boolean showsTopics;
 
@@ -36,12 +40,25 @@ public final class NodeMetrics {
   @GuardedBy("this")
   private long collectionNanos;
 
+  private volatile Histogram dataSyncLatencies = RecentActivity.createHistogram();
+
   public NodeMetrics(
-      Config config, NodeComponents node, QuorumHistory history, boolean showsTopics) {
+      Config config, NodeComponents node, QuorumHistory history, HealthTracker health, boolean showsTopics) {
+ this.health = health;
     this.showsTopics = showsTopics;
     this.node = node;
     this.history = history;
     hasStaticVoters = !config.get(QuorumSettings.VOTERS).isEmpty();
+  }
+
+  /** Returns the last minute's syncs of produced records, as of the latest collection. */
+  public Histogram getDataSyncLatenciesNanos() {
+    Histogram nanos = RecentActivity.createHistogram();
+    dataSyncLatencies.copy()
+        .recordedValues()
+        .forEach(bucket ->
+            nanos.recordValueWithCount(bucket.getValueIteratedTo() * RecentActivity.HISTOGRAM_UNIT.toNanos(), bucket.getCountAtValueIteratedTo()));
+    return nanos;
   }
 
   public synchronized Samples getSamples() {
@@ -69,13 +86,14 @@ public final class NodeMetrics {
       ControllerMetrics.addActivity(samples, recent, node.controller().getStatus(), quorum);
       ControllerMetrics.addClusterState(
           samples, node.publisher().getLatestUpdate(), quorum, hasStaticVoters);
+      MetadataImage image = node.publisher().getImage();
       quorum
           .description()
           .ifPresent(description ->
-              QuorumMetrics.addLeader(samples, description, node.publisher().getImage()));
+              QuorumMetrics.addLeader(samples, description, image, health.computeHealth(image)));
     }
     if (node.broker() != null) {
-      new BrokerMetrics(samples, recent, showsTopics).addBroker(node.broker());
+      dataSyncLatencies = new BrokerMetrics(samples, recent, showsTopics).addBroker(node.broker());
       new QuotaMetrics(samples, recent).addQuotas(node.broker().getQuotaStatus());
       GroupMetrics.addGroups(samples, node.broker());
     }

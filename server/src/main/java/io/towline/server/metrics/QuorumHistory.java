@@ -13,15 +13,6 @@ import org.HdrHistogram.Histogram;
 public final class QuorumHistory implements LatencyListener {
   private static final int MAX_ELECTIONS = 20;
 
-  /**
-   * A working leader commits at least this often, with the default of {@code
-   * metadata.max.idle.interval.ms}.
-   */
-  private static final long IDLE_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
-
-  /** A leader without a majority resigns after this long, with the default fetch timeout. */
-  private static final long MAX_DETECTION_NANOS = Duration.ofSeconds(3).toNanos();
-
   /** A shorter loss of contact with a leader that keeps its epoch is not listed. */
   private static final long MIN_OUTAGE_MS = 2_000;
 
@@ -29,9 +20,11 @@ public final class QuorumHistory implements LatencyListener {
    * A leader that this node reached after an election or an outage. The first one after start-up
    * may have been elected long before, so it is not listed.
    *
-   * @param durationMs how long the node had no working leader before
+   * @param durationMs how long this node saw no commit before. An idle leader commits every {@code
+   *     metadata.max.idle.interval.ms}, and a paused node also counts its own pause.
+   * @param electionMs the part of that time in which the node knew that it had no leader
    */
-  public record Election(long timestampMs, int epoch, int leaderId, long durationMs) {}
+  public record Election(long timestampMs, int epoch, int leaderId, long durationMs, long electionMs) {}
 
   private final RecentLatencies commits = new RecentLatencies();
   private final RecentLatencies syncs = new RecentLatencies();
@@ -43,6 +36,9 @@ public final class QuorumHistory implements LatencyListener {
 
   @GuardedBy("this")
   private OptionalLong leaderLossNanos = OptionalLong.empty();
+
+  @GuardedBy("this")
+  private long lastCommitNanos;
 
   @GuardedBy("this")
   private int lastLeaderEpoch = -1;
@@ -65,22 +61,28 @@ public final class QuorumHistory implements LatencyListener {
   public synchronized void recordLeader(int leaderId, int epoch, long idleNanos) {
     long nowNanos = nanoClock.getAsLong();
     // The outage began when commits stopped, which is before a timeout detects it.
-    long lossNanos =
-        leaderLossNanos.orElse(
-            nowNanos - Math.clamp(idleNanos - IDLE_INTERVAL_NANOS, 0L, MAX_DETECTION_NANOS));
+    if (leaderLossNanos.isEmpty()) {
+      leaderLossNanos = OptionalLong.of(nowNanos);
+      lastCommitNanos = nowNanos - idleNanos;
+    }
     if (leaderId < 0) {
-      leaderLossNanos = OptionalLong.of(lossNanos);
       return;
     }
-    long durationMs = Duration.ofNanos(nowNanos - lossNanos).toMillis();
+    long durationMs = Duration.ofNanos(nowNanos - lastCommitNanos).toMillis();
+    long electionMs = Duration.ofNanos(nowNanos - leaderLossNanos.getAsLong()).toMillis();
     if (lastLeaderEpoch >= 0 && (lastLeaderEpoch != epoch || durationMs >= MIN_OUTAGE_MS)) {
-      elections.addFirst(new Election(System.currentTimeMillis(), epoch, leaderId, durationMs));
+      elections.addFirst(new Election(System.currentTimeMillis(), epoch, leaderId, durationMs, electionMs));
       if (elections.size() > MAX_ELECTIONS) {
         elections.removeLast();
       }
     }
     lastLeaderEpoch = epoch;
     leaderLossNanos = OptionalLong.empty();
+  }
+
+  /** Returns the time since the last commit while this node has lost its leader, or else -1. */
+  public synchronized long getOutageMs() {
+    return leaderLossNanos.isEmpty() ? -1 : Duration.ofNanos(nanoClock.getAsLong() - lastCommitNanos).toMillis();
   }
 
   /** Returns the latest elections, newest first. */

@@ -1,5 +1,7 @@
 package io.towline.server.metrics;
 
+import io.towline.metadata.config.BalanceStore;
+import io.towline.server.status.PartitionHealth;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.feature.Feature;
 import io.towline.node.follower.MetadataPublisher;
@@ -98,7 +100,7 @@ final class QuorumMetrics {
         history.getElections().stream()
             .filter(election ->
                 System.currentTimeMillis() - election.timestampMs() < ELECTION_WINDOW_MS)
-            .mapToLong(QuorumHistory.Election::durationMs)
+            .mapToLong(QuorumHistory.Election::electionMs)
             .summaryStatistics();
     samples.addAttribute(
         RAFT,
@@ -111,18 +113,27 @@ final class QuorumMetrics {
   }
 
   static void addLeader(
-      Samples samples, DescribeQuorumResponse.Partition quorum, MetadataImage image) {
+      Samples samples, DescribeQuorumResponse.Partition quorum, MetadataImage image, PartitionHealth health) {
     samples
         .addGauge(
             "quorum_observers", "Observers that fetch from this leader.", quorum.observers().size())
         .exportAs(RAFT, "number-of-observers");
-    ClusterStatus status = ClusterStatus.create(quorum, image);
+    samples.addGauge("balancer_enabled", "1 if automatic operation is on. On the leader only.", BalanceStore.isEnabled(image) ? 1 : 0);
+    ClusterStatus status = ClusterStatus.create(quorum, image, health);
     status.voters().forEach(voter -> addLag(samples, "voter", voter.id(), voter.lag()));
     status.brokers().forEach(broker -> addLag(samples, "broker", broker.id(), broker.lag()));
     samples.addGauge(
         "under_replicated_partitions",
         "Partitions with a replica outside the ISR. On the leader only.",
         status.partitions().underReplicated());
+    samples.addGauge(
+        "under_min_isr_partitions", "Partitions with a leader that refuses acks=all. On the leader only.", status.partitions().underMinIsr());
+    samples.addGauge(
+        "reassigning_partitions", "Partitions that are being reassigned. On the leader only.", status.partitions().reassigning());
+    samples.addGauge(
+        "blocked_reassignments",
+        "Reassignments that wait for a leader or for an inactive broker. On the leader only.",
+        status.partitions().blockedReassignments());
   }
 
   static void addReplay(

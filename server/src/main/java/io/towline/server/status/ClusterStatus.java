@@ -31,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  * The health of a cluster, from its leader's quorum description and its committed metadata. This is
  * the JSON of {@code towline status}.
  *
+ * @param metadataVersion {@code unknown} until the node has any metadata
+ * @param unhealthyPartitions the worst few
  * @param topicsWithMinIsrOne the replicated topics that set {@code min.insync.replicas=1}, as
  *     release 0.2.0 did by itself for two replicas
  * @param unsupportedFeatures the enabled features that the registered Towline brokers do not serve
@@ -43,6 +45,7 @@ public record ClusterStatus(
     List<Voter> voters,
     List<BrokerStatus> brokers,
     Partitions partitions,
+    List<PartitionHealth.UnhealthyPartition> unhealthyPartitions,
     List<String> topicsWithMinIsrOne,
     boolean retentionPaused,
     List<String> unsupportedFeatures) {
@@ -109,30 +112,19 @@ public record ClusterStatus(
       int offline,
       int underReplicated,
       int reassigning,
-      int copyingReplicas) {
-    public static Partitions countPartitions(MetadataImage image) {
-      int underReplicated = 0;
-      int copyingReplicas = 0;
-      for (Topic topic : image.getTopics()) {
-        for (int index = 0; index < topic.partitionCount(); index++) {
-          Partition partition = topic.requirePartition(index);
-          for (int brokerId : partition.addingReplicas()) {
-            copyingReplicas += partition.isInIsr(brokerId) ? 0 : 1;
-          }
-          underReplicated +=
-              partition.isr().length
-                      < partition.replicas().length - partition.addingReplicas().length
-                  ? 1
-                  : 0;
-        }
-      }
+      int copyingReplicas,
+      int underMinIsr,
+      int blockedReassignments) {
+    static Partitions countPartitions(MetadataImage image, PartitionHealth health) {
       return new Partitions(
           image.topicCount(),
           image.partitionCount(),
           image.countPartitions(PartitionCondition.LEADERLESS),
-          underReplicated,
+          health.underReplicatedCount(),
           image.countPartitions(PartitionCondition.REASSIGNING),
-          copyingReplicas);
+          health.copyingReplicaCount(),
+          health.underMinIsrCount(),
+          health.blockedReassignmentCount());
     }
   }
 
@@ -156,14 +148,15 @@ public record ClusterStatus(
         next,
         brokers,
         partitions,
+ unhealthyPartitions,
         topicsWithMinIsrOne,
         retentionPaused,
         unsupportedFeatures);
   }
 
-  /** Creates the status without suspicions, handovers and offline directories. */
-  public static ClusterStatus create(DescribeQuorumResponse.Partition quorum, MetadataImage image) {
-    return create(quorum, image, _ -> null, _ -> null, Map.of());
+  /** Creates the status without suspicions and handovers. */
+  public static ClusterStatus create(DescribeQuorumResponse.Partition quorum, MetadataImage image, PartitionHealth health) {
+    return create(quorum, image, health, _ -> null, _ -> null);
   }
 
   /**
@@ -172,17 +165,9 @@ public record ClusterStatus(
   public static ClusterStatus create(
       DescribeQuorumResponse.Partition quorum,
       MetadataImage image,
+      PartitionHealth health,
       IntFunction<@Nullable String> suspicions,
       IntFunction<@Nullable String> handovers) {
-    return create(quorum, image, suspicions, handovers, findOfflineDirectories(image));
-  }
-
-  private static ClusterStatus create(
-      DescribeQuorumResponse.Partition quorum,
-      MetadataImage image,
-      IntFunction<@Nullable String> suspicions,
-      IntFunction<@Nullable String> handovers,
-      Map<Integer, Set<Uuid>> offlineDirectories) {
     // A node with a replaced disk appears twice; its latest fetch describes it.
     var replicas = new HashMap<Integer, ReplicaState>();
     Stream.concat(quorum.currentVoters().stream(), quorum.observers().stream())
@@ -193,7 +178,7 @@ public record ClusterStatus(
         quorum.leaderId(),
         quorum.leaderEpoch(),
         quorum.highWatermark(),
-        image.metadataVersion().toString(),
+        image.features().levels().isEmpty() ? "unknown" : image.metadataVersion().toString(),
         quorum.currentVoters().stream()
             .sorted(Comparator.comparingInt(ReplicaState::replicaId))
             .map(voter ->
@@ -214,10 +199,11 @@ public record ClusterStatus(
                     suspicions.apply(broker.id()),
                     getKind(broker.incarnationId()),
                     getBuild(broker.incarnationId()),
-                    offlineDirectories.getOrDefault(broker.id(), Set.of())))
+                    health.offlineDirectories().getOrDefault(broker.id(), Set.of())))
             .toList(),
-        Partitions.countPartitions(image),
-        listTopicsWithMinIsrOne(image),
+        Partitions.countPartitions(image, health),
+ health.examples(),
+ health.topicsWithMinIsrOne(),
         BrokerConfigs.isRetentionPaused(image),
         listUnsupportedFeatures(image));
   }
@@ -229,26 +215,6 @@ public record ClusterStatus(
       }
     }
     return List.of();
-  }
-
-  private static List<String> listTopicsWithMinIsrOne(MetadataImage image) {
-    var names = new ArrayList<String>();
-    for (Topic topic : image.getTopics()) {
-      String value =
-          image
-              .configs()
-              .get(ConfigResource.ofTopic(topic.name()))
-              .get(TopicConfigs.MIN_INSYNC_REPLICAS.name());
-      if (value != null
-          && value.strip().matches("0*1")
-          && topic
-              .partitions()
-              .streamValues()
-              .anyMatch(partition -> partition.replicas().length > 1)) {
-        names.add(topic.name());
-      }
-    }
-    return names;
   }
 
   /**
@@ -284,23 +250,6 @@ public record ClusterStatus(
         Math.max(0, highWatermark - replica.logEndOffset()),
         timeMs,
         timeMs < 0 || timeMs > LAG_THRESHOLD_MS);
-  }
-
-  private static Map<Integer, Set<Uuid>> findOfflineDirectories(MetadataImage image) {
-    var directoriesByBroker = new HashMap<Integer, Set<Uuid>>();
-    for (Topic topic : image.getTopics()) {
-      for (int index = 0; index < topic.partitionCount(); index++) {
-        Partition partition = topic.requirePartition(index);
-        for (int slot = 0; slot < partition.directories().size(); slot++) {
-          Broker broker = image.getBroker(partition.replicas()[slot]);
-          Uuid directoryId = partition.directories().get(slot);
-          if (broker != null && !broker.isDirectoryOnline(directoryId)) {
-            directoriesByBroker.computeIfAbsent(broker.id(), _ -> new TreeSet<>()).add(directoryId);
-          }
-        }
-      }
-    }
-    return directoriesByBroker;
   }
 
   private static @Nullable Uuid findIncarnationId(MetadataImage image, int controllerId) {

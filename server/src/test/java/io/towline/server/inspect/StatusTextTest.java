@@ -1,5 +1,7 @@
 package io.towline.server.inspect;
 
+import io.towline.server.status.PartitionHealth.UnhealthyPartition;
+import io.towline.server.status.PartitionHealth.Problem;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.protocol.Uuid;
@@ -42,7 +44,7 @@ class StatusTextTest {
                     "4.4-IV2",
                     List.of(),
                     brokers,
-                    new Partitions(1, 9, 0, 0, 3, 4),
+                    new Partitions(1, 9, 0, 0, 3, 4, 1, 2), List.of(new UnhealthyPartition("orders", 7, Problem.UNDER_MIN_ISR, List.of(2))),
                     List.of("pair"),
                     true,
                     List.of("share.version"))))
@@ -54,7 +56,8 @@ class StatusTextTest {
             "acknowledge one copy: 1, such as [pair]",
             "delete the cluster default towline.retention.paused",
             "disable --feature share.version'",
-            "3 partitions left, 4 new replicas still copying");
+            "1 below their minimum ISR", "orders-7: under-min-isr, without brokers [2]", "Blocked reassignments: 2",
+ "3 partitions left, 4 new replicas still copying");
   }
 
   private static String formatWithFencedBrokers(int brokerCount) {
@@ -72,7 +75,7 @@ class StatusTextTest {
             "4.4-IV2",
             List.of(),
             brokers,
-            new Partitions(0, 0, 0, 0, 0, 0),
+            new Partitions(0, 0, 0, 0, 0, 0, 0, 0), List.of(),
             List.of(),
             false,
             List.of()));

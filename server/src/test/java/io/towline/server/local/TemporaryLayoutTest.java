@@ -17,7 +17,7 @@ class TemporaryLayoutTest {
 
   @Test
   void reservesEveryPortWhileItsNodeIsStopped() throws IOException {
-    try (var temporary = TemporaryLayout.create("towline-test-", 3)) {
+    try (var temporary = TemporaryLayout.create("towline-test-", 3, 3)) {
       ClusterLayout layout = temporary.getLayout();
       Files.delete(layout.directory());
       for (int index = 0; index < layout.getPortCount(); index++) {

@@ -10,14 +10,14 @@ class QuorumHistoryTest {
   private final QuorumHistory history = new QuorumHistory(() -> MILLISECONDS.toNanos(nowMs));
 
   @Test
-  void countsAnOutageFromTheFirstMissingCommitAndAcrossFailedElections() {
+  void countsAnOutageFromTheLastCommitAndAcrossFailedElections() {
     recordLeader(0, 1, 1, 0);
     recordLeader(10_000, -1, 1, 3_000);
     recordLeader(30_000, -1, 2, 23_000);
     recordLeader(44_500, 2, 3, 0);
     assertThat(history.getElections())
         .extracting(QuorumHistory.Election::durationMs)
-        .containsExactly(37_000L);
+        .containsExactly(37_500L);
   }
 
   @Test
@@ -29,7 +29,22 @@ class QuorumHistoryTest {
     recordLeader(12_000, 1, 1, 0);
     assertThat(history.getElections())
         .extracting(QuorumHistory.Election::durationMs)
-        .containsExactly(10_000L);
+        .containsExactly(10_500L);
+  }
+
+  @Test
+  void includesTheDetectionOfAShortPause() {
+    recordLeader(0, 1, 1, 0);
+    assertThat(history.getOutageMs()).isEqualTo(-1);
+    recordLeader(1_460, -1, 1, 460);
+    assertThat(history.getOutageMs()).isEqualTo(460);
+    recordLeader(1_480, 2, 2, 480);
+
+    assertThat(history.getElections())
+        .singleElement()
+        .returns(480L, QuorumHistory.Election::durationMs)
+        .returns(20L, QuorumHistory.Election::electionMs);
+    assertThat(history.getOutageMs()).isEqualTo(-1);
   }
 
   @Test

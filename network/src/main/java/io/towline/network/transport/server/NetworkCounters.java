@@ -1,5 +1,7 @@
 package io.towline.network.transport.server;
 
+import io.towline.network.ClientTraffic;
+import java.util.List;
 import io.towline.network.NetworkStatus;
 import io.towline.protocol.ApiKey;
 import java.time.Instant;
@@ -15,6 +17,7 @@ public final class NetworkCounters {
   final LongAdder failedAuthentications = new LongAdder();
   final LongAdder malformedRequests = new LongAdder();
   final LongAdder evictedConnections = new LongAdder();
+  private final ClientCounters clients = new ClientCounters();
   private final Map<RequestKind, RequestCounters> requests = new ConcurrentHashMap<>();
 
   private record RequestKind(ApiKey api, boolean isFromFollower) {}
@@ -22,7 +25,11 @@ public final class NetworkCounters {
   RequestCounters getOrCreateRequestCounters(ApiKey api, boolean isFromFollower) {
     return requests.computeIfAbsent(
         new RequestKind(api, isFromFollower),
-        kind -> new RequestCounters(kind.api(), kind.isFromFollower()));
+        kind -> new RequestCounters(kind.api(), kind.isFromFollower(), clients));
+  }
+
+  public List<ClientTraffic> takeClientTraffic() {
+    return clients.takeTraffic();
   }
 
   public NetworkStatus getStatus(Map<String, Instant> certificateExpiries) {

@@ -1,5 +1,6 @@
 package io.towline.network.transport.server;
 
+import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.network.Caller;
 import io.towline.network.Exchange;
 import io.towline.protocol.Api;
@@ -55,11 +56,17 @@ abstract class ReceivedRequest<Q extends Request<R>, R extends Response> impleme
 
       api.responseCodec().writeForwarded(writer, response, version());
       counters.recordErrors(writer.takeErrorCounts());
+      if (response instanceof FetchResponse fetch) {
+        counters.recordFetch(clientId(), fetch);
+      }
     }
   }
 
   final void recordCompletion() {
     counters.recordDuration(System.nanoTime() - startNanos);
+    if (api() == ApiKey.PRODUCE) {
+      counters.recordProduce(clientId(), frame().limit());
+    }
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.towline.network.transport.server;
 
+import io.towline.protocol.message.fetch.FetchResponse;
+import org.jspecify.annotations.Nullable;
 import io.towline.config.metrics.DurationRecorder;
 import io.towline.network.RequestStatus;
 import io.towline.protocol.Api;
@@ -15,11 +17,13 @@ import java.util.concurrent.atomic.LongAdder;
 final class RequestCounters {
   private final ApiKey api;
   private final boolean isFromFollower;
+  private final ClientCounters clients;
   private final LongAdder[] countsByVersion;
   private final Map<ErrorCode, Long> errorCounts = new ConcurrentHashMap<>();
   private final DurationRecorder durations = new DurationRecorder();
 
-  RequestCounters(ApiKey api, boolean isFromFollower) {
+  RequestCounters(ApiKey api, boolean isFromFollower, ClientCounters clients) {
+ this.clients = clients;
     this.api = api;
     this.isFromFollower = isFromFollower;
     countsByVersion = new LongAdder[Api.forKey(api).maxVersion() + 1];
@@ -34,6 +38,16 @@ final class RequestCounters {
   void recordErrors(Map<ErrorCode, Long> counts) {
     if (!counts.isEmpty()) {
       counts.forEach((error, count) -> errorCounts.merge(error, count, Long::sum));
+    }
+  }
+
+  void recordProduce(@Nullable String clientId, int requestBytes) {
+    clients.recordBytes(clientId, requestBytes, 0);
+  }
+
+  void recordFetch(@Nullable String clientId, FetchResponse response) {
+    if (!isFromFollower) {
+      clients.recordBytes(clientId, 0, response.countRecordBytes());
     }
   }
 

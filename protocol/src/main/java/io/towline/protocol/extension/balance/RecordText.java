@@ -17,11 +17,11 @@ import java.util.NoSuchElementException;
 import java.util.StringJoiner;
 
 /**
- * Encodes this package's records as ASCII tokens that spaces separate. A record is its components
+ * Encodes records as ASCII tokens that spaces separate. A record is its components
  * in parentheses, and a list or a map is its elements in parentheses. A reader skips components
  * that a later release has appended, so names and order are part of the format.
  */
-final class RecordText {
+public final class RecordText {
   private static final String OPEN = "(";
   private static final String CLOSE = ")";
 
@@ -32,14 +32,14 @@ final class RecordText {
     tokens = Arrays.asList(text.split(" ", -1)).iterator();
   }
 
-  static String encode(Record value) {
+  public static String encode(Record value) {
     var output = new StringJoiner(" ");
     appendValue(output, value);
     return output.toString();
   }
 
   /** Throws {@link IllegalArgumentException} if {@code text} is not a {@code type}. */
-  static <T> T decode(String text, Class<T> type) {
+  public static <T> T decode(String text, Class<T> type) {
     try {
       var reader = new RecordText(text);
       reader.advance();
