@@ -1,11 +1,10 @@
 package io.towline.broker;
 
-import java.util.function.LongSupplier;
-import io.towline.broker.activity.LeaderEndOffsets;
-import io.towline.broker.activity.GroupLagMonitor;
-import io.towline.broker.activity.ActivityMeter;
 import static java.util.Objects.requireNonNull;
 
+import io.towline.broker.activity.ActivityMeter;
+import io.towline.broker.activity.GroupLagMonitor;
+import io.towline.broker.activity.LeaderEndOffsets;
 import io.towline.broker.admin.TopicCreator;
 import io.towline.broker.coordinator.CoordinatorListings;
 import io.towline.broker.coordinator.CoordinatorLookup;
@@ -53,6 +52,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -200,7 +200,11 @@ public final class BrokerCore {
 
   ActivityMeter createActivityMeter(int brokerId, LongSupplier clockMs) {
     var endOffsets = new LeaderEndOffsets(brokerId, plane.getPeers(), getBroker()::getImage);
-    return new ActivityMeter(brokerId, plane.getReplicas(), new GroupLagMonitor(groups::readOffsets, endOffsets), clockMs);
+    return new ActivityMeter(
+        brokerId,
+        plane.getReplicas(),
+        new GroupLagMonitor(groups::readOffsets, endOffsets),
+        clockMs);
   }
 
   CompletableFuture<GroupCounts> countGroups() {

@@ -1,8 +1,7 @@
 package io.towline.broker;
 
-import io.towline.raft.MonotonicClock;
-import io.towline.broker.activity.ActivityMeter;
 import io.netty.channel.EventLoop;
+import io.towline.broker.activity.ActivityMeter;
 import io.towline.broker.admin.AdminApis;
 import io.towline.broker.directory.LogDirectories;
 import io.towline.broker.latency.ProcessorCounters;
@@ -32,6 +31,7 @@ import io.towline.node.follower.MetadataPublisher;
 import io.towline.node.relay.MetadataRelay;
 import io.towline.node.relay.RelaySettings;
 import io.towline.protocol.extension.RelayLevel;
+import io.towline.raft.MonotonicClock;
 import io.towline.raft.RaftNode;
 import io.towline.storage.MetaProperties;
 import io.towline.storage.disk.LocalDisk;
@@ -171,8 +171,8 @@ public final class BrokerServer implements Closeable {
   }
 
   public ActivityMeter getActivityMeter() {
- return activityMeter;
- }
+    return activityMeter;
+  }
 
   public QuotaStatus getQuotaStatus() {
     return quotas.getStatus();

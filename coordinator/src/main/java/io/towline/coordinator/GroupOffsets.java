@@ -34,9 +34,11 @@ public record GroupOffsets(String groupId, List<OffsetFetchResponse.Topic> topic
       var entry = shardsByGroupId.pollFirstEntry();
       CommittedOffsets offsets = entry.getValue().getCommittedOffsets();
       var topics =
-          offsets.fetch(entry.getKey(), offsets.listPartitions(entry.getKey()), /* requiresStable= */ false);
+          offsets.fetch(
+              entry.getKey(), offsets.listPartitions(entry.getKey()), /* requiresStable= */ false);
       groups.add(new GroupOffsets(entry.getKey(), topics));
-      offsetCount += Math.max(1, topics.stream().mapToInt(topic -> topic.partitions().size()).sum());
+      offsetCount +=
+          Math.max(1, topics.stream().mapToInt(topic -> topic.partitions().size()).sum());
     }
     return new Page(groups, shardsByGroupId.isEmpty());
   }

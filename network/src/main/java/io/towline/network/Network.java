@@ -1,10 +1,10 @@
 package io.towline.network;
 
-import java.util.List;
 import io.netty.channel.EventLoopGroup;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings.Role;
 import io.towline.config.resource.ResourceBudget;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;

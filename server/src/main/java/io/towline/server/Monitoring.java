@@ -1,18 +1,18 @@
 package io.towline.server;
 
-import io.towline.config.NodeSettings.Role;
-import io.towline.server.http.ReportSources;
-import io.towline.server.http.PageAddress;
-import io.towline.node.admin.StatusValues;
-import io.towline.server.status.LoadMonitor;
-import io.towline.server.status.HealthTracker;
 import io.towline.config.Config;
+import io.towline.config.NodeSettings.Role;
+import io.towline.node.admin.StatusValues;
 import io.towline.server.client.ToolClient;
 import io.towline.server.http.HttpEndpoints;
 import io.towline.server.http.HttpSettings;
+import io.towline.server.http.PageAddress;
+import io.towline.server.http.ReportSources;
 import io.towline.server.metrics.MBeanExporter;
 import io.towline.server.metrics.NodeMetrics;
 import io.towline.server.metrics.QuorumHistory;
+import io.towline.server.status.HealthTracker;
+import io.towline.server.status.LoadMonitor;
 import io.towline.server.status.NodeComponents;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -47,7 +47,11 @@ final class Monitoring implements AutoCloseable {
           Thread.ofPlatform().daemon().name("metrics").factory());
   private volatile @Nullable HttpEndpoints http;
 
-  Monitoring(Config config, NodeComponents node, StatusValues statusValues, Supplier<MBeanServer> beanServer) {
+  Monitoring(
+      Config config,
+      NodeComponents node,
+      StatusValues statusValues,
+      Supplier<MBeanServer> beanServer) {
     this.config = config;
     this.node = node;
     health = new HealthTracker(config);
@@ -75,11 +79,16 @@ final class Monitoring implements AutoCloseable {
 
   private void startHttp(InetSocketAddress address) {
     try {
-      http = new HttpEndpoints(address, new ReportSources(node, metrics, history, health, load, HttpSettings.showsTopics(config)));
+      http =
+          new HttpEndpoints(
+              address,
+              new ReportSources(
+                  node, metrics, history, health, load, HttpSettings.showsTopics(config)));
       Role role = node.broker() != null ? Role.BROKER : Role.CONTROLLER;
       node.network().listeners().getAdvertised(role).stream()
           .findFirst()
-          .ifPresent(endpoint -> load.setPageAddress(PageAddress.chooseAddress(address, endpoint.host())));
+          .ifPresent(
+              endpoint -> load.setPageAddress(PageAddress.chooseAddress(address, endpoint.host())));
       LOG.info("Status page at http://{}/", ToolClient.formatAddress(address));
     } catch (IOException e) {
       if (config.isSet(HttpSettings.LISTENER)) {

@@ -124,7 +124,7 @@ public final class Node implements AutoCloseable {
             config,
             new NodeComponents(identity, network, raft, publisher, controller, broker),
             adminApis.getStatusValues(),
- beanServer);
+            beanServer);
   }
 
   /** Binds the listeners and joins the cluster. A broker returns once it serves clients. */

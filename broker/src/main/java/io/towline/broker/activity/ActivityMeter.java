@@ -24,7 +24,12 @@ public final class ActivityMeter {
   private static final long MAX_LAG_AGE_MS = 5_000;
 
   private record Sample(
-      long sizeBytes, Traffic total, List<Traffic> topics, List<Traffic> partitions, List<Traffic> clients, List<ReplicaCopy> copies) {}
+      long sizeBytes,
+      Traffic total,
+      List<Traffic> topics,
+      List<Traffic> partitions,
+      List<Traffic> clients,
+      List<ReplicaCopy> copies) {}
 
   private final int brokerId;
   private final Replicas replicas;
@@ -48,7 +53,8 @@ public final class ActivityMeter {
   @GuardedBy("lagLock")
   private long nextLagRoundMs = Long.MIN_VALUE;
 
-  public ActivityMeter(int brokerId, Replicas replicas, GroupLagMonitor lagMonitor, LongSupplier clockMs) {
+  public ActivityMeter(
+      int brokerId, Replicas replicas, GroupLagMonitor lagMonitor, LongSupplier clockMs) {
     this.brokerId = brokerId;
     this.replicas = replicas;
     this.lagMonitor = lagMonitor;
@@ -68,7 +74,8 @@ public final class ActivityMeter {
         .getTraffic()
         .takeReplicaBytes(replicas.getAll())
         .forEach((replica, bytes) -> {
-          Traffic rates = computeRates(formatName(replica), bytes.produced(), bytes.consumed(), intervalMs);
+          Traffic rates =
+              computeRates(formatName(replica), bytes.produced(), bytes.consumed(), intervalMs);
           partitions.add(rates);
           topics.merge(
               replica.getTopic(),
@@ -83,7 +90,12 @@ public final class ActivityMeter {
             Traffic.selectBusiest(partitions.stream()),
             Traffic.selectBusiest(
                 clients.stream()
-                    .map(client -> computeRates(client.clientId(), client.producedBytes(), client.consumedBytes(), intervalMs))),
+                    .map(client ->
+                        computeRates(
+                            client.clientId(),
+                            client.producedBytes(),
+                            client.consumedBytes(),
+                            intervalMs))),
             listCopies(nowMs));
   }
 
@@ -129,10 +141,14 @@ public final class ActivityMeter {
     var nextProgress = new HashMap<PartitionId, CopyProgress>();
     for (PartitionReplica replica : replicas.getAll()) {
       Partition state = image.getPartition(replica.getId().topicId(), replica.getId().index());
-      if (state != null && BrokerIds.contains(state.addingReplicas(), brokerId) && !state.isInIsr(brokerId)) {
+      if (state != null
+          && BrokerIds.contains(state.addingReplicas(), brokerId)
+          && !state.isInIsr(brokerId)) {
         long lag = replica.getFollowerLag();
         CopyProgress progress =
-            progressById.getOrDefault(replica.getId(), CopyProgress.start(nowMs)).recordLag(lag, nowMs);
+            progressById
+                .getOrDefault(replica.getId(), CopyProgress.start(nowMs))
+                .recordLag(lag, nowMs);
         nextProgress.put(replica.getId(), progress);
         copies.add(
             new ReplicaCopy(
@@ -148,7 +164,8 @@ public final class ActivityMeter {
     return ReplicaCopy.selectSlowest(copies.stream());
   }
 
-  private static Traffic computeRates(String name, long producedBytes, long consumedBytes, long intervalMs) {
+  private static Traffic computeRates(
+      String name, long producedBytes, long consumedBytes, long intervalMs) {
     return new Traffic(name, producedBytes * 1000 / intervalMs, consumedBytes * 1000 / intervalMs);
   }
 

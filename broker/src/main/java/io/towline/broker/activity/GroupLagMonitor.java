@@ -40,14 +40,17 @@ public final class GroupLagMonitor {
 
   /** Creates a monitor that calls {@code pages} with the first group id and a number of offsets. */
   public GroupLagMonitor(
-      BiFunction<String, Integer, CompletableFuture<GroupOffsets.Page>> pages, EndOffsetLookup lookup) {
+      BiFunction<String, Integer, CompletableFuture<GroupOffsets.Page>> pages,
+      EndOffsetLookup lookup) {
     this.pages = pages;
     this.lookup = lookup;
   }
 
   /** Measures the next page on {@code executor}. The previous call must have completed. */
   public synchronized CompletableFuture<List<GroupLag>> measureLags(Executor executor) {
-    return pages.apply(firstGroupId, OFFSETS_PER_ROUND).thenComposeAsync(page -> measurePage(page, executor), executor);
+    return pages
+        .apply(firstGroupId, OFFSETS_PER_ROUND)
+        .thenComposeAsync(page -> measurePage(page, executor), executor);
   }
 
   private CompletableFuture<List<GroupLag>> measurePage(GroupOffsets.Page page, Executor executor) {
@@ -80,7 +83,9 @@ public final class GroupLagMonitor {
     firstGroupId = nextGroupId;
     lags = GroupLag.selectMostLagging(merged.stream());
     return lags.stream()
-        .map(lag -> new GroupLag(BrokerActivity.truncateName(lag.groupId()), lag.recordCount(), lag.partition()))
+        .map(lag ->
+            new GroupLag(
+                BrokerActivity.truncateName(lag.groupId()), lag.recordCount(), lag.partition()))
         .toList();
   }
 
@@ -93,9 +98,13 @@ public final class GroupLagMonitor {
     for (var topic : group.topics()) {
       for (var partition : topic.partitions()) {
         OptionalLong endOffset =
-            Objects.requireNonNull(endOffsets.get(new PartitionName(topic.name(), partition.partitionIndex()))).join();
+            Objects.requireNonNull(
+                    endOffsets.get(new PartitionName(topic.name(), partition.partitionIndex())))
+                .join();
         long count =
-            partition.committedOffset() < 0 ? 0 : Math.max(0, endOffset.orElse(0) - partition.committedOffset());
+            partition.committedOffset() < 0
+                ? 0
+                : Math.max(0, endOffset.orElse(0) - partition.committedOffset());
         totalCount += count;
         if (count > maxCount) {
           maxCount = count;

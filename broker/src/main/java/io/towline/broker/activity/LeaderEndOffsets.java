@@ -42,14 +42,18 @@ public final class LeaderEndOffsets implements GroupLagMonitor.EndOffsetLookup {
       return CompletableFuture.completedFuture(OptionalLong.empty());
     }
     var query =
-        new Query(topicName, new ListOffsetsRequest.Partition(index, partition.leaderEpoch(), ListOffsetsRequest.LATEST));
+        new Query(
+            topicName,
+            new ListOffsetsRequest.Partition(
+                index, partition.leaderEpoch(), ListOffsetsRequest.LATEST));
     return client
         .sendEntry(partition.leader(), query)
         .thenApply(response ->
             response.topics().stream()
                 .filter(result -> result.name().equals(topicName))
                 .flatMap(result -> result.partitions().stream())
-                .filter(result -> result.partitionIndex() == index && result.errorCode() == ErrorCode.NONE.code())
+                .filter(result ->
+                    result.partitionIndex() == index && result.errorCode() == ErrorCode.NONE.code())
                 .mapToLong(ListOffsetsResponse.Partition::offset)
                 .findFirst())
         .exceptionally(_ -> OptionalLong.empty());
@@ -58,7 +62,9 @@ public final class LeaderEndOffsets implements GroupLagMonitor.EndOffsetLookup {
   private ListOffsetsRequest buildRequest(List<Query> queries) {
     List<ListOffsetsRequest.Topic> topics =
         queries.stream()
-            .collect(Collectors.groupingBy(Query::topicName, Collectors.mapping(Query::partition, Collectors.toList())))
+            .collect(
+                Collectors.groupingBy(
+                    Query::topicName, Collectors.mapping(Query::partition, Collectors.toList())))
             .entrySet()
             .stream()
             .map(entry -> new ListOffsetsRequest.Topic(entry.getKey(), entry.getValue()))

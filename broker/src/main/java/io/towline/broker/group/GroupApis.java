@@ -1,6 +1,5 @@
 package io.towline.broker.group;
 
-import io.towline.coordinator.GroupOffsets;
 import io.towline.broker.coordinator.CoordinatorListings;
 import io.towline.broker.coordinator.CoordinatorThread;
 import io.towline.broker.manager.DataPlane;
@@ -10,6 +9,7 @@ import io.towline.config.Config;
 import io.towline.config.resource.MemoryPool;
 import io.towline.coordinator.GroupCoordinator;
 import io.towline.coordinator.GroupCounts;
+import io.towline.coordinator.GroupOffsets;
 import io.towline.coordinator.GroupSettings;
 import io.towline.coordinator.GroupShard;
 import io.towline.coordinator.shard.MetadataCatchUp;

@@ -131,7 +131,8 @@ public final class TrafficCounters {
   }
 
   /** Returns the traffic of {@code localReplicas} since the previous call. */
-  public Map<PartitionReplica, ReplicaBytes> takeReplicaBytes(Collection<PartitionReplica> localReplicas) {
+  public Map<PartitionReplica, ReplicaBytes> takeReplicaBytes(
+      Collection<PartitionReplica> localReplicas) {
     localReplicas.forEach(this::drainCounts);
     synchronized (this) {
       Map<PartitionReplica, ReplicaBytes> result = bytesByReplica;
@@ -214,7 +215,9 @@ public final class TrafficCounters {
       bytesByReplica.merge(
           replica,
           kind == Kind.PRODUCED_BYTES ? new ReplicaBytes(amount, 0) : new ReplicaBytes(0, amount),
-          (first, second) -> new ReplicaBytes(first.produced() + second.produced(), first.consumed() + second.consumed()));
+          (first, second) ->
+              new ReplicaBytes(
+                  first.produced() + second.produced(), first.consumed() + second.consumed()));
     }
   }
 

@@ -19,7 +19,9 @@ class GroupLagMonitorTest {
 
   /** Partition 2 has no leader, and the others end at offset 100. */
   private final GroupLagMonitor monitor =
-      new GroupLagMonitor(this::readPage, (_, index) -> completedFuture(index == 2 ? OptionalLong.empty() : OptionalLong.of(100)));
+      new GroupLagMonitor(
+          this::readPage,
+          (_, index) -> completedFuture(index == 2 ? OptionalLong.empty() : OptionalLong.of(100)));
 
   @Test
   void sumsTheKnownLagsAndNamesTheWorstPartition() {
@@ -46,13 +48,20 @@ class GroupLagMonitorTest {
   private CompletableFuture<GroupOffsets.Page> readPage(String firstGroupId, int maxOffsetCount) {
     var remaining = offsetsByGroupId.tailMap(firstGroupId);
     List<GroupOffsets> groups =
-        remaining.entrySet().stream().limit(Math.min(2, maxOffsetCount)).map(entry -> createGroup(entry.getKey(), entry.getValue())).toList();
+        remaining.entrySet().stream()
+            .limit(Math.min(2, maxOffsetCount))
+            .map(entry -> createGroup(entry.getKey(), entry.getValue()))
+            .toList();
     return completedFuture(new GroupOffsets.Page(groups, groups.size() == remaining.size()));
   }
 
   private static GroupOffsets createGroup(String groupId, long[] offsets) {
     var partitions =
-        IntStream.range(0, offsets.length).mapToObj(index -> new OffsetFetchResponse.Partition(index, offsets[index], 0, "", (short) 0)).toList();
-    return new GroupOffsets(groupId, List.of(new OffsetFetchResponse.Topic("orders", Uuid.ZERO, partitions)));
+        IntStream.range(0, offsets.length)
+            .mapToObj(
+                index -> new OffsetFetchResponse.Partition(index, offsets[index], 0, "", (short) 0))
+            .toList();
+    return new GroupOffsets(
+        groupId, List.of(new OffsetFetchResponse.Topic("orders", Uuid.ZERO, partitions)));
   }
 }

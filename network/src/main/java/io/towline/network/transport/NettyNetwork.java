@@ -1,6 +1,5 @@
 package io.towline.network.transport;
 
-import io.towline.network.ClientTraffic;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -16,6 +15,7 @@ import io.towline.config.resource.MemoryPool;
 import io.towline.config.resource.ResourceBudget;
 import io.towline.network.Authorizer;
 import io.towline.network.Client;
+import io.towline.network.ClientTraffic;
 import io.towline.network.Listeners;
 import io.towline.network.Network;
 import io.towline.network.NetworkSettings;

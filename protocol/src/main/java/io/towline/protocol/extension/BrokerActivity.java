@@ -1,14 +1,14 @@
 package io.towline.protocol.extension;
 
-import java.util.stream.Stream;
-import java.util.function.ToLongFunction;
-import java.util.Comparator;
 import io.towline.protocol.extension.balance.RecordText;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /**
- * The value of {@link StatusKeys#BROKER_ACTIVITY}. Rates are bytes per second. Each list has at most
- * {@link #MAX_ENTRY_COUNT} entries, the largest first.
+ * The value of {@link StatusKeys#BROKER_ACTIVITY}. Rates are bytes per second. Each list has at
+ * most {@link #MAX_ENTRY_COUNT} entries, the largest first.
  *
  * @param pageAddress as in {@link StatusKeys#PAGE_ADDRESS}
  * @param isLagCurrent false while {@code groups} is being measured again
@@ -32,12 +32,16 @@ public record BrokerActivity(
   /** The traffic of a topic, a partition or a client id. */
   public record Traffic(String name, long producedByteRate, long consumedByteRate) {
     public static List<Traffic> selectBusiest(Stream<Traffic> entries) {
-      return selectLargest(entries.filter(entry -> entry.getTotalRate() > 0), Traffic::getTotalRate);
+      return selectLargest(
+          entries.filter(entry -> entry.getTotalRate() > 0), Traffic::getTotalRate);
     }
 
     /** Returns the sums under this name. */
     public Traffic add(Traffic other) {
-      return new Traffic(name, producedByteRate + other.producedByteRate, consumedByteRate + other.consumedByteRate);
+      return new Traffic(
+          name,
+          producedByteRate + other.producedByteRate,
+          consumedByteRate + other.consumedByteRate);
     }
 
     private long getTotalRate() {
@@ -72,11 +76,13 @@ public record BrokerActivity(
 
     /** Returns the stalled copies, and then those with the most remaining records. */
     public static List<ReplicaCopy> selectSlowest(Stream<ReplicaCopy> copies) {
-      return selectLargest(copies, copy -> copy.isStalled() ? Long.MAX_VALUE : copy.remainingRecordCount());
+      return selectLargest(
+          copies, copy -> copy.isStalled() ? Long.MAX_VALUE : copy.remainingRecordCount());
     }
 
     public ReplicaCopy withPartition(String name) {
-      return new ReplicaCopy(name, brokerId, copiedBytes, copiedRecordCount, remainingRecordCount, stalledMs);
+      return new ReplicaCopy(
+          name, brokerId, copiedBytes, copiedRecordCount, remainingRecordCount, stalledMs);
     }
 
     public boolean isStalled() {
@@ -90,7 +96,8 @@ public record BrokerActivity(
       return name;
     }
     int length = MAX_NAME_LENGTH - 3;
-    return name.substring(0, Character.isLowSurrogate(name.charAt(length)) ? length - 1 : length) + "...";
+    return name.substring(0, Character.isLowSurrogate(name.charAt(length)) ? length - 1 : length)
+        + "...";
   }
 
   /** Throws {@link IllegalArgumentException} if {@code text} is malformed. */
@@ -105,11 +112,22 @@ public record BrokerActivity(
   /** Returns this value without the lists, which name topics, clients and groups. */
   public BrokerActivity withoutNames() {
     return new BrokerActivity(
-        pageAddress, sizeBytes, producedByteRate, consumedByteRate,
-        List.of(), List.of(), List.of(), List.of(), isLagCurrent, List.of());
+        pageAddress,
+        sizeBytes,
+        producedByteRate,
+        consumedByteRate,
+        List.of(),
+        List.of(),
+        List.of(),
+        List.of(),
+        isLagCurrent,
+        List.of());
   }
 
   private static <T> List<T> selectLargest(Stream<T> entries, ToLongFunction<T> size) {
-    return entries.sorted(Comparator.comparingLong(size).reversed()).limit(MAX_ENTRY_COUNT).toList();
+    return entries
+        .sorted(Comparator.comparingLong(size).reversed())
+        .limit(MAX_ENTRY_COUNT)
+        .toList();
   }
 }

@@ -18,7 +18,12 @@ class BrokerActivityTest {
     var partitions = nCopies(count, new Traffic(partition, max, max));
     var activity =
         new BrokerActivity(
-            "h".repeat(260), max, max, max, partitions, partitions,
+            "h".repeat(260),
+            max,
+            max,
+            max,
+            partitions,
+            partitions,
             nCopies(count, new Traffic(name, max, max)),
             nCopies(count, new ReplicaCopy(partition, Integer.MAX_VALUE, max, max, max, max)),
             false,

@@ -1,6 +1,5 @@
 package io.towline.server.balance;
 
-import picocli.CommandLine.ScopeType;
 import io.towline.protocol.extension.balance.BalanceCommand;
 import io.towline.protocol.extension.balance.BalanceStatus;
 import io.towline.server.balance.ChangeOptions.Outcome;
@@ -11,19 +10,27 @@ import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ScopeType;
 
 /** {@code towline balance}. */
 @Command(
     name = "balance",
     description = "Evens out the brokers' data and traffic, and repairs rack violations.",
     scope = ScopeType.INHERIT,
-    footer = {"", "Examples:", "  towline balance plan --config FILE", "  towline balance start --config FILE"})
+    footer = {
+      "",
+      "Examples:",
+      "  towline balance plan --config FILE",
+      "  towline balance start --config FILE"
+    })
 public final class BalanceCommands {
-  private static final String ADOPTION = "Also move the partitions that were assigned by hand, from now on.";
+  private static final String ADOPTION =
+      "Also move the partitions that were assigned by hand, from now on.";
 
   @Command(name = "plan", description = "Prints what start would move, and changes nothing.")
   void printPlan(
-      @Mixin SessionOptions options, @Option(names = "--include-manual", description = ADOPTION) boolean adoptsManual)
+      @Mixin SessionOptions options,
+      @Option(names = "--include-manual", description = ADOPTION) boolean adoptsManual)
       throws IOException {
     try (BalanceSession session = options.openSession()) {
       session.printPlan(new BalanceCommand.Start(adoptsManual), List.of());
@@ -32,21 +39,28 @@ public final class BalanceCommands {
 
   @Command(name = "start", description = "Repairs and rebalances once, and waits for the moves.")
   void startRebalance(
-      @Mixin MoveOptions options, @Option(names = "--include-manual", description = ADOPTION) boolean adoptsManual)
+      @Mixin MoveOptions options,
+      @Option(names = "--include-manual", description = ADOPTION) boolean adoptsManual)
       throws IOException {
     options.runCommand(
         new BalanceCommand.Start(adoptsManual),
         session -> {
           long startNanos = System.nanoTime();
           BalanceStatus status = session.waitForMoves(_ -> false);
-          return new Outcome("The rebalance has ended after %s.".formatted(Units.formatDuration((System.nanoTime() - startNanos) / 1_000_000)), status);
+          return new Outcome(
+              "The rebalance has ended after %s."
+                  .formatted(Units.formatDuration((System.nanoTime() - startNanos) / 1_000_000)),
+              status);
         });
   }
 
   @Command(name = "status", description = "Shows each broker's load, and the moves in progress.")
   void printStatus(
       @Mixin SessionOptions options,
-      @Option(names = "--watch", description = "First show a progress bar until the balancer is idle.") boolean watches)
+      @Option(
+              names = "--watch",
+              description = "First show a progress bar until the balancer is idle.")
+          boolean watches)
       throws IOException {
     try (BalanceSession session = options.openSession()) {
       if (watches) {
@@ -59,7 +73,8 @@ public final class BalanceCommands {
 
   @Command(
       name = "cancel",
-      description = "Ends the rebalance, all drains and all replication factor changes, and reverts the moves in progress.")
+      description =
+          "Ends the rebalance, all drains and all replication factor changes, and reverts the moves in progress.")
   void cancelMoves(@Mixin ChangeOptions options) throws IOException {
     options.runCommand(
         new BalanceCommand.Cancel(),
@@ -67,7 +82,9 @@ public final class BalanceCommands {
           BalanceStatus status = session.getClient().getStatus();
           return new Outcome(
               "Cancelled. Completed moves stay."
-                  + (status.isEnabled() ? " Automatic operation is on, so it may move partitions again; see towline balance disable." : ""),
+                  + (status.isEnabled()
+                      ? " Automatic operation is on, so it may move partitions again; see towline balance disable."
+                      : ""),
               status);
         });
   }
@@ -80,6 +97,7 @@ public final class BalanceCommands {
   @Command(name = "disable", description = "Lets only commands move partitions.")
   void disableBalancer(@Mixin ChangeOptions options) throws IOException {
     options.runCommand(
-        new BalanceCommand.SetEnabled(false), "Automatic operation is off. Moves in progress still complete.");
+        new BalanceCommand.SetEnabled(false),
+        "Automatic operation is off. Moves in progress still complete.");
   }
 }

@@ -18,7 +18,10 @@ import java.util.List;
 import java.util.function.Predicate;
 import picocli.CommandLine;
 
-/** One command's conversation with the balancer. Results go to standard output, and progress to standard error. */
+/**
+ * One command's conversation with the balancer. Results go to standard output, and progress to
+ * standard error.
+ */
 final class BalanceSession implements AutoCloseable {
   static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(10);
 
@@ -45,7 +48,8 @@ final class BalanceSession implements AutoCloseable {
 
   /** Prints what {@code command} would do, followed by {@code notes}. */
   void printPlan(BalanceCommand command, List<String> notes) throws IOException {
-    BalancePlan plan = waitForMeasurement(() -> client.computePlan(command), BalancePlan::isLoadComplete);
+    BalancePlan plan =
+        waitForMeasurement(() -> client.computePlan(command), BalancePlan::isLoadComplete);
     printResult(plan, BalanceText.formatPlan(plan));
     if (!printsJson) {
       notes.forEach(System.out::println);
@@ -60,7 +64,10 @@ final class BalanceSession implements AutoCloseable {
     System.out.println(printsJson ? Json.format(report) : String.join("\n", lines));
   }
 
-  /** Shows the progress until {@code isDone} holds or the balancer is idle, and throws if it stays blocked. */
+  /**
+   * Shows the progress until {@code isDone} holds or the balancer is idle, and throws if it stays
+   * blocked.
+   */
   BalanceStatus waitForMoves(Predicate<BalanceStatus> isDone) throws IOException {
     try (ProgressLine line = createProgressLine()) {
       long unblockedNanos = System.nanoTime();
@@ -71,7 +78,8 @@ final class BalanceSession implements AutoCloseable {
         }
         if (status.activity() == Activity.MOVING || status.blockedCounts().isEmpty()) {
           unblockedNanos = System.nanoTime();
-        } else if (status.activity() == Activity.BLOCKED && System.nanoTime() - unblockedNanos > BLOCKED_TIMEOUT.toNanos()) {
+        } else if (status.activity() == Activity.BLOCKED
+            && System.nanoTime() - unblockedNanos > BLOCKED_TIMEOUT.toNanos()) {
           throw new CommandException(
               String.join("\n", BalanceText.formatBlocked(status.blockedCounts()))
                   + "\nThe balancer goes on once that is resolved. To give up, run towline balance cancel.");
@@ -97,7 +105,8 @@ final class BalanceSession implements AutoCloseable {
     }
   }
 
-  private <T> T waitForMeasurement(Retry.Attempt<T> query, Predicate<T> isComplete) throws IOException {
+  private <T> T waitForMeasurement(Retry.Attempt<T> query, Predicate<T> isComplete)
+      throws IOException {
     long startNanos = System.nanoTime();
     try (ProgressLine line = createProgressLine()) {
       while (true) {

@@ -1,6 +1,5 @@
 package io.towline.server.balance;
 
-import picocli.CommandLine.ScopeType;
 import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataImage;
 import io.towline.protocol.ErrorCode;
@@ -20,6 +19,7 @@ import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.ScopeType;
 
 /** {@code towline broker}. */
 @Command(
@@ -34,25 +34,32 @@ import picocli.CommandLine.Parameters;
       "  towline broker remove 104 --config FILE"
     })
 public final class BrokerCommands {
-  @Command(name = "drain", description = "Moves every replica off brokers, and keeps new ones away.")
+  @Command(
+      name = "drain",
+      description = "Moves every replica off brokers, and keeps new ones away.")
   void drainBrokers(
       @Mixin MoveOptions options,
-      @Parameters(paramLabel = "ID", arity = "1..*", description = "Broker ids.") List<Integer> brokerIds)
+      @Parameters(paramLabel = "ID", arity = "1..*", description = "Broker ids.")
+          List<Integer> brokerIds)
       throws IOException {
     options.runCommand(
         new BalanceCommand.Drain(brokerIds),
         session -> {
           BalanceStatus status = waitUntilEmpty(session, brokerIds);
-          return new Outcome("Drained %s: no replica is left.".formatted(formatIds(brokerIds)), status);
+          return new Outcome(
+              "Drained %s: no replica is left.".formatted(formatIds(brokerIds)), status);
         });
   }
 
   @Command(name = "undrain", description = "Lets drained brokers receive replicas again.")
   void undrainBrokers(
       @Mixin ChangeOptions options,
-      @Parameters(paramLabel = "ID", arity = "1..*", description = "Broker ids.") List<Integer> brokerIds)
+      @Parameters(paramLabel = "ID", arity = "1..*", description = "Broker ids.")
+          List<Integer> brokerIds)
       throws IOException {
-    options.runCommand(new BalanceCommand.Undrain(brokerIds), "Ended the drain of %s.".formatted(formatIds(brokerIds)));
+    options.runCommand(
+        new BalanceCommand.Undrain(brokerIds),
+        "Ended the drain of %s.".formatted(formatIds(brokerIds)));
   }
 
   @Command(
@@ -63,7 +70,8 @@ public final class BrokerCommands {
       })
   void removeBrokers(
       @Mixin ChangeOptions options,
-      @Parameters(paramLabel = "ID", arity = "1..*", description = "Broker ids.") List<Integer> brokerIds)
+      @Parameters(paramLabel = "ID", arity = "1..*", description = "Broker ids.")
+          List<Integer> brokerIds)
       throws IOException {
     options.runCommand(
         new BalanceCommand.Drain(brokerIds),
@@ -72,15 +80,18 @@ public final class BrokerCommands {
           QuorumClient quorum = session.getClient().quorum();
           requireRemovable(ImageReader.readRemote(quorum), brokerIds);
           for (int brokerId : brokerIds) {
-            Retry.runUntilSuccess(BalanceSession.ELECTION_TIMEOUT, () -> unregisterBroker(quorum, brokerId));
+            Retry.runUntilSuccess(
+                BalanceSession.ELECTION_TIMEOUT, () -> unregisterBroker(quorum, brokerId));
           }
           // A later broker with one of these ids is not drained.
           session.getClient().sendCommand(new BalanceCommand.Undrain(brokerIds));
-          return new Outcome("Removed %s.".formatted(formatIds(brokerIds)), session.getClient().getStatus());
+          return new Outcome(
+              "Removed %s.".formatted(formatIds(brokerIds)), session.getClient().getStatus());
         });
   }
 
-  private static BalanceStatus waitUntilEmpty(BalanceSession session, List<Integer> brokerIds) throws IOException {
+  private static BalanceStatus waitUntilEmpty(BalanceSession session, List<Integer> brokerIds)
+      throws IOException {
     BalanceStatus status = session.waitForMoves(current -> countReplicas(current, brokerIds) == 0);
     requireNoReplicas(countReplicas(status, brokerIds), brokerIds);
     return status;
@@ -102,9 +113,14 @@ public final class BrokerCommands {
   }
 
   private static void requireRemovable(MetadataImage image, List<Integer> brokerIds) {
-    requireNoReplicas(brokerIds.stream().mapToInt(id -> image.getPartitionsOfBroker(id).size()).sum(), brokerIds);
+    requireNoReplicas(
+        brokerIds.stream().mapToInt(id -> image.getPartitionsOfBroker(id).size()).sum(), brokerIds);
     List<Integer> runningIds =
-        image.getBrokers().stream().filter(broker -> !broker.isFenced()).map(Broker::id).filter(brokerIds::contains).toList();
+        image.getBrokers().stream()
+            .filter(broker -> !broker.isFenced())
+            .map(Broker::id)
+            .filter(brokerIds::contains)
+            .toList();
     if (!runningIds.isEmpty()) {
       throw new CommandException(
           "The drain is complete, but a running broker cannot be unregistered. Stop %s, and run the command again."
@@ -113,16 +129,23 @@ public final class BrokerCommands {
   }
 
   private static ErrorCode unregisterBroker(QuorumClient quorum, int brokerId) throws IOException {
-    var response = quorum.getClient().send(quorum.describeQuorum().leader().address(), new UnregisterBrokerRequest(brokerId));
+    var response =
+        quorum
+            .getClient()
+            .send(
+                quorum.describeQuorum().leader().address(), new UnregisterBrokerRequest(brokerId));
     ErrorCode error = ErrorCode.forCode(response.errorCode());
     // An attempt whose response was lost may have succeeded.
     if (error != ErrorCode.BROKER_ID_NOT_REGISTERED) {
-      RequestException.requireSuccess("UnregisterBroker for broker " + brokerId, response.errorCode());
+      RequestException.requireSuccess(
+          "UnregisterBroker for broker " + brokerId, response.errorCode());
     }
     return error;
   }
 
   private static String formatIds(List<Integer> brokerIds) {
-    return brokerIds.stream().map(String::valueOf).collect(Collectors.joining(", ", brokerIds.size() == 1 ? "broker " : "brokers ", ""));
+    return brokerIds.stream()
+        .map(String::valueOf)
+        .collect(Collectors.joining(", ", brokerIds.size() == 1 ? "broker " : "brokers ", ""));
   }
 }

@@ -19,7 +19,9 @@ final class ChangeOptions {
 
   @Mixin private SessionOptions sessionOptions = new SessionOptions();
 
-  @Option(names = "--dry-run", description = "Print the moves that would follow, and change nothing.")
+  @Option(
+      names = "--dry-run",
+      description = "Print the moves that would follow, and change nothing.")
   private boolean isDryRun;
 
   /** Sends {@code command}, and prints {@code message} without waiting for its moves. */

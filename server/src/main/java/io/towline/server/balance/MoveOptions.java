@@ -9,7 +9,9 @@ import picocli.CommandLine.Option;
 final class MoveOptions {
   @Mixin private ChangeOptions changeOptions = new ChangeOptions();
 
-  @Option(names = "--no-wait", description = "Return once the command is stored. Its moves also continue after Ctrl-C.")
+  @Option(
+      names = "--no-wait",
+      description = "Return once the command is stored. Its moves also continue after Ctrl-C.")
   private boolean returnsAtOnce;
 
   void runCommand(BalanceCommand command, ChangeOptions.Continuation waiter) throws IOException {

@@ -1,6 +1,5 @@
 package io.towline.server.balance;
 
-import picocli.CommandLine.ScopeType;
 import io.towline.metadata.Topic;
 import io.towline.protocol.extension.balance.BalanceCommand;
 import io.towline.protocol.extension.balance.BalanceStatus;
@@ -11,6 +10,7 @@ import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.ScopeType;
 
 /** {@code towline topic}. */
 @Command(
@@ -19,7 +19,9 @@ import picocli.CommandLine.Parameters;
     scope = ScopeType.INHERIT,
     footer = {"", "Example:", "  towline topic set-replication-factor orders 3 --config FILE"})
 public final class TopicCommands {
-  @Command(name = "set-replication-factor", description = "Adds or removes replicas until each partition has FACTOR.")
+  @Command(
+      name = "set-replication-factor",
+      description = "Adds or removes replicas until each partition has FACTOR.")
   void setReplicationFactor(
       @Mixin MoveOptions options,
       @Parameters(paramLabel = "TOPIC", description = "The topic's name.") String topicName,
@@ -28,15 +30,23 @@ public final class TopicCommands {
     options.runCommand(
         new BalanceCommand.SetReplicationFactor(topicName, factor),
         session -> {
-          BalanceStatus status = session.waitForMoves(current -> !current.replicationFactors().containsKey(topicName));
+          BalanceStatus status =
+              session.waitForMoves(current -> !current.replicationFactors().containsKey(topicName));
           Topic topic = ImageReader.readRemote(session.getClient().quorum()).getTopic(topicName);
           if (topic == null
-              || topic.partitions().streamValues().anyMatch(partition -> partition.replicas().length - partition.removingReplicas().length != factor)) {
+              || topic
+                  .partitions()
+                  .streamValues()
+                  .anyMatch(partition ->
+                      partition.replicas().length - partition.removingReplicas().length
+                          != factor)) {
             throw new CommandException(
                 "The change ended before each partition of %s had replication factor %d. It was cancelled or replaced, or the topic was deleted."
                     .formatted(topicName, factor));
           }
-          return new Outcome("Each partition of %s has replication factor %d.".formatted(topicName, factor), status);
+          return new Outcome(
+              "Each partition of %s has replication factor %d.".formatted(topicName, factor),
+              status);
         });
   }
 }

@@ -1,10 +1,10 @@
 package io.towline.server.cli;
 
-import io.towline.server.balance.TopicCommands;
-import io.towline.server.balance.BrokerCommands;
-import io.towline.server.balance.BalanceCommands;
 import io.towline.protocol.extension.BuildId;
 import io.towline.server.CheckpointCommand;
+import io.towline.server.balance.BalanceCommands;
+import io.towline.server.balance.BrokerCommands;
+import io.towline.server.balance.TopicCommands;
 import io.towline.server.demo.DemoCommand;
 import io.towline.server.exit.Failures;
 import io.towline.server.format.FormatCommand;
@@ -41,8 +41,8 @@ final class TowlineCommand implements CommandLine.IVersionProvider, CommandRunne
           ServerCommand.class,
           StatusCommand.class,
           BalanceCommands.class,
- BrokerCommands.class,
- TopicCommands.class,
+          BrokerCommands.class,
+          TopicCommands.class,
           PreflightCommand.class,
           CheckpointCommand.class,
           QuorumCommand.class,

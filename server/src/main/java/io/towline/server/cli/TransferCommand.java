@@ -1,6 +1,5 @@
 package io.towline.server.cli;
 
-import io.towline.server.status.PartitionHealth;
 import io.towline.config.ConfigException;
 import io.towline.metadata.MetadataImage;
 import io.towline.protocol.ErrorCode;
@@ -19,6 +18,7 @@ import io.towline.server.exit.CommandException;
 import io.towline.server.inspect.ImageReader;
 import io.towline.server.inspect.QuorumOptions;
 import io.towline.server.status.ClusterStatus;
+import io.towline.server.status.PartitionHealth;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -65,7 +65,9 @@ final class TransferCommand implements Callable<Integer> {
         requestTransfer(
             quorum,
             description,
-            findHealthyVoter(ClusterStatus.create(description.partition(), image, PartitionHealth.HEALTHY), targetId));
+            findHealthyVoter(
+                ClusterStatus.create(description.partition(), image, PartitionHealth.HEALTHY),
+                targetId));
         description = waitForNextEpoch(quorum, description.leader());
       }
       System.out.printf("Node %d leads epoch %d.%n", targetId, description.leader().epoch());

@@ -19,7 +19,8 @@ record BrokerJoin(LocalCluster cluster, BalanceClient balancer, Consumer<String>
   void addBroker(int brokerId) throws IOException {
     printer.accept("Starting broker %d in %s".formatted(brokerId, ClusterLayout.getRack(brokerId)));
     cluster.startNode(brokerId);
-    BalanceStatus status = Retry.runUntilSuccess(ShipmentStream.TIMEOUT, () -> requireShare(brokerId));
+    BalanceStatus status =
+        Retry.runUntilSuccess(ShipmentStream.TIMEOUT, () -> requireShare(brokerId));
     printer.accept("Broker %d has taken its share of its rack:".formatted(brokerId));
     for (BalanceStatus.Broker broker : status.brokers()) {
       printer.accept(
@@ -39,9 +40,11 @@ record BrokerJoin(LocalCluster cluster, BalanceClient balancer, Consumer<String>
       printer.accept("  " + BalanceText.formatProgress(status.progress()));
     }
     if (status.activity() != BalanceStatus.Activity.IDLE
-        || status.brokers().stream().noneMatch(broker -> broker.id() == brokerId && broker.usage().replicaCount() > 0)) {
+        || status.brokers().stream()
+            .noneMatch(broker -> broker.id() == brokerId && broker.usage().replicaCount() > 0)) {
       throw new RequestException(
-          "Broker %d has not received its share. The balancer is %s.".formatted(brokerId, BalanceText.formatName(status.activity())));
+          "Broker %d has not received its share. The balancer is %s."
+              .formatted(brokerId, BalanceText.formatName(status.activity())));
     }
     return status;
   }

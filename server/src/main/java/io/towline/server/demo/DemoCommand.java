@@ -1,7 +1,7 @@
 package io.towline.server.demo;
 
-import io.towline.server.client.BalanceClient;
 import io.towline.protocol.Uuid;
+import io.towline.server.client.BalanceClient;
 import io.towline.server.client.BrokerClient;
 import io.towline.server.client.QuorumClient;
 import io.towline.server.client.Retry;
@@ -44,7 +44,8 @@ public final class DemoCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    try (var temporary = TemporaryLayout.create("towline-demo-", NODES_PER_ROLE, NODES_PER_ROLE + 1)) {
+    try (var temporary =
+        TemporaryLayout.create("towline-demo-", NODES_PER_ROLE, NODES_PER_ROLE + 1)) {
       return runDemo(temporary.getLayout());
     }
   }
@@ -57,7 +58,10 @@ public final class DemoCommand implements Callable<Integer> {
       printLine(
           "Starting %d controllers and %d brokers in %s"
               .formatted(NODES_PER_ROLE, NODES_PER_ROLE, layout.directory()));
-      cluster.start(Uuid.generate(new SecureRandom()), Map.of(), layout.getBrokerIds().subList(0, NODES_PER_ROLE));
+      cluster.start(
+          Uuid.generate(new SecureRandom()),
+          Map.of(),
+          layout.getBrokerIds().subList(0, NODES_PER_ROLE));
       EventTally tally = streamThroughFailures(layout, cluster);
       System.out.printf(
           "%nacknowledged %,d%nfound        %,d%nlost         %,d%nduplicated or out of order %,d%n",
@@ -93,7 +97,8 @@ public final class DemoCommand implements Callable<Integer> {
           streams.stream().map(stream -> executor.submit(stream::produceAndVerify)).toList();
       try {
         printProgress(streams);
-        new BrokerJoin(cluster, new BalanceClient(quorum, ShipmentStream.TIMEOUT), this::printLine).addBroker(layout.getBrokerIds().getLast());
+        new BrokerJoin(cluster, new BalanceClient(quorum, ShipmentStream.TIMEOUT), this::printLine)
+            .addBroker(layout.getBrokerIds().getLast());
         killLeadingController(cluster, quorum, admin);
         printProgress(streams);
         int brokerId =

@@ -1,12 +1,10 @@
 package io.towline.server.http;
 
-import io.towline.server.metrics.LoadMetrics;
-import io.towline.server.metrics.Samples;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
-import io.towline.server.metrics.NodeMetrics;
-import io.towline.server.metrics.QuorumHistory;
+import io.towline.server.metrics.LoadMetrics;
+import io.towline.server.metrics.Samples;
 import io.towline.server.status.Json;
 import io.towline.server.status.NodeComponents;
 import java.io.ByteArrayOutputStream;
@@ -37,9 +35,7 @@ public final class HttpEndpoints implements AutoCloseable {
   private final HttpServer server;
 
   /** Binds {@code address} and starts to serve. */
-  public HttpEndpoints(
-      InetSocketAddress address, ReportSources sources)
-      throws IOException {
+  public HttpEndpoints(InetSocketAddress address, ReportSources sources) throws IOException {
     this.sources = sources;
     node = sources.node();
     probes = new VoterProbes(node);
@@ -116,8 +112,14 @@ public final class HttpEndpoints implements AutoCloseable {
     var body = new ByteArrayOutputStream();
     PrometheusTextFormatWriter.create().write(body, sources.metrics().getSamples().toPrometheus());
     var samples = new Samples();
-    sources.load().readLocalActivity().ifPresent(activity -> LoadMetrics.addBroker(samples, activity, sources.showsNames()));
-    sources.load().readRunningBalancer().ifPresent(status -> LoadMetrics.addBalancer(samples, status));
+    sources
+        .load()
+        .readLocalActivity()
+        .ifPresent(activity -> LoadMetrics.addBroker(samples, activity, sources.showsNames()));
+    sources
+        .load()
+        .readRunningBalancer()
+        .ifPresent(status -> LoadMetrics.addBalancer(samples, status));
     PrometheusTextFormatWriter.create().write(body, samples.toPrometheus());
     return new Reply(
         HttpURLConnection.HTTP_OK, PrometheusTextFormatWriter.CONTENT_TYPE, body.toByteArray());

@@ -1,17 +1,17 @@
 package io.towline.server.http;
 
-import io.towline.metadata.MetadataImage;
-import io.towline.protocol.extension.BrokerActivity;
-import io.towline.server.status.PartitionHealth;
-import io.towline.server.status.ClusterLoad;
 import io.towline.controller.suspicion.Suspicion;
+import io.towline.metadata.MetadataImage;
 import io.towline.protocol.Uuid;
+import io.towline.protocol.extension.BrokerActivity;
 import io.towline.protocol.message.quorum.DescribeQuorumResponse;
 import io.towline.protocol.message.quorum.DescribeQuorumResponseBuilder;
 import io.towline.raft.RaftStatus;
 import io.towline.server.metrics.QuorumHistory;
+import io.towline.server.status.ClusterLoad;
 import io.towline.server.status.ClusterStatus;
 import io.towline.server.status.NodeComponents;
+import io.towline.server.status.PartitionHealth;
 import io.towline.server.status.QuorumObservation;
 import java.util.List;
 import java.util.Map;
@@ -59,8 +59,7 @@ record NodeReport(
     }
   }
 
-  static NodeReport create(
-      ReportSources sources, Map<Integer, VoterProbes.Contact> voterContacts) {
+  static NodeReport create(ReportSources sources, Map<Integer, VoterProbes.Contact> voterContacts) {
     NodeComponents node = sources.node();
     QuorumHistory history = sources.history();
     boolean showsNames = sources.showsNames();
@@ -85,7 +84,7 @@ record NodeReport(
                 .description()
                 .orElseGet(() -> describeWithoutProgress(quorum.status(), quorum.getLeaderId())),
             image,
- showsNames ? health : health.withoutNames(),
+            showsNames ? health : health.withoutNames(),
             brokerId -> suspicions.containsKey(brokerId) ? suspicions.get(brokerId).reason() : null,
             voterId ->
                 voterContacts.containsKey(voterId) ? voterContacts.get(voterId).handover() : null),
@@ -96,7 +95,11 @@ record NodeReport(
         history.getElections(),
         voterContacts,
         showsNames,
-        sources.load().readLocalActivity().map(activity -> showsNames ? activity : activity.withoutNames()).orElse(null),
+        sources
+            .load()
+            .readLocalActivity()
+            .map(activity -> showsNames ? activity : activity.withoutNames())
+            .orElse(null),
         showsNames ? load : load.withoutNames(),
         isLeading ? sources.load().readBrokerActivities() : Map.of());
   }

@@ -18,6 +18,8 @@ public final class PageAddress {
     } else if (LOOPBACK.matcher(host).matches() && !LOOPBACK.matcher(advertisedHost).matches()) {
       return "";
     }
-    return host.isEmpty() ? "" : (host.contains(":") ? "[" + host + "]" : host) + ":" + listener.getPort();
+    return host.isEmpty()
+        ? ""
+        : (host.contains(":") ? "[" + host + "]" : host) + ":" + listener.getPort();
   }
 }

@@ -12,4 +12,9 @@ import io.towline.server.status.NodeComponents;
  * @param showsNames whether they may name topics, groups and clients
  */
 public record ReportSources(
-    NodeComponents node, NodeMetrics metrics, QuorumHistory history, HealthTracker health, LoadMonitor load, boolean showsNames) {}
+    NodeComponents node,
+    NodeMetrics metrics,
+    QuorumHistory history,
+    HealthTracker health,
+    LoadMonitor load,
+    boolean showsNames) {}

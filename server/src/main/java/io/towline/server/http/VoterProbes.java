@@ -33,7 +33,8 @@ final class VoterProbes {
    * @param handover the voter's {@link Handovers#describeLastHandover}, or null if it reported none
    * @param pageAddress see {@link StatusKeys#PAGE_ADDRESS}
    */
-  record Contact(String address, boolean reachable, @Nullable String handover, @Nullable String pageAddress) {}
+  record Contact(
+      String address, boolean reachable, @Nullable String handover, @Nullable String pageAddress) {}
 
   private final NodeComponents node;
 
@@ -84,12 +85,18 @@ final class VoterProbes {
         .thenCompose(_ -> readValue(sender, voterId, StatusKeys.HANDOVER))
         .thenCompose(handover ->
             readValue(sender, voterId, StatusKeys.PAGE_ADDRESS)
-                .thenApply(pageAddress -> new Contact(address, /* reachable= */ true, handover.orElse(null), pageAddress.orElse(null))))
+                .thenApply(pageAddress ->
+                    new Contact(
+                        address,
+                        /* reachable= */ true,
+                        handover.orElse(null),
+                        pageAddress.orElse(null))))
         .exceptionally(_ -> new Contact(address, /* reachable= */ false, null, null))
         .whenComplete((_, _) -> sender.close());
   }
 
-  private static CompletableFuture<Optional<String>> readValue(RequestSender sender, int voterId, String key) {
+  private static CompletableFuture<Optional<String>> readValue(
+      RequestSender sender, int voterId, String key) {
     return sender
         .send(StatusValues.buildRequest(voterId, key), TIMEOUT_MS)
         .thenApply(response -> StatusValues.readValue(response).filter(text -> !text.isEmpty()))

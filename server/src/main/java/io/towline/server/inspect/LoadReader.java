@@ -37,14 +37,20 @@ final class LoadReader {
     try {
       while (true) {
         String text =
-            new StatusValueReader(quorum.getClient()).readValue(leader.address(), leader.id(), StatusKeys.CLUSTER_ACTIVITY).join();
+            new StatusValueReader(quorum.getClient())
+                .readValue(leader.address(), leader.id(), StatusKeys.CLUSTER_ACTIVITY)
+                .join();
         if (text.isEmpty()) {
           return ClusterLoad.UNKNOWN;
         }
         ClusterActivity activity = ClusterActivity.decode(text);
         BalanceStatus balance = balancer.getStatus();
-        if ((activity.isCurrent() && balance.isLoadComplete()) || System.nanoTime() - startNanos >= timeout.toNanos()) {
-          return new ClusterLoad(balance, balance.isLoadComplete() ? readHotspots() : null, activity.isCurrent() ? activity : null);
+        if ((activity.isCurrent() && balance.isLoadComplete())
+            || System.nanoTime() - startNanos >= timeout.toNanos()) {
+          return new ClusterLoad(
+              balance,
+              balance.isLoadComplete() ? readHotspots() : null,
+              activity.isCurrent() ? activity : null);
         }
         Retry.sleep(POLL_INTERVAL);
       }

@@ -46,14 +46,19 @@ final class LoadText {
     hotspots.topics().stream()
         .filter(topic -> topic.byteRate() > 0)
         .limit(MAX_ROW_COUNT)
-        .forEach(topic -> topics.addRow(topic.name(), formatRate(topic.byteRate()), formatBytes(topic.sizeBytes())));
+        .forEach(topic ->
+            topics.addRow(
+                topic.name(), formatRate(topic.byteRate()), formatBytes(topic.sizeBytes())));
     var partitions = new Table("BUSIEST PARTITION", "WRITES", "SIZE", "LEADER");
     hotspots.partitions().stream()
         .filter(partition -> partition.byteRate() > 0)
         .limit(MAX_ROW_COUNT)
         .forEach(partition ->
             partitions.addRow(
-                partition.topicName() + "-" + partition.index(), formatRate(partition.byteRate()), formatBytes(partition.sizeBytes()), partition.leaderId()));
+                partition.topicName() + "-" + partition.index(),
+                formatRate(partition.byteRate()),
+                formatBytes(partition.sizeBytes()),
+                partition.leaderId()));
     var lines = new ArrayList<>(topics.formatLines());
     lines.addAll(partitions.formatLines());
     return lines;
@@ -64,11 +69,15 @@ final class LoadText {
     activity.clients().stream()
         .limit(MAX_ROW_COUNT)
         .forEach(client ->
-            clients.addRow(client.name().isEmpty() ? "(no id)" : client.name(), formatRate(client.producedByteRate()), formatRate(client.consumedByteRate())));
+            clients.addRow(
+                client.name().isEmpty() ? "(no id)" : client.name(),
+                formatRate(client.producedByteRate()),
+                formatRate(client.consumedByteRate())));
     var groups = new Table("LAGGING GROUP", "RECORDS", "MOST IN");
     activity.groups().stream()
         .limit(MAX_ROW_COUNT)
-        .forEach(lag -> groups.addRow(lag.groupId(), "%,d".formatted(lag.recordCount()), lag.partition()));
+        .forEach(lag ->
+            groups.addRow(lag.groupId(), "%,d".formatted(lag.recordCount()), lag.partition()));
     var copies = new Table("SLOWEST COPY", "TO", "COPIED", "RECORDS LEFT", "");
     activity.copies().stream()
         .limit(MAX_ROW_COUNT)
@@ -78,7 +87,10 @@ final class LoadText {
                 copy.brokerId(),
                 formatBytes(copy.copiedBytes()),
                 "%,d".formatted(copy.remainingRecordCount()),
-                copy.isStalled() ? "stalled for %s; check the replication throttles".formatted(Units.formatDuration(copy.stalledMs())) : ""));
+                copy.isStalled()
+                    ? "stalled for %s; check the replication throttles"
+                        .formatted(Units.formatDuration(copy.stalledMs()))
+                    : ""));
     var lines = new ArrayList<>(clients.formatLines());
     lines.addAll(groups.formatLines());
     lines.addAll(copies.formatLines());

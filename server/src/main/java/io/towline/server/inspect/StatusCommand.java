@@ -1,7 +1,5 @@
 package io.towline.server.inspect;
 
-import io.towline.server.status.HealthTracker;
-import io.towline.server.status.ClusterLoad;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.towline.controller.suspicion.Suspicion;
 import io.towline.protocol.extension.StatusKeys;
@@ -10,7 +8,9 @@ import io.towline.server.client.RemoteLogReader;
 import io.towline.server.client.RequestException;
 import io.towline.server.client.Retry;
 import io.towline.server.client.StatusValueReader;
+import io.towline.server.status.ClusterLoad;
 import io.towline.server.status.ClusterStatus;
+import io.towline.server.status.HealthTracker;
 import io.towline.server.status.Json;
 import java.io.IOException;
 import java.time.Duration;
@@ -86,7 +86,12 @@ public final class StatusCommand implements Callable<Integer> {
   }
 
   private Report readReport(
-      QuorumClient quorum, RemoteLogReader log, ImageReader images, HealthTracker health, LoadReader loads) throws IOException {
+      QuorumClient quorum,
+      RemoteLogReader log,
+      ImageReader images,
+      HealthTracker health,
+      LoadReader loads)
+      throws IOException {
     log.readToHighWatermark();
     QuorumClient.Description description = quorum.describeQuorum();
     QuorumClient.Leader leader = description.leader();
@@ -102,14 +107,15 @@ public final class StatusCommand implements Callable<Integer> {
         ClusterStatus.create(
             description.partition(),
             images.getImage(),
- health.computeHealth(images.getImage()),
+            health.computeHealth(images.getImage()),
             Suspicion.parseReasons(reasons)::get,
             readHandovers(reader, description)::get);
-    return new Report(images.getImage().metadataVersion().supportsControllerRegistration()
-        ? status
-        : status.withVoterKinds(
-            VoterKinds.readKinds(quorum.getClient(), description, VOTER_TIMEOUT_MS)),
- loads.readLoad(leader, watches ? Duration.ZERO : MEASUREMENT_TIMEOUT));
+    return new Report(
+        images.getImage().metadataVersion().supportsControllerRegistration()
+            ? status
+            : status.withVoterKinds(
+                VoterKinds.readKinds(quorum.getClient(), description, VOTER_TIMEOUT_MS)),
+        loads.readLoad(leader, watches ? Duration.ZERO : MEASUREMENT_TIMEOUT));
   }
 
   /** Asks every voter, because only a former leader knows why it handed over. */

@@ -1,11 +1,11 @@
 package io.towline.server.inspect;
 
-import io.towline.server.text.BalanceText;
 import io.towline.broker.lifecycle.StockFeatureCheck;
 import io.towline.metadata.config.BrokerConfigs;
 import io.towline.server.status.ClusterStatus;
 import io.towline.server.status.ClusterStatus.BrokerStatus;
 import io.towline.server.status.ClusterStatus.Lag;
+import io.towline.server.text.BalanceText;
 import java.util.List;
 import java.util.Objects;
 import java.util.StringJoiner;
@@ -69,15 +69,21 @@ final class StatusText {
                 partitions.topicCount(),
                 partitions.offline(),
                 partitions.underReplicated(),
-                partitions.reassigning(), partitions.underMinIsr()));
+                partitions.reassigning(),
+                partitions.underMinIsr()));
     status.unhealthyPartitions().stream()
         .limit(MAX_LISTED_TOPICS)
         .forEach(partition ->
             lines.add(
                 "  %s-%d: %s, without brokers %s"
-                    .formatted(partition.topic(), partition.index(), BalanceText.formatName(partition.problem()), partition.missingBrokerIds())));
+                    .formatted(
+                        partition.topic(),
+                        partition.index(),
+                        BalanceText.formatName(partition.problem()),
+                        partition.missingBrokerIds())));
     if (partitions.underMinIsr() > 0) {
-      lines.add("Partitions below their minimum ISR refuse acks=all writes. Start their missing replicas.");
+      lines.add(
+          "Partitions below their minimum ISR refuse acks=all writes. Start their missing replicas.");
     }
     if (partitions.offline() > 0) {
       lines.add(

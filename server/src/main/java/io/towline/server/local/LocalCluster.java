@@ -1,6 +1,5 @@
 package io.towline.server.local;
 
-import java.util.stream.Stream;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.protocol.Uuid;
 import io.towline.server.client.BrokerClient;
@@ -19,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /** Runs one {@code towline server} process for each node of a layout. */
 public final class LocalCluster implements AutoCloseable {
@@ -48,7 +48,8 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /** Starts only {@code brokerIds} of the brokers. {@link #startNode} starts another later. */
-  public void start(Uuid clusterId, Map<String, String> overrides, List<Integer> brokerIds) throws IOException {
+  public void start(Uuid clusterId, Map<String, String> overrides, List<Integer> brokerIds)
+      throws IOException {
     layout
         .findBusyPort()
         .ifPresent(port -> {
@@ -57,7 +58,8 @@ public final class LocalCluster implements AutoCloseable {
                   .formatted(port, layout.getPortCount()));
         });
     layout.formatNodes(clusterId, overrides);
-    for (int nodeId : Stream.concat(layout.getControllerIds().stream(), brokerIds.stream()).toList()) {
+    for (int nodeId :
+        Stream.concat(layout.getControllerIds().stream(), brokerIds.stream()).toList()) {
       startNode(nodeId);
     }
     waitUntilServing(brokerIds);

@@ -43,14 +43,17 @@ public final class TemporaryLayout implements Closeable {
   }
 
   /** Creates a layout on a random block of free ports. */
-  public static TemporaryLayout create(String directoryPrefix, int controllerCount, int brokerCount) throws IOException {
+  public static TemporaryLayout create(String directoryPrefix, int controllerCount, int brokerCount)
+      throws IOException {
     Path directory = Files.createTempDirectory(directoryPrefix);
-    int blockSize = new ClusterLayout(directory, controllerCount, brokerCount, MIN_PORT).getPortCount() + 1;
+    int blockSize =
+        new ClusterLayout(directory, controllerCount, brokerCount, MIN_PORT).getPortCount() + 1;
     for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
       int blockIndex = ThreadLocalRandom.current().nextInt((MAX_PORT - MIN_PORT) / blockSize);
       try {
         return new TemporaryLayout(
-            new ClusterLayout(directory, controllerCount, brokerCount, MIN_PORT + blockIndex * blockSize));
+            new ClusterLayout(
+                directory, controllerCount, brokerCount, MIN_PORT + blockIndex * blockSize));
       } catch (BindException _) {
         // The next attempt draws another block.
       }

@@ -219,7 +219,7 @@ record BrokerMetrics(Samples samples, RecentActivity recent, boolean showsTopics
         "broker_syncs", "Syncs of produced records in online directories.", syncCount);
     samples.addHistogramBean(SYNCS, allDurations, RecentActivity.HISTOGRAM_UNIT, syncCount);
     recent.addMeterBean(samples, SYNCS, syncCount);
- return allDurations;
+    return allDurations;
   }
 
   private void addCompaction(List<StoreStatus> stores) {

@@ -13,7 +13,9 @@ import java.util.List;
 public final class LoadMetrics {
   private LoadMetrics() {}
 
-  /** Adds at most {@link BrokerActivity#MAX_ENTRY_COUNT} entries of each list, if it may name them. */
+  /**
+   * Adds at most {@link BrokerActivity#MAX_ENTRY_COUNT} entries of each list, if it may name them.
+   */
   public static void addBroker(Samples samples, BrokerActivity activity, boolean showsNames) {
     samples.addGauge(
         "broker_max_group_lag_records",
@@ -48,7 +50,8 @@ public final class LoadMetrics {
     samples.addGauge("balancer_moves", movesHelp, progress.completedCount(), "state", "completed");
     samples.addGauge("balancer_moves", movesHelp, progress.runningCount(), "state", "running");
     samples.addGauge("balancer_moves", movesHelp, progress.queuedCount(), "state", "queued");
-    samples.addGauge("balancer_copied_bytes", "The bytes that those moves have copied.", progress.copiedBytes());
+    samples.addGauge(
+        "balancer_copied_bytes", "The bytes that those moves have copied.", progress.copiedBytes());
     samples.addGauge(
         "balancer_remaining_bytes",
         "The bytes that those moves have yet to copy.",
@@ -71,8 +74,10 @@ public final class LoadMetrics {
     String name = "top_%s_bytes_per_second".formatted(label);
     String help = "The traffic of this broker's busiest %ss in the last 5 s.".formatted(label);
     for (Traffic entry : entries) {
-      samples.addGauge(name, help, entry.producedByteRate(), label, entry.name(), "direction", "produced");
-      samples.addGauge(name, help, entry.consumedByteRate(), label, entry.name(), "direction", "consumed");
+      samples.addGauge(
+          name, help, entry.producedByteRate(), label, entry.name(), "direction", "produced");
+      samples.addGauge(
+          name, help, entry.consumedByteRate(), label, entry.name(), "direction", "consumed");
     }
   }
 }

@@ -1,21 +1,21 @@
 package io.towline.server.metrics;
 
-import io.towline.metadata.MetadataImage;
-import org.HdrHistogram.Histogram;
-import io.towline.server.status.HealthTracker;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.config.Config;
 import io.towline.config.resource.MemoryOwner;
 import io.towline.config.resource.MemoryPool;
 import io.towline.config.resource.ResourceBudget;
+import io.towline.metadata.MetadataImage;
 import io.towline.network.NetworkStatus;
 import io.towline.protocol.extension.BuildId;
 import io.towline.raft.QuorumSettings;
+import io.towline.server.status.HealthTracker;
 import io.towline.server.status.NodeComponents;
 import io.towline.server.status.QuorumObservation;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.Locale;
+import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
 /** Collects every metric of a process. Thread-safe. */
@@ -43,8 +43,12 @@ public final class NodeMetrics {
   private volatile Histogram dataSyncLatencies = RecentActivity.createHistogram();
 
   public NodeMetrics(
-      Config config, NodeComponents node, QuorumHistory history, HealthTracker health, boolean showsTopics) {
- this.health = health;
+      Config config,
+      NodeComponents node,
+      QuorumHistory history,
+      HealthTracker health,
+      boolean showsTopics) {
+    this.health = health;
     this.showsTopics = showsTopics;
     this.node = node;
     this.history = history;
@@ -54,10 +58,13 @@ public final class NodeMetrics {
   /** Returns the last minute's syncs of produced records, as of the latest collection. */
   public Histogram getDataSyncLatenciesNanos() {
     Histogram nanos = RecentActivity.createHistogram();
-    dataSyncLatencies.copy()
+    dataSyncLatencies
+        .copy()
         .recordedValues()
         .forEach(bucket ->
-            nanos.recordValueWithCount(bucket.getValueIteratedTo() * RecentActivity.HISTOGRAM_UNIT.toNanos(), bucket.getCountAtValueIteratedTo()));
+            nanos.recordValueWithCount(
+                bucket.getValueIteratedTo() * RecentActivity.HISTOGRAM_UNIT.toNanos(),
+                bucket.getCountAtValueIteratedTo()));
     return nanos;
   }
 

@@ -24,7 +24,8 @@ public final class QuorumHistory implements LatencyListener {
    *     metadata.max.idle.interval.ms}, and a paused node also counts its own pause.
    * @param electionMs the part of that time in which the node knew that it had no leader
    */
-  public record Election(long timestampMs, int epoch, int leaderId, long durationMs, long electionMs) {}
+  public record Election(
+      long timestampMs, int epoch, int leaderId, long durationMs, long electionMs) {}
 
   private final RecentLatencies commits = new RecentLatencies();
   private final RecentLatencies syncs = new RecentLatencies();
@@ -71,7 +72,8 @@ public final class QuorumHistory implements LatencyListener {
     long durationMs = Duration.ofNanos(nowNanos - lastCommitNanos).toMillis();
     long electionMs = Duration.ofNanos(nowNanos - leaderLossNanos.getAsLong()).toMillis();
     if (lastLeaderEpoch >= 0 && (lastLeaderEpoch != epoch || durationMs >= MIN_OUTAGE_MS)) {
-      elections.addFirst(new Election(System.currentTimeMillis(), epoch, leaderId, durationMs, electionMs));
+      elections.addFirst(
+          new Election(System.currentTimeMillis(), epoch, leaderId, durationMs, electionMs));
       if (elections.size() > MAX_ELECTIONS) {
         elections.removeLast();
       }
@@ -82,7 +84,9 @@ public final class QuorumHistory implements LatencyListener {
 
   /** Returns the time since the last commit while this node has lost its leader, or else -1. */
   public synchronized long getOutageMs() {
-    return leaderLossNanos.isEmpty() ? -1 : Duration.ofNanos(nanoClock.getAsLong() - lastCommitNanos).toMillis();
+    return leaderLossNanos.isEmpty()
+        ? -1
+        : Duration.ofNanos(nanoClock.getAsLong() - lastCommitNanos).toMillis();
   }
 
   /** Returns the latest elections, newest first. */

@@ -1,8 +1,7 @@
 package io.towline.server.metrics;
 
-import io.towline.metadata.config.BalanceStore;
-import io.towline.server.status.PartitionHealth;
 import io.towline.metadata.MetadataImage;
+import io.towline.metadata.config.BalanceStore;
 import io.towline.metadata.feature.Feature;
 import io.towline.node.follower.MetadataPublisher;
 import io.towline.node.follower.MetadataUpdate;
@@ -11,6 +10,7 @@ import io.towline.protocol.message.quorum.DescribeQuorumResponse;
 import io.towline.raft.Handovers;
 import io.towline.raft.RaftStatus;
 import io.towline.server.status.ClusterStatus;
+import io.towline.server.status.PartitionHealth;
 import io.towline.server.status.QuorumObservation;
 import java.time.Duration;
 import java.util.Locale;
@@ -113,12 +113,18 @@ final class QuorumMetrics {
   }
 
   static void addLeader(
-      Samples samples, DescribeQuorumResponse.Partition quorum, MetadataImage image, PartitionHealth health) {
+      Samples samples,
+      DescribeQuorumResponse.Partition quorum,
+      MetadataImage image,
+      PartitionHealth health) {
     samples
         .addGauge(
             "quorum_observers", "Observers that fetch from this leader.", quorum.observers().size())
         .exportAs(RAFT, "number-of-observers");
-    samples.addGauge("balancer_enabled", "1 if automatic operation is on. On the leader only.", BalanceStore.isEnabled(image) ? 1 : 0);
+    samples.addGauge(
+        "balancer_enabled",
+        "1 if automatic operation is on. On the leader only.",
+        BalanceStore.isEnabled(image) ? 1 : 0);
     ClusterStatus status = ClusterStatus.create(quorum, image, health);
     status.voters().forEach(voter -> addLag(samples, "voter", voter.id(), voter.lag()));
     status.brokers().forEach(broker -> addLag(samples, "broker", broker.id(), broker.lag()));
@@ -127,9 +133,13 @@ final class QuorumMetrics {
         "Partitions with a replica outside the ISR. On the leader only.",
         status.partitions().underReplicated());
     samples.addGauge(
-        "under_min_isr_partitions", "Partitions with a leader that refuses acks=all. On the leader only.", status.partitions().underMinIsr());
+        "under_min_isr_partitions",
+        "Partitions with a leader that refuses acks=all. On the leader only.",
+        status.partitions().underMinIsr());
     samples.addGauge(
-        "reassigning_partitions", "Partitions that are being reassigned. On the leader only.", status.partitions().reassigning());
+        "reassigning_partitions",
+        "Partitions that are being reassigned. On the leader only.",
+        status.partitions().reassigning());
     samples.addGauge(
         "blocked_reassignments",
         "Reassignments that wait for a leader or for an inactive broker. On the leader only.",

@@ -55,7 +55,9 @@ public final class ActivityCollector {
 
   /** Creates a collector whose {@code reader} may block, and is empty for a failed read. */
   public ActivityCollector(
-      Supplier<List<Broker>> brokers, Function<Broker, Optional<BrokerActivity>> reader, LongSupplier clockMs) {
+      Supplier<List<Broker>> brokers,
+      Function<Broker, Optional<BrokerActivity>> reader,
+      LongSupplier clockMs) {
     this.brokers = brokers;
     this.reader = reader;
     this.clockMs = clockMs;
@@ -78,7 +80,10 @@ public final class ActivityCollector {
       readValues(targets, values);
       // The first read made each coordinator measure its groups.
       List<Broker> measuring =
-          targets.stream().filter(broker -> values.containsKey(broker.id()) && !values.get(broker.id()).isLagCurrent()).toList();
+          targets.stream()
+              .filter(broker ->
+                  values.containsKey(broker.id()) && !values.get(broker.id()).isLagCurrent())
+              .toList();
       if (!measuring.isEmpty()) {
         Thread.sleep(LAG_DELAY);
         readValues(measuring, values);
@@ -90,7 +95,8 @@ public final class ActivityCollector {
     }
   }
 
-  private void readValues(List<Broker> targets, Map<Integer, BrokerActivity> values) throws InterruptedException {
+  private void readValues(List<Broker> targets, Map<Integer, BrokerActivity> values)
+      throws InterruptedException {
     var permits = new Semaphore(MAX_CONCURRENT_READS);
     try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
       for (Broker broker : targets) {
@@ -110,7 +116,9 @@ public final class ActivityCollector {
     var result =
         new Snapshot(
             mergeValues(values.values()),
-            values.entrySet().stream().collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().withoutNames())));
+            values.entrySet().stream()
+                .collect(
+                    Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().withoutNames())));
     synchronized (this) {
       snapshot = result;
       isCollecting = false;

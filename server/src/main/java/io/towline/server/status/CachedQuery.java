@@ -15,7 +15,8 @@ final class CachedQuery<T> {
   private final long intervalNanos;
 
   @GuardedBy("this")
-  private CompletableFuture<Optional<T>> result = CompletableFuture.completedFuture(Optional.empty());
+  private CompletableFuture<Optional<T>> result =
+      CompletableFuture.completedFuture(Optional.empty());
 
   @GuardedBy("this")
   private long startNanos;

@@ -12,7 +12,9 @@ import org.jspecify.annotations.Nullable;
  * controller is stock or older than release 0.4.0.
  */
 public record ClusterLoad(
-    @Nullable BalanceStatus balance, @Nullable Hotspots hotspots, @Nullable ClusterActivity activity) {
+    @Nullable BalanceStatus balance,
+    @Nullable Hotspots hotspots,
+    @Nullable ClusterActivity activity) {
   public static final ClusterLoad UNKNOWN = new ClusterLoad(null, null, null);
 
   /** Returns this load without the names of topics, clients and groups. */
@@ -21,13 +23,25 @@ public record ClusterLoad(
         balance == null
             ? null
             : new BalanceStatus(
-                balance.isEnabled(), balance.activity(), balance.isLoadComplete(), balance.detail(), balance.progress(),
-                balance.blockedCounts(), Map.of(), balance.brokers(), List.of()),
+                balance.isEnabled(),
+                balance.activity(),
+                balance.isLoadComplete(),
+                balance.detail(),
+                balance.progress(),
+                balance.blockedCounts(),
+                Map.of(),
+                balance.brokers(),
+                List.of()),
         null,
         activity == null
             ? null
             : new ClusterActivity(
-                activity.isCurrent(), activity.brokerCount(), activity.producedByteRate(), activity.consumedByteRate(),
-                List.of(), List.of(), activity.copies().stream().map(copy -> copy.withPartition("")).toList()));
+                activity.isCurrent(),
+                activity.brokerCount(),
+                activity.producedByteRate(),
+                activity.consumedByteRate(),
+                List.of(),
+                List.of(),
+                activity.copies().stream().map(copy -> copy.withPartition("")).toList()));
   }
 }

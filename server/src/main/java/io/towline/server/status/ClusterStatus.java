@@ -2,27 +2,21 @@ package io.towline.server.status;
 
 import io.towline.broker.lifecycle.StockFeatureCheck;
 import io.towline.metadata.Broker;
-import io.towline.metadata.ConfigResource;
 import io.towline.metadata.MetadataImage;
-import io.towline.metadata.Partition;
 import io.towline.metadata.PartitionCondition;
-import io.towline.metadata.Topic;
 import io.towline.metadata.config.BrokerConfigs;
-import io.towline.metadata.config.TopicConfigs;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.extension.BuildId;
 import io.towline.protocol.extension.IncarnationIds;
 import io.towline.protocol.message.quorum.DescribeQuorumResponse;
 import io.towline.protocol.message.quorum.DescribeQuorumResponse.ReplicaState;
 import io.towline.protocol.metadata.RegisterControllerRecord;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -148,14 +142,15 @@ public record ClusterStatus(
         next,
         brokers,
         partitions,
- unhealthyPartitions,
+        unhealthyPartitions,
         topicsWithMinIsrOne,
         retentionPaused,
         unsupportedFeatures);
   }
 
   /** Creates the status without suspicions and handovers. */
-  public static ClusterStatus create(DescribeQuorumResponse.Partition quorum, MetadataImage image, PartitionHealth health) {
+  public static ClusterStatus create(
+      DescribeQuorumResponse.Partition quorum, MetadataImage image, PartitionHealth health) {
     return create(quorum, image, health, _ -> null, _ -> null);
   }
 
@@ -202,8 +197,8 @@ public record ClusterStatus(
                     health.offlineDirectories().getOrDefault(broker.id(), Set.of())))
             .toList(),
         Partitions.countPartitions(image, health),
- health.examples(),
- health.topicsWithMinIsrOne(),
+        health.examples(),
+        health.topicsWithMinIsrOne(),
         BrokerConfigs.isRetentionPaused(image),
         listUnsupportedFeatures(image));
   }

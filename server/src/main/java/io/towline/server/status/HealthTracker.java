@@ -43,7 +43,9 @@ public final class HealthTracker {
   public HealthTracker(@Nullable Config nodeConfig) {
     configs =
         new EffectiveConfigs(
-            nodeConfig != null ? nodeConfig : new Config("defaults", Map.of(NodeSettings.NODE_ID.name(), "0")));
+            nodeConfig != null
+                ? nodeConfig
+                : new Config("defaults", Map.of(NodeSettings.NODE_ID.name(), "0")));
   }
 
   public synchronized PartitionHealth computeHealth(MetadataImage image) {
@@ -57,7 +59,9 @@ public final class HealthTracker {
           topic == null
               ? PartitionHealth.HEALTHY
               : PartitionHealth.inspectTopic(
-                  image, topic, configs.getTopicValue(image, topic.name(), TopicConfigs.MIN_INSYNC_REPLICAS));
+                  image,
+                  topic,
+                  configs.getTopicValue(image, topic.name(), TopicConfigs.MIN_INSYNC_REPLICAS));
       hasChanged |=
           health.equals(PartitionHealth.HEALTHY)
               ? healthByTopicId.remove(topicId) != null
@@ -86,7 +90,10 @@ public final class HealthTracker {
     changes.getDeletedTopics().forEach(topic -> topicIds.add(topic.id()));
     boolean affectsAll = !changes.getChangedBrokerIds().isEmpty();
     for (ConfigResource resource : changes.getChangedConfigResources()) {
-      Topic topic = resource.type() == ConfigResource.TOPIC ? changes.current().getTopic(resource.name()) : null;
+      Topic topic =
+          resource.type() == ConfigResource.TOPIC
+              ? changes.current().getTopic(resource.name())
+              : null;
       if (topic != null) {
         topicIds.add(topic.id());
       }

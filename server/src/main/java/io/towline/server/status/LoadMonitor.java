@@ -1,10 +1,10 @@
 package io.towline.server.status;
 
-import io.towline.metadata.PartitionCondition;
-import io.towline.metadata.config.BalanceStore;
 import io.towline.controller.ControllerServer;
 import io.towline.controller.comparison.NetworkBrokerChannel;
 import io.towline.metadata.Broker;
+import io.towline.metadata.PartitionCondition;
+import io.towline.metadata.config.BalanceStore;
 import io.towline.node.PeerCapabilities;
 import io.towline.node.admin.StatusValues;
 import io.towline.protocol.extension.BrokerActivity;
@@ -41,10 +41,16 @@ public final class LoadMonitor {
   public LoadMonitor(NodeComponents node, StatusValues values) {
     this.node = node;
     channel = new NetworkBrokerChannel(node.network(), node.identity().clusterId(), Runnable::run);
-    collector = new ActivityCollector(this::listReportingBrokers, this::readActivity, MonotonicClock::getMs);
-    balance = new CachedQuery<>(Duration.ofSeconds(1), () -> queryBalancer(new Query.Status(), BalanceStatus.class));
+    collector =
+        new ActivityCollector(
+            this::listReportingBrokers, this::readActivity, MonotonicClock::getMs);
+    balance =
+        new CachedQuery<>(
+            Duration.ofSeconds(1), () -> queryBalancer(new Query.Status(), BalanceStatus.class));
     // This query reads every partition.
-    hotspots = new CachedQuery<>(Duration.ofSeconds(10), () -> queryBalancer(new Query.Busiest(), Hotspots.class));
+    hotspots =
+        new CachedQuery<>(
+            Duration.ofSeconds(10), () -> queryBalancer(new Query.Busiest(), Hotspots.class));
     int nodeId = node.identity().nodeId();
     values.addValue(nodeId, StatusKeys.PAGE_ADDRESS, () -> pageAddress);
     var broker = node.broker();
@@ -58,7 +64,10 @@ public final class LoadMonitor {
           });
     }
     if (node.controller() != null) {
-      values.addValue(nodeId, StatusKeys.CLUSTER_ACTIVITY, () -> collector.refreshSnapshot().cluster().encode());
+      values.addValue(
+          nodeId,
+          StatusKeys.CLUSTER_ACTIVITY,
+          () -> collector.refreshSnapshot().cluster().encode());
     }
   }
 
@@ -78,7 +87,11 @@ public final class LoadMonitor {
   public Optional<BrokerActivity> readLocalActivity() {
     return Optional.ofNullable(node.broker())
         .map(broker -> {
-          broker.getActivityMeter().refreshLags().completeOnTimeout(null, READ_TIMEOUT_MS, TimeUnit.MILLISECONDS).join();
+          broker
+              .getActivityMeter()
+              .refreshLags()
+              .completeOnTimeout(null, READ_TIMEOUT_MS, TimeUnit.MILLISECONDS)
+              .join();
           return broker.getActivityMeter().getActivity(pageAddress);
         });
   }
@@ -89,7 +102,8 @@ public final class LoadMonitor {
    */
   public Optional<BalanceStatus> readRunningBalancer() {
     var image = node.publisher().getImage();
-    return BalanceStore.isEnabled(image) || image.countPartitions(PartitionCondition.REASSIGNING) > 0
+    return BalanceStore.isEnabled(image)
+            || image.countPartitions(PartitionCondition.REASSIGNING) > 0
         ? balance.readResult().join()
         : Optional.empty();
   }
@@ -100,7 +114,10 @@ public final class LoadMonitor {
     Optional<BalanceStatus> status = balance.readResult().join();
     return new ClusterLoad(
         status.orElse(null),
-        status.filter(BalanceStatus::isLoadComplete).flatMap(_ -> hotspots.readResult().join()).orElse(null),
+        status
+            .filter(BalanceStatus::isLoadComplete)
+            .flatMap(_ -> hotspots.readResult().join())
+            .orElse(null),
         activity.isCurrent() ? activity : null);
   }
 
@@ -109,23 +126,31 @@ public final class LoadMonitor {
     return collector.refreshSnapshot().brokers();
   }
 
-  private <T extends Record> CompletableFuture<Optional<T>> queryBalancer(Query query, Class<T> type) {
+  private <T extends Record> CompletableFuture<Optional<T>> queryBalancer(
+      Query query, Class<T> type) {
     ControllerServer controller = node.controller();
-    return controller == null ? CompletableFuture.completedFuture(Optional.empty()) : controller.queryBalancer(query, type);
+    return controller == null
+        ? CompletableFuture.completedFuture(Optional.empty())
+        : controller.queryBalancer(query, type);
   }
 
   private List<Broker> listReportingBrokers() {
     var image = node.publisher().getImage();
     listenerIndexes.keySet().removeIf(id -> image.getBroker(id) == null);
     return image.getBrokers().stream()
-        .filter(broker -> !broker.isFenced() && PeerCapabilities.getBrokerVersion(broker).isAtLeast(PeerVersion.RELEASE_0_4))
+        .filter(broker ->
+            !broker.isFenced()
+                && PeerCapabilities.getBrokerVersion(broker).isAtLeast(PeerVersion.RELEASE_0_4))
         .toList();
   }
 
   private Optional<BrokerActivity> readActivity(Broker broker) {
     Optional<BrokerActivity> activity =
         channel
-            .send(broker, listenerIndexes.getOrDefault(broker.id(), 0), StatusValues.buildRequest(broker.id(), StatusKeys.BROKER_ACTIVITY))
+            .send(
+                broker,
+                listenerIndexes.getOrDefault(broker.id(), 0),
+                StatusValues.buildRequest(broker.id(), StatusKeys.BROKER_ACTIVITY))
             .thenApply(response -> StatusValues.readValue(response).map(BrokerActivity::decode))
             .orTimeout(READ_TIMEOUT_MS, TimeUnit.MILLISECONDS)
             .exceptionally(_ -> Optional.empty())

@@ -36,7 +36,8 @@ public record PartitionHealth(
     Map<Integer, Set<Uuid>> offlineDirectories,
     List<String> topicsWithMinIsrOne) {
   static final int MAX_EXAMPLE_COUNT = 20;
-  public static final PartitionHealth HEALTHY = new PartitionHealth(0, 0, 0, 0, List.of(), Map.of(), List.of());
+  public static final PartitionHealth HEALTHY =
+      new PartitionHealth(0, 0, 0, 0, List.of(), Map.of(), List.of());
 
   private static final String MIN_ISR_KEY = TopicConfigs.MIN_INSYNC_REPLICAS.name();
   private static final Comparator<UnhealthyPartition> WORST_FIRST =
@@ -53,11 +54,18 @@ public record PartitionHealth(
   }
 
   /** A partition with its worst problem, and the brokers of the replicas outside its ISR. */
-  public record UnhealthyPartition(String topic, int index, Problem problem, List<Integer> missingBrokerIds) {}
+  public record UnhealthyPartition(
+      String topic, int index, Problem problem, List<Integer> missingBrokerIds) {}
 
   public PartitionHealth withoutNames() {
     return new PartitionHealth(
-        underReplicatedCount, underMinIsrCount, copyingReplicaCount, blockedReassignmentCount, List.of(), offlineDirectories, List.of());
+        underReplicatedCount,
+        underMinIsrCount,
+        copyingReplicaCount,
+        blockedReassignmentCount,
+        List.of(),
+        offlineDirectories,
+        List.of());
   }
 
   /** Inspects {@code topic}, whose {@code min.insync.replicas} is {@code minIsr}. */
@@ -77,7 +85,8 @@ public record PartitionHealth(
       }
       boolean isUnderReplicated =
           partition.isr().length < partition.replicas().length - partition.addingReplicas().length;
-      boolean isUnderMinIsr = partition.hasLeader() && partition.isr().length < partition.getLeaderMinIsr(minIsr);
+      boolean isUnderMinIsr =
+          partition.hasLeader() && partition.isr().length < partition.getLeaderMinIsr(minIsr);
       boolean isBlocked = false;
       for (int brokerId : partition.addingReplicas()) {
         if (!partition.isInIsr(brokerId)) {
@@ -94,12 +103,19 @@ public record PartitionHealth(
       if (problem != null) {
         examples.add(
             new UnhealthyPartition(
-                topic.name(), index, problem,
-                IntStream.of(partition.replicas()).filter(id -> !partition.hasLeader() || !partition.isInIsr(id)).boxed().toList()));
+                topic.name(),
+                index,
+                problem,
+                IntStream.of(partition.replicas())
+                    .filter(id -> !partition.hasLeader() || !partition.isInIsr(id))
+                    .boxed()
+                    .toList()));
       }
     }
     boolean setsMinIsrOne =
-        isReplicated && minIsr == 1 && image.configs().get(ConfigResource.ofTopic(topic.name())).containsKey(MIN_ISR_KEY);
+        isReplicated
+            && minIsr == 1
+            && image.configs().get(ConfigResource.ofTopic(topic.name())).containsKey(MIN_ISR_KEY);
     return new PartitionHealth(
         underReplicatedCount,
         underMinIsrCount,
@@ -114,7 +130,8 @@ public record PartitionHealth(
     var directories = new HashMap<Integer, Set<Uuid>>();
     var examples = new TreeSet<>(WORST_FIRST);
     for (PartitionHealth part : parts) {
-      part.offlineDirectories().forEach((id, ids) -> directories.computeIfAbsent(id, _ -> new TreeSet<>()).addAll(ids));
+      part.offlineDirectories()
+          .forEach((id, ids) -> directories.computeIfAbsent(id, _ -> new TreeSet<>()).addAll(ids));
       examples.addAll(part.examples());
       while (examples.size() > MAX_EXAMPLE_COUNT) {
         examples.removeLast();
@@ -130,7 +147,8 @@ public record PartitionHealth(
         parts.stream().flatMap(part -> part.topicsWithMinIsrOne().stream()).sorted().toList());
   }
 
-  private static int computeSum(Collection<PartitionHealth> parts, ToIntFunction<PartitionHealth> count) {
+  private static int computeSum(
+      Collection<PartitionHealth> parts, ToIntFunction<PartitionHealth> count) {
     return parts.stream().mapToInt(count).sum();
   }
 

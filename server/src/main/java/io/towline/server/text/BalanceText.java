@@ -33,7 +33,9 @@ public final class BalanceText {
     String copies =
         plan.copiedReplicaCount() == 0
             ? "nothing"
-            : formatCount(plan.copiedReplicaCount(), "replica") + " with " + formatBytes(plan.copiedBytes());
+            : formatCount(plan.copiedReplicaCount(), "replica")
+                + " with "
+                + formatBytes(plan.copiedBytes());
     lines.add(
         plan.moveCount() == 0
             ? "Plan: no partition moves."
@@ -44,7 +46,9 @@ public final class BalanceText {
         plan.brokers().stream().filter(change -> !change.before().equals(change.after())).toList();
     var brokers = new Table("BROKER", "SIZE", "LEADER WRITES", "REPLICAS", "LEADERS");
     changes.stream()
-        .sorted(Comparator.comparingLong(change -> -Math.abs(change.after().sizeBytes() - change.before().sizeBytes())))
+        .sorted(
+            Comparator.comparingLong(
+                change -> -Math.abs(change.after().sizeBytes() - change.before().sizeBytes())))
         .limit(MAX_BROKER_COUNT)
         .sorted(Comparator.comparingInt(BalancePlan.BrokerChange::brokerId))
         .forEach(change ->
@@ -56,7 +60,8 @@ public final class BalanceText {
                 formatChange(change, usage -> "%,d".formatted(usage.leaderCount()))));
     lines.addAll(brokers.formatLines());
     addOmission(lines, changes.size() - MAX_BROKER_COUNT);
-    lines.addAll(formatMoves(plan.moves(), plan.moveCount(), move -> formatBytes(move.totalBytes())));
+    lines.addAll(
+        formatMoves(plan.moves(), plan.moveCount(), move -> formatBytes(move.totalBytes())));
     return lines;
   }
 
@@ -104,10 +109,14 @@ public final class BalanceText {
                 "Blocked: "
                     + formatCount(count, reason == MoveReason.DISK ? "broker" : "partition")
                     + switch (reason) {
-                      case REBUILD -> " cannot be rebuilt. Start the absent broker, or add one to its rack.";
-                      case REPLICATION_FACTOR -> " cannot get the replication factor. Each needs a leader, and enough running brokers with free space.";
-                      case DRAIN -> " cannot be drained. Each needs a leader, and another running broker with free space that keeps it in as many racks.";
-                      case DISK -> " cannot free disk space. Add a broker or a disk, or shorten the retention.";
+                      case REBUILD ->
+                          " cannot be rebuilt. Start the absent broker, or add one to its rack.";
+                      case REPLICATION_FACTOR ->
+                          " cannot get the replication factor. Each needs a leader, and enough running brokers with free space.";
+                      case DRAIN ->
+                          " cannot be drained. Each needs a leader, and another running broker with free space that keeps it in as many racks.";
+                      case DISK ->
+                          " cannot free disk space. Add a broker or a disk, or shorten the retention.";
                       case RACK -> " cannot be spread over more racks. Start or add brokers there.";
                       case BALANCE -> " cannot be balanced now.";
                     }));
@@ -118,27 +127,38 @@ public final class BalanceText {
     var lines = new ArrayList<String>();
     lines.add(
         "Balancer: %s, automatic operation %s%s"
-            .formatted(formatName(status.activity()), status.isEnabled() ? "on" : "off", status.detail().isEmpty() ? "" : ". " + status.detail()));
+            .formatted(
+                formatName(status.activity()),
+                status.isEnabled() ? "on" : "off",
+                status.detail().isEmpty() ? "" : ". " + status.detail()));
     if (status.activity() == BalanceStatus.Activity.MOVING) {
       lines.add(formatProgress(status.progress()));
     }
     lines.addAll(formatBlocked(status.blockedCounts()));
     status.replicationFactors().entrySet().stream()
         .limit(MAX_MOVE_COUNT)
-        .forEach(entry -> lines.add("Changing the replication factor of %s to %d".formatted(entry.getKey(), entry.getValue())));
-    int violationCount = status.brokers().stream().mapToInt(BalanceStatus.Broker::rackViolationCount).sum();
+        .forEach(entry ->
+            lines.add(
+                "Changing the replication factor of %s to %d"
+                    .formatted(entry.getKey(), entry.getValue())));
+    int violationCount =
+        status.brokers().stream().mapToInt(BalanceStatus.Broker::rackViolationCount).sum();
     if (violationCount > 0) {
-      lines.add("Rack violations: %s could use more racks".formatted(formatCount(violationCount, "partition")));
+      lines.add(
+          "Rack violations: %s could use more racks"
+              .formatted(formatCount(violationCount, "partition")));
     }
     return lines;
   }
 
   /** Lists the brokers with a special role or a problem, and then the largest. */
   private static List<String> formatBrokers(BalanceStatus status) {
-    var table = new Table("BROKER", "ROLE", "SIZE", "FREE", "LEADER WRITES", "REPLICAS", "LEADERS", "");
+    var table =
+        new Table("BROKER", "ROLE", "SIZE", "FREE", "LEADER WRITES", "REPLICAS", "LEADERS", "");
     status.brokers().stream()
         .sorted(
-            Comparator.comparing((BalanceStatus.Broker broker) -> broker.role() == BrokerRole.AVAILABLE && broker.problem().isEmpty())
+            Comparator.comparing((BalanceStatus.Broker broker) ->
+                    broker.role() == BrokerRole.AVAILABLE && broker.problem().isEmpty())
                 .thenComparingLong(broker -> -broker.usage().sizeBytes()))
         .limit(MAX_BROKER_COUNT)
         .sorted(Comparator.comparingInt(BalanceStatus.Broker::id))
@@ -160,7 +180,8 @@ public final class BalanceText {
     return lines;
   }
 
-  private static List<String> formatMoves(List<PartitionMove> moves, int moveCount, Function<PartitionMove, String> sizeFormat) {
+  private static List<String> formatMoves(
+      List<PartitionMove> moves, int moveCount, Function<PartitionMove, String> sizeFormat) {
     var table = new Table("PARTITION", "REASON", "REPLICAS", "COPY");
     moves.stream()
         .limit(MAX_MOVE_COUNT)
@@ -175,7 +196,8 @@ public final class BalanceText {
     return lines;
   }
 
-  private static String formatChange(BalancePlan.BrokerChange change, Function<BrokerUsage, String> format) {
+  private static String formatChange(
+      BalancePlan.BrokerChange change, Function<BrokerUsage, String> format) {
     String before = format.apply(change.before());
     String after = format.apply(change.after());
     return before.equals(after) ? before : before + " -> " + after;

@@ -10,7 +10,8 @@ import java.util.stream.Stream;
 /** Left-aligned columns under a heading row. */
 public final class Table {
   /** A client chooses its id, which could otherwise send escape sequences to the terminal. */
-  private static final Pattern CONTROL_CHARACTER = Pattern.compile("[\\p{Cc}\\p{Cf}\\p{Zl}\\p{Zp}]");
+  private static final Pattern CONTROL_CHARACTER =
+      Pattern.compile("[\\p{Cc}\\p{Cf}\\p{Zl}\\p{Zp}]");
 
   private final List<List<String>> rows = new ArrayList<>();
 
@@ -19,7 +20,10 @@ public final class Table {
   }
 
   public void addRow(Object... cells) {
-    rows.add(Stream.of(cells).map(cell -> CONTROL_CHARACTER.matcher(cell.toString()).replaceAll("?")).toList());
+    rows.add(
+        Stream.of(cells)
+            .map(cell -> CONTROL_CHARACTER.matcher(cell.toString()).replaceAll("?"))
+            .toList());
   }
 
   /** Returns an empty line and then the table's lines, or nothing if it has only headings. */
@@ -29,7 +33,8 @@ public final class Table {
     }
     int[] widths =
         IntStream.range(0, rows.getFirst().size())
-            .map(column -> rows.stream().mapToInt(row -> row.get(column).length()).max().orElseThrow())
+            .map(column ->
+                rows.stream().mapToInt(row -> row.get(column).length()).max().orElseThrow())
             .toArray();
     return Stream.concat(Stream.of(""), rows.stream().map(row -> formatRow(row, widths))).toList();
   }

@@ -17,7 +17,11 @@ public final class Units {
       value /= 1000;
       unitIndex++;
     }
-    return String.format(Locale.ROOT, unitIndex > 0 && value < 99.95 ? "%.1f %s" : "%.0f %s", value, SIZE_UNITS.get(unitIndex));
+    return String.format(
+        Locale.ROOT,
+        unitIndex > 0 && value < 99.95 ? "%.1f %s" : "%.0f %s",
+        value,
+        SIZE_UNITS.get(unitIndex));
   }
 
   public static String formatRate(long bytesPerSecond) {
@@ -29,7 +33,9 @@ public final class Units {
     if (duration.toHours() > 0) {
       return "%d h %d min".formatted(duration.toHours(), duration.toMinutesPart());
     }
-    return (duration.toMinutes() > 0 ? duration.toMinutes() + " min " : "") + duration.toSecondsPart() + " s";
+    return (duration.toMinutes() > 0 ? duration.toMinutes() + " min " : "")
+        + duration.toSecondsPart()
+        + " s";
   }
 
   /** Returns {@code count} with {@code noun}, or with its plural. */

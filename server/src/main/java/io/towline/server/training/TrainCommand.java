@@ -22,7 +22,9 @@ public final class TrainCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    try (var temporary = TemporaryLayout.create("towline-train-", TrainingRun.CLUSTER_SIZE, TrainingRun.CLUSTER_SIZE)) {
+    try (var temporary =
+        TemporaryLayout.create(
+            "towline-train-", TrainingRun.CLUSTER_SIZE, TrainingRun.CLUSTER_SIZE)) {
       try (var run = new TrainingRun(temporary.getLayout(), requireNonNull(parent))) {
         run.execute();
       } finally {

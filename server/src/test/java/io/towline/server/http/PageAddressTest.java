@@ -15,7 +15,11 @@ class PageAddressTest {
     "127.0.0.1, localhost, 127.0.0.1:9640",
     "127.0.0.1, broker-1, ''"
   })
-  void choosesAnAddressThatOtherMachinesReach(String listenerHost, String advertisedHost, String expected) {
-    assertThat(PageAddress.chooseAddress(InetSocketAddress.createUnresolved(listenerHost, 9640), advertisedHost)).isEqualTo(expected);
+  void choosesAnAddressThatOtherMachinesReach(
+      String listenerHost, String advertisedHost, String expected) {
+    assertThat(
+            PageAddress.chooseAddress(
+                InetSocketAddress.createUnresolved(listenerHost, 9640), advertisedHost))
+        .isEqualTo(expected);
   }
 }

@@ -1,7 +1,5 @@
 package io.towline.server.inspect;
 
-import io.towline.server.status.PartitionHealth.UnhealthyPartition;
-import io.towline.server.status.PartitionHealth.Problem;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.protocol.Uuid;
@@ -9,6 +7,8 @@ import io.towline.server.status.ClusterStatus;
 import io.towline.server.status.ClusterStatus.BrokerStatus;
 import io.towline.server.status.ClusterStatus.Lag;
 import io.towline.server.status.ClusterStatus.Partitions;
+import io.towline.server.status.PartitionHealth.Problem;
+import io.towline.server.status.PartitionHealth.UnhealthyPartition;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -44,7 +44,8 @@ class StatusTextTest {
                     "4.4-IV2",
                     List.of(),
                     brokers,
-                    new Partitions(1, 9, 0, 0, 3, 4, 1, 2), List.of(new UnhealthyPartition("orders", 7, Problem.UNDER_MIN_ISR, List.of(2))),
+                    new Partitions(1, 9, 0, 0, 3, 4, 1, 2),
+                    List.of(new UnhealthyPartition("orders", 7, Problem.UNDER_MIN_ISR, List.of(2))),
                     List.of("pair"),
                     true,
                     List.of("share.version"))))
@@ -56,8 +57,10 @@ class StatusTextTest {
             "acknowledge one copy: 1, such as [pair]",
             "delete the cluster default towline.retention.paused",
             "disable --feature share.version'",
-            "1 below their minimum ISR", "orders-7: under-min-isr, without brokers [2]", "Blocked reassignments: 2",
- "3 partitions left, 4 new replicas still copying");
+            "1 below their minimum ISR",
+            "orders-7: under-min-isr, without brokers [2]",
+            "Blocked reassignments: 2",
+            "3 partitions left, 4 new replicas still copying");
   }
 
   private static String formatWithFencedBrokers(int brokerCount) {
@@ -75,7 +78,8 @@ class StatusTextTest {
             "4.4-IV2",
             List.of(),
             brokers,
-            new Partitions(0, 0, 0, 0, 0, 0, 0, 0), List.of(),
+            new Partitions(0, 0, 0, 0, 0, 0, 0, 0),
+            List.of(),
             List.of(),
             false,
             List.of()));

@@ -28,7 +28,8 @@ class ActivityCollectorTest {
     for (int brokerId = 0; brokerId < 1_000; brokerId++) {
       builder.replay(new RegisterBrokerRecordBuilder().setBrokerId(brokerId).build());
     }
-    var collector = new ActivityCollector(builder.build()::getBrokers, this::readActivity, nowMs::get);
+    var collector =
+        new ActivityCollector(builder.build()::getBrokers, this::readActivity, nowMs::get);
     assertThat(readCount).hasValue(0);
 
     while (!collector.refreshSnapshot().cluster().isCurrent()) {
@@ -53,6 +54,8 @@ class ActivityCollectorTest {
     List<GroupLag> groups = List.of(new GroupLag("group-" + broker.id(), broker.id(), "orders-0"));
     return broker.id() == 0
         ? Optional.empty()
-        : Optional.of(new BrokerActivity("", 1, 5, 1, List.of(), List.of(), clients, List.of(), true, groups));
+        : Optional.of(
+            new BrokerActivity(
+                "", 1, 5, 1, List.of(), List.of(), clients, List.of(), true, groups));
   }
 }

@@ -54,7 +54,7 @@ class ClusterStatusTest {
         ClusterStatus.create(
             new DescribeQuorumResponseBuilder.Partition().build(),
             builder.build(),
- new HealthTracker(null).computeHealth(builder.build()));
+            new HealthTracker(null).computeHealth(builder.build()));
 
     assertThat(status.brokers().getFirst().offlineDirectories()).isEmpty();
     assertThat(status.brokers().getLast().offlineDirectories()).containsExactly(offline);

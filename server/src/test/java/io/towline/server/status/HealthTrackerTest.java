@@ -35,7 +35,12 @@ class HealthTrackerTest {
     for (int index = 0; index < 30; index++) {
       builder.replay(
           new PartitionRecordBuilder()
-              .setTopicId(TOPIC_ID).setPartitionId(index).setReplicas(new int[] {1, 2, 3}).setIsr(new int[] {1, 2, 3}).setLeader(1).build());
+              .setTopicId(TOPIC_ID)
+              .setPartitionId(index)
+              .setReplicas(new int[] {1, 2, 3})
+              .setIsr(new int[] {1, 2, 3})
+              .setLeader(1)
+              .build());
     }
     setMinIsr(ConfigResource.CLUSTER_DEFAULT, "2");
     assertThat(computeHealth()).isEqualTo(PartitionHealth.HEALTHY);
@@ -44,7 +49,8 @@ class HealthTrackerTest {
   @Test
   void followsTheIsrAndBothLevelsOfTheMinimum() {
     builder.replay(createChange(7).setIsr(new int[] {1, 3}).build());
-    assertThat(computeHealth().examples()).containsExactly(new UnhealthyPartition("orders", 7, Problem.UNDER_REPLICATED, List.of(2)));
+    assertThat(computeHealth().examples())
+        .containsExactly(new UnhealthyPartition("orders", 7, Problem.UNDER_REPLICATED, List.of(2)));
 
     setMinIsr(ConfigResource.CLUSTER_DEFAULT, "3");
     assertThat(computeHealth().underMinIsrCount()).isOne();
@@ -74,7 +80,11 @@ class HealthTrackerTest {
 
   @Test
   void reassignmentIsBlockedWhileItsDestinationIsFenced() {
-    builder.replay(createChange(0).setReplicas(new int[] {1, 2, 3, 4}).setAddingReplicas(new int[] {4}).build());
+    builder.replay(
+        createChange(0)
+            .setReplicas(new int[] {1, 2, 3, 4})
+            .setAddingReplicas(new int[] {4})
+            .build());
     assertThat(computeHealth().copyingReplicaCount()).isOne();
     assertThat(computeHealth().examples()).isEmpty();
 
@@ -94,11 +104,13 @@ class HealthTrackerTest {
   }
 
   private void registerBroker(int brokerId, boolean isFenced) {
-    builder.replay(new RegisterBrokerRecordBuilder().setBrokerId(brokerId).setFenced(isFenced).build());
+    builder.replay(
+        new RegisterBrokerRecordBuilder().setBrokerId(brokerId).setFenced(isFenced).build());
   }
 
   private void setMinIsr(ConfigResource resource, String value) {
-    builder.replay(new ConfigRecord(resource.type(), resource.name(), "min.insync.replicas", value));
+    builder.replay(
+        new ConfigRecord(resource.type(), resource.name(), "min.insync.replicas", value));
   }
 
   private static PartitionChangeRecordBuilder createChange(int index) {

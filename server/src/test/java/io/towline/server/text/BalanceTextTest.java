@@ -15,14 +15,19 @@ import org.junit.jupiter.api.Test;
 class BalanceTextTest {
   @Test
   void showsBytesAndTheRemainingTime() {
-    assertThat(BalanceText.formatProgress(new Progress(3, 2, 7, 1_500_000_000L, 6_000_000_000L, 30_000)))
+    assertThat(
+            BalanceText.formatProgress(
+                new Progress(3, 2, 7, 1_500_000_000L, 6_000_000_000L, 30_000)))
         .isEqualTo("[####------------] 25%  1.5 GB of 6.0 GB, 3 of 12 moves, 1 min 30 s left");
   }
 
   @Test
   void countsMovesWithoutBytesAndEndsOnlyWithTheLastMove() {
-    assertThat(BalanceText.formatProgress(new Progress(1, 1, 0, 0, 0, 100))).contains("50%").doesNotContain("left");
-    assertThat(BalanceText.formatProgress(new Progress(1, 1, 0, 999_999, 999_999, 100))).contains("99%  1.0 MB");
+    assertThat(BalanceText.formatProgress(new Progress(1, 1, 0, 0, 0, 100)))
+        .contains("50%")
+        .doesNotContain("left");
+    assertThat(BalanceText.formatProgress(new Progress(1, 1, 0, 999_999, 999_999, 100)))
+        .contains("99%  1.0 MB");
   }
 
   @Test
@@ -30,16 +35,33 @@ class BalanceTextTest {
     List<BalanceStatus.Broker> brokers =
         IntStream.range(0, 1_000)
             .mapToObj(id ->
-                new BalanceStatus.Broker(id, id == 3 ? BrokerRole.DRAINING : BrokerRole.AVAILABLE, new BrokerUsage(id, 0, 1, 1), 0, -1, -1, 0, ""))
+                new BalanceStatus.Broker(
+                    id,
+                    id == 3 ? BrokerRole.DRAINING : BrokerRole.AVAILABLE,
+                    new BrokerUsage(id, 0, 1, 1),
+                    0,
+                    -1,
+                    -1,
+                    0,
+                    ""))
             .toList();
 
     List<String> lines =
         BalanceText.formatStatus(
             new BalanceStatus(
-                true, BalanceStatus.Activity.BLOCKED, true, "", new Progress(0, 0, 0, 0, 0, 0), Map.of(MoveReason.DRAIN, 1), Map.of(), brokers, List.of()));
+                true,
+                BalanceStatus.Activity.BLOCKED,
+                true,
+                "",
+                new Progress(0, 0, 0, 0, 0, 0),
+                Map.of(MoveReason.DRAIN, 1),
+                Map.of(),
+                brokers,
+                List.of()));
 
     assertThat(lines).hasSizeLessThan(30);
-    assertThat(String.join("\n", lines)).contains("1 partition cannot be drained", "3       draining", "999 B", "980 more");
+    assertThat(String.join("\n", lines))
+        .contains("1 partition cannot be drained", "3       draining", "999 B", "980 more");
   }
 
   @Test

@@ -43,7 +43,11 @@ final class ClientCounters {
     Map<String, Counts> previous = countsByClientId;
     countsByClientId = new ConcurrentHashMap<>();
     return previous.entrySet().stream()
-        .map(entry -> new ClientTraffic(entry.getKey(), entry.getValue().producedBytes().sum(), entry.getValue().consumedBytes().sum()))
+        .map(entry ->
+            new ClientTraffic(
+                entry.getKey(),
+                entry.getValue().producedBytes().sum(),
+                entry.getValue().consumedBytes().sum()))
         .toList();
   }
 }

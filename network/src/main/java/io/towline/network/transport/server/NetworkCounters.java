@@ -1,10 +1,10 @@
 package io.towline.network.transport.server;
 
 import io.towline.network.ClientTraffic;
-import java.util.List;
 import io.towline.network.NetworkStatus;
 import io.towline.protocol.ApiKey;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;

@@ -1,6 +1,5 @@
 package io.towline.network.transport.server;
 
-import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.network.Caller;
 import io.towline.network.Exchange;
 import io.towline.protocol.Api;
@@ -11,6 +10,7 @@ import io.towline.protocol.RequestHeader;
 import io.towline.protocol.Response;
 import io.towline.protocol.WireReader;
 import io.towline.protocol.WireWriter;
+import io.towline.protocol.message.fetch.FetchResponse;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 

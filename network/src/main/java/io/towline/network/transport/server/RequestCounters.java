@@ -1,17 +1,17 @@
 package io.towline.network.transport.server;
 
-import io.towline.protocol.message.fetch.FetchResponse;
-import org.jspecify.annotations.Nullable;
 import io.towline.config.metrics.DurationRecorder;
 import io.towline.network.RequestStatus;
 import io.towline.protocol.Api;
 import io.towline.protocol.ApiKey;
 import io.towline.protocol.ErrorCode;
+import io.towline.protocol.message.fetch.FetchResponse;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 
 /** The counters behind a {@link RequestStatus}. Thread-safe. */
 final class RequestCounters {
@@ -23,7 +23,7 @@ final class RequestCounters {
   private final DurationRecorder durations = new DurationRecorder();
 
   RequestCounters(ApiKey api, boolean isFromFollower, ClientCounters clients) {
- this.clients = clients;
+    this.clients = clients;
     this.api = api;
     this.isFromFollower = isFromFollower;
     countsByVersion = new LongAdder[Api.forKey(api).maxVersion() + 1];

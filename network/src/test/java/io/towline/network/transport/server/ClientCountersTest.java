@@ -13,7 +13,9 @@ class ClientCountersTest {
       counters.recordBytes("client-" + index, 1, 0);
     }
     counters.recordBytes("client-0", 4, 2);
-    assertThat(counters.takeTraffic()).hasSize(ClientCounters.MAX_CLIENT_COUNT).contains(new ClientTraffic("client-0", 5, 2));
+    assertThat(counters.takeTraffic())
+        .hasSize(ClientCounters.MAX_CLIENT_COUNT)
+        .contains(new ClientTraffic("client-0", 5, 2));
 
     counters.recordBytes(null, 3, 0);
     counters.recordBytes("idle", 0, 0);

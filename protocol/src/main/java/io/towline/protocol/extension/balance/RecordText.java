@@ -17,9 +17,9 @@ import java.util.NoSuchElementException;
 import java.util.StringJoiner;
 
 /**
- * Encodes records as ASCII tokens that spaces separate. A record is its components
- * in parentheses, and a list or a map is its elements in parentheses. A reader skips components
- * that a later release has appended, so names and order are part of the format.
+ * Encodes records as ASCII tokens that spaces separate. A record is its components in parentheses,
+ * and a list or a map is its elements in parentheses. A reader skips components that a later
+ * release has appended, so names and order are part of the format.
  */
 public final class RecordText {
   private static final String OPEN = "(";
