@@ -69,6 +69,7 @@ final class ZoneCluster {
   final ControllerCore core;
   final ManualLog log = new ManualLog();
   IntPredicate isSilent = _ -> false;
+  int shuttingDownId = -1;
 
   /** Whether a poll takes its CPU time, instead of 1 ms and 2 microseconds for each record. */
   boolean isClockMeasured;
@@ -232,6 +233,7 @@ final class ZoneCluster {
             new BrokerHeartbeatRequestBuilder()
                 .setBrokerId(brokerId)
                 .setBrokerEpoch(broker.epoch())
+                .setWantShutDown(brokerId == shuttingDownId)
                 .setCurrentMetadataOffset(committedOffset - 1)
                 .setOfflineLogDirs(BrokerCondition.NORMAL.appendTo(List.of()))
                 .build());

@@ -3,6 +3,7 @@ package io.towline.controller;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.towline.metadata.Broker;
 import io.towline.metadata.PartitionCondition;
 import java.util.Arrays;
 import java.util.function.BooleanSupplier;
@@ -139,6 +140,46 @@ class ZoneFailureTest {
     cluster.runFor(700);
 
     assertThat(cluster.core.getFailureDetector().getSuspicions()).containsOnlyKeys(1);
+  }
+
+  @Test
+  void confirmsTheReadsOfManyBrokersWithFewCommits() {
+    var large = new ZoneCluster(600, 0);
+    long startOffset = large.image.endOffset();
+    for (int brokerId = 0; brokerId < 600; brokerId++) {
+      large.proposeFullIsrs(brokerId);
+      large.runFor(1);
+    }
+
+    assertThat(large.image.endOffset() - startOffset).isBetween(20L, 25L);
+  }
+
+  @Test
+  void returnsNoLeadershipToABrokerThatLeadersStillRemove() {
+    cluster.killBroker(0);
+    waitUntil(() -> cluster.countFencedBrokers() == 1);
+    cluster.isSilent = _ -> false;
+    waitUntil(() -> cluster.countFencedBrokers() == 0);
+    IntStream.range(0, BROKER_COUNT).forEach(cluster::proposeFullIsrs);
+    cluster.runFor(200);
+    cluster.core.getFailureDetector().recordRemoval(0, 1, cluster.getNowMs());
+    cluster.runFor(2_500);
+    assertThat(cluster.countPartitions(partition -> partition.leader() == 0)).isZero();
+
+    waitUntil(() -> cluster.image.countPartitions(PartitionCondition.NOT_ON_PREFERRED_LEADER) == 0);
+  }
+
+  @Test
+  void completesAControlledShutdownWhileARackIsSilent() {
+    cluster.isSilent = ZoneFailureTest::isInRack;
+    cluster.runFor(2_000);
+    cluster.shuttingDownId = 1;
+    waitUntil(() -> cluster.countFencedBrokers() > 0);
+
+    assertThat(cluster.image.getBrokers())
+        .filteredOn(Broker::isFenced)
+        .extracting(Broker::id)
+        .containsExactly(1);
   }
 
   private void failRack(boolean isKilled) {

@@ -49,6 +49,9 @@ public final class ControllerEngine {
 
   private static final long MAX_MASS_FAILOVER_DELAY_MS = 100;
 
+  private static final int MAX_UNPACED_BROKER_COUNT = 100;
+  private static final int BROKERS_PER_NO_OP_DELAY_MS = 20;
+
   private record QueuedOperation(Operation operation, Consumer<ChangeSet> step, long arrivalMs) {}
 
   private final ReplicatedLog log;
@@ -229,7 +232,7 @@ public final class ControllerEngine {
     // Decided first, so that completions cannot take all the capacity from bulk operations.
     boolean admitsBulkBatch = !isQuorumBehind(active) && getAdmission().canAdmitBulkBatch();
     hasSmallWork |= executeUnbatchedCompletions(active, time);
-    if (active.needsNoOp() || nowMs >= getIdleDeadlineMs(active)) {
+    if (nowMs >= getNoOpDeadlineMs(active)) {
       ChangeSet changes = active.beginChanges(time, random);
       changes.append(new NoOpRecord());
       active.write(changes, time);
@@ -244,7 +247,7 @@ public final class ControllerEngine {
             && normalQueue.isEmpty()
             && completionQueue.isEmpty()
             && !getAdmission().hasUnfetchedBulkBatch()
-        ? Math.min(nextTaskMs, getIdleDeadlineMs(active))
+        ? Math.min(nextTaskMs, getNoOpDeadlineMs(active))
         : nowMs + 1;
   }
 
@@ -454,7 +457,13 @@ public final class ControllerEngine {
     operation.fail(ErrorCode.REQUEST_TIMED_OUT, message);
   }
 
-  private long getIdleDeadlineMs(WritePipeline active) {
+  /** Every commit goes to every broker, so reads in a large cluster wait to share a NoOp. */
+  private long getNoOpDeadlineMs(WritePipeline active) {
+    if (active.needsNoOp()) {
+      return active.getLastAppendMs()
+          + Math.max(0, active.getBrokerCount() - MAX_UNPACED_BROKER_COUNT)
+              / BROKERS_PER_NO_OP_DELAY_MS;
+    }
     return maxIdleMs == 0 ? Long.MAX_VALUE : active.getLastAppendMs() + maxIdleMs;
   }
 

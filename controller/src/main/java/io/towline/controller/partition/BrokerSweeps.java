@@ -128,7 +128,7 @@ public final class BrokerSweeps {
     }
   }
 
-  private boolean isSweeping() {
+  public boolean isSweeping() {
     return leaders.hasWork() || followers.hasWork() || !sweptIds.isEmpty();
   }
 

@@ -293,7 +293,7 @@ public final class FailureDetector implements Suspects {
     }
     suspicions = current;
     exclusion.updateBrokers(monitored, timeoutMs / 2, nowMs);
-    if (isRoundDue && controller.isCommitting(nowMs)) {
+    if (isRoundDue && controller.isCommitting(nowMs) && !exclusion.isSweeping()) {
       returns.startRound(changes.getCommittedImage(), monitored);
     }
   }

@@ -85,6 +85,10 @@ final class SuspectExclusion implements BrokerSweeps.Visitor {
     }
   }
 
+  boolean isSweeping() {
+    return sweeps.isSweeping();
+  }
+
   boolean isEmpty() {
     return excludedBrokers.isEmpty();
   }
