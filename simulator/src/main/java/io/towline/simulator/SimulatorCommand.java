@@ -35,6 +35,8 @@ public final class SimulatorCommand implements Callable<Integer> {
               ClusterScenario.createWithRelays(),
               "racks",
               ClusterScenario.createWithRacks(),
+              "balancer",
+              ClusterScenario.createWithBalancer(),
               "quorum-relays",
               QuorumScenario.createWithRelays(),
               "compaction",
@@ -48,7 +50,7 @@ public final class SimulatorCommand implements Callable<Integer> {
   @Option(
       names = "--scenario",
       description =
-          "What to simulate: quorum, quorum-relays, disk-loss, cluster, relays,  compaction, transactions or shared-epochs.")
+          "What to simulate: quorum, quorum-relays, disk-loss, cluster, balancer, relays,  compaction, transactions or shared-epochs.")
   private String scenarioName = "quorum";
 
   @Option(names = "--first-seed", description = "The first seed.")

@@ -1,5 +1,6 @@
 package io.towline.bench.fleet;
 
+import io.towline.bench.harness.LocalNodes;
 import io.towline.bench.harness.WorkloadProperties;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,5 +1,6 @@
 package io.towline.bench.fleet;
 
+import io.towline.bench.harness.LocalNodes;
 import io.towline.testkit.Waits;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -92,7 +92,7 @@ final class BalanceReports {
           .formatted(
               term.getDemand().stoppedIds().stream().limit(MAX_LISTED_BROKER_COUNT).toList());
     }
-    return "Balancing waits for replicas to catch up, or for reassignments to complete.";
+    return "Moves in progress wait for a broker that is down.";
   }
 
   private static BalanceStatus.Broker describeBroker(

@@ -54,6 +54,7 @@ final class BalanceTerm {
   private final BackgroundWork background;
   private final BrokerSignals signals;
   private final ImbalanceMonitor imbalance;
+  private final long maxDelayMs;
   private Demand demand = Demand.NONE;
   private long nextReviewMs;
   private long sampleEndMs = Long.MIN_VALUE;
@@ -84,6 +85,7 @@ final class BalanceTerm {
     this.background = background;
     this.collector = collector;
     signals = executor.signals();
+    maxDelayMs = Math.ceilDiv(config.get(BalanceSettings.ABSENCE_TIMEOUT_MS), 4);
     var pacer = new MovePacer(config.get(BalanceSettings.MOVES_PER_BROKER), signals);
     scheduler = new MoveScheduler(executor, pacer, changes.getImage());
     brokerRoles = new BrokerRoles(config.get(BalanceSettings.ABSENCE_TIMEOUT_MS), changes);
@@ -100,7 +102,7 @@ final class BalanceTerm {
       collector.sendRequests(
           changes.getCommittedImage(),
           nowMs,
-          isBusy ? BUSY_SAMPLE_INTERVAL_MS : IDLE_SAMPLE_INTERVAL_MS);
+          isBusy ? capDelay(BUSY_SAMPLE_INTERVAL_MS) : IDLE_SAMPLE_INTERVAL_MS);
     }
     if (computedPlan != null) {
       acceptPlan(changes, computedPlan);
@@ -134,7 +136,7 @@ final class BalanceTerm {
   void reviewDemand(ChangeSet changes) {
     MetadataView image = changes.getImage();
     long nowMs = changes.getMonotonicMs();
-    nextReviewMs = nowMs + REVIEW_INTERVAL_MS;
+    nextReviewMs = nowMs + capDelay(REVIEW_INTERVAL_MS);
     brokerRoles.updateAbsences(changes);
     if (!scheduler.isBusy()) {
       Demand.removeCompletedGoals(changes);
@@ -153,7 +155,7 @@ final class BalanceTerm {
     if (hasNewBroker || next.outdatesPlanOf(demand)) {
       discardPlan(nowMs);
     } else if (!next.roles().equals(demand.roles())) {
-      nextPlanMs = Math.min(nextPlanMs, nowMs + SETTLING_TIME_MS);
+      nextPlanMs = Math.min(nextPlanMs, nowMs + capDelay(SETTLING_TIME_MS));
       retryDelayMs = 0;
     }
     demand = next;
@@ -209,6 +211,11 @@ final class BalanceTerm {
     return demand.isPlannable() && retryDelayMs == 0 ? Activity.PLANNING : Activity.BLOCKED;
   }
 
+  /** A short absence timeout is of use only if the other delays are shorter still. */
+  private long capDelay(long delayMs) {
+    return Math.min(delayMs, maxDelayMs);
+  }
+
   private void discardPlan(long nowMs) {
     scheduler.clearQueue();
     pendingPlanToken = null;
@@ -217,7 +224,7 @@ final class BalanceTerm {
     planCount = 0;
     retryDelayMs = 0;
     // Changes that keep coming must not postpone the plan for ever.
-    nextPlanMs = isReplanDue && demand.hasWork() ? nextPlanMs : nowMs + SETTLING_TIME_MS;
+    nextPlanMs = isReplanDue && demand.hasWork() ? nextPlanMs : nowMs + capDelay(SETTLING_TIME_MS);
     isReplanDue = true;
   }
 
@@ -239,7 +246,8 @@ final class BalanceTerm {
     // Moves that continue during a new plan keep ending, so no sample is newer than all of them.
     long sinceMs = isReplanDue ? Long.MIN_VALUE : lastChangeMs + 1;
     return collector.isComplete(changes.getCommittedImage(), sinceMs)
-        || (demand.needsRepair() && nowMs - MAX_REPAIR_DELAY_MS >= Math.max(nextPlanMs, sinceMs));
+        || (demand.needsRepair()
+            && nowMs - capDelay(MAX_REPAIR_DELAY_MS) >= Math.max(nextPlanMs, sinceMs));
   }
 
   private void startPlan(ChangeSet changes) {
@@ -257,9 +265,10 @@ final class BalanceTerm {
             return;
           }
           if (plan == null) {
-            LOG.error("Cannot compute a plan; retrying in {} ms", MAX_RETRY_DELAY_MS, failure);
+            LOG.error(
+                "Cannot compute a plan; retrying in {} ms", capDelay(MAX_RETRY_DELAY_MS), failure);
             pendingPlanToken = null;
-            retryDelayMs = MAX_RETRY_DELAY_MS;
+            retryDelayMs = capDelay(MAX_RETRY_DELAY_MS);
             nextPlanMs = nextReviewMs + retryDelayMs;
           }
           computedPlan = plan;
@@ -270,7 +279,7 @@ final class BalanceTerm {
     long nowMs = changes.getMonotonicMs();
     pendingPlanToken = null;
     blockedCounts = plan.blockedCounts();
-    scheduler.setQueue(plan.moves(), plan.copiedBytes());
+    scheduler.setQueue(plan.moves(), plan.copiedBytes(), nowMs);
     boolean isEmpty = plan.moves().isEmpty();
     if (!isEmpty) {
       LOG.info(
@@ -280,17 +289,15 @@ final class BalanceTerm {
           blockedCounts);
     }
     retryDelayMs =
-        isEmpty ? Math.clamp(2 * retryDelayMs, MIN_RETRY_DELAY_MS, MAX_RETRY_DELAY_MS) : 0;
-    nextPlanMs = nowMs + Math.max(MIN_RETRY_DELAY_MS, retryDelayMs);
+        isEmpty
+            ? Math.clamp(
+                2 * retryDelayMs, capDelay(MIN_RETRY_DELAY_MS), capDelay(MAX_RETRY_DELAY_MS))
+            : 0;
+    nextPlanMs = nowMs + Math.max(capDelay(MIN_RETRY_DELAY_MS), retryDelayMs);
     if (!isPlanBalancing) {
       return;
     }
-    // Balancing skips an under-replicated partition, which a later plan may find in sync.
-    boolean isFinal =
-        isEmpty
-            && scheduler.getRunningMoves().isEmpty()
-            && collector.getLoads().values().stream()
-                .allMatch(load -> load.totals().laggingCount() == 0);
+    boolean isFinal = isEmpty && scheduler.getRunningMoves().isEmpty();
     if (isFinal || ++planCount > MAX_PLAN_COUNT) {
       LOG.info("The rebalance is complete after {} moves", scheduler.getCompletedCount());
       changes.append(BalanceStore.createRunRecord(Run.NONE));

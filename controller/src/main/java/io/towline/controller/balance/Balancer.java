@@ -112,7 +112,8 @@ public final class Balancer {
               config,
               background,
               executor,
-              new LoadCollector(channel, background, (_, _, _) -> {}),
+              new LoadCollector(
+                  channel, background, new DirectoryBalancer(config, channel, background)),
               changes);
     }
     return term;

@@ -46,10 +46,7 @@ record MoveExecutor(Reassignments reassignments, BrokerSignals signals, boolean 
   /** Returns whether {@code move} still obeys the rules under which it was planned. */
   boolean isValid(
       MetadataView image, Move move, Partition partition, Map<Integer, BrokerRole> roles) {
-    if (partition.isReassigning()
-        || !Arrays.equals(partition.replicas(), move.source())
-        || !ReplicaTargets.isActive(image, partition.leader())
-        || !Move.canComplete(partition, move.target())) {
+    if (partition.isReassigning() || !Arrays.equals(partition.replicas(), move.source())) {
       return false;
     }
     for (int brokerId : move.listAddedReplicas()) {
@@ -67,12 +64,21 @@ record MoveExecutor(Reassignments reassignments, BrokerSignals signals, boolean 
     boolean takesLeadership =
         !BrokerIds.contains(move.target(), partition.leader())
             || (move.target()[0] != move.source()[0] && move.target()[0] != partition.leader());
-    return partition.isr().length == partition.replicas().length
-        && !(takesLeadership && signals.isExempt(partition.leader()))
+    return !(takesLeadership && signals.isExempt(partition.leader()))
         && !BalanceStore.getManualPartitions(image, move.topicId()).test(move.index());
   }
 
-  /** Starts a valid move, and returns whether it has replicas to add or to remove. */
+  /** Returns whether the partition has the leader and the in-sync replicas that its move needs. */
+  static boolean isReady(MetadataView image, Move move, Partition partition) {
+    return ReplicaTargets.isActive(image, partition.leader())
+        && (move.reason() == MoveReason.BALANCE
+            ? partition.isr().length == partition.replicas().length
+            : Move.canComplete(partition, move.target()));
+  }
+
+  /**
+   * Starts a move that is valid and ready, and returns whether it has replicas to add or to remove.
+   */
   boolean startMove(ChangeSet changes, Move move, PartitionEntry entry) {
     if (!reassignments.startMove(changes, entry, move.target()).isReassigning()) {
       electLeader(changes, move);

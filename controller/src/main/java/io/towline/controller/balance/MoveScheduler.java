@@ -33,6 +33,11 @@ final class MoveScheduler {
 
   private static final int MAX_VISITS_PER_STEP = 1_000;
 
+  /**
+   * Moves that are not ready for this long, while nothing else moves, are left to the next plan.
+   */
+  private static final long MAX_WAIT_MS = 30_000;
+
   private final MoveExecutor executor;
   private final MovePacer pacer;
   private final Map<MoveReason, ArrayDeque<Move>> queues = new EnumMap<>(MoveReason.class);
@@ -41,6 +46,7 @@ final class MoveScheduler {
   private long queuedBytes;
   private int completedCount;
   private long completedBytes;
+  private long progressMs;
   private long lastChangeMs = Long.MIN_VALUE;
 
   /** Adopts the moves that an earlier controller has started. */
@@ -73,14 +79,16 @@ final class MoveScheduler {
   }
 
   /** Replaces the queued moves with {@code moves}. */
-  void setQueue(List<Move> moves, long copiedBytes) {
+  void setQueue(List<Move> moves, long copiedBytes, long nowMs) {
     queues.clear();
     queuedBytes = copiedBytes;
+    progressMs = nowMs;
     moves.forEach(move -> queues.computeIfAbsent(move.reason(), _ -> new ArrayDeque<>()).add(move));
   }
 
   void clearQueue() {
-    setQueue(List.of(), 0);
+    queues.clear();
+    queuedBytes = 0;
   }
 
   int countQueuedMoves() {
@@ -133,17 +141,24 @@ final class MoveScheduler {
         Move move = queue.remove();
         PartitionEntry entry =
             MoveExecutor.findEntry(changes.getImage(), move.topicId(), move.index());
-        if (entry != null && !pacer.hasCapacity(move, entry.partition())) {
-          queue.add(move);
-          continue;
-        }
-        queuedBytes -= move.getCopiedBytes();
-        // The next plan replaces a move that has become invalid.
-        if (entry != null && executor.isValid(changes.getImage(), move, entry.partition(), roles)) {
+        if (entry == null
+            || !executor.isValid(changes.getImage(), move, entry.partition(), roles)) {
+          // The next plan replaces it.
+          queuedBytes -= move.getCopiedBytes();
+        } else if (MoveExecutor.isReady(changes.getImage(), move, entry.partition())
+            && pacer.hasCapacity(move, entry.partition())) {
+          queuedBytes -= move.getCopiedBytes();
           remainingStartCount--;
           startMove(changes, move, entry);
+        } else {
+          queue.add(move);
         }
       }
+    }
+    if (copyingCount > 0 || remainingStartCount < MAX_STARTS_PER_STEP || countQueuedMoves() == 0) {
+      progressMs = changes.getMonotonicMs();
+    } else if (changes.getMonotonicMs() - progressMs > MAX_WAIT_MS) {
+      clearQueue();
     }
   }
 

@@ -68,6 +68,20 @@ class AutomaticBalancingTest {
   }
 
   @Test
+  void waitsForLaggingReplicasInsteadOfPlanningAroundThem() {
+    startCluster();
+    cluster.isCatchingUp = false;
+    cluster.killBrokers(0);
+    cluster.startBrokers(0, 1).startBrokers(6, 9).runFor(20_000);
+    assertThat(cluster.listReassignments()).noneMatch(entry -> entry.partition().hasReplica(0));
+    cluster.isCatchingUp = true;
+    cluster.runFor(MINUTE_MS);
+    assertThat(cluster.liveIds)
+        .allSatisfy(id -> assertThat(cluster.countReplicas(id)).isEqualTo(12));
+    assertThat(cluster.getStatus().progress().copiedBytes()).isEqualTo(36 * 100 * MIB);
+  }
+
+  @Test
   void sendsOneMoveAtATimeToOverloadedBroker() {
     cluster.usesLeases = true;
     startCluster();

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.towline.broker.lifecycle.LifecycleSettings;
 import io.towline.broker.manager.ReplicaSettings;
 import io.towline.broker.partition.PartitionReplica;
+import io.towline.controller.balance.BalanceSettings;
 import io.towline.controller.cluster.ClusterSettings;
 import io.towline.metadata.Broker;
 import io.towline.metadata.Partition;
@@ -45,11 +46,15 @@ public final class ClusterScenario implements Scenario {
   /** Enough that records which were in flight when the faults stopped do not count as recovery. */
   private static final int MIN_RECOVERY_RECORD_COUNT = 5;
 
+  /** Faults last longer with the balancer, which waits before each plan. */
+  private static final int BALANCER_DURATION_FACTOR = 2;
+
   private enum Variant {
     PLAIN,
     TRANSACTIONS,
     SHARED_EPOCHS,
     COMPACTION,
+    BALANCER,
     RACKS,
     RELAYS
   }
@@ -59,6 +64,7 @@ public final class ClusterScenario implements Scenario {
   private final boolean hasCompaction;
   private final boolean hasRelays;
   private final boolean hasRacks;
+  private final boolean hasBalancer;
 
   public ClusterScenario() {
     this(Variant.PLAIN);
@@ -68,6 +74,7 @@ public final class ClusterScenario implements Scenario {
     hasCompaction = variant == Variant.COMPACTION;
     hasRelays = variant == Variant.RELAYS;
     hasRacks = variant == Variant.RACKS;
+    hasBalancer = variant == Variant.BALANCER;
     sharesEpochs = variant == Variant.SHARED_EPOCHS;
     hasTransactions = sharesEpochs || variant == Variant.TRANSACTIONS;
   }
@@ -91,6 +98,14 @@ public final class ClusterScenario implements Scenario {
   /** Adds a compacted topic, a second log directory and slow moves to it, and loses no disks. */
   public static ClusterScenario createWithCompaction() {
     return new ClusterScenario(Variant.COMPACTION);
+  }
+
+  /**
+   * Has four to six brokers and a balancer that rebuilds absent brokers within seconds and gets
+   * random commands. Its last drain must complete.
+   */
+  public static ClusterScenario createWithBalancer() {
+    return new ClusterScenario(Variant.BALANCER);
   }
 
   /** Has four to six brokers, which get their metadata through relays or from followers. */
@@ -122,6 +137,15 @@ public final class ClusterScenario implements Scenario {
             ReplicaSettings.LOG_DIR_MOVE_RATE.name(),
             Long.toString(scheduler.drawLogUniform(200, 3_000)));
       }
+      if (hasBalancer) {
+        settings.put(BalanceSettings.ENABLE_AT_BOOTSTRAP.name(), "true");
+        settings.put(
+            BalanceSettings.ABSENCE_TIMEOUT_MS.name(),
+            Long.toString(scheduler.drawLogUniform(500, 4_000)));
+        settings.put(
+            BalanceSettings.IMBALANCE_TIMEOUT_MS.name(),
+            Long.toString(scheduler.drawLogUniform(1_000, 10_000)));
+      }
       if (hasRelays) {
         settings.put(RelaySettings.DELIVERY.name(), random.nextInt(5) == 0 ? "followers" : "tree");
       }
@@ -141,8 +165,16 @@ public final class ClusterScenario implements Scenario {
       clients.forEach(DataClients::start);
       TransactionClients transactions = hasTransactions ? startTransactions(cluster) : null;
       CompactedTable table = hasCompaction ? startTable(cluster) : null;
-      runFaults(cluster, losesDisks);
+      BalanceOperator operator = hasBalancer ? new BalanceOperator(cluster) : null;
+      if (operator != null) {
+        operator.start();
+      }
+      runFaults(cluster, losesDisks, hasBalancer ? BALANCER_DURATION_FACTOR : 1);
       DivergenceOperator.start(cluster);
+      if (operator != null) {
+        operator.stop();
+        waitUntil(cluster, "the balancer completes its work", operator::isComplete);
+      }
       checkRecovery(cluster, clients);
       if (transactions != null) {
         checkTransactions(cluster, transactions);
@@ -218,7 +250,9 @@ public final class ClusterScenario implements Scenario {
             .withObservers(
                 Collections.nCopies(
                     scheduler.pickRandom(
-                        hasRacks ? List.of(6) : hasRelays ? List.of(4, 5, 6) : List.of(3, 3, 4)),
+                        hasRacks
+                            ? List.of(6)
+                            : hasRelays || hasBalancer ? List.of(4, 5, 6) : List.of(3, 3, 4)),
                     Implementation.TOWLINE));
     return scheduler.getRandom().nextInt(5) == 0 ? spec.withDynamicVoters(1, false) : spec;
   }
@@ -273,7 +307,7 @@ public final class ClusterScenario implements Scenario {
     cluster.openTrackers();
   }
 
-  private void runFaults(SimulatedCluster cluster, boolean losesDisks) {
+  private void runFaults(SimulatedCluster cluster, boolean losesDisks, long durationFactor) {
     Scheduler scheduler = cluster.getScheduler();
     RandomGenerator random = scheduler.getRandom();
     var admin = new AdminClients(cluster);
@@ -300,7 +334,7 @@ public final class ClusterScenario implements Scenario {
             FaultKind.drawSubset(random),
             (int) scheduler.drawLogUniform(200, 2_000),
             random.nextDouble(0.2));
-    cluster.runUntil(() -> false, random.nextInt(4_000, 12_000));
+    cluster.runUntil(() -> false, durationFactor * random.nextInt(4_000, 12_000));
     scheduler.trace(() -> "faults stop");
     faults.stop();
     brokerFaults.stop();

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.towline.controller.ControllerCore;
 import io.towline.controller.QuorumAccess;
+import io.towline.controller.balance.BalanceCommandHandler;
 import io.towline.controller.balance.load.BackgroundWork;
 import io.towline.controller.cluster.ControllerRegistrar;
 import io.towline.controller.comparison.BrokerChannel;
@@ -35,6 +36,8 @@ import io.towline.protocol.WireReader;
 import io.towline.protocol.extension.EnvelopeSignals;
 import io.towline.protocol.extension.EpochFence;
 import io.towline.protocol.extension.IncarnationIds;
+import io.towline.protocol.extension.balance.BalanceCommand;
+import io.towline.protocol.extension.balance.BalanceRequests;
 import io.towline.protocol.message.common.ApiVersionsRequest;
 import io.towline.protocol.message.common.ApiVersionsResponseBuilder;
 import io.towline.protocol.message.common.EnvelopeRequest;
@@ -132,6 +135,19 @@ final class SimulatedController implements MetadataListener, BrokerChannel {
                     Priority.NORMAL,
                     changes ->
                         core.getMinIsrChanges().appendConfigRecords(changes, List.of(record)))));
+  }
+
+  /** Gives the balancer {@code command}, if this controller is active. */
+  void submitCommand(BalanceCommand command) {
+    var context =
+        new RequestContext(Messages.CALLER, (short) 1, null, LISTENER, /* isForwarded= */ false);
+    var operation =
+        new RequestOperation<>(
+            new BalanceCommandHandler(core.getBalancer()),
+            BalanceRequests.encodeCommand(command),
+            context,
+            (_, _) -> {});
+    thread.execute(() -> core.getEngine().submit(operation, thread.getNowMs()));
   }
 
   /** Reports a broker's exit, as the probe of its listener does. */

@@ -8,6 +8,7 @@ import io.towline.protocol.Request;
 import io.towline.protocol.Response;
 import io.towline.protocol.message.cluster.AlterPartitionRequest;
 import io.towline.protocol.message.cluster.BrokerHeartbeatRequest;
+import io.towline.protocol.message.data.DescribeLogDirsRequest;
 import io.towline.protocol.message.data.InitProducerIdRequest;
 import io.towline.protocol.message.data.ListOffsetsRequest;
 import io.towline.protocol.message.data.ProduceRequest;
@@ -39,6 +40,7 @@ final class SimulatedRegistry implements ApiRegistry {
             ProduceRequest.class,
             FetchRequest.class,
             ListOffsetsRequest.class,
+            DescribeLogDirsRequest.class,
             InitProducerIdRequest.class,
             AddPartitionsToTxnRequest.class,
             AddOffsetsToTxnRequest.class,

@@ -78,6 +78,12 @@ class ClusterScenarioTest {
   }
 
   @Test
+  void keepsRecordsWhileTheBalancerMovesThemUnderRandomFaults() {
+    SeedSuite.assertSeedsPass("balancer", ClusterScenario.createWithBalancer(), 40)
+        .assertReached("balancer move under faults", "record acknowledged");
+  }
+
+  @Test
   void seedDeterminesTheWholeRun() {
     SeedRunner.Report first = SeedRunner.run(new ClusterScenario(), 0, 30, 2, 1);
     assertThat(SeedRunner.run(new ClusterScenario(), 0, 30, 2, 1)).isEqualTo(first);

@@ -18,8 +18,14 @@ import io.towline.testkit.Security;
 import io.towline.testkit.Waits;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -38,9 +44,7 @@ class BalancerTest {
                 .addControllers(1, Distribution.TOWLINE)
                 .addBrokers(3, brokers)
                 .format();
-        var quorum =
-            new QuorumClient(
-                ToolClient.openPlaintext(), List.of(cluster.getNode(1).getSocketAddress()))) {
+        QuorumClient quorum = openQuorum(cluster)) {
       List.of(1, 101, 102).forEach(id -> cluster.getNode(id).start());
       cluster.waitUntilServing();
       var balancer = new BalanceClient(quorum, Waits.TIMEOUT);
@@ -74,6 +78,44 @@ class BalancerTest {
           .allMatch(partition -> partition.isr().size() == 2);
       assertThat(cluster.findStockFaults()).isEmpty();
     }
+  }
+
+  @Test
+  void fillsNewLogDirectoryOnCommand() throws Exception {
+    try (Cluster cluster =
+            new ClusterBuilder(directory)
+                .addControllers(1, Distribution.TOWLINE)
+                .addBrokers(1, Distribution.TOWLINE)
+                .start();
+        QuorumClient quorum = openQuorum(cluster)) {
+      Admin admin = cluster.getAdmin();
+      admin.createTopics(List.of(new NewTopic(TOPIC, 4, (short) 1))).all().get();
+      try (var producer =
+          new KafkaProducer<>(
+              Map.<String, Object>copyOf(cluster.buildClientProperties(Security.NODE_USER)),
+              new ByteArraySerializer(),
+              new ByteArraySerializer())) {
+        for (int index = 0; index < 200; index++) {
+          producer.send(new ProducerRecord<>(TOPIC, index % 4, null, new byte[500_000])).get();
+        }
+      }
+      Node broker = cluster.getNode(101);
+      broker.terminate();
+      ReplicaPlacementTest.addLogDirectory(broker, broker.getDirectory().resolve("second"));
+      broker.start();
+      cluster.waitUntilServing();
+      new BalanceClient(quorum, Waits.TIMEOUT).sendCommand(new BalanceCommand.Start(false));
+      cluster.waitUntil(
+          "two replicas in each directory",
+          () ->
+              admin.describeLogDirs(List.of(101)).descriptions().get(101).get().values().stream()
+                  .allMatch(logs -> logs.replicaInfos().size() == 2));
+    }
+  }
+
+  private static QuorumClient openQuorum(Cluster cluster) {
+    return new QuorumClient(
+        ToolClient.openPlaintext(), List.of(cluster.getNode(1).getSocketAddress()));
   }
 
   private static void waitForReplicaCounts(

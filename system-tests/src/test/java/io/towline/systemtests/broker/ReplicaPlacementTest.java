@@ -138,7 +138,7 @@ class ReplicaPlacementTest {
     }
   }
 
-  private static void addLogDirectory(Node node, Path added) throws IOException {
+  static void addLogDirectory(Node node, Path added) throws IOException {
     node.setProperty("log.dirs", node.getDataDirectory() + "," + added);
     node.formatStorage("--ignore-formatted");
   }

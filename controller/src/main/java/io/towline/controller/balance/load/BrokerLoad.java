@@ -60,6 +60,11 @@ public record BrokerLoad(
 
   /** Returns the bytes that fit below {@code percent} of the capacity; negative above it. */
   public long getHeadroomBytes(int percent) {
+    return computeHeadroomBytes(totalBytes, usableBytes, percent);
+  }
+
+  /** As {@link #getHeadroomBytes}. An unknown capacity is unlimited. */
+  public static long computeHeadroomBytes(long totalBytes, long usableBytes, int percent) {
     return totalBytes <= 0 ? Long.MAX_VALUE / 4 : usableBytes - totalBytes / 100 * (100 - percent);
   }
 }

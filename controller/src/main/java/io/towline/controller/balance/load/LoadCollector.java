@@ -41,8 +41,16 @@ public final class LoadCollector {
   /** Receives each response, for the decisions that concern one broker alone. */
   @FunctionalInterface
   public interface ResponseListener {
-    void handleResponse(Broker broker, int listenerIndex, DescribeLogDirsResponse response);
+    void handleResponse(Sample sample);
   }
+
+  /** A broker's response, with the image, the time and the listener of its request. */
+  public record Sample(
+      MetadataImage image,
+      long timeMs,
+      Broker broker,
+      int listenerIndex,
+      DescribeLogDirsResponse response) {}
 
   /** The requests to one broker process. */
   private static final class Source {
@@ -178,7 +186,8 @@ public final class LoadCollector {
           } else if (response.errorCode() != ErrorCode.NONE.code()) {
             recordFailure(broker, source, ErrorCode.forCode(response.errorCode()).toString());
           } else {
-            listener.handleResponse(broker, source.listenerIndex, response);
+            listener.handleResponse(
+                new Sample(image, nowMs, broker, source.listenerIndex, response));
             computeLoad(image, broker, source, response);
           }
         });

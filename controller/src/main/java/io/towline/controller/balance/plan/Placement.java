@@ -21,7 +21,7 @@ final class Placement {
   /** Partitions without a leader or with a reassignment, which nothing moves. */
   final BitSet frozen = new BitSet();
 
-  /** Partitions that balancing does not move: frozen, under-replicated or manually assigned. */
+  /** Partitions that balancing does not move: frozen, manual, or with an absent replica. */
   final BitSet pinned = new BitSet();
 
   private final int[] firstSlots;
@@ -63,14 +63,16 @@ final class Placement {
     if (!partition.hasLeader() || partition.isReassigning()) {
       frozen.set(number);
       pinned.set(number);
-    } else if (partition.isr().length < partition.replicas().length) {
-      pinned.set(number);
     }
     int slot = firstSlots[number];
     for (int brokerId : partition.replicas()) {
       if (!BrokerIds.contains(partition.removingReplicas(), brokerId)) {
         BrokerNode broker = brokers.getOrAddNode(brokerId);
         slots[slot++] = broker.index;
+        // A replica that lags on a running broker catches up, for which its move then waits.
+        if (!broker.isAvailable() && !partition.isInIsr(brokerId)) {
+          pinned.set(number);
+        }
         if (BrokerIds.contains(partition.addingReplicas(), brokerId)) {
           broker.headroomBytes -= partitions.sizesBytes[number];
         }

@@ -1,6 +1,5 @@
-package io.towline.bench.fleet;
+package io.towline.bench.harness;
 
-import io.towline.bench.harness.WorkloadProperties;
 import io.towline.testkit.ChildProcess;
 import io.towline.testkit.Distribution;
 import java.io.IOException;
@@ -16,7 +15,7 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.utils.Utils;
 
 /** A cluster on this machine, started by {@code bench/fleet-node}. Its data ends with it. */
-final class LocalNodes implements AutoCloseable {
+public final class LocalNodes implements AutoCloseable {
   private static final int FIRST_BROKER_ID = 101;
 
   private final WorkloadProperties workload;
@@ -25,28 +24,39 @@ final class LocalNodes implements AutoCloseable {
   private final String clusterId = Uuid.randomUuid().toString();
   private final Map<Integer, ChildProcess> processesById = new TreeMap<>();
 
-  LocalNodes(WorkloadProperties workload, String system, Path directory) throws IOException {
+  public LocalNodes(WorkloadProperties workload, String system, Path directory) throws IOException {
+    this(workload, system, directory, workload.getInt("broker.count"));
+  }
+
+  /** Starts the controllers and only the first {@code startedBrokerCount} brokers. */
+  public LocalNodes(
+      WorkloadProperties workload, String system, Path directory, int startedBrokerCount)
+      throws IOException {
     this.workload = workload;
     this.directory = Files.createDirectories(directory);
     kinds = List.of(system.split("\\+", -1));
     IntStream.rangeClosed(1, workload.getInt("controller.count")).forEach(this::startNode);
-    getBrokerIds().forEach(this::startNode);
+    getBrokerIds().limit(startedBrokerCount).forEach(this::startNode);
   }
 
-  IntStream getBrokerIds() {
+  public IntStream getBrokerIds() {
     return IntStream.range(FIRST_BROKER_ID, FIRST_BROKER_ID + workload.getInt("broker.count"));
   }
 
-  String getBootstrapServers() {
+  public String getBootstrapServers() {
     return getBrokerIds().mapToObj(this::getAddress).collect(Collectors.joining(","));
   }
 
-  void restartNode(int nodeId) {
+  public void restartNode(int nodeId) {
     try (ChildProcess process = Objects.requireNonNull(processesById.get(nodeId))) {
       process.sendSignal("TERM");
       process.waitForExit();
     }
     startNode(nodeId);
+  }
+
+  public void killNode(int nodeId) {
+    Objects.requireNonNull(processesById.remove(nodeId)).close();
   }
 
   @Override
@@ -59,7 +69,7 @@ final class LocalNodes implements AutoCloseable {
     return "127.0.0.1:" + (workload.getInt("first.port") + nodeId);
   }
 
-  private void startNode(int nodeId) {
+  public void startNode(int nodeId) {
     boolean isBroker = nodeId >= FIRST_BROKER_ID;
     String kind = isBroker ? kinds.getLast() : kinds.getFirst();
     String role = isBroker ? "broker" : "controller";

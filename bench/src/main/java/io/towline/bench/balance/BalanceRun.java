@@ -1,0 +1,251 @@
+package io.towline.bench.balance;
+
+import io.towline.bench.harness.LocalNodes;
+import io.towline.bench.harness.WorkloadProperties;
+import io.towline.testkit.AdminOperations;
+import io.towline.testkit.ClientAccess;
+import io.towline.testkit.SwapLoad;
+import io.towline.testkit.Waits;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.config.ConfigResource;
+
+/** Runs {@code bench/balance}. It measures through stock's clients alone, and never reassigns. */
+public final class BalanceRun implements ClientAccess {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+  private static final Duration DOWNTIME = Duration.ofSeconds(2);
+
+  private final WorkloadProperties workload;
+  private final LocalNodes nodes;
+  private final Admin admin;
+  private final SkewedTraffic traffic;
+  private final SplittableRandom random = new SplittableRandom(1);
+
+  /** The brokers that should have replicas. */
+  private final List<Integer> brokerIds = new ArrayList<>();
+
+  private double nextKillSeconds;
+  private int killCount;
+
+  private BalanceRun(
+      WorkloadProperties workload, LocalNodes nodes, Admin admin, SkewedTraffic traffic) {
+    this.workload = workload;
+    this.nodes = nodes;
+    this.admin = admin;
+    this.traffic = traffic;
+  }
+
+  public static void main(String[] arguments) throws Exception {
+    var workload =
+        new WorkloadProperties(
+            "balance-defaults.properties",
+            ".*\\.set\\..*|.*\\.launcher",
+            Path.of(arguments[0]),
+            List.of(arguments).subList(2, arguments.length));
+    try (var nodes =
+            new LocalNodes(
+                workload,
+                workload.getString("system"),
+                Path.of(arguments[1]),
+                workload.getInt("initial.broker.count"));
+        Admin admin = Admin.create(Map.of("bootstrap.servers", nodes.getBootstrapServers()));
+        var traffic = new SkewedTraffic(workload, nodes.getBootstrapServers())) {
+      new BalanceRun(workload, nodes, admin, traffic).runSteps();
+    }
+  }
+
+  @Override
+  public Admin getAdmin() {
+    return admin;
+  }
+
+  @Override
+  public Map<String, String> buildClientProperties(String user) {
+    return Map.of("bootstrap.servers", nodes.getBootstrapServers());
+  }
+
+  private void runSteps() throws Exception {
+    nodes.getBrokerIds().limit(workload.getInt("initial.broker.count")).forEach(brokerIds::add);
+    Waits.waitUntil(
+        "every broker", () -> admin.describeCluster().nodes().get().size() == brokerIds.size());
+    admin
+        .createTopics(
+            List.of(
+                new NewTopic(SkewedTraffic.TOPIC, workload.getInt("partition.count"), (short) 3)
+                    .configs(Map.of("min.insync.replicas", "2"))))
+        .all()
+        .get();
+    Waits.sleep(DOWNTIME);
+    traffic.start(workload.getInt("preload.megabytes") * 1_000_000L);
+    try (SwapLoad checkedLoad =
+        workload.getInt("kill.interval.seconds") > 0
+            ? new SwapLoad(this, 3, List.of("classic", "consumer"))
+            : null) {
+      Duration steadyTime = Duration.ofSeconds(workload.getInt("steady.seconds"));
+      Waits.sleep(steadyTime.dividedBy(2));
+      System.out.println(
+          "step,first_move_s,last_move_s,bytes_ratio,rack_bytes_ratio,traffic_ratio,copied_mb,least_mb,copy_ratio,p99_ms,quiet_p99_ms,kills");
+      traffic.takeLatenciesMicros();
+      Waits.sleep(steadyTime);
+      System.out.printf(
+          "steady,,,%s,,,,%.1f,,0%n", formatRatios(Assignment.describe(admin)), takeP99Ms());
+      runStep("grow", this::addBrokers);
+      runStep("drain", this::cordonBrokers);
+      runStep("lose", () -> nodes.killNode(brokerIds.removeLast()));
+      System.out.printf("PASS: %d records read back at their offsets%n", traffic.verifyRecords());
+      if (checkedLoad != null) {
+        checkedLoad.stopProducers();
+        checkedLoad.verifyRecords();
+        System.out.println("PASS: " + checkedLoad.formatCounts());
+      }
+    }
+  }
+
+  /**
+   * Returns once the first new broker is unfenced, from which the time to the first move counts.
+   */
+  private void addBrokers() {
+    int previousCount = brokerIds.size();
+    nodes
+        .getBrokerIds()
+        .skip(previousCount)
+        .forEach(brokerId -> {
+          nodes.startNode(brokerId);
+          brokerIds.add(brokerId);
+        });
+    Waits.waitUntil(
+        "a new broker", () -> admin.describeCluster().nodes().get().size() > previousCount);
+  }
+
+  private void cordonBrokers() {
+    while (brokerIds.size() > workload.getInt("drained.broker.count")) {
+      var broker =
+          new ConfigResource(ConfigResource.Type.BROKER, brokerIds.removeLast().toString());
+      Waits.retryUntilSuccess(
+          "the cordon",
+          () -> {
+            AdminOperations.setConfig(admin, broker, "cordoned.log.dirs", "*");
+            return true;
+          });
+    }
+  }
+
+  /** Counts copies at the sizes of the step's start, as the least bytes are. */
+  private void runStep(String name, Runnable change) {
+    Assignment first = Assignment.describe(admin);
+    long[] sizesBytes = traffic.getSizesBytes();
+    change.run();
+    traffic.takeLatenciesMicros();
+    double startSeconds = getSeconds();
+    double firstMoveSeconds = Double.NaN;
+    double lastMoveSeconds = startSeconds;
+    long copiedBytes = 0;
+    var movingLatencies = traffic.takeLatenciesMicros();
+    var quietLatencies = movingLatencies.copy();
+    for (Assignment previous = first; ; Waits.sleep(POLL_INTERVAL)) {
+      Assignment current = Assignment.describe(admin);
+      quietLatencies.add(traffic.takeLatenciesMicros());
+      if (!current.replicas().equals(previous.replicas())) {
+        lastMoveSeconds = getSeconds();
+        if (Double.isNaN(firstMoveSeconds)) {
+          firstMoveSeconds = lastMoveSeconds;
+        } else {
+          movingLatencies.add(quietLatencies);
+        }
+        quietLatencies.reset();
+      }
+      for (int index = 0; index < sizesBytes.length; index++) {
+        Set<Integer> addedIds = new HashSet<>(current.replicas().get(index));
+        addedIds.removeAll(previous.replicas().get(index));
+        copiedBytes += addedIds.size() * sizesBytes[index];
+      }
+      previous = current;
+      boolean isPlaced = current.usesExactly(brokerIds);
+      if (isPlaced && getSeconds() - lastMoveSeconds > workload.getInt("quiet.seconds")) {
+        break;
+      } else if (getSeconds() - startSeconds > workload.getInt("step.timeout.seconds")) {
+        throw new IllegalStateException("Step %s has not ended: %s".formatted(name, current));
+      } else if (getSeconds() - lastMoveSeconds < 5 && lastMoveSeconds > startSeconds) {
+        killNodeIfDue();
+      }
+    }
+    double leastBytes =
+        brokerIds.stream()
+            .mapToDouble(
+                id -> Math.max(0, computeRackMean(id, sizesBytes) - first.sumBytes(id, sizesBytes)))
+            .sum();
+    System.out.printf(
+        "%s,%.1f,%.1f,%s,%.0f,%.0f,%.3f,%.1f,%.1f,%d%n",
+        name,
+        firstMoveSeconds - startSeconds,
+        lastMoveSeconds - startSeconds,
+        formatRatios(Assignment.describe(admin)),
+        copiedBytes / 1e6,
+        leastBytes / 1e6,
+        copiedBytes / leastBytes,
+        movingLatencies.getValueAtPercentile(99) / 1e3,
+        quietLatencies.getValueAtPercentile(99) / 1e3,
+        killCount);
+  }
+
+  private void killNodeIfDue() {
+    int intervalSeconds = workload.getInt("kill.interval.seconds");
+    if (intervalSeconds > 0 && getSeconds() >= nextKillSeconds) {
+      int nodeId =
+          random.nextBoolean()
+              ? random.nextInt(1, workload.getInt("controller.count") + 1)
+              : brokerIds.get(random.nextInt(brokerIds.size()));
+      nodes.killNode(nodeId);
+      Waits.sleep(DOWNTIME);
+      nodes.startNode(nodeId);
+      killCount++;
+      nextKillSeconds = getSeconds() + intervalSeconds * random.nextDouble(0.5, 1.5);
+    }
+  }
+
+  /** Returns the bytes of each broker in the rack of {@code brokerId} if that rack is even. */
+  private double computeRackMean(int brokerId, long[] sizesBytes) {
+    int rackCount = workload.getInt("rack.count");
+    long rackSize = brokerIds.stream().filter(id -> id % rackCount == brokerId % rackCount).count();
+    double totalBytes =
+        3.0 * IntStream.range(0, sizesBytes.length).mapToLong(index -> sizesBytes[index]).sum();
+    return rackCount == 3 ? totalBytes / 3 / rackSize : totalBytes / brokerIds.size();
+  }
+
+  /** Formats the highest bytes over the mean and over the rack's mean, and that of the traffic. */
+  private String formatRatios(Assignment assignment) {
+    long[] sizesBytes = traffic.getSizesBytes();
+    return "%.3f,%.3f,%.3f"
+        .formatted(
+            computeMaxRatio(id -> assignment.sumBytes(id, sizesBytes)),
+            brokerIds.stream()
+                .mapToDouble(
+                    id -> assignment.sumBytes(id, sizesBytes) / computeRackMean(id, sizesBytes))
+                .max()
+                .orElseThrow(),
+            computeMaxRatio(id -> assignment.sumLeaderWeights(id, traffic::getWeight)));
+  }
+
+  private double computeMaxRatio(ToDoubleFunction<Integer> load) {
+    var statistics = brokerIds.stream().mapToDouble(load).summaryStatistics();
+    return statistics.getMax() / statistics.getAverage();
+  }
+
+  private double takeP99Ms() {
+    return traffic.takeLatenciesMicros().getValueAtPercentile(99) / 1e3;
+  }
+
+  private static double getSeconds() {
+    return System.nanoTime() / 1e9;
+  }
+}

@@ -1,0 +1,58 @@
+# The balancer
+
+## Problem
+
+Towline executed a rebalance quickly, but nobody could plan one. The manual prescribed stock's `--generate`, which ignores the current placement and the load: removing 2 of 9
+brokers copied 653 replicas where 207 were needed. One broker led all four busy partitions while `status` was healthy. Swapped brokers lack metrics that Cruise Control reads.
+
+## Where the load comes from
+
+| Option | For | Against |
+|---|---|---|
+| Brokers report it in heartbeats | Exact bytes in and out | Stock brokers would not, and the protocol has no field for 3,600 values |
+| ListOffsets and a mean record size | Unaffected by retention | A second request that lists every partition, on the leader's outbound link, and a permission on every topic |
+| **DescribeLogDirs alone** | One request of a few bytes gives sizes, free space, directories, the progress of copies and, as growth, the write rate | No consumer traffic. An interval with a deletion is lost, or underestimates |
+
+The responses of 1,000 brokers with 3.6 million replicas are about 90 MB (computed). A fixed interval of 10 s would be 9 MB/s, so the budget is fixed instead, and the interval grows to 230 s.
+
+## The planner
+
+Moving the largest partitions first is the obvious greedy rule. It was rejected on paper: new brokers would get all busy partitions and few others, and a second phase would copy
+more to even out the counts. Each source instead gives the same fraction of its partitions of every size, by error diffusion over one global order.
+
+`MovePlannerPropertyTest` passes 200 seeds of each property: within 10% of the mean in bytes and leader traffic, at most 1.2 times the least bytes, and an empty plan afterwards.
+"The least bytes" are those that bring every broker up to the mean. The least bytes to get within 10% of it would be 0 for one broker that joins a hundred, which must get its share all the same.
+
+What the properties found:
+
+- A drain put two replicas into one rack. The rule did not count a replica that was itself about to be drained, whose move was then blocked by a full disk.
+- With one replica, a new broker stopped at 76% to 90% of the mean bytes, because each partition brings its traffic along and the traffic limit has priority. Relaxing that limit from 4% to 8% helped a little; the rest stays.
+
+CPU time of one plan for 1,002 brokers and 1.2 million partitions, with 285,852 moves and 0.97 times the least bytes, on a machine with a load average of 20 to 55:
+
+| Version | Three runs | Profile |
+|---|---|---|
+| Partitions in the image's order, visited through a sorted index | 3.7 to 6.0 s | 40% in one line: a cache miss for each partition in each pass |
+| Partitions numbered by size | 2.8 to 3.0 s | 35% reading the image's objects in that order |
+| The image read in its own order, the passes in size order | 1.6 to 2.5 s | |
+
+The wrong guess was that the broker ranking would dominate. It took 3%.
+
+## When to plan
+
+A periodic plan would rescan the cluster and follow noise. Plans follow events instead, and a drift must last 15 minutes on the same broker in the same direction.
+Racks of different size leave a deviation that no plan removes, and it would start a plan every 15 minutes, which would then chase an oscillating load. So the deviations after a rebalance are a baseline.
+
+## Lagging replicas
+
+The first version (e8d03f14) did not plan a partition with a lagging replica, and dropped a move whose partition lagged at its start. On an overloaded machine, brokers were suspected every few seconds.
+Growing from 12 to 16 brokers then took six plans, the first four of 198, 225, 49 and 174 moves, because each balanced around another set of excluded partitions.
+Now only a replica on a stopped broker excludes its partition, and a move waits in the queue for a lagging one.
+
+## Manual assignments
+
+One record for each manually assigned partition would add 50% to the records of a reassignment burst. One bit set for each topic and request adds about 2.4% with 100 partitions a topic (computed), and nothing once a topic is all manual.
+
+## The broker's replica expansion stays
+
+`ReplicaExpander` was not folded in. It also works under stock controllers, and whether a coordinator's topic may grow depends on the brokers' files, which a controller cannot read.
