@@ -13,8 +13,8 @@ other node could serve committed records through it.
 `FanOutResources` has the threads and the buffer factory. A `FanOutThread` is a `Scheduler` that can adopt a connection. The simulator uses heap buffers, because a killed
 process releases none. The round robin among throttled observers counts replies instead of reading `System.nanoTime`.
 
-`CommittedLogSource` decides whether a view may be served and with which reply, and reads the bytes outside the tail. `LeaderLogSource` is the only one. A source for a
-follower or a broker would serve below its high watermark, park a sender that is ahead, and report no divergence. It must not use `ActiveSegment`, which relies on the log being a leader's.
+`CommittedLogSource` decides whether a view may be served and with which reply, and reads the bytes outside the tail. `DirectoryLogSource` is the only one.
+It has since come to serve followers and brokers too: see [relay-tree.md](relay-tree.md).
 
 The leader's path has no new thread hand-off, lock or copy for a reply, and each interface has one implementation in a server. Its speed was not measured again.
 

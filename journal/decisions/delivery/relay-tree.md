@@ -1,0 +1,51 @@
+# Towline brokers fetch the metadata log through a tree
+
+**Problem.** Every broker's Fetch crossed the leader's one link. With 300 brokers on [shaped links](../../measurements/shaped-link-baseline.md) that link was 99.6% busy
+during a rebalance, and forty small changes a second filled it alone. With 1,000 brokers no rebalance ended. [relay-tree.md](../../../docs/design/relay-tree.md) has the design.
+
+## Options
+
+The rooflines are for a link of 390 MB/s and 50 µs a packet, five voters, and a rebalance of 1.35 MB a broker. Each cell is for the busiest node with 300 / 1,000 brokers.
+
+| Source | Nodes that it serves | MB sent | One small change, ms | Hops after the commit |
+|---|---|---|---|---|
+| The leader (`direct`) | 300 / 1,000 | 405 / 1,350 | 45 / 150 | 1 |
+| Followers (`followers`) | 75 / 250 | 101 / 338 | 11 / 38 | 2 |
+| **Relays (`tree`)** | 17 / 17 | 23 / 23 | 3 / 3 | 3 |
+
+All three remain selectable. MEASUREMENTS
+
+## Decisions
+
+**The leader sees each log once in each epoch.** A source could have resolved divergence too, but a follower's log may be shorter than its child's, and after a forced recovery
+even a committed record may be discarded. So the leader answers first, and a source refuses what it cannot extend. That costs one Fetch for each broker and failover, as before.
+
+**A source without a leader holds its requests.** Refusing them at once sends the children to the old leader. If that is paused, they wait 600 ms more before they
+search for the next one. Holding them lets the new leader's id travel down the tree. If only that source is cut off, the hedge replaces it.
+
+**The hedge reports only a high watermark.** Fetching records from two sources doubles the bytes, and sends half of them across racks. The hedge uses the connection
+that later carries the records, so a switch needs no handshake.
+
+**A replaced source must pass a probe.** Returning to it after a backoff would cost its children 100 ms each time while it stays paused.
+
+**Heartbeats show a relayed broker's progress.** `SuccessorChoice` compares the brokers that reach the leader with those that ask a follower for it. With only relays
+at the leader, one cut-off zone would have outnumbered them and forced a handover. A slow Fetch from each broker was rejected: at 200 requests a second, the leader would
+count a cut-off broker for 10 s, which is longer than its session.
+
+**A relay checks the sender's incarnation id.** CLUSTER_ACTION alone protects nothing without an authorizer. The controller's port is usually closed to clients, but the
+inter-broker listener is often theirs too, and the log holds passwords that no API returns.
+
+**Brokers serve no snapshots.** Their listeners would have to accept FetchSnapshot. Four followers serve the rare broker that needs one.
+A broker with an empty disk still downloads from the leader, since it knows neither the cluster's size nor its voters' versions.
+
+**Compression for each destination was not built.** One stock broker still turns compression off for all. A relay then sends 112 MB in a rebalance, which takes 0.3 s,
+and 12 ms for each batch of 1,000 moves. The leader needs 2.5 s for 150 stock brokers meanwhile, and paces the rebalance by them. Compressing on followers would help only a cluster
+with fewer than about 17 stock brokers, and would end the equality of all nodes' logs byte by byte, which the simulator and the benchmark check.
+
+## What failed
+
+- The first rule let a source serve only a log that ended in the current epoch (95796b19). It was simple, but a returning zone would have downloaded 333 snapshots from the leader.
+- One lag limit of 50 ms made brokers cascade under overload. With 51 real brokers on four contended cores there were 816 moves to a follower and 47 to the leader in three minutes:
+  the next source is always a hop closer, so it wins until it is overloaded too. The limit is now 500 ms for a source that has replaced a slow one. Two slow sources therefore cost up to 550 ms.
+- Counting only lag for that rule still failed its test, because a slow source can also time out.
+- `ActiveSegment` was thought to need a leader's log. It needs only a log that ends in its leader's epoch, which every serving source has.
