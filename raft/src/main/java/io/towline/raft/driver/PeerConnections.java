@@ -18,7 +18,9 @@ import io.towline.raft.core.model.Endpoint;
 import io.towline.raft.core.wire.ProbeResponse;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** The outbound connections of a replica, which live on its {@link RaftThread}. */
 final class PeerConnections {
@@ -76,6 +78,13 @@ final class PeerConnections {
   boolean isReceivingFetchResponse(int nodeId, Endpoint endpoint, int maxAgeMs) {
     Peer peer = peers.get(new Key(nodeId, endpoint, OutboundRequest.Lane.FETCH));
     return peer != null && peer.sender.isReceivingResponse(maxAgeMs);
+  }
+
+  /** Closes the connections whose endpoint satisfies {@code isObsolete}. Their requests fail. */
+  void closePeers(Predicate<Endpoint> isObsolete) {
+    for (Key key : peers.keySet().stream().filter(key -> isObsolete.test(key.endpoint)).toList()) {
+      Objects.requireNonNull(peers.remove(key)).sender.close();
+    }
   }
 
   void close() {

@@ -81,6 +81,7 @@ public final class RaftDriver implements RaftNode {
   private final DiskThread diskThread;
   private final PeerConnections peers;
   private final FanOut fanOut;
+  private final String relayListenerName;
   private volatile QuorumView view;
 
   /** Unlike the high watermark of {@link #view}, it does not fall when this node becomes leader. */
@@ -129,7 +130,7 @@ public final class RaftDriver implements RaftNode {
         raftConfig.canVote()
             ? voterClient
             : network.createClient(NodeSettings.Role.BROKER, clientId);
-    String relayListenerName = network.listeners().getOutboundName(NodeSettings.Role.BROKER);
+    relayListenerName = network.listeners().getOutboundName(NodeSettings.Role.BROKER);
     peers =
         new PeerConnections(
             endpoint ->
@@ -213,7 +214,13 @@ public final class RaftDriver implements RaftNode {
 
   @Override
   public void setFetchSources(FetchSources sources) {
-    raftThread.submit(replica -> replica.setFetchSources(sources));
+    List<Endpoint> relays = sources.relays().stream().map(FetchSources.Relay::endpoint).toList();
+    raftThread.submit(replica -> {
+      replica.setFetchSources(sources);
+      // A broker changes its relays many times while a cluster starts.
+      peers.closePeers(endpoint ->
+          endpoint.listenerName().equals(relayListenerName) && !relays.contains(endpoint));
+    });
   }
 
   @Override

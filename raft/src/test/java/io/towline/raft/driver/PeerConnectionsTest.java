@@ -51,6 +51,27 @@ class PeerConnectionsTest {
   }
 
   @Test
+  void closesOnlyObsoleteConnections() {
+    var peers =
+        new PeerConnections(_ -> new RecordingClient(), new RaftThread(null, null, () -> {}));
+    for (String host : List.of("former", "current")) {
+      var endpoint = new Endpoint("INTERNAL", host, 9092);
+      peers.send(
+          new OutboundRequest(
+              0,
+              host.length(),
+              endpoint,
+              OutboundRequest.Lane.FETCH,
+              QuorumRequests.DESCRIBE_QUORUM,
+              2000));
+    }
+
+    peers.closePeers(endpoint -> endpoint.host().equals("former"));
+
+    assertThat(events).containsExactly("open former", "open current", "close former");
+  }
+
+  @Test
   void reconnectsIfAFollowerAnswersAtTheAddressOfItsLeader() {
     var peers =
         new PeerConnections(

@@ -96,7 +96,7 @@ final class SourceChoice {
 
   /** Excludes {@code source} until a probe finds it current. */
   void recordFailure(Source source, String reason) {
-    if (!source.hasFailed) {
+    if (!source.hasFailed && sources.contains(source)) {
       LOG.info("Avoiding {} as a source of metadata: {}", source, reason);
     }
     source.hasFailed = true;
