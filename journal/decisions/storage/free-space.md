@@ -29,10 +29,21 @@ Three brokers on tmpfs, one run each.
 | The same with batches that bypass the write-ahead log | It starts at 349 of 350 MB, and rejoins 1.3 s after a lower retention |
 | Another program takes all space at once | The broker exits, starts, and rejoins 1.3 s after a lower retention |
 
+Each client then wrote for 25 s, with and without idempotence, while one of three brokers was full three times, for 2 to 6 s.
+
+| Client | Error | Acknowledged records that were lost |
+|---|---|---|
+| Java 4.4.0, librdkafka 2.14, kafka-python 2.3, franz-go at 7f1884f9 | `NOT_ENOUGH_REPLICAS` | 0, and no send failed |
+| Sarama 1.22.1 | `NOT_ENOUGH_REPLICAS` | 0. Sends fail after its three retries. The idempotent producer then gets sequence errors, and did not close |
+| kafkajs 2.2.4 | `NOT_ENOUGH_REPLICAS` | 3 of 980, and 2 of 1,358 with idempotence |
+| kafkajs 2.2.4 | `POLICY_VIOLATION` | 0 |
+
+`KAFKA_STORAGE_ERROR` would name the cause better, but makes every producer refresh its metadata at each retry.
+
 A wrong guess: a paused follower would stall its leader for `replica.lag.time.max.ms`, and needed a new signal.
 
 ## Limits
 
 - A full broker keeps its leaderships, so those partitions refuse producers although other replicas may have space.
-- A paused follower still fetches one response for each partition and second, to learn its leader's start offset, and discards the records.
+- A paused follower still fetches one batch for each partition and second, to learn its leader's start offset, and discards it.
 - A stray that does not fit stops the replication of its partition. Discarding the log instead could lose the only copy of a segment that the leader has lost.

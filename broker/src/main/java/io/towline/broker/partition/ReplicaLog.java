@@ -291,9 +291,12 @@ public final class ReplicaLog {
    * Whether a replica may append {@code batch}. A producer's has a stricter limit on the leader.
    */
   public boolean hasSpace(RecordBatch batch) {
+    return hasSpaceForRecords() || batch.isControl();
+  }
+
+  public boolean hasSpaceForRecords() {
     FreeSpace space = store.getSpace();
     return space.allowsWrite(SpaceUse.REPLICATION)
-        || batch.isControl()
         || (TopicNames.isInternal(log.getTopic()) && space.allowsWrite(SpaceUse.INTERNAL));
   }
 

@@ -86,6 +86,8 @@ class FullDiskTest {
     }
     assertThat(cluster.getPartition().isr()).containsExactly(1, 3);
     assertThat(getStore(follower).hasFailed()).isFalse();
+    var replicator = follower.getReplica(0).getReplicaLog().getReplicator();
+    assertThat(replicator.getFetchPosition(0, 1 << 20).partitionMaxBytes()).isOne();
 
     expireRecords();
     cluster.writeAndCommit("later");

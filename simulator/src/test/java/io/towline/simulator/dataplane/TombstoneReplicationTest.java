@@ -318,7 +318,12 @@ class TombstoneReplicationTest {
     assertThat(readKeys(3)).hasSize(10).doesNotContain("later");
     assertThat(cluster.getPartition().isr()).containsExactly(1, 2);
 
-    third.disk.setCapacityBytes(usedBytes + 10_000_000);
+    // The stray of 2 MB takes more than half of this.
+    third.disk.setCapacityBytes(usedBytes + 3_500_000);
+    for (int count = 0; count < 40; count++) {
+      cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+      third.getReplica(0).getStore().checkSpace();
+    }
     waitUntilInSync();
 
     assertThat(readKeys(3)).hasSize(10).doesNotContain("0");

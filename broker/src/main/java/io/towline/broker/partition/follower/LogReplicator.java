@@ -64,7 +64,8 @@ public final class LogReplicator {
             ? Integer.MAX_VALUE
             : log.getEpochs().getLastEpoch(),
         log.getStartOffset(),
-        maxBytes,
+        // A full directory fetches only for the leader's start offset, and for markers.
+        replicaLog.hasSpaceForRecords() ? maxBytes : 1,
         Uuid.ZERO,
         // The leader then verifies that it has the last record, which compaction could hide.
         matchedEpoch != leaderEpoch
