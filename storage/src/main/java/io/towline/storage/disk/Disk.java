@@ -48,6 +48,11 @@ public interface Disk {
   /** Deletes a file or an empty directory, if it exists. */
   void delete(Path path) throws IOException;
 
+  /** Like {@link #delete}, but may take longer so that it delays no other I/O. */
+  default void deleteGradually(Path path) throws IOException {
+    delete(path);
+  }
+
   void syncDirectory(Path directory) throws IOException;
 
   /** Opens the file system that holds {@code directory}. */

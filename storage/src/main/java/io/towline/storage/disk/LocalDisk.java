@@ -92,6 +92,12 @@ public final class LocalDisk implements Disk {
   }
 
   @Override
+  public void deleteGradually(Path path) throws IOException {
+    GradualDeletion.tryDelete(this, path);
+    delete(path);
+  }
+
+  @Override
   public void syncDirectory(Path directory) throws IOException {
     try (var channel = FileChannel.open(directory, READ)) {
       channel.force(true);

@@ -91,7 +91,7 @@ public final class DirectoryNames {
     boolean hasOtherFiles = false;
     for (Path path : disk.list(directory)) {
       if (LOG_FILE_NAME.matcher(path.getFileName().toString()).matches()) {
-        disk.delete(path);
+        disk.deleteGradually(path);
       } else {
         hasOtherFiles = true;
       }

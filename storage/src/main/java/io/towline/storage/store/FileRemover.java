@@ -36,7 +36,7 @@ final class FileRemover {
     if (disk.isDirectory(path)) {
       DirectoryNames.removeDeleted(disk, path);
     } else {
-      disk.delete(path);
+      disk.deleteGradually(path);
     }
     return true;
   }

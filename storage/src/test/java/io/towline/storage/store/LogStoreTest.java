@@ -212,7 +212,7 @@ class LogStoreTest {
                 Disk.class.getClassLoader(),
                 new Class<?>[] {Disk.class},
                 (_, method, arguments) -> {
-                  if (method.getName().equals("delete")
+                  if (method.getName().equals("deleteGradually")
                       && arguments[0].toString().contains("0.log")) {
                     blocked.countDown();
                     released.await();
