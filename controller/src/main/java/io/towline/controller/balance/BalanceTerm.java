@@ -37,6 +37,9 @@ final class BalanceTerm {
   /** Brokers that join or are cordoned together get one plan. */
   private static final long SETTLING_TIME_MS = 4_000;
 
+  /** Write rates over a shorter time, as after a failover, are too noisy to change leaders. */
+  private static final long MIN_RATE_DURATION_MS = 20_000;
+
   /** A repair waits for fresh samples only this long. */
   private static final long MAX_REPAIR_DELAY_MS = 5_000;
 
@@ -64,6 +67,7 @@ final class BalanceTerm {
   private int planCount;
   private boolean isReplanDue;
   private boolean isPlanBalancing;
+  private boolean hasPlanRates;
   private boolean isWorking;
 
   /** Identifies the plan that is being computed, or is null. */
@@ -254,6 +258,11 @@ final class BalanceTerm {
     MetadataImage image = changes.buildImage();
     boolean isMeasured = collector.isComplete(image);
     PlanInput input = createInput(image, isMeasured ? demand : demand.withoutBalancing());
+    hasPlanRates =
+        collector.getDurationMs(changes.getMonotonicMs()) >= capDelay(MIN_RATE_DURATION_MS);
+    if (!hasPlanRates) {
+      input.goals().remove(PlanInput.Goal.BALANCE_LEADERS);
+    }
     var token = new Object();
     pendingPlanToken = token;
     isReplanDue = false;
@@ -295,6 +304,10 @@ final class BalanceTerm {
             : 0;
     nextPlanMs = nowMs + Math.max(capDelay(MIN_RETRY_DELAY_MS), retryDelayMs);
     if (!isPlanBalancing) {
+      return;
+    } else if (!hasPlanRates) {
+      retryDelayMs = 0;
+      nextPlanMs = nowMs + capDelay(MIN_RATE_DURATION_MS) - collector.getDurationMs(nowMs);
       return;
     }
     boolean isFinal = isEmpty && scheduler.getRunningMoves().isEmpty();

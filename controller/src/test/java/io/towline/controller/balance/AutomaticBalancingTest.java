@@ -181,6 +181,17 @@ class AutomaticBalancingTest {
   }
 
   @Test
+  void changesNoLeaderForTrafficThatItHasMeasuredOnlyBriefly() {
+    startCluster();
+    cluster.controller.startNewEpoch(BalanceStore.createRunRecord(BalanceStore.Run.AUTOMATIC));
+    cluster.byteRates = entry -> entry.partition().leader() == 0 ? 100_000 : 0;
+    cluster.runFor(15_000);
+    assertThat(cluster.takeReassignmentCount()).isZero();
+    cluster.runFor(15_000);
+    assertThat(cluster.takeReassignmentCount()).isPositive();
+  }
+
+  @Test
   void movesNothingForAnHourOfOscillatingLoad() {
     startCluster();
     // The partitions of half of the leaders get all traffic, and every ten minutes the others do.

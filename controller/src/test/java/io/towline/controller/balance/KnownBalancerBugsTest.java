@@ -28,7 +28,8 @@ class KnownBalancerBugsTest {
     cluster.sendCommand(new BalanceCommand.Start(true));
     cluster.runFor(MINUTE_MS);
 
-    assertThatThrownBy(() -> assertThat(cluster.listPartitions()).allMatch(entry -> entry.partition().leader() == 0))
+    assertThatThrownBy(() ->
+            assertThat(cluster.listPartitions()).allMatch(entry -> entry.partition().leader() == 0))
         .isInstanceOf(AssertionError.class);
   }
 
@@ -37,9 +38,12 @@ class KnownBalancerBugsTest {
   void leavesAssignmentFromAnotherController() {
     // Another controller's log has the same topics without the marks.
     cluster.controller.startNewEpoch(
-        BalanceStore.listManualTopicIds(cluster.controller.getImage()).stream().map(BalanceStore::createManualRemoval).toArray(MetadataRecord[]::new));
+        BalanceStore.listManualTopicIds(cluster.controller.getImage()).stream()
+            .map(BalanceStore::createManualRemoval)
+            .toArray(MetadataRecord[]::new));
     cluster.startBrokers(3, 6).runFor(MINUTE_MS);
 
-    assertThatThrownBy(() -> assertThat(cluster.countReplicas(3)).isZero()).isInstanceOf(AssertionError.class);
+    assertThatThrownBy(() -> assertThat(cluster.countReplicas(3)).isZero())
+        .isInstanceOf(AssertionError.class);
   }
 }

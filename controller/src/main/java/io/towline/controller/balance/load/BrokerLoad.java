@@ -25,6 +25,9 @@ public record BrokerLoad(
     float[] observedSeconds) {
   public static final int UNKNOWN = -1;
 
+  /** A tenth of this is the free space below which a broker refuses producers by default. */
+  private static final long MIN_CAPACITY_BYTES = 40L << 30;
+
   /**
    * Sums over the broker's replicas.
    *
@@ -60,11 +63,18 @@ public record BrokerLoad(
 
   /** Returns the bytes that fit below {@code percent} of the capacity; negative above it. */
   public long getHeadroomBytes(int percent) {
-    return computeHeadroomBytes(totalBytes, usableBytes, percent);
+    return computeHeadroomBytes(totalBytes, usableBytes, totals.sizeBytes(), percent);
   }
 
-  /** As {@link #getHeadroomBytes}. An unknown capacity is unlimited. */
-  public static long computeHeadroomBytes(long totalBytes, long usableBytes, int percent) {
-    return totalBytes <= 0 ? Long.MAX_VALUE / 4 : usableBytes - totalBytes / 100 * (100 - percent);
+  /**
+   * As {@link #getHeadroomBytes}. The capacity is the logs and the free space, so that other data
+   * on a shared volume does not stop every move. An unknown capacity is unlimited.
+   */
+  public static long computeHeadroomBytes(
+      long totalBytes, long usableBytes, long logBytes, int percent) {
+    long capacityBytes = Math.min(totalBytes, Math.max(MIN_CAPACITY_BYTES, logBytes + usableBytes));
+    return totalBytes <= 0
+        ? Long.MAX_VALUE / 4
+        : usableBytes - capacityBytes / 100 * (100 - percent);
   }
 }

@@ -77,6 +77,7 @@ public final class LoadCollector {
   private final Map<Integer, Source> sources = new TreeMap<>();
   private final Map<Integer, BrokerLoad> loads = new HashMap<>();
   private long budgetTimeMs = Long.MIN_VALUE;
+  private long startMs = Long.MAX_VALUE;
 
   public LoadCollector(
       BrokerChannel channel, BackgroundWork background, ResponseListener listener) {
@@ -88,6 +89,11 @@ public final class LoadCollector {
   /** Returns a live view of the active brokers' latest samples, by id. */
   public Map<Integer, BrokerLoad> getLoads() {
     return Collections.unmodifiableMap(loads);
+  }
+
+  /** Returns for how long this collector has been sampling. */
+  public long getDurationMs(long nowMs) {
+    return nowMs - Math.min(nowMs, startMs);
   }
 
   /** Returns why the broker's last request failed, or null. */
@@ -129,6 +135,7 @@ public final class LoadCollector {
               || broker.epoch() != entry.getValue().brokerEpoch;
         });
     loads.keySet().retainAll(sources.keySet());
+    startMs = Math.min(startMs, nowMs);
     budgetTimeMs = Math.max(budgetTimeMs, nowMs - 1_000);
     long freeCount =
         MAX_IN_FLIGHT_COUNT - sources.values().stream().filter(s -> s.isInFlight).count();
@@ -159,6 +166,7 @@ public final class LoadCollector {
 
   /** Discards every sample, once nothing needs them. */
   public void clear() {
+    startMs = Long.MAX_VALUE;
     sources.clear();
     loads.clear();
   }

@@ -109,7 +109,7 @@ public final class DirectoryPlanner {
 
   private static long getHeadroom(Directory directory, int percent) {
     return BrokerLoad.computeHeadroomBytes(
-        directory.totalBytes(), directory.usableBytes(), percent);
+        directory.totalBytes(), directory.usableBytes(), sumBytes(directory), percent);
   }
 
   private static long sumBytes(Directory directory) {

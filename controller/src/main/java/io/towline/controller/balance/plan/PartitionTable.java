@@ -15,6 +15,11 @@ import java.util.function.IntPredicate;
  * sequentially, and holds each one's size and write rate.
  */
 final class PartitionTable {
+  /** While samples are merged, the bits above a rate hold the seconds that it covers. */
+  private static final int RATE_BIT_COUNT = 48;
+
+  private static final long RATE_MASK = (1L << RATE_BIT_COUNT) - 1;
+
   final long[] sizesBytes;
   final long[] byteRates;
   final BitSet manual = new BitSet();
@@ -55,7 +60,7 @@ final class PartitionTable {
     for (int number = 0; number < count; number++) {
       numbers[positions[number]] = number;
       sizesBytes[number] = sizesAndRates[2 * positions[number]];
-      byteRates[number] = sizesAndRates[2 * positions[number] + 1];
+      byteRates[number] = sizesAndRates[2 * positions[number] + 1] & RATE_MASK;
     }
     topicIndexes = new int[count];
     partitionIndexes = new int[count];
@@ -107,7 +112,10 @@ final class PartitionTable {
     return numbers;
   }
 
-  /** A partition has the values of its largest replica, since others may still be copying. */
+  /**
+   * A partition has the size of its largest replica, since others may still be copying, and the
+   * rate of the one that has been observed longest.
+   */
   private static void mergeSample(
       BrokerLoad load, Int2IntOpenHashMap topicIndexesBySlot, int[] firstPositions, long[] values) {
     long[] keys = load.keys();
@@ -119,8 +127,10 @@ final class PartitionTable {
       int position = firstPositions[topicIndex] + BrokerLoad.getPartitionIndex(keys[index]);
       if (position < firstPositions[topicIndex + 1]) {
         values[2 * position] = Math.max(values[2 * position], load.sizesBytes()[index]);
-        values[2 * position + 1] =
-            Math.max(values[2 * position + 1], (long) load.byteRates()[index]);
+        long observedRate =
+            (long) load.observedSeconds()[index] << RATE_BIT_COUNT
+                | Math.clamp((long) load.byteRates()[index], 0, RATE_MASK);
+        values[2 * position + 1] = Math.max(values[2 * position + 1], observedRate);
       }
     }
   }

@@ -56,6 +56,13 @@ class DirectoryPlannerTest {
   }
 
   @Test
+  void usesVolumeThatOtherDataHasNearlyFilled() {
+    var shared = new Directory((short) 0, "/b", List.of(), 1_000_000 * MIB, 50_000 * MIB, false);
+    assertThat(findMove(false, createDirectory("/a", 1_000_000, false, 400, 401), shared))
+        .isPresent();
+  }
+
+  @Test
   void doesNotMoveSoleReplicaBackAndForth() {
     assertThat(
             findMove(
