@@ -1,6 +1,7 @@
 package io.towline.simulator.dataplane;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.broker.client.ClientProfile;
@@ -28,6 +29,7 @@ import io.towline.network.Futures;
 import io.towline.network.RequestMemory;
 import io.towline.network.RequestSender;
 import io.towline.network.VersionRange;
+import io.towline.node.ControllerChannel;
 import io.towline.protocol.Api;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Principal;
@@ -90,6 +92,10 @@ final class ScriptedBroker {
   ClientProfile client = ClientProfile.DEFAULT;
   int produceVersion = 12;
   int followerFetchCount;
+
+  /** Replaces the cluster's controller for expansions, from the next start on. */
+  @Nullable ControllerChannel expansionChannel;
+
   LongSupplier controllerClockMs = () -> Long.MAX_VALUE;
   Supplier<CompletableFuture<Boolean>> metadataCheck =
       () -> CompletableFuture.completedFuture(true);
@@ -186,7 +192,8 @@ final class ScriptedBroker {
                 new Random(brokerEpoch),
                 new ResourceBudget(1 << 30, 1 << 30, 65_536),
                 () -> false),
-            new ProposalChannels(cluster.controller, cluster.controller),
+            new ProposalChannels(
+                cluster.controller, requireNonNullElse(expansionChannel, cluster.controller)),
             new SafetyChecks(() -> controllerClockMs.getAsLong(), () -> metadataCheck.get()),
             () -> {});
     plane.start(brokerEpoch);
