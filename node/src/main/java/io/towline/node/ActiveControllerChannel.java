@@ -22,6 +22,13 @@ public final class ActiveControllerChannel implements ControllerChannel {
   private static final int MAX_BACKOFF_MS = 250;
   private static final int MAX_PENDING_REQUESTS = 4096;
 
+  /**
+   * Each timeout of a request doubles its next one, up to this many times. An abandoned attempt
+   * stays in the controller's queue, so retries at a fixed rate could keep that queue longer than
+   * the timeout forever.
+   */
+  private static final int MAX_TIMEOUT_DOUBLINGS = 3;
+
   private final QuorumLink link;
   private final String clientId;
   private final int attemptTimeoutMs;
@@ -133,6 +140,7 @@ public final class ActiveControllerChannel implements ControllerChannel {
     private final Runnable retryListener;
     private final CompletableFuture<R> result = new CompletableFuture<>();
     private boolean isInFlight;
+    private int doublingCount;
     private String lastProblem = "no active controller is known";
 
     PendingRequest(Request<R> request, Predicate<R> isNotController, Runnable retryListener) {
@@ -145,7 +153,10 @@ public final class ActiveControllerChannel implements ControllerChannel {
       if (!isInFlight && !result.isDone()) {
         isInFlight = true;
         lastProblem = "the controller has not answered";
-        destination.send(request, attemptTimeoutMs).whenComplete(this::handleOutcome);
+        destination
+            .send(
+                request, Math.clamp((long) attemptTimeoutMs << doublingCount, 0, Integer.MAX_VALUE))
+            .whenComplete(this::handleOutcome);
       }
     }
 
@@ -165,6 +176,9 @@ public final class ActiveControllerChannel implements ControllerChannel {
             failure == null
                 ? "the last answer was NOT_CONTROLLER"
                 : String.valueOf(failure.getMessage());
+        if (failure instanceof ConnectionException e && e.getReason() == Reason.TIMED_OUT) {
+          doublingCount = Math.min(doublingCount + 1, MAX_TIMEOUT_DOUBLINGS);
+        }
         retryListener.run();
         scheduleRetry();
       } else {

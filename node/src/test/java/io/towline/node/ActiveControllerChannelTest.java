@@ -128,6 +128,24 @@ final class ActiveControllerChannelTest {
     assertThat(first.requests.take().request().brokerId()).isEqualTo(7);
   }
 
+  @Test
+  void outwaitsAControllerThatIsSlowerThanTheFirstAttemptTimeout() {
+    electLeader(first);
+    var link = new NetworkQuorumLink(first.network, raft, first.network.eventLoops().next());
+    link.repeat(
+        () -> {
+          var exchange = first.requests.poll();
+          if (exchange != null) {
+            link.schedule(() -> exchange.sendResponse(ACCEPTED), 300);
+          }
+        },
+        1);
+
+    var response =
+        new ActiveControllerChannel(link, "test", 200).send(HEARTBEAT, _ -> false, 20_000);
+    assertThat(response.join().errorCode()).isZero();
+  }
+
   private CompletableFuture<BrokerHeartbeatResponse> sendHeartbeat(int timeoutMs) {
     return channel.send(
         HEARTBEAT, response -> response.errorCode() == ErrorCode.NOT_CONTROLLER.code(), timeoutMs);
