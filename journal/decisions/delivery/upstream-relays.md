@@ -11,8 +11,6 @@ and no rebalance completed at 1,000 brokers.
 A relay forwards its children's requests on three connections, and the leader handles them concurrently and coalesces the responses.
 [The design page](../../../docs/design/relay-tree.md#heartbeats-and-isr-changes) has the rules. The floor is three packets for each relay and interval: 1,575 a second for the 63 relays of 1,000 brokers.
 
-MEASUREMENTS
-
 ## Options
 
 Only the chosen designs were built. The other figures are calculated.
@@ -56,3 +54,8 @@ A timer cannot hedge expansions, because the leader holds them for hundreds of m
 
 A fenced broker sent eight direct heartbeats a second while it recovered its logs. For a returning zone of 333 brokers that is 8,300 packets a second, or 42% of the link.
 It has no lease to renew, so it now uses `broker.heartbeat.interval.ms` until it asks to be unfenced.
+
+### Registration under overload
+
+With 300 simulated brokers and three voters on one core, 35 to 47 brokers failed to register within 60 s in three runs. The controller registered about 20 a second, so a request waited longer than the attempt timeout of 2 s.
+Each retry added a request and a record, and each response went to a closed connection. `ActiveControllerChannel` now doubles a request's timeout after each expiry, up to eightfold.

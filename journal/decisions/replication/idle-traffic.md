@@ -14,7 +14,19 @@ Once a partition had served a consumer, its leader also made a round trip to eac
   It knows those things at once, whereas the follower learns of its removal only through the metadata log.
 - The periodic confirmation redirects the consumers of a leader that is cut off. A broker with a lease and new metadata is not cut off, so only it uses the long interval.
 
-MEASUREMENTS
+## Measured
+
+21 real brokers with 1,200 replicas each ran idle on one contended machine, with the C1 compiler only. Then 979 more broker ids were registered and left fenced, which gives the real brokers the intervals
+of a cluster of 1,000. It also sends their heartbeats and metadata fetches through followers. Each row is one run, and the packets are those of the whole loopback device for each broker.
+
+| Registered brokers | Fetches received a second | Packets a second | CPU without compilation, % of a core |
+|---|---|---|---|
+| 21 | 28.0 | 120 | 5.5 |
+| 1,000 | 1.0 | 63 | 3.4 |
+| 1,000 with 470 peers, extrapolated | 31 | 126 | 5.7 |
+
+The last row adds 30 polls at the cost that the first two rows give for one, which is 2.1 packets. Without the change it would have 940 polls. No cluster of 1,000 real brokers was measured.
+A relay has the heartbeats and fetches of its 16 children in addition, so it exceeds the target.
 
 ## Options
 
