@@ -181,7 +181,9 @@ public final class ResponseReader {
           addRestart(plan);
           continue;
         }
-        try (Closeable _ = this::closeFileRead) {
+        // Only a disk thread opens a file. It may already run when the event loop leaves this
+        // block.
+        try (Closeable _ = mayBlock ? this::closeFileRead : null) {
           int lastFetchedEpoch = plan.position().lastFetchedEpoch();
           boolean mustVerify = mustVerifyLastRecord(plan);
           if (mustVerify && mayBlock && isLastRecordCompacted(plan)) {
