@@ -45,7 +45,7 @@ A commit during a burst takes longer: 29 instead of 12 ms at the median, and 85 
 
 ## Rejected
 
-- **Explicit rounds** (ROUNDS_COMMIT). The window counted the bytes that the average broker lacked, so that the next batch committed one commit time before the
+- **Explicit rounds** (18b7e803, as measured in e503348a). The window counted the bytes that the average broker lacked, so that the next batch committed one commit time before the
   round's end. In a deterministic model it never idled the link. Here it gained nothing over a window whose round trip includes the transfer, which already
   admits a second batch; that needs the completions' round trip samples removed, which had held it at one.
-- **Releasing overtaken replies after 8 ms, with three times the smallest budget** (BUDGET_COMMIT). A creation still left the link 52% idle.
+- **Releasing overtaken replies after 8 ms, with three times the smallest budget** (cb0da652). A creation still left the link 52% idle.
