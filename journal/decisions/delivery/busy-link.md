@@ -49,3 +49,15 @@ A commit during a burst takes longer: 29 instead of 12 ms at the median, and 85 
   round's end. In a deterministic model it never idled the link. Here it gained nothing over a window whose round trip includes the transfer, which already
   admits a second batch; that needs the completions' round trip samples removed, which had held it at one.
 - **Releasing overtaken replies after 8 ms, with three times the smallest budget** (cb0da652). A creation still left the link 52% idle.
+
+## Towline brokers behind relays
+
+300 simulated brokers and 5 voters on 32 cores, links of 3,120 Mbit/s and 25 µs a packet without delay, one cluster each. The second had a contended host.
+
+| Their window | One request in flight: durations; last broker p50, p99, ms | Eight in flight |
+|---|---|---|
+| **50 ms** | 986, 5,054, 779, 719; 61, 828 | 625, 1,084, 751, 723; 43, 358 |
+| 500 ms | 1,351, 5,383, 1,091, 1,144; 145, 745 | 1,516, 1,132, 961, 876; 186, 498 |
+
+The smaller window costs no time. No link is more than a quarter busy. The p99 misses its target of 100 ms, and commits alone had a p99 of 198 to 388 ms.
+The second rebalance took 5 s with either window; neither that nor the commits' tail was profiled.
