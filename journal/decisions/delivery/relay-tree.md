@@ -13,7 +13,26 @@ The rooflines are for a link of 390 MB/s and 50 µs a packet, five voters, and a
 | Followers (`followers`) | 75 / 250 | 101 / 338 | 11 / 38 | 2 |
 | **Relays (`tree`)** | 17 / 17 | 23 / 23 | 3 / 3 | 3 |
 
-All three remain selectable. MEASUREMENTS
+All three remain selectable.
+
+## Measurements
+
+`bench/quorum-load bench/workloads/delivery.properties OUT systems=towline link.shapes.load=false phases=steady,sequential_burst steady.duration.s=4 burst.min.probe.count=0 towline.set.towline.metadata.delivery=MODE`
+at 6d5ea25d, with 300 simulated brokers on a virtual machine of 32 AMD EPYC cores. Each row is one cluster, and only the last had a warm-up. The mode also selects the path of heartbeats and ISR changes.
+
+| Mode | Rebalances, s | Busiest link in them; its packets for each | Last broker in them, p50; p99 in ms | Without a rebalance: p50; p99 in ms; busiest link |
+|---|---|---|---|---|
+| `direct` | 9.5, 9.7 | Leader, 99%; 163,800 | 257; 462 | 127; 231; 98% |
+| `followers` | 2.0, 2.1, 3.0 | A voter, 85%; 29,600 | 363; 1,200 | 23; 51; 66% |
+| `tree` | 1.4, 3.0, 1.2 | A relay, 18%; 5,700 | 126; 1,399 | 9; 20; 13% |
+
+The latencies run from the commit. With the tree, a silent rack's return took 3.8 s instead of the baseline's 21.5.
+
+**The p99 during a rebalance did not improve, and its cause was not found.** No link was busy with the tree, but the generator's own control and replay threads were 248 and 167 ms late at their p99,
+and the slow rebalance also had a commit p99 of 917 ms. Each row has only a few hundred samples.
+
+With 1,000 brokers the generator exceeded its limit of 20,000 file descriptors. Brokers kept their connections to former relays, which 4de3a18e closes.
+The threshold of 50 brokers is calculated: there the leader needs 7.5 ms for a small change, about as long as two more hops.
 
 ## Decisions
 

@@ -63,7 +63,7 @@ class RelaySourceTest {
     QuorumNode source = isRelay ? relay : getSource(relay);
     Runnable repair = injectFault(fault, source);
 
-    assertThat(measureMaxDelayMs(4000)).isLessThan(MAX_DELAY_MS);
+    assertThat(measureMaxDelayMs(8000)).isLessThan(MAX_DELAY_MS);
     assertThat(child.getView().hasLeaderContact()).isTrue();
     repair.run();
     assertThat(measureMaxDelayMs(6000)).isLessThan(MAX_DELAY_MS);
