@@ -26,7 +26,7 @@ The machine's limit of 20,000 descriptors allowed no more connections.
 
 | Segments | Live heap after the start, before (320dc990) | After | After, with connections, reads and writes |
 |---|---|---|---|
-| 10,000 of 1 GiB | 1,090 MiB | 49 MiB | 94 MiB |
+| 10,000 of 1 GiB | 1,090 MiB | 50 MiB | 95 MiB |
 | 40,000 of 256 MiB | `OutOfMemoryError` | 74 MiB | 119 MiB |
 
 A connection takes 1.9 KiB, so 50,000 would add 92 MiB. Nothing else needed a fix. The start still reads and checks every index file, which took 15 s for 3.2 GiB.
