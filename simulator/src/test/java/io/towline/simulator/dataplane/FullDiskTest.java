@@ -119,14 +119,16 @@ class FullDiskTest {
   @Test
   void startsFromItsBallastAfterAnotherProgramHasFilledTheVolume() throws IOException {
     limitCapacity(follower);
-    cluster.writeAndCommit("kept");
+    cluster.writeAndCommit(VALUE);
     writeForeignFile(follower, 0);
+    follower.losePower();
+    assertThatThrownBy(() -> cluster.start(2)).hasMessageContaining("No space left");
     follower.losePower();
 
     StartUpSpace.reclaimIfFull(follower.disk, follower.paths.getFirst());
     cluster.start(2);
 
-    assertThat(follower.readLog()).containsExactly("kept");
+    assertThat(follower.readLog()).containsExactly(VALUE);
   }
 
   @Test
@@ -162,9 +164,10 @@ class FullDiskTest {
     int sizeBytes = (int) broker.disk.getUsableBytes(FOREIGN_FILE) - remainingBytes;
     try (var file = broker.disk.openForWrite(FOREIGN_FILE)) {
       file.write(ByteBuffer.allocate(sizeBytes), 0);
-      file.sync();
     }
-    broker.disk.syncDirectory(FOREIGN_FILE.getRoot());
+    try (var volume = broker.disk.openVolume(FOREIGN_FILE.getRoot())) {
+      volume.sync();
+    }
   }
 
   private static LogStore getStore(ScriptedBroker broker) {
