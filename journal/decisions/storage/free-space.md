@@ -40,10 +40,13 @@ Each client then wrote for 25 s, with and without idempotence, while one of thre
 
 `KAFKA_STORAGE_ERROR` would name the cause better, but makes every producer refresh its metadata at each retry.
 
+Moves first shared the producers' threshold and the periodic measurement. One then ended in a directory that another program had just filled, and its
+partition refused producers. A move now measures its target first, and pauses a quarter of the reserve earlier.
+
 A wrong guess: a paused follower would stall its leader for `replica.lag.time.max.ms`, and needed a new signal.
 
 ## Limits
 
-- A full broker keeps its leaderships, so those partitions refuse producers although other replicas may have space.
+- A full broker keeps its leaderships, so those partitions refuse producers although other replicas may have space. An exit had moved them. A handover needs the followers' free space, or equally full replicas would pass the leadership around.
 - A paused follower still fetches one batch for each partition and second, to learn its leader's start offset, and discards it.
 - A stray that does not fit stops the replication of its partition. Discarding the log instead could lose the only copy of a segment that the leader has lost.

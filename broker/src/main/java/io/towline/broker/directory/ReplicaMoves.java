@@ -175,7 +175,16 @@ public final class ReplicaMoves {
 
   private void startCopy(Move move) {
     var progress = new Progress(move.source.get().getSegments().getReplacementCount(), null);
-    diskExecutor.execute(() -> copyChunk(move, progress));
+    diskExecutor.execute(() -> {
+      try {
+        // A small log is copied before the next periodic measurement.
+        move.target.getStore().getSpace().measure();
+      } catch (IOException e) {
+        abandonMove(move, e);
+        return;
+      }
+      copyChunk(move, progress);
+    });
   }
 
   private void copyChunk(Move move, Progress progress) {
@@ -185,7 +194,7 @@ public final class ReplicaMoves {
     Throttle throttle = replicas.getBroker().getMoveThrottle();
     if (throttle.getDelayMs() > 0
         || move.target.getStore().isOverloaded()
-        || !move.target.getStore().getSpace().allowsWrite(SpaceUse.PRODUCE)) {
+        || !move.target.getStore().getSpace().allowsWrite(SpaceUse.MOVE)) {
       copyChunkLater(move, progress);
       return;
     }

@@ -26,7 +26,7 @@ class FullDiskTest {
   private static final Path FOREIGN_FILE = Path.of("/foreign");
 
   private final ScriptedCluster cluster =
-      new ScriptedCluster(1, Map.of("towline.log.wal.checkpoint.bytes", "1000000"));
+      new ScriptedCluster(2, Map.of("towline.log.wal.checkpoint.bytes", "1000000"));
   private final ScriptedBroker leader = cluster.getBroker(1);
   private final ScriptedBroker follower = cluster.getBroker(2);
   private final ScriptedTransactions transactions = new ScriptedTransactions(cluster);
@@ -95,6 +95,24 @@ class FullDiskTest {
 
     assertThat(follower.readLog()).containsExactly("later");
     assertThat(cluster.getPartition().isr()).containsExactlyInAnyOrder(1, 2, 3);
+  }
+
+  @Test
+  void pausesAMoveWhileItsTargetIsNearTheReserve() throws IOException {
+    cluster.writeAndCommit(VALUE);
+    LogStore source = leader.getReplica(0).getStore();
+    leader.disk.setCapacityBytes(CAPACITY_BYTES);
+    writeForeignFile(leader, 450_000);
+    leader.startMove(1);
+    cluster.runFor(ScriptedCluster.MAX_LAG_MS);
+    assertThat(leader.getReplica(0).getStore()).isSameAs(source);
+
+    leader.disk.delete(FOREIGN_FILE);
+    requireNonNull(leader.getDirectories().getAll().getLast().store()).checkSpace();
+    cluster.runFor(ScriptedCluster.MAX_LAG_MS);
+
+    assertThat(leader.getReplica(0).getStore()).isNotSameAs(source);
+    assertThat(leader.readLog()).containsExactly(VALUE);
   }
 
   @Test

@@ -5,8 +5,10 @@ package io.towline.storage.space;
  * checkpoints and the metadata log are never refused, since retention depends on them.
  */
 public enum SpaceUse {
-  /** Producers' batches, and moves between the directories of a broker. */
-  PRODUCE(1),
+  /** Moves between the directories of a broker, which must not stop their target's producers. */
+  MOVE(5),
+
+  PRODUCE(4),
 
   /** Followers' appends and strays. Equal replicas therefore stay in sync when producers stop. */
   REPLICATION(2),
@@ -14,16 +16,16 @@ public enum SpaceUse {
   /**
    * The coordinators' topics on any replica, and the segment that compaction or a repair writes.
    */
-  INTERNAL(4);
+  INTERNAL(1);
 
-  private final int reserveDivisor;
+  private final int reserveQuarterCount;
 
-  SpaceUse(int reserveDivisor) {
-    this.reserveDivisor = reserveDivisor;
+  SpaceUse(int reserveQuarterCount) {
+    this.reserveQuarterCount = reserveQuarterCount;
   }
 
   /** Returns the free space that such writes must leave. */
   long getMinFreeBytes(long reserveBytes) {
-    return reserveBytes / reserveDivisor;
+    return reserveBytes / 4 * reserveQuarterCount;
   }
 }
