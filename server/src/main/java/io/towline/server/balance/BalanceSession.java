@@ -100,7 +100,7 @@ final class BalanceSession implements AutoCloseable {
       return client.getStatus();
     } catch (RequestException e) {
       throw new CommandException(
-          "%s. The command is stored, and goes on once the quorum has a leader. Follow it with towline balance status --watch."
+          "%s. Stored commands go on once the quorum has a leader. Follow them with towline balance status --watch."
               .formatted(e.getMessage()));
     }
   }
