@@ -27,7 +27,7 @@ A scrape reads the balancer only while it is on or partitions move. Any query ma
 
 The page showed 20 ms for an outage of 480 ms, because it subtracted the 500 ms between an idle leader's commits. A node cannot know when in that interval the leader failed.
 It now shows two measured values: the time without a commit, and the part in which it knew that it had no leader. A paused node counts its own pause, so nodes still differ,
-and the heading says so. Timestamps from the log would agree on all nodes, but come from two clocks, and miss an outage without an election.
+and the heading says so: for a pause of 3 s, the successor showed 540 ms and 35 ms, and the resumed node 3,091 ms and 18 ms. Timestamps from the log would agree on all nodes, but come from two clocks, and miss an outage without an election.
 
 ## Checks
 
@@ -36,4 +36,7 @@ were shown as stalled.
 
 Chromium 156 rendered the page at 1,280 and 360 pixels, light and dark, live and after the node stopped answering. axe-core reported no violation, contrast included.
 Client ids, group ids and racks with markup appeared as text. A generated report of 1,000 brokers has 0.7 MB and took 90 to 200 ms to render on a loaded machine,
-so the page refreshes every 3 ms for each broker, and lists 100 rows with a filter. The first layout let one long rack name push five columns out of view.
+so the page refreshes every 3 ms for each broker, and lists 100 rows with a filter. The first layout let one long rack name push columns out of view.
+
+A real controller with 1,000 of `quorum-load`'s simulated brokers and 60,000 partitions served its report of 0.4 MB in 327 ms the first time, and then in 46 and 23 ms.
+Chromium rendered it in 45 ms. Those brokers have no listener, so that run had no sizes or traffic; the collection from 1,000 brokers ran only in a unit test.

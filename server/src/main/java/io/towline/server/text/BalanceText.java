@@ -173,7 +173,7 @@ public final class BalanceText {
               isMeasured ? formatRate(usage.leaderByteRate()) : "-",
               "%,d".formatted(usage.replicaCount()),
               isMeasured ? "%,d".formatted(usage.leaderCount()) : "-",
-              broker.problem());
+              broker.problem().isEmpty() ? "" : "not measured: " + broker.problem());
         });
     var lines = new ArrayList<>(table.formatLines());
     addOmission(lines, status.brokers().size() - MAX_BROKER_COUNT);

@@ -25,6 +25,16 @@ class ClusterStatusTest {
   }
 
   @Test
+  void metadataVersionIsUnknownWithoutMetadata() {
+    var quorum = new DescribeQuorumResponseBuilder.Partition().build();
+
+    assertThat(
+            ClusterStatus.create(quorum, MetadataImage.EMPTY, PartitionHealth.HEALTHY)
+                .metadataVersion())
+        .isEqualTo("unknown");
+  }
+
+  @Test
   void findsOfflineDirectoriesAndCopyingReplicas() {
     var online = new Uuid(7, 1);
     var offline = new Uuid(8, 8);
