@@ -49,6 +49,15 @@ The first version (e8d03f14) did not plan a partition with a lagging replica, an
 Growing from 12 to 16 brokers then took six plans, the first four of 198, 225, 49 and 174 moves, because each balanced around another set of excluded partitions.
 Now only a replica on a stopped broker excludes its partition, and a move waits in the queue for a lagging one.
 
+## Rates after a failover
+
+A new controller has no samples. The first version changed leaders on rates over 2 s. Leaders now wait for 20 s of sampling. With stalls of 10 s and a failover every few seconds, that still ended
+at 1.22 times the mean traffic, so a rebalance that ends within two minutes of the first sample is checked again then. That noise is the cause is inferred, and the second check was tested only in simulated time.
+
+## Free space
+
+Usage was first `1 - usable / total`. A shared volume of 264 GB with 56 GB usable was then 79% full with 300 MB of logs on it, one percent short of stopping every move. The capacity is now the logs and the free space.
+
 ## Manual assignments
 
 One record for each manually assigned partition would add 50% to the records of a reassignment burst. One bit set for each topic and request adds about 2.4% with 100 partitions a topic (computed), and nothing once a topic is all manual.

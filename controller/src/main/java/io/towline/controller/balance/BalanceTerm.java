@@ -40,6 +40,9 @@ final class BalanceTerm {
   /** Write rates over a shorter time, as after a failover, are too noisy to change leaders. */
   private static final long MIN_RATE_DURATION_MS = 20_000;
 
+  /** A rebalance that ends with rates over a shorter time is checked once more at this one. */
+  private static final long SETTLED_RATE_DURATION_MS = 120_000;
+
   /** A repair waits for fresh samples only this long. */
   private static final long MAX_REPAIR_DELAY_MS = 5_000;
 
@@ -315,6 +318,10 @@ final class BalanceTerm {
       LOG.info("The rebalance is complete after {} moves", scheduler.getCompletedCount());
       changes.append(BalanceStore.createRunRecord(Run.NONE));
       imbalance.recordBaseline(getAvailableLoads(demand), nowMs);
+      long remainingMs = SETTLED_RATE_DURATION_MS - collector.getDurationMs(nowMs);
+      if (remainingMs > 0) {
+        imbalance.scheduleRecheck(nowMs + remainingMs);
+      }
       reviewDemand(changes);
     }
   }

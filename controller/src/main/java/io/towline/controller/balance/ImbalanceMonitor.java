@@ -37,6 +37,7 @@ final class ImbalanceMonitor {
   private long baselineEndMs;
   private int baselineViolationCount;
   private long violationStartMs = NEVER_MS;
+  private long recheckMs = NEVER_MS;
 
   ImbalanceMonitor(long timeoutMs) {
     this.timeoutMs = timeoutMs;
@@ -47,6 +48,13 @@ final class ImbalanceMonitor {
     if (nowMs >= baselineEndMs) {
       baselines = Map.of();
       baselineViolationCount = 0;
+    }
+    if (nowMs >= recheckMs) {
+      recheckMs = NEVER_MS;
+      if (findDeviations(loads).keySet().stream()
+          .anyMatch(deviation -> deviation.metric() == Metric.LEADER_TRAFFIC)) {
+        return true;
+      }
     }
     var nextStartsMs = new HashMap<Deviation, Long>();
     findDeviations(loads)
@@ -70,6 +78,11 @@ final class ImbalanceMonitor {
     baselineViolationCount = countRackViolations(loads);
     baselineEndMs = nowMs + BASELINE_TIMEOUT_COUNT * timeoutMs;
     restartTimeouts();
+  }
+
+  /** Makes a deviation in traffic at {@code timeMs} due at once, whatever the baseline. */
+  void scheduleRecheck(long timeMs) {
+    recheckMs = timeMs;
   }
 
   void restartTimeouts() {

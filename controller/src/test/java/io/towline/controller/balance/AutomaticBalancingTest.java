@@ -192,6 +192,18 @@ class AutomaticBalancingTest {
   }
 
   @Test
+  void checksTrafficAgainOnceTheRatesOfNewControllerHaveSettled() {
+    startCluster();
+    cluster.controller.startNewEpoch(BalanceStore.createRunRecord(BalanceStore.Run.AUTOMATIC));
+    cluster.runFor(30_000);
+    assertThat(cluster.getStatus().activity()).isEqualTo(Activity.IDLE);
+    Set<Integer> busyIndexes = listLedIndexes(0);
+    cluster.byteRates = entry -> busyIndexes.contains(entry.index()) ? 100_000 : 0;
+    cluster.runFor(2 * MINUTE_MS);
+    assertThat(listLedIndexes(0)).filteredOn(busyIndexes::contains).hasSizeLessThanOrEqualTo(2);
+  }
+
+  @Test
   void movesNothingForAnHourOfOscillatingLoad() {
     startCluster();
     // The partitions of half of the leaders get all traffic, and every ten minutes the others do.
