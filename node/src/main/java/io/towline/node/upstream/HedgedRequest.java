@@ -39,7 +39,9 @@ final class HedgedRequest<R extends Response> {
   private final ControllerChannel direct;
   private final SuccessListener<R> listener;
   private final ArrayDeque<RelayRoute> routes = new ArrayDeque<>();
+  private long startMs;
   private int hedgeDelayMs;
+  private long directDueMs;
   private int attemptCount;
 
   /** Cancels the timer or the retries of the latest attempt. */
@@ -61,7 +63,9 @@ final class HedgedRequest<R extends Response> {
   /** Sends a copy through each of {@code relays}, {@code delayMs} apart, and then directly. */
   void start(List<RelayRoute> relays, int delayMs) {
     routes.addAll(relays);
+    startMs = scheduler.getNowMs();
     hedgeDelayMs = delayMs;
+    directDueMs = startMs + (long) delayMs * relays.size();
     sendNextCopy(0);
   }
 
@@ -76,13 +80,16 @@ final class HedgedRequest<R extends Response> {
       // The earlier copy may have executed, or may still do so.
       call.retryListener().run();
     }
-    RelayRoute route = routes.poll();
+    // All times count from the start, so that the late timers of a busy process do not add up.
+    long nowMs = scheduler.getNowMs();
+    RelayRoute route = nowMs < directDueMs ? routes.poll() : null;
     if (route == null) {
       sendDirectly();
       return;
     }
     Runnable hedge = () -> sendNextCopy(attempt);
-    cancelAttempt = scheduler.schedule(hedge, hedgeDelayMs);
+    cancelAttempt =
+        scheduler.schedule(hedge, Math.max(0, startMs + (long) attempt * hedgeDelayMs - nowMs));
     route.sendRequest(
         lane,
         call.request(),

@@ -147,6 +147,22 @@ final class UpstreamRelayTest {
   }
 
   @Test
+  void childThatWasPausedSkipsItsSecondRelay() {
+    startCluster("tree");
+    injectFault(Fault.PAUSE);
+    messages.clear();
+    Predicate<Message> isFromChild = message -> message.sourceId() == childId;
+    assertThat(cluster.runUntil(() -> !listHeartbeats(isFromChild).isEmpty(), 1_000)).isTrue();
+    var process = cluster.getQuorum().getNode(childId).getHost().getProcess();
+    process.pause();
+    runFor(MAX_FAULT_DELAY_MS);
+    process.resume();
+    runFor(1);
+
+    assertThat(listHeartbeats(isFromChild).get(1).message().destinationId()).isEqualTo(leaderId);
+  }
+
+  @Test
   void suspectsASilentChildWithinTheTimeout() {
     startCluster("tree");
     cluster.getQuorum().getNode(childId).losePower();
