@@ -14,17 +14,19 @@ A relay forwards its children's requests on three connections, and the leader ha
 ## Measured
 
 `bench/quorum-load bench/workloads/delivery.properties OUT systems=towline voter.count=3 partition.count=60000 topic.count=2000 probe.rate=1 link.shapes.load=false`, with 300 simulated brokers, with and without
-`towline.set.towline.metadata.delivery=direct`. Each column is one run on four contended cores, which limited both rebalances, so only the counts are meaningful. The tree carries both directions.
+`towline.set.towline.metadata.delivery=direct`. Each column is one cluster on four contended cores, which limited both rebalances, so only the counts are meaningful. The tree carries both directions.
 
-| The leader's link | Direct | Tree |
-|---|---|---|
-| Packets a second with one change a second | 9,576 | 3,103 |
-| Packets for 25,000 moves | 119,082 | 52,447 |
-| Busy during those moves | 80% | 29% |
+| The leader's link | Direct | Tree, first version | Tree |
+|---|---|---|---|
+| Packets a second with one change a second | 9,576 | 3,103 | 1,356 |
+| Packets for 25,000 moves | 119,082 | 52,447 | 52,427 |
+| Busy during those moves | 80% | 29% | 29% |
+| False suspicions while the brokers started and the topics were created | 0 | 89 | 6 |
 
-The floor of the first row is about 500 packets for the heartbeats of 21 relays. On these cores many heartbeats missed their round or were hedged, and another run of the tree had 1,803.
-The tree's run also had 86 false suspicions while its topics were created and the generator stalled for 950 ms, and the direct run had none. A simulated broker has one thread for its heartbeats and for all that it relays.
-The hedge timers then ran one after the other, so that a starved process added its scheduling delay to each. They now count from the first send. No run has measured that change.
+No run suspected a broker during a rebalance. The floor of the first row is about 500 packets for the heartbeats of 21 relays, plus their fetches from the leader.
+In the first version each hedge timer started at the previous copy, so a starved process added its scheduling delay to each. They now count from the first send.
+The machine was also less loaded in the last run, so the difference is not that change's alone. On these cores, a tenth of the expansions were sent twice, because heartbeats overtook starved relays.
+[relay-tree.md](relay-tree.md) has runs with enough cores. The upstream's share of their gain was not measured by itself.
 
 ## Options
 
