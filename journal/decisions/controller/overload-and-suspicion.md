@@ -71,3 +71,24 @@ The run was stopped at 30 minutes, so its records were not read back. The gain o
 
 At 05c28719, with every disk limited for 20 s, the metadata log grew only by its two no-op records a second.
 3,000 `cluster` seeds at the first of these builds drew 1,648 slow disks, 1,590 slow links and 1,119 flapping machines, and none failed.
+
+## Late heartbeats
+
+These rules guarded only the suspicion of slow brokers. 81 starved brokers were suspected as silent 148 to 189 times, with up to 704,000 records.
+
+| Option | Verdict |
+|---|---|
+| No suspicion of a broker that reports CPU contention | Not built. A busy cluster always has such brokers, and the survivors of a zone's failure all are |
+| No suspicion while heartbeats are late in several racks | Not built. One short network fault would restore the 9 s wait for 15 s |
+| **A timeout of four times the longest recent gap, while the fault limit is reached outside the worst rack** | Chosen. A gap counts once it has ended, since only that proves the broker alive. A CPU-bound broker's open gap counts too, for the start of an overload. The controller's own pauses do not count |
+
+30 brokers with 6,000 partitions shared one core with 12 busy loops for 40 s, which delayed records by up to 59 s. Each column is one run, and every acknowledged record was read back.
+
+| | 0.3.0 | With this rule |
+|---|---|---|
+| Suspicions | 10 | 0 |
+| Metadata records during and after the overload | 15,433 | 500 |
+| Until the ISRs were full; until the leaders were the preferred ones | 15 s; 20 s | 9 s; none had moved |
+
+An overload that begins with a stall of over 600 ms, on fewer than half of the brokers and before any reports contention, still gets those brokers suspected.
+The fault limit now grows to 2% of a large cluster, where six slow machines are normal.

@@ -43,3 +43,33 @@ generators 83%. Batches grow with the load, so the brokers' own limit is higher,
 - Power loss was modelled by dropping all routes and then killing the process, which keeps the page cache.
 - Every acknowledged record of Towline's runs 1 and 2 was read back. Run 3 was stopped when four of its six generators had finished that.
 - 40 s after a killed rack's restart, one or two of its 4,000 leaderships had not returned.
+
+## Refilling the ISRs, and the stall after a restart
+
+ISRs were full 19 s after a paused rack had resumed, against stock's 1.5 s. Three waits added up: the suspicion outlived the fence by 4 s, the one wait that spanned
+the pause made the follower slow for 6 s, and the rest went at 50 a second. On 300 brokers, a zone's return also stalled producers for 4.2 s.
+
+12 brokers ran on four cores of a contended machine, at 600 records/s over 4,800 partitions. Each row is one run, and times count from the return.
+
+| Design | Paused: ISRs full | Killed: from the last unfencing until the ISRs are full | Killed: longest latency |
+|---|---|---|---|
+| 0.3.0 | 19.1 s | 24.5 s | 1.2 s |
+| A fence ends a first suspicion | 19.7 s | 19.9 s | 0.6 s |
+| Also no pacing, and a wait of over 8 s is no sample (7a3dd3b1) | 4.5 s | 20.2 s | 6.0 s |
+
+The last run showed a cause of such stalls. The restarted brokers joined every idle ISR at once, and so got leaderships. Their first records then took 300 to 600 ms, and leaders
+removed them from 2,800 ISRs, but they kept getting 16 leaderships a second, because a CPU-bound broker is not suspected. Membership of one ISR does not show that a broker can lead.
+That this also caused the stall on 300 brokers is an inference.
+
+A leadership now returns only to a broker that has applied the metadata of 0.5 s ago, has joined no ISR for 0.5 s, and has left none for 3 s. The next runs had half of the
+partitions and of the load, and gave the returning rack two cores of its own. The steady p99 over one second was 20 to 50 ms.
+
+| Design | Paused: ISRs full; longest latency | Killed: ISRs full, as above; longest latency |
+|---|---|---|
+| 0.3.0 | 21.3 s; 3,875 ms | 5.3 s; 1,139 ms |
+| That rule, without pacing (9323289c) | 2.3 s; 422 ms | 2.2 s; 366 ms |
+| **That rule, and a restarted follower is paced until it has been fast for 2.5 s** | 1.5 s; 396 ms | 3.7 s; 251 ms |
+
+The two last rows have the same code for a pause, so their difference there is noise. While the leaderships returned, the p99 was 37 to 72 ms in all but one second.
+It was 120 to 390 ms in the three or four seconds in which the rack copied its backlog and joined, so the target of twice the steady p99 is still missed there.
+The leaderships are back 14 s after the ISRs, since the contended machine made every broker CPU-bound.
