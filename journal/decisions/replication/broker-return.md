@@ -70,6 +70,6 @@ partitions and of the load, and gave the returning rack two cores of its own. Th
 | That rule, without pacing (9323289c) | 2.3 s; 422 ms | 2.2 s; 366 ms |
 | **That rule, and a restarted follower is paced until it has been fast for 2.5 s** | 1.5 s; 396 ms | 3.7 s; 251 ms |
 
-The two last rows have the same code for a pause, so their difference there is noise. While the leaderships returned, the p99 was 37 to 72 ms in all but one second.
+The two last rows have the same code for a pause, so their difference there is noise. While the leaderships returned, the p99 was 37 to 84 ms in all but one second.
 It was 120 to 390 ms in the three or four seconds in which the rack copied its backlog and joined, so the target of twice the steady p99 is still missed there.
 The leaderships are back 14 s after the ISRs, since the contended machine made every broker CPU-bound.

@@ -63,6 +63,16 @@ public final class ZoneBenchmark {
         "all brokers return",
         () -> cluster.image.countPartitions(PartitionCondition.LEADERLESS) == 0,
         TIMEOUT_MS);
+    cluster.isSilent = _ -> true;
+    measurePhase("power loss", () -> cluster.countFencedBrokers() == brokerCount, TIMEOUT_MS);
+    IntStream.range(0, brokerCount).forEach(cluster::registerBroker);
+    measurePhase(
+        "unverified registrations", () -> cluster.core.getEngine().isIdle(), 5 * TIMEOUT_MS);
+    cluster.isSilent = _ -> false;
+    measurePhase(
+        "log comparisons",
+        () -> cluster.image.countPartitions(PartitionCondition.LEADERLESS) == 0,
+        5 * TIMEOUT_MS);
   }
 
   private int countMovedLeaders() {

@@ -29,6 +29,7 @@ import io.towline.protocol.Response;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.extension.BrokerCondition;
 import io.towline.protocol.extension.IncarnationIds;
+import io.towline.protocol.extension.RegistrationOrder;
 import io.towline.protocol.message.cluster.AlterPartitionRequest;
 import io.towline.protocol.message.cluster.BrokerHeartbeatRequestBuilder;
 import io.towline.protocol.message.cluster.BrokerRegistrationRequestBuilder;
@@ -77,6 +78,7 @@ final class ZoneCluster {
   long cpuNanos;
   long longestPollNanos;
   MetadataImage image = MetadataImage.EMPTY.withEndOffset(1);
+  private final ScriptedLogs brokerLogs = new ScriptedLogs();
   private final SplittableRandom random = new SplittableRandom(1);
   private final long[] heartbeatTimesMs;
   private long nowNanos;
@@ -106,22 +108,12 @@ final class ZoneCluster {
                 (_, pending) -> image = pending == null ? image : pending,
                 bootstrap::duplicate,
                 () -> 0),
-            new ScriptedLogs(),
+            brokerLogs,
             BackgroundWork.INLINE,
             random);
     core.handleLeaderChange(NODE_ID, 1, image, getTime());
     for (int brokerId = 0; brokerId < brokerCount; brokerId++) {
-      submitRequest(
-          new BrokerRegistrationRequestBuilder()
-              .setBrokerId(brokerId)
-              .setClusterId(ControllerFixture.CLUSTER_ID)
-              .setIncarnationId(IncarnationIds.generateWithLeases(random))
-              .setRack("rack" + brokerId % 3)
-              .setLogDirs(List.of(ControllerFixture.getDirectoryId(brokerId, 0)))
-              .setListeners(
-                  List.of(new RegisteredEndpoint("PLAINTEXT", "localhost", 9092, (short) 0)))
-              .setFeatures(PeerCapabilities.listBrokerFeatures())
-              .build());
+      registerBroker(brokerId);
     }
     runFor(brokerCount + 1_000);
     for (int index = 0; index < topicCount; index++) {
@@ -129,6 +121,23 @@ final class ZoneCluster {
       runFor(1);
     }
     runFor(1_000);
+  }
+
+  /** Queues the registration of a new process, which cannot verify its disk. */
+  void registerBroker(int brokerId) {
+    brokerLogs.setLog(brokerId, 0, 1, 0);
+    submitRequest(
+        new BrokerRegistrationRequestBuilder()
+            .setBrokerId(brokerId)
+            .setClusterId(ControllerFixture.CLUSTER_ID)
+            .setIncarnationId(IncarnationIds.generateWithLeases(random))
+            .setPreviousBrokerEpoch(RegistrationOrder.encodeObservedEpoch(image.endOffset()))
+            .setRack("rack" + brokerId % 3)
+            .setLogDirs(List.of(ControllerFixture.getDirectoryId(brokerId, 0)))
+            .setListeners(
+                List.of(new RegisteredEndpoint("PLAINTEXT", "localhost", 9092, (short) 0)))
+            .setFeatures(PeerCapabilities.listBrokerFeatures())
+            .build());
   }
 
   long getNowMs() {
@@ -219,6 +228,7 @@ final class ZoneCluster {
     long startMs = getNowMs();
     while (getNowMs() - startMs < timeoutMs && !condition.getAsBoolean()) {
       sendHeartbeats();
+      brokerLogs.deliverResponses();
       poll();
     }
     return getNowMs() - startMs;

@@ -182,6 +182,23 @@ class ZoneFailureTest {
         .containsExactly(1);
   }
 
+  @Test
+  void comparesTheLogsOfMorePartitionsThanItHoldsAtOnceAfterAPowerLoss() {
+    var large = new ZoneCluster(BROKER_COUNT, 1_100);
+    large.isSilent = _ -> true;
+    large.runUntil(() -> large.countFencedBrokers() == BROKER_COUNT, TIMEOUT_MS);
+    IntStream.range(0, BROKER_COUNT).forEach(large::registerBroker);
+    large.runFor(2_000);
+    large.isSilent = brokerId -> !isInRack(brokerId);
+    large.runFor(2_000);
+    assertThat(large.image.countPartitions(PartitionCondition.LEADERLESS)).isEqualTo(110_000);
+
+    large.isSilent = brokerId -> brokerId % 3 == 2;
+    large.runUntil(
+        () -> large.image.countPartitions(PartitionCondition.LEADERLESS) == 0, TIMEOUT_MS);
+    assertThat(large.image.countPartitions(PartitionCondition.LEADERLESS)).isZero();
+  }
+
   private void failRack(boolean isKilled) {
     if (isKilled) {
       IntStream.range(0, BROKER_COUNT)

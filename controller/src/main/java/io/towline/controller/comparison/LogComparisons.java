@@ -101,6 +101,10 @@ public final class LogComparisons {
       scannedBrokers = image.cluster().brokers();
       pendingKeys.addAll(comparisons.keySet());
       scan = LongIterators.wrap(keys);
+    } else if (pendingKeys.isEmpty() && scan.hasNext() && nowMs >= nextScanMs) {
+      // A scan that waits needs these comparisons to end, for which a broker may have returned.
+      nextScanMs = nowMs + SCAN_INTERVAL_MS;
+      pendingKeys.addAll(comparisons.keySet());
     }
     if (task.isQueued()) {
       sendRequests(changes);
