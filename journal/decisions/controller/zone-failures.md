@@ -26,16 +26,17 @@ replicas four times a second, whether or not the last one had run. At most 4 of 
 ## In process
 
 `ZoneBenchmark 999 12000` has no network, and its clock advances by the thread's CPU time. The machine had a load of 30 to 200, which
-lengthens cache misses. The first column is one run of b13a6871, and the second is the range of two runs.
+lengthens cache misses. The first column is one run of b13a6871, and the second is the range of three runs.
 
 | | Before | After |
 |---|---|---|
-| CPU time until all leaders have moved | 19.5 s | 1.6 to 2.6 s |
-| CPU time for the other 800,000 partitions | Included | 1.7 to 2.3 s |
+| CPU time until all leaders have moved | 19.5 s | 1.6 to 2.9 s |
+| CPU time for the other 800,000 partitions | Included | 1.7 to 3.4 s |
 | Another broker's failover, halfway through the leaders | 15.8 s | 0.08 to 0.12 s |
 | The thread while the zone is suspected | 99% | 1 to 2% |
-| CPU time of the fences | Unfinished after 59 s | 1.4 to 1.8 s |
+| CPU time of the fences | Unfinished after 59 s | 1.4 to 2.3 s |
 | CPU time of 1.2 million ISR expansions | Not reached | 12 to 14 s |
+| Until the leaderships have returned, after that | Not reached | 19 s, in one run |
 | Live heap, from 184 MiB | 320 MiB | 264 MiB |
 
 A record in topic order costs 2 to 3 µs. An expansion costs 10, because a leader's partitions are scattered: three quarters of its samples are in lookups of tries and hash tables.
@@ -50,6 +51,9 @@ The first build needed 645 MiB, and 31 s to elect after the return. Three change
 - Above 20,000 leaderless partitions, returning brokers share passes in topic order.
 
 `IsrDepartures` became a primitive map for each topic in the first build.
+
+The worst case is a power loss after which no broker can verify its disk. In one run with a heap of 1 GiB, its registrations wrote 3.6 million records in 35 s,
+the comparisons took 38 s, and the live heap reached 461 MiB.
 
 ## With simulated brokers
 

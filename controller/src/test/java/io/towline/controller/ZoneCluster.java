@@ -228,7 +228,10 @@ final class ZoneCluster {
     long startMs = getNowMs();
     while (getNowMs() - startMs < timeoutMs && !condition.getAsBoolean()) {
       sendHeartbeats();
-      brokerLogs.deliverResponses();
+      // ScriptedLogs cannot hold back the responses of single brokers.
+      if (!IntStream.range(0, heartbeatTimesMs.length).allMatch(isSilent)) {
+        brokerLogs.deliverResponses();
+      }
       poll();
     }
     return getNowMs() - startMs;
