@@ -28,6 +28,9 @@ In the first version each hedge timer started at the previous copy, so a starved
 The machine was also less loaded in the last run, so the difference is not that change's alone. On these cores, a tenth of the expansions were sent twice, because heartbeats overtook starved relays.
 [relay-tree.md](relay-tree.md) has runs with enough cores. The upstream's share of their gain was not measured by itself.
 
+On 300 real brokers on separate machines, the idle leader received 2,430 heartbeats a second, and 811 packets. It sent 1,009. Direct heartbeats alone would take 7,300 in both directions together.
+Over 78 s with rebalances it received 2,516 heartbeats and 463 AlterPartition requests a second, in 1,142 packets, and sent 1,521. Hedges were therefore about 1% of the heartbeats, and no broker was suspected.
+
 ## Options
 
 Only the chosen designs were built. The other figures are calculated.

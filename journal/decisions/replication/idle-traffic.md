@@ -26,7 +26,17 @@ of a cluster of 1,000. It also sends their heartbeats and metadata fetches throu
 | 1,000 with 470 peers, extrapolated | 31 | 126 | 5.7 |
 
 The last row adds 30 polls at the cost that the first two rows give for one, which is 2.1 packets. Without the change it would have 940 polls. No cluster of 1,000 real brokers was measured.
-A relay has the heartbeats and fetches of its 16 children in addition, so it exceeds the target.
+
+300 real brokers with 1,200 replicas each also ran idle for 16 s on separate machines. The figures are medians of one run. Packets are those of the machine's interface, and CPU includes compilation.
+
+| Node | Fetches received a second | Packets received; sent a second | CPU, % of a core |
+|---|---|---|---|
+| 279 children | 42 | 260; 354 | 7.6 |
+| 21 relays | 95 | 506; 618 | 8.7 |
+| 4 follower voters | 21 | 45; 76 | 3.2 |
+
+Without the change a child would receive about 380 fetches a second, and at 1,000 brokers it should receive fewer than here. Its packets are about twice what the loopback figures predict, which is unexplained.
+No cluster of 20 ran on that network, so the target's ratio is not measured there. Against the loopback figures of 21 brokers, a child sends 2.95 times the packets and a relay five times.
 
 ## Options
 
