@@ -18,20 +18,24 @@ All three remain selectable.
 ## Measurements
 
 `bench/quorum-load bench/workloads/delivery.properties OUT systems=towline link.shapes.load=false phases=steady,sequential_burst steady.duration.s=4 burst.min.probe.count=0 towline.set.towline.metadata.delivery=MODE`
-at 6d5ea25d, with 300 simulated brokers on a virtual machine of 32 AMD EPYC cores. Each row is one cluster, and only the last had a warm-up. The mode also selects the path of heartbeats and ISR changes.
+at 6d5ea25d, with 300 simulated brokers on a virtual machine of 32 AMD EPYC cores. Each row is one cluster, and only the `tree` rows had a warm-up. The mode also selects the path of heartbeats and ISR changes.
 
 | Mode | Rebalances, s | Busiest link in them; its packets for each | Last broker in them, p50; p99 in ms | Without a rebalance: p50; p99 in ms; busiest link |
 |---|---|---|---|---|
 | `direct` | 9.5, 9.7 | Leader, 99%; 163,800 | 257; 462 | 127; 231; 98% |
 | `followers` | 2.0, 2.1, 3.0 | A voter, 85%; 29,600 | 363; 1,200 | 23; 51; 66% |
 | `tree` | 1.4, 3.0, 1.2 | A relay, 18%; 5,700 | 126; 1,399 | 9; 20; 13% |
+| `tree` at b2160850, with a warm-up and a preallocated generator heap | 0.89, 1.09, 0.86, 0.70, 0.73 | A relay, 33%; 4,500 | 47; 201 | 9; 14 |
 
 The latencies run from the commit. With the tree, a silent rack's return took 3.8 s instead of the baseline's 21.5.
 
-**The p99 during a rebalance did not improve, and its cause was not found.** No link was busy with the tree, but the generator's own control and replay threads were 248 and 167 ms late at their p99,
-and the slow rebalance also had a commit p99 of 917 ms. Each row has only a few hundred samples.
+**The p99 during a rebalance is not settled.** The two `tree` rows differ sevenfold, in both the code and the generator's heap, and each has only a few hundred samples. No link was busy.
+The generator's own control and replay threads were 248 and 167 ms late at their p99 in the first, and 50 and 81 ms in the second. A profile of the second shows its brokers waiting
+up to 229 ms for the lock that wakes a generator's selector, so part of the figure is the generator's.
 
-With 1,000 brokers the generator exceeded its limit of 20,000 file descriptors. Brokers kept their connections to former relays, which 4de3a18e closes.
+**No run with 1,000 brokers exists.** The generator exceeded its limit of 20,000 file descriptors, also after 4de3a18e closed the connections to former relays.
+With 750 brokers and 900,000 partitions it used 20 cores without a rebalance, and half of the run's CPU time was the kernel's. Three rebalances took 12.7, 8.0 and 4.9 s
+and no broker was suspected, before the run's time limit ended it. That probably measures the generator; it was not profiled.
 The threshold of 50 brokers is calculated: there the leader needs 7.5 ms for a small change, about as long as two more hops.
 
 ## Decisions
