@@ -38,6 +38,11 @@ With 750 brokers and 900,000 partitions it used 20 cores without a rebalance, an
 and no broker was suspected, before the run's time limit ended it. That probably measures the generator; it was not profiled.
 The threshold of 50 brokers is calculated: there the leader needs 7.5 ms for a small change, about as long as two more hops.
 
+With 300 real brokers on separate machines, rebalances took 2.4 to 3.3 s, the median broker's p99 was 60 ms, and no broker was suspected. The last broker's p99 was 550 to 880 ms, on a machine
+that lacked processor time. Over the whole run brokers left a relay for its lag 1,168 times and a follower 114 times, and returned almost as often.
+Choosing relays by their health might avoid that. It was not tried, since the image holds no health. After the loss of a zone together with the leader,
+183 nodes, of about 200 survivors, followed the next leader within 143 ms of the first one.
+
 ## Decisions
 
 **The leader sees each log once in each epoch.** A source could have resolved divergence too, but a follower's log may be shorter than its child's, and after a forced recovery
