@@ -61,6 +61,28 @@ Three controllers with 1 GiB, six real brokers and 993 simulated ones shared fou
 the pacing followed the delivery to 660 brokers. The zone was fenced after 21 s. A broker that was killed 2 s into the silence lost its leaderships in 0.7 s, and one that was killed
 after the return in 0.3 s. No operation waited longer than 0.35 s.
 
+## On 300 real brokers
+
+In one run with 120,000 partitions, 100 brokers and the leading controller lost power, and were started 40 s later. Every acknowledged record was read back.
+
+| Seconds after the failure | Event |
+|---|---|
+| 0.7 | The next controller is active |
+| 1.4 | All 100 brokers are suspected, after their leases |
+| 1.5 to 2.3 | The successors take over the 40,000 leaderships |
+| 2.6 to 3.8 | The fences, after the machines have begun to refuse connections |
+| 3 to 5.5 | Most delayed records are acknowledged. The longest took 4.6 s, apart from six of 30 s |
+
+The target of 2 s is missed, and is below the 2.3 s of the servers alone. The producers had the default `request.timeout.ms` of 30 s, so only a reset told them of a silent leader,
+and the six records are probably requests that got none. Their backoffs of up to 1 s each probably explain the rest; no client was traced.
+
+During the return the longest latency was 553 ms, against 4,189 on 0.3.0, and p99 over 3 s was at most 170 ms against a steady 75 to 100. All but 44 ISRs were full after 13 s.
+Two to ten stayed incomplete afterwards, while single leaders kept out followers that they found slow. Each of three generators later had half a second with up to 730 ms.
+Those were at different times, and one recurred without any fault, so they are probably the generators' own.
+
+The run showed two faults. The controller took heartbeats for late during the first pass, and lengthened the timeout for silence to 1,352 ms; its own delays now count for no gap.
+The fences took one step each, and now share steps. Neither change was measured there.
+
 ## Related changes
 
 - Eight concurrent all-topics Metadata requests of 51 MB to a broker with 1 GiB now wait for each other, and took 0.9 to 3.6 s. Seven used to be closed.

@@ -217,6 +217,11 @@ final class ZoneCluster {
     return image.getBrokers().stream().filter(Broker::isFenced).count();
   }
 
+  /** Lets time pass while the controller thread does not run. */
+  void pause(long durationMs) {
+    nowNanos += durationMs * 1_000_000;
+  }
+
   void runFor(long durationMs) {
     runUntil(() -> false, durationMs);
   }

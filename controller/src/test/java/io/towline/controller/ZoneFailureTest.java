@@ -199,6 +199,16 @@ class ZoneFailureTest {
     assertThat(large.image.countPartitions(PartitionCondition.LEADERLESS)).isZero();
   }
 
+  @Test
+  void takesItsOwnLongStepForNoOverload() {
+    cluster.pause(260);
+    cluster.runFor(200);
+    cluster.isSilent = brokerId -> brokerId == 1;
+    cluster.runFor(700);
+
+    assertThat(cluster.core.getFailureDetector().getSuspicions()).containsOnlyKeys(1);
+  }
+
   private void failRack(boolean isKilled) {
     if (isKilled) {
       IntStream.range(0, BROKER_COUNT)

@@ -95,16 +95,17 @@ public final class BrokerFencing {
   }
 
   void fenceBroker(ChangeSet changes, Broker broker, String reason) {
+    int previousCount = changes.getRecordCount();
     elections.removeFromIsrs(changes, broker.id());
-    appendFence(changes, broker, reason);
+    appendFence(changes, broker, previousCount, reason);
   }
 
-  private void appendFence(ChangeSet changes, Broker broker, String reason) {
+  private void appendFence(ChangeSet changes, Broker broker, int previousCount, String reason) {
     LOG.info(
         "Fencing broker {} (epoch {}) and changing {} partitions: {}",
         broker.id(),
         broker.epoch(),
-        changes.getRecordCount(),
+        changes.getRecordCount() - previousCount,
         reason);
     changes.append(beginChange(broker).setFenced(BrokerRegistrationChangeRecord.FENCE).build());
     if (sessions.hasStopped(broker.id())) {
@@ -149,9 +150,13 @@ public final class BrokerFencing {
       try {
         MetadataView image = changes.getImage();
         if (isFailed(image, brokerId)) {
+          int previousCount = changes.getRecordCount();
           image.getPartitionsOfBroker(brokerId).forEach(entry -> visitPartition(changes, entry));
           appendFence(
-              changes, requireNonNull(image.getBroker(brokerId)), failures.get(brokerId).reason());
+              changes,
+              requireNonNull(image.getBroker(brokerId)),
+              previousCount,
+              failures.get(brokerId).reason());
         }
       } finally {
         // After an error, the next check of the leases adds the broker again.

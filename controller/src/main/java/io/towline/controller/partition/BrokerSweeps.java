@@ -147,7 +147,15 @@ public final class BrokerSweeps {
     if (leaders.hasWork()) {
       leaders.runStep(changes, followers.waitingIds);
     } else if (!sweptIds.isEmpty()) {
-      visitor.finishBroker(changes, sweptIds.removeFirstInt());
+      // Each batch of fences makes every broker derive its relays again.
+      int visitCount = 0;
+      while (!sweptIds.isEmpty()
+          && visitCount < MAX_VISITS_PER_STEP
+          && changes.getRecordCount() < MAX_RECORDS_PER_STEP) {
+        int brokerId = sweptIds.removeFirstInt();
+        visitor.finishBroker(changes, brokerId);
+        visitCount += changes.getImage().countPartitionsOfBroker(brokerId);
+      }
     } else if (followers.hasWork()) {
       followers.runStep(changes, sweptIds);
     }

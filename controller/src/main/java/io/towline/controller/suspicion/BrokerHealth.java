@@ -51,6 +51,10 @@ final class BrokerHealth {
   private final Int2LongLinkedOpenHashMap proposalTimesMs = new Int2LongLinkedOpenHashMap(0);
 
   long heartbeatMs;
+
+  /** {@link #heartbeatMs} by {@link ControllerHealth#getRunningMs}. */
+  long heartbeatRunningMs;
+
   long leaseEndMs;
 
   /** The last heartbeat that {@link LateHeartbeats} has counted, and the longest recent gap. */

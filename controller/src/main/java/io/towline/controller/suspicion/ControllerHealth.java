@@ -7,12 +7,17 @@ import io.towline.controller.operation.ChangeSet;
  * heartbeat is no evidence against a broker.
  */
 final class ControllerHealth {
+  /** A check is late after this fraction of {@link #maxDelayMs}, which is two periods. */
+  private static final int TIMELY_CHECK_DIVISOR = 5;
+
   private final long maxDelayMs;
   private long lastCheckMs;
   private long awaitedEndOffset;
   private long awaitedSinceMs;
   private long reliableFromMs;
-  private long resumeMs;
+
+  /** The sum of the delays of late checks. */
+  private long pausedMs;
 
   /** Starts a term, in which a check or a commit may take {@code maxDelayMs}. */
   ControllerHealth(long maxDelayMs, long nowMs) {
@@ -27,9 +32,13 @@ final class ControllerHealth {
     return nowMs - awaitedSinceMs <= maxDelayMs;
   }
 
-  /** Returns the time since {@code startMs}, or since a later pause of this thread. */
-  long getObservedMs(long startMs, long nowMs) {
-    return nowMs - lastCheckMs > maxDelayMs ? 0 : nowMs - Math.max(startMs, resumeMs);
+  /** Returns a clock that stands still while this thread is paused or in a long step. */
+  long getRunningMs(long nowMs) {
+    return nowMs - pausedMs - getCheckDelayMs(nowMs);
+  }
+
+  private long getCheckDelayMs(long nowMs) {
+    return Math.max(0, nowMs - lastCheckMs - maxDelayMs / TIMELY_CHECK_DIVISOR);
   }
 
   /**
@@ -47,9 +56,7 @@ final class ControllerHealth {
       // The heartbeats of that time may still be unread, or on their way.
       reliableFromMs = nowMs + maxDelayMs;
     }
-    if (nowMs - lastCheckMs > maxDelayMs) {
-      resumeMs = nowMs;
-    }
+    pausedMs += getCheckDelayMs(nowMs);
     lastCheckMs = nowMs;
     return nowMs >= reliableFromMs;
   }

@@ -155,9 +155,11 @@ public final class FailureDetector implements Suspects {
     BrokerHealth health = getOrCreateHealth(changes, broker);
     // The first heartbeat of a term or after a fence follows no earlier one.
     if (!health.isFenced) {
-      lateHeartbeats.recordGap(health, controller.getObservedMs(health.heartbeatMs, nowMs), nowMs);
+      lateHeartbeats.recordGap(
+          health, controller.getRunningMs(nowMs) - health.heartbeatRunningMs, nowMs);
     }
     health.heartbeatMs = nowMs;
+    health.heartbeatRunningMs = controller.getRunningMs(nowMs);
     health.appliedOffset = request.currentMetadataOffset();
     health.isExempt = SuspicionExemption.SENDER.isReportedIn(request.offlineLogDirs());
     hasReportedExemption |=
