@@ -62,6 +62,25 @@ Usage was first `1 - usable / total`. A shared volume of 264 GB with 56 GB usabl
 
 One record for each manually assigned partition would add 50% to the records of a reassignment burst. One bit set for each topic and request adds about 2.4% with 100 partitions a topic (computed), and nothing once a topic is all manual.
 
+## Real processes
+
+`bench/balance`, one run each, with all 19 processes on 4 cores of a machine whose load average was 100 to 250. The times and latencies therefore say little, and the controllers held unplanned elections.
+The racks have 6, 5 and 5 brokers after the growth and 4, 3 and 3 after the drain, so the least possible bytes over the mean are 1.067 and 1.111. Every record was read back at its offset.
+
+| Brokers | Step | First move (s) | Highest bytes over the mean, and over the rack's | Highest leader traffic over the mean | Copied over the least bytes | Produce p99 (ms) |
+|---|---|---|---|---|---|---|
+| Towline, 3 GB, suspicion off, as of 5578d508 | Steady | | 1.21, 1.21 | 1.55 | | 51 |
+| | 12 to 16 | 5.8 | 1.11, 1.09 | 1.17 | 1.07 | 5,276 |
+| | 16 to 10 | 3.9 | 1.11, 1.04 | 1.07 | 1.04 | 1,704 |
+| | One lost | 6 after the timeout | 1.00, 1.00 | 1.06 | 0.99 | 436 |
+| Stock, 2.1 GB, as of 87a3e374 | Steady | | 1.21, 1.21 | 1.55 | | 32 |
+| | 12 to 16 | 5.7 | 1.13, 1.06 | 1.22 | 1.23 | 11,534 |
+| | 16 to 10 | 1.3 | 1.12, 1.00 | 1.13 | 1.00 | 12,517 |
+| | One lost | 5 after the timeout | 1.00, 1.00 | 1.05 | 1.10 | 3,506 |
+
+The target for the p99, twice the steady one, was missed by far. Copies are not throttled, and here they competed for the same saturated cores. Whether separate machines meet it is not known.
+The pacer's signals are coarse: a follower leaves the ISR only after seconds. The next thing to try is a broker's produce latency as a signal, with a smaller fetch share for added replicas.
+
 ## The broker's replica expansion stays
 
 `ReplicaExpander` was not folded in. It also works under stock controllers, and whether a coordinator's topic may grow depends on the brokers' files, which a controller cannot read.
