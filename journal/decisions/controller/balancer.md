@@ -52,7 +52,9 @@ Now only a replica on a stopped broker excludes its partition, and a move waits 
 ## Rates after a failover
 
 A new controller has no samples. The first version changed leaders on rates over 2 s. Leaders now wait for 20 s of sampling. With stalls of 10 s and a failover every few seconds, that still ended
-at 1.22 times the mean traffic, so a rebalance that ends within two minutes of the first sample is checked again then. That noise is the cause is inferred, and the second check was tested only in simulated time.
+at 1.22 times the mean traffic, so a rebalance that ends within two minutes of the first sample is checked again then. The second check was tested only in simulated time.
+Noise was probably the wrong guess. That run had 64 kB/s for each broker, and the planner ignores an excess below 13 kB/s, which is 1.20 times that mean and 1.13 times the mean after the drain: nearly the measured values.
+The 10% bound for traffic thus applies from about 130 kB/s for each broker.
 
 ## Free space
 
@@ -77,6 +79,8 @@ The racks have 6, 5 and 5 brokers after the growth and 4, 3 and 3 after the drai
 | | 12 to 16 | 5.7 | 1.13, 1.06 | 1.22 | 1.23 | 11,534 |
 | | 16 to 10 | 1.3 | 1.12, 1.00 | 1.13 | 1.00 | 12,517 |
 | | One lost | 5 after the timeout | 1.00, 1.00 | 1.05 | 1.10 | 3,506 |
+
+A small run (6 to 9 to 7 to 6 brokers, 300 MB, suspicion off) with six random kills of controllers and brokers completed every step, and its records, transactions and offset commits were right.
 
 The target for the p99, twice the steady one, was missed by far. Copies are not throttled, and here they competed for the same saturated cores. Whether separate machines meet it is not known.
 The pacer's signals are coarse: a follower leaves the ISR only after seconds. The next thing to try is a broker's produce latency as a signal, with a smaller fetch share for added replicas.
