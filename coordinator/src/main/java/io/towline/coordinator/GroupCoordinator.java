@@ -41,11 +41,7 @@ public final class GroupCoordinator extends Coordinator<GroupShard> {
     var changes = new MetadataChanges(previousImage, image);
     previousImage = image;
     List<Uuid> deletedIds = changes.getDeletedTopics().stream().map(Topic::id).toList();
-    List<String> createdNames =
-        changes.getChangedTopics().stream()
-            .filter(topic -> changes.previous().getTopic(topic.id()) == null)
-            .map(Topic::name)
-            .toList();
+    List<String> createdNames = changes.getCreatedTopics().stream().map(Topic::name).toList();
     boolean hasAclChange = !image.acls().equals(changes.previous().acls());
     if (hasAclChange || !deletedIds.isEmpty() || !createdNames.isEmpty()) {
       long endOffset = image.endOffset();

@@ -42,9 +42,11 @@ public record MetadataChanges(MetadataImage previous, MetadataImage current) {
   }
 
   public List<Topic> getDeletedTopics() {
-    return findUnsharedTopics(current, previous).stream()
-        .filter(topic -> current.getTopic(topic.id()) == null)
-        .toList();
+    return findAddedTopics(current, previous);
+  }
+
+  public List<Topic> getCreatedTopics() {
+    return findAddedTopics(previous, current);
   }
 
   /** Returns the topics that are new or may have changed partitions: after a snapshot, all. */
@@ -64,6 +66,15 @@ public record MetadataChanges(MetadataImage previous, MetadataImage current) {
 
   public Set<ConfigResource> getChangedConfigResources() {
     return current.configs().byResource().findChangedKeys(previous.configs().byResource());
+  }
+
+  private static List<Topic> findAddedTopics(MetadataImage base, MetadataImage image) {
+    if (image.topicTable.sharesTopicIds(base.topicTable)) {
+      return List.of();
+    }
+    return findUnsharedTopics(base, image).stream()
+        .filter(topic -> base.getTopic(topic.id()) == null)
+        .toList();
   }
 
   private static List<Topic> findUnsharedTopics(MetadataImage base, MetadataImage image) {

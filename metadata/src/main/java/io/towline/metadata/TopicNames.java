@@ -3,7 +3,6 @@ package io.towline.metadata;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import java.util.Set;
-import java.util.regex.Pattern;
 
 /** The rules for topic names. */
 public final class TopicNames {
@@ -11,7 +10,7 @@ public final class TopicNames {
   public static final String TRANSACTION_STATE = "__transaction_state";
   public static final String SHARE_GROUP_STATE = "__share_group_state";
 
-  private static final Pattern LEGAL_NAME = Pattern.compile("[A-Za-z0-9._-]{1,249}");
+  private static final int MAX_LENGTH = 249;
   private static final Set<String> INTERNAL_TOPICS =
       Set.of(CONSUMER_OFFSETS, TRANSACTION_STATE, SHARE_GROUP_STATE);
 
@@ -23,7 +22,24 @@ public final class TopicNames {
   }
 
   public static boolean isValid(String name) {
-    return LEGAL_NAME.matcher(name).matches() && !name.equals(".") && !name.equals("..");
+    for (int index = 0; index < name.length(); index++) {
+      if (!isLegalCharacter(name.charAt(index))) {
+        return false;
+      }
+    }
+    return !name.isEmpty()
+        && name.length() <= MAX_LENGTH
+        && !name.equals(".")
+        && !name.equals("..");
+  }
+
+  private static boolean isLegalCharacter(char character) {
+    return (character >= 'a' && character <= 'z')
+        || (character >= 'A' && character <= 'Z')
+        || (character >= '0' && character <= '9')
+        || character == '.'
+        || character == '_'
+        || character == '-';
   }
 
   /** Throws {@link ApiException} unless {@code name} is valid. */

@@ -73,6 +73,12 @@ final class TopicTable {
     return topicsBySlot;
   }
 
+  /** Returns true only if both tables have the same topic ids. It takes constant time. */
+  @SuppressWarnings("ReferenceEquality") // Only a creation or a deletion replaces the map.
+  boolean sharesTopicIds(TopicTable other) {
+    return slotsById == other.slotsById;
+  }
+
   int partitionCount() {
     return partitionCount;
   }

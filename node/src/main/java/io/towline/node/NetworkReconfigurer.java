@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class NetworkReconfigurer implements MetadataListener {
   private final Config config;
   private final Network network;
+  private final ConfigResource localResource;
 
   /** Null until the first call of {@link Network#reconfigure}, which completes the start-up. */
   private @Nullable Config applied;
@@ -33,6 +34,7 @@ public final class NetworkReconfigurer implements MetadataListener {
   public NetworkReconfigurer(Config config, Network network) {
     this.config = config;
     this.network = network;
+    localResource = ConfigResource.ofBroker(config.get(NodeSettings.NODE_ID));
   }
 
   /** Returns whether a change of the network key {@code key} takes effect without a restart. */
@@ -52,9 +54,7 @@ public final class NetworkReconfigurer implements MetadataListener {
     }
     Configs configs = update.image().configs();
     List<Map<String, String>> values =
-        List.of(
-            configs.get(ConfigResource.CLUSTER_DEFAULT),
-            configs.get(ConfigResource.ofBroker(config.get(NodeSettings.NODE_ID))));
+        List.of(configs.get(ConfigResource.CLUSTER_DEFAULT), configs.get(localResource));
     if (!update.isCaughtUp() || isExamined(values)) {
       return;
     }

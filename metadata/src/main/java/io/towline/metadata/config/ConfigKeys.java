@@ -4,8 +4,11 @@ import io.towline.config.Setting;
 import io.towline.metadata.ConfigResource;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +35,19 @@ public final class ConfigKeys {
   /** Returns the keys in order of name. */
   public List<ConfigKey<?>> list() {
     return List.copyOf(keysByName.values());
+  }
+
+  /** Returns the known keys among {@code names}, in order of name. */
+  List<ConfigKey<?>> select(Set<String> names) {
+    var keys = new ArrayList<ConfigKey<?>>();
+    for (String name : names) {
+      ConfigKey<?> key = find(name);
+      if (key != null) {
+        keys.add(key);
+      }
+    }
+    keys.sort(Comparator.comparing(ConfigKey::name));
+    return keys;
   }
 
   public @Nullable ConfigKey<?> find(String name) {

@@ -14,10 +14,10 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -91,20 +91,19 @@ public final class EffectiveConfigs {
   /** Returns the entries of a resource with {@code overrides}, in order of name. */
   public List<ConfigEntry> describe(
       MetadataView metadata, ConfigKeys keys, Map<String, String> overrides) {
-    return describe(metadata, keys, overrides, _ -> true);
+    return describe(metadata, keys, overrides, Set.of());
   }
 
-  /** Resolves only the keys whose names satisfy {@code isSelected}. */
+  /** Resolves only the keys whose names are in {@code names}, or all if it is empty. */
   public List<ConfigEntry> describe(
-      MetadataView metadata,
-      ConfigKeys keys,
-      Map<String, String> overrides,
-      Predicate<String> isSelected) {
-    return keys.list().stream()
-        .filter(key -> isSelected.test(key.name()))
-        .filter(key -> !key.isInternal() || overrides.containsKey(key.name()))
-        .map(key -> resolve(metadata, overrides, key, keys.overrideSource()))
-        .toList();
+      MetadataView metadata, ConfigKeys keys, Map<String, String> overrides, Set<String> names) {
+    var entries = new ArrayList<ConfigEntry>();
+    for (ConfigKey<?> key : names.isEmpty() ? keys.list() : keys.select(names)) {
+      if (!key.isInternal() || overrides.containsKey(key.name())) {
+        entries.add(resolve(metadata, overrides, key, keys.overrideSource()));
+      }
+    }
+    return entries;
   }
 
   /** Returns the entry of one of this node's own keys. */

@@ -14,18 +14,25 @@ import java.nio.ByteBuffer;
 public final class BatchReplay {
   private BatchReplay() {}
 
-  /** Replays the batch that follows the end offset of {@code builder}. */
-  public static void replayLogBatch(MetadataImageBuilder builder, RecordBatch batch) {
+  /**
+   * Replays the batch that follows the end offset of {@code builder}, and returns its size without
+   * compression.
+   */
+  public static long replayLogBatch(MetadataImageBuilder builder, RecordBatch batch) {
     if (batch.baseOffset() != builder.endOffset()) {
       throw new ReplayException(
           "Expected a batch with baseOffset=%d, got %s".formatted(builder.endOffset(), batch));
     }
+    long uncompressedBytes = batch.sizeBytes();
     if (!batch.isControl()) {
-      for (RecordCursor cursor = batch.openCursor(); cursor.next(); ) {
+      RecordCursor cursor = batch.openCursor();
+      while (cursor.next()) {
         replayRecord(builder, cursor, false);
       }
+      uncompressedBytes = RecordBatch.HEADER_BYTES + cursor.getPosition();
     }
     builder.setEndOffset(batch.endOffset());
+    return uncompressedBytes;
   }
 
   /** Replays the next batches of the snapshot that ends at {@code snapshotEndOffset}. */

@@ -26,6 +26,7 @@ import io.towline.protocol.message.admin.DescribeConfigsResponse.Entry;
 import io.towline.protocol.message.admin.DescribeConfigsResponse.Result;
 import io.towline.protocol.message.admin.DescribeConfigsResponse.Synonym;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -34,7 +35,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiFunction;
-import java.util.function.Predicate;
 
 /** Answers DescribeConfigs. A key whose type is unknown counts as sensitive. */
 final class ConfigDescriber {
@@ -96,9 +96,11 @@ final class ConfigDescriber {
     try {
       ConfigAccess.authorize(caller, AclOperation.DESCRIBE_CONFIGS, resource);
       validateResource(resource, image);
-      List<Entry> all = describer.apply(resource, keys);
-      List<Entry> entries =
-          keys.isEmpty() ? all : all.stream().filter(entry -> keys.contains(entry.name())).toList();
+      List<Entry> entries = describer.apply(resource, keys);
+      if (!keys.isEmpty()) {
+        entries = new ArrayList<>(entries);
+        entries.removeIf(entry -> !keys.contains(entry.name()));
+      }
       return new Result(ErrorCode.NONE.code(), "", resource.type(), resource.name(), entries);
     } catch (ApiException e) {
       return new Result(
@@ -126,20 +128,23 @@ final class ConfigDescriber {
     boolean isNode = resource.type() == ConfigResource.BROKER;
     List<ConfigEntry> entries = getEntries(resource, keys, image);
     memory.reserve(entries.size() * LocalAdminApis.ENTRY_BYTES);
-    return entries.stream().map(entry -> toResponseEntry(entry, isNode, request)).toList();
+    var responseEntries = new ArrayList<Entry>(entries.size());
+    for (ConfigEntry entry : entries) {
+      responseEntries.add(toResponseEntry(entry, isNode, request));
+    }
+    return responseEntries;
   }
 
   private List<ConfigEntry> getEntries(
       ConfigResource resource, Set<String> keys, MetadataImage image) {
-    Predicate<String> isSelected = key -> keys.isEmpty() || keys.contains(key);
     Map<String, String> overrides = image.configs().get(resource);
     return switch (resource.type()) {
       case ConfigResource.TOPIC ->
-          effectiveConfigs.describe(image, TopicConfigs.KEYS, overrides, isSelected);
+          effectiveConfigs.describe(image, TopicConfigs.KEYS, overrides, keys);
       case ConfigResource.GROUP ->
-          effectiveConfigs.describe(image, GroupConfigs.KEYS, overrides, isSelected);
+          effectiveConfigs.describe(image, GroupConfigs.KEYS, overrides, keys);
       case ConfigResource.CLIENT_METRICS ->
-          effectiveConfigs.describe(image, ClientMetricsConfigs.KEYS, overrides, isSelected);
+          effectiveConfigs.describe(image, ClientMetricsConfigs.KEYS, overrides, keys);
       case ConfigResource.BROKER ->
           resource.name().isEmpty()
               ? describeClusterDefaults(overrides)
@@ -232,14 +237,15 @@ final class ConfigDescriber {
     Setting.Type type = entry.setting().type();
     boolean isSensitive = type == Setting.Type.PASSWORD || type == Setting.Type.UNKNOWN;
     List<Synonym> synonyms =
-        entry.candidates().stream()
-            .filter(_ -> request.includeSynonyms())
-            .map(candidate ->
-                new Synonym(
-                    candidate.name(),
-                    isSensitive ? null : candidate.value(),
-                    candidate.source().code()))
-            .toList();
+        !request.includeSynonyms()
+            ? List.of()
+            : entry.candidates().stream()
+                .map(candidate ->
+                    new Synonym(
+                        candidate.name(),
+                        isSensitive ? null : candidate.value(),
+                        candidate.source().code()))
+                .toList();
     return new Entry(
         entry.name(),
         isSensitive ? null : entry.value(),

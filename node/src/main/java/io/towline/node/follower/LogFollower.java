@@ -58,12 +58,18 @@ public final class LogFollower implements RaftListener {
 
   @Override
   public void handleCommit(ByteBuffer batches, long highWatermark) {
-    List<RecordBatch> committed = RecordBatch.split(batches);
+    replayBatches(RecordBatch.split(batches), highWatermark);
+  }
+
+  /** Publishes one image for the consecutive batches in {@code committed}. */
+  void replayBatches(List<RecordBatch> committed, long highWatermark) {
     if (committed.isEmpty()) {
       return;
     }
     MetadataImageBuilder builder = image.toBuilder();
     List<RecordBatch> ownBatches = new ArrayList<>();
+    List<RecordBatch> adoptedBatches = new ArrayList<>();
+    long uncompressedBytes = 0;
     for (RecordBatch batch : committed) {
       PendingImage pending = takePendingImage(batch);
       if (pending != null) {
@@ -71,8 +77,9 @@ public final class LogFollower implements RaftListener {
       }
       MetadataImage pendingImage = pending == null ? null : pending.image();
       if (pendingImage == null) {
-        BatchReplay.replayLogBatch(builder, batch);
+        uncompressedBytes += BatchReplay.replayLogBatch(builder, batch);
       } else {
+        adoptedBatches.add(batch);
         builder = pendingImage.toBuilder();
         builder.setEndOffset(batch.endOffset());
       }
@@ -86,8 +93,11 @@ public final class LogFollower implements RaftListener {
     ownBatches.forEach(batch -> listener.handleBatchCommit(batch.leaderEpoch(), batch.endOffset()));
     lostEpochs.forEach(listener::handleBatchLoss);
     lostEpochs.clear();
-    // Counting decompresses each batch, so it follows the listeners.
-    committed.forEach(snapshots::countBatch);
+    // Measuring decompresses a batch, so it follows the listeners.
+    for (RecordBatch batch : adoptedBatches) {
+      uncompressedBytes += batch.measureUncompressedBytes();
+    }
+    snapshots.countBatches(committed.getFirst(), uncompressedBytes);
     // During start-up a snapshot would be out of date at once, and would slow the replay.
     if (isCaughtUp) {
       snapshots.startSnapshotIfDue(image, committed.getLast());

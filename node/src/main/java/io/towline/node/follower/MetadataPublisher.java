@@ -8,9 +8,11 @@ import io.towline.raft.LogPosition;
 import io.towline.raft.RaftListener;
 import io.towline.raft.ReplicatedLog;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
@@ -21,18 +23,30 @@ import org.jspecify.annotations.Nullable;
  * is the listener of its Raft node. Every method is thread-safe.
  */
 public final class MetadataPublisher implements RaftListener, AutoCloseable {
+  private sealed interface Task {}
+
+  private record Commit(List<RecordBatch> batches, long highWatermark, int sizeBytes)
+      implements Task {}
+
+  private record Action(Runnable body, int sizeBytes) implements Task {}
+
+  /**
+   * Queued commits share one image up to this many records. That spreads the fixed cost of an image
+   * and its listeners, and bounds the delay of the first commit.
+   */
+  static final int MAX_MERGED_RECORD_COUNT = 2_000;
+
   /** The Raft node bounds the queue through {@link #getQueuedBytes}. */
-  private final SerialExecutor<Runnable> replayThread =
-      new SerialExecutor<>(
-          "metadata-replay",
-          tasks -> {
-            tasks.forEach(Runnable::run);
-            return SerialExecutor.NO_TIMEOUT;
-          });
+  private final SerialExecutor<Task> replayThread =
+      new SerialExecutor<>("metadata-replay", this::executeTasks);
 
   private final ExecutorService snapshotThread =
       Executors.newSingleThreadExecutor(
-          Thread.ofPlatform().name("metadata-snapshot").daemon().factory());
+          Thread.ofPlatform()
+              .name("metadata-snapshot")
+              .priority(Thread.MIN_PRIORITY)
+              .daemon()
+              .factory());
   private final List<MetadataListener> listeners = new ArrayList<>();
   private final AtomicLong queuedBytes = new AtomicLong();
   private final AtomicLong snapshotLoadCount = new AtomicLong();
@@ -92,7 +106,9 @@ public final class MetadataPublisher implements RaftListener, AutoCloseable {
 
   @Override
   public void handleCommit(ByteBuffer batches, long highWatermark) {
-    enqueue(batches.remaining(), () -> follower.handleCommit(batches, highWatermark));
+    int sizeBytes = batches.remaining();
+    queuedBytes.addAndGet(sizeBytes);
+    replayThread.submit(new Commit(RecordBatch.split(batches), highWatermark, sizeBytes));
   }
 
   @Override
@@ -128,10 +144,44 @@ public final class MetadataPublisher implements RaftListener, AutoCloseable {
 
   private void enqueue(int sizeBytes, Runnable task) {
     queuedBytes.addAndGet(sizeBytes);
-    replayThread.submit(() -> {
-      task.run();
-      queuedBytes.addAndGet(-sizeBytes);
-    });
+    replayThread.submit(new Action(task, sizeBytes));
+  }
+
+  private long executeTasks(List<Task> tasks) {
+    var remaining = new ArrayDeque<>(tasks);
+    while (!remaining.isEmpty()) {
+      switch (remaining.remove()) {
+        case Commit commit -> replayCommits(commit, remaining);
+        case Action action -> {
+          action.body().run();
+          queuedBytes.addAndGet(-action.sizeBytes());
+        }
+      }
+    }
+    return SerialExecutor.NO_TIMEOUT;
+  }
+
+  /** Replays {@code first} together with the commits that it removes from {@code remaining}. */
+  private void replayCommits(Commit first, Queue<Task> remaining) {
+    var batches = new ArrayList<>(first.batches());
+    long sizeBytes = first.sizeBytes();
+    // Until the catch-up has ended, each commit's highWatermark is compared with its own end.
+    while (latestUpdate.isCaughtUp()
+        && remaining.peek() instanceof Commit next
+        && canMerge(batches, next.batches())) {
+      remaining.remove();
+      batches.addAll(next.batches());
+      sizeBytes += next.sizeBytes();
+    }
+    follower.replayBatches(batches, first.highWatermark());
+    queuedBytes.addAndGet(-sizeBytes);
+  }
+
+  private static boolean canMerge(List<RecordBatch> batches, List<RecordBatch> nextBatches) {
+    return batches.isEmpty()
+        || nextBatches.isEmpty()
+        || nextBatches.getLast().endOffset() - batches.getFirst().baseOffset()
+            <= MAX_MERGED_RECORD_COUNT;
   }
 
   private final class Broadcaster implements MetadataListener {

@@ -62,13 +62,14 @@ public final class SnapshotScheduler {
     return Optional.ofNullable(latestSnapshot);
   }
 
-  void countBatch(RecordBatch batch) {
+  /** Counts consecutive batches, which begin with {@code firstBatch}. */
+  void countBatches(RecordBatch firstBatch, long uncompressedBytes) {
     if (uncoveredBytes == 0) {
-      firstUncoveredTimestampMs = batch.maxTimestamp();
+      firstUncoveredTimestampMs = firstBatch.maxTimestamp();
       dueTimestampMs = NOT_DUE;
     }
     // maxBytes bounds the work of a replay, which compression does not reduce.
-    uncoveredBytes += batch.measureUncompressedBytes();
+    uncoveredBytes += uncompressedBytes;
   }
 
   void handleSnapshotLoad() {

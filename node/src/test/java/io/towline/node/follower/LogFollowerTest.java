@@ -248,6 +248,34 @@ class LogFollowerTest {
     assertThat(updates).extracting(update -> update.image().endOffset()).containsExactly(1L, 2L);
   }
 
+  @Test
+  void publisherMergesQueuedCommitsUpToTheRecordLimit() {
+    var blocked = new CompletableFuture<Void>();
+    var resumed = new CompletableFuture<Void>();
+    var records = new MetadataRecord[MetadataPublisher.MAX_MERGED_RECORD_COUNT / 2];
+    Arrays.fill(records, VERSION);
+    MetadataPublisher publisher =
+        createPublisher(() -> {
+          blocked.complete(null);
+          resumed.join();
+        });
+    try (publisher) {
+      publisher.handleCommit(encodeNext(1, VERSION), endOffset);
+      blocked.join();
+      for (int count = 0; count < 3; count++) {
+        publisher.handleCommit(encodeNext(1, records), endOffset);
+      }
+      publisher.handleLeaderChange(2, 2);
+      publisher.handleCommit(encodeNext(2, VERSION), endOffset);
+      resumed.complete(null);
+    }
+
+    assertThat(updates)
+        .extracting(update -> update.image().endOffset())
+        .containsExactly(1L, 1L + 2L * records.length, endOffset - 1, endOffset);
+    assertThat(publisher.getQueuedBytes()).isZero();
+  }
+
   private MetadataPublisher createPublisher(Runnable updateAction) {
     var publisher = new MetadataPublisher(new Config("test", Map.of()), new SnapshotRecorder());
     publisher.addListener(

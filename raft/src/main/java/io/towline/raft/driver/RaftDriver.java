@@ -40,6 +40,7 @@ import io.towline.raft.core.model.RoleName;
 import io.towline.raft.core.model.SnapshotFile;
 import io.towline.raft.core.model.Voter;
 import io.towline.raft.core.model.VoterHistory;
+import io.towline.raft.core.model.VoterSet;
 import io.towline.raft.core.wire.Listeners;
 import io.towline.raft.core.wire.QuorumRequests;
 import io.towline.raft.disk.BootstrapSnapshot;
@@ -56,9 +57,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -83,6 +86,7 @@ public final class RaftDriver implements RaftNode {
   private final FanOut fanOut;
   private final String relayListenerName;
   private volatile QuorumView view;
+  private volatile VoterListeners voterListeners = new VoterListeners(VoterSet.EMPTY, Map.of());
 
   /** Unlike the high watermark of {@link #view}, it does not fall when this node becomes leader. */
   private final AtomicLong maxHighWatermark = new AtomicLong();
@@ -279,10 +283,7 @@ public final class RaftDriver implements RaftNode {
     SnapshotFile snapshot = current.log().findLatestSnapshot();
     boolean isObserver =
         current.role() == RoleName.FOLLOWER && !FetchPolicy.isVoter(current, raftConfig.localKey());
-    var voters = new TreeMap<Integer, List<Listener>>();
-    for (Voter voter : current.voterSet().voters()) {
-      voters.put(voter.nodeId(), Listeners.toListeners(voter.endpoints()));
-    }
+    Map<Integer, List<Listener>> voters = getVoterListeners(current.voterSet());
     return new RaftStatus(
         isObserver ? "observer" : current.role().name().toLowerCase(Locale.ROOT),
         current.leaderId(),
@@ -302,6 +303,22 @@ public final class RaftDriver implements RaftNode {
         current.isCaughtUp(),
         current.recoveryStatus(),
         Objects.requireNonNull(handovers.get()));
+  }
+
+  private record VoterListeners(VoterSet voterSet, Map<Integer, List<Listener>> byNodeId) {}
+
+  @SuppressWarnings("ReferenceEquality") // Views share the instance until the voters change.
+  private Map<Integer, List<Listener>> getVoterListeners(VoterSet voterSet) {
+    VoterListeners cached = voterListeners;
+    if (cached.voterSet() != voterSet) {
+      var byNodeId = new TreeMap<Integer, List<Listener>>();
+      for (Voter voter : voterSet.voters()) {
+        byNodeId.put(voter.nodeId(), Listeners.toListeners(voter.endpoints()));
+      }
+      cached = new VoterListeners(voterSet, Collections.unmodifiableMap(byNodeId));
+      voterListeners = cached;
+    }
+    return cached.byNodeId();
   }
 
   @Override
