@@ -83,6 +83,7 @@ public final class BrokerServer implements Closeable {
    *
    * @param identities the locked log directories
    */
+  @SuppressWarnings("ThreadPriorityCheck") // The worker would inherit the replay thread's priority.
   public BrokerServer(
       Config config,
       Map<Path, MetaProperties> identities,
@@ -128,7 +129,11 @@ public final class BrokerServer implements Closeable {
                 new NetworkQuorumLink(network, raft, eventLoops.apply("forwarder")),
                 // The worker ends with the process, because the publisher outlives this server.
                 Executors.newSingleThreadExecutor(
-                    Thread.ofPlatform().name("broker-metadata").daemon().factory()),
+                    Thread.ofPlatform()
+                        .name("broker-metadata")
+                        .priority(Thread.NORM_PRIORITY)
+                        .daemon()
+                        .factory()),
                 eventLoops.andThen(EventLoopScheduler::new),
                 this::executeOnLoader,
                 publisher::getImage,

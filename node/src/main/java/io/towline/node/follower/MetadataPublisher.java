@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * Runs a {@link LogFollower} on its own thread and publishes its images. A process has one, which
  * is the listener of its Raft node. Every method is thread-safe.
  */
+@SuppressWarnings("ThreadPriorityCheck") // The priorities affect only latency.
 public final class MetadataPublisher implements RaftListener, AutoCloseable {
   private sealed interface Task {}
 
@@ -35,6 +36,9 @@ public final class MetadataPublisher implements RaftListener, AutoCloseable {
    * and its listeners, and bounds the delay of the first commit.
    */
   static final int MAX_MERGED_RECORD_COUNT = 2_000;
+
+  /** The launcher maps this Java priority to a nice value, which an operator can lower. */
+  private static final int REPLAY_PRIORITY = 7;
 
   /** The Raft node bounds the queue through {@link #getQueuedBytes}. */
   private final SerialExecutor<Task> replayThread =
@@ -57,6 +61,7 @@ public final class MetadataPublisher implements RaftListener, AutoCloseable {
   public MetadataPublisher(Config config, ReplicatedLog log) {
     snapshots = new SnapshotScheduler(config, log, snapshotThread);
     follower = new LogFollower(new Broadcaster(), snapshots);
+    enqueue(0, () -> Thread.currentThread().setPriority(REPLAY_PRIORITY));
     replayThread.start();
   }
 
