@@ -67,8 +67,37 @@ class HeavyClientTest {
 
   @Test
   void servesOthersWhileFetchResponsesAreUnread() throws Throwable {
-    assertServesOthers(
-        "unread", 600, encodeFrame(HeavyRequests.createFullFetch(TOPIC), TOPIC_NAME_VERSION));
+    // A new batch is in the tail cache, so each response holds a copy instead of a file region.
+    String topic = "cached";
+    cluster.getAdmin().createTopics(List.of(new NewTopic(topic, 1, (short) 1))).all().get();
+    cluster.waitUntil(
+        "an append",
+        () ->
+            SmallCluster.produceBatches(broker, topic, List.of(LARGE_BATCH))
+                .contains(ErrorCode.NONE));
+    FetchRequest request = HeavyRequests.createFullFetch(topic);
+    assertServesOthers("unread", 600, encodeFrame(request, TOPIC_NAME_VERSION));
+  }
+
+  @Test
+  void closesNoConnectionWhileFileRegionsAreUnread() throws Throwable {
+    int connectionCount = 100;
+    byte[] frame = encodeFrame(HeavyRequests.createFullFetch(TOPIC), TOPIC_NAME_VERSION);
+    SmallCluster.assertSurvives(
+        cluster,
+        "unread-regions",
+        () -> {
+          try (var stalled = new StalledClients()) {
+            for (int index = 0; index < connectionCount; index++) {
+              stalled.addConnections(broker.getSocketAddress(), 1, frame).join();
+              Thread.sleep(10);
+            }
+            assertThat(produceBatches(List.of(LARGE_BATCH, LARGE_BATCH)))
+                .containsOnly(ErrorCode.NONE);
+            assertThat(SmallCluster.readMetric(broker, "connections"))
+                .isGreaterThanOrEqualTo(connectionCount);
+          }
+        });
   }
 
   @Test
