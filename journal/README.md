@@ -29,16 +29,20 @@ time at which it was written. [docs/](../docs) describes today's product.
 ### Metadata delivery
 
 - [The cost of a burst with TLS or many observers](decisions/delivery/burst-fan-out-cost.md)
+- [Keeping the leader's link busy](decisions/delivery/busy-link.md)
 - [The fan-out takes its threads and its log as arguments](decisions/delivery/fan-out-source.md)
 - [A burst on a 1 Gbit/s link](decisions/delivery/limited-link.md)
 - [Compressing the metadata log](decisions/delivery/metadata-compression.md)
 - [Sending the log to 300 observers](decisions/delivery/observer-fan-out.md)
+- [Towline brokers fetch the metadata log through a tree](decisions/delivery/relay-tree.md)
 - [Serving a snapshot to every broker at once](decisions/delivery/snapshot-serving.md)
 - [Bursts and a returning zone without compression](decisions/delivery/uncompressed-bursts.md)
+- [Heartbeats and ISR changes through relays](decisions/delivery/upstream-relays.md)
 
 ### Controller
 
 - [The metadata path through real brokers](decisions/controller/admin-through-brokers.md)
+- [The balancer](decisions/controller/balancer.md)
 - [Config rules of three stock releases](decisions/controller/config-comparison.md)
 - [One admission rule](decisions/controller/controller-admission.md)
 - [Bounding the backlog of small changes](decisions/controller/controller-backlog-limit.md)
@@ -51,20 +55,24 @@ time at which it was written. [docs/](../docs) describes today's product.
 - [A barrier before a topic's name is reused](decisions/controller/name-reuse-barrier.md)
 - [Telling overload from a faulty machine](decisions/controller/overload-and-suspicion.md)
 - [A registered peer version](decisions/controller/peer-version.md)
+- [Elections as a pure function](decisions/controller/pure-elections.md)
 - [Ordering a broker's registrations](decisions/controller/registration-order.md)
 - [Adding replicas without replacing a reassignment](decisions/controller/replica-expansion.md)
 - [The reply waits for its own change only](decisions/controller/reply-after-own-change.md)
 - [Silent and slow brokers](decisions/controller/silent-and-slow-brokers.md)
 - [The minimum ISR of topics with two replicas](decisions/controller/two-replica-topics.md)
+- [A zone's failure as one event](decisions/controller/zone-failures.md)
 
 ### Replication
 
 - [A broker's or a rack's return](decisions/replication/broker-return.md)
+- [Catch-up beside in-sync replication](decisions/replication/catch-up.md)
 - [What compaction must keep for replication](decisions/replication/compaction-and-replication.md)
 - [From an election to the first acknowledgement](decisions/replication/data-plane-failover.md)
 - [Threads, locks and wake-ups in the data plane](decisions/replication/data-plane-threading.md)
 - [Starting to follow a partition](decisions/replication/follower-poll-interrupt.md)
 - [Reads from followers](decisions/replication/follower-reads.md)
+- [Idle traffic between brokers](decisions/replication/idle-traffic.md)
 - [A replica without the producer state of removed batches](decisions/replication/incomplete-producer-state.md)
 - [Confirming a partition's leadership](decisions/replication/leadership-confirmation.md)
 - [Replicas that miss a tombstone](decisions/replication/missed-tombstones.md)
@@ -83,6 +91,7 @@ time at which it was written. [docs/](../docs) describes today's product.
 - [Gaps in a converted log](decisions/storage/conversion-gaps.md)
 - [A reserve of free space](decisions/storage/free-space.md)
 - [Checksums for base offsets that follow a gap](decisions/storage/gap-checksums.md)
+- [Index entries stay in their files](decisions/storage/index-memory.md)
 - [A log with a lost segment leads only by an unclean election](decisions/storage/lost-segment-election.md)
 - [Reads from segments](decisions/storage/reads-from-segments.md)
 - [A second clock from another host](decisions/storage/second-clock.md)
@@ -101,18 +110,22 @@ time at which it was written. [docs/](../docs) describes today's product.
 
 ### Platform
 
+- [The balancer's commands](decisions/platform/balance-commands.md)
 - [One assembly of the broker](decisions/platform/broker-assembly.md)
 - [Broker metrics](decisions/platform/broker-metrics.md)
 - [The build id](decisions/platform/build-id.md)
 - [Command start-up](decisions/platform/command-start-up.md)
+- [The first rebalance on 18 brokers](decisions/platform/first-rebalance.md)
 - [Codecs generated from annotated records](decisions/platform/generated-codecs.md)
 - [A producer's latency beside heavy clients](decisions/platform/heavy-clients.md)
 - [JVM options: footprint, restart and pauses](decisions/platform/jvm-options.md)
+- [Showing the load without cluster-sized periodic work](decisions/platform/load-visibility.md)
 - [One accounting of memory, and traffic classes](decisions/platform/memory-accounting.md)
 - [Module boundaries](decisions/platform/module-boundaries.md)
 - [Monitoring without a leader](decisions/platform/monitoring-without-a-leader.md)
 - [One serial executor instead of three inline paths](decisions/platform/serial-executor.md)
 - [The ports of `train` and `demo`](decisions/platform/temporary-ports.md)
+- [TLS handshakes have their own event loops](decisions/platform/tls-handshake-loops.md)
 
 ### Testing
 
@@ -121,6 +134,7 @@ time at which it was written. [docs/](../docs) describes today's product.
 - [Simulating the whole cluster](decisions/testing/cluster-simulation.md)
 - [A failing test for each defect of release 0.1.0](decisions/testing/defect-tests.md)
 - [Fault harness](decisions/testing/fault-harness.md)
+- [Simulated stock brokers take time to receive and to apply](decisions/testing/stock-apply-model.md)
 
 ## Measurements
 
@@ -130,6 +144,7 @@ time at which it was written. [docs/](../docs) describes today's product.
 - [Rooflines of the metadata path](measurements/metadata-path-rooflines.md)
 - [The cost of a small request in the network layer](measurements/network-cost-per-request.md)
 - [Floors and remaining gaps on real brokers](measurements/real-broker-rooflines.md)
+- [Relays on 300 real brokers](measurements/relays-at-300-brokers.md)
 - [Towline 0.3.0 (3a880973) beside stock 4.4.0](measurements/release-0.3.0-at-scale.md)
 - [Metadata delivery on shaped links, before relays](measurements/shaped-link-baseline.md)
 

@@ -15,6 +15,5 @@ The `leads-*.md` files have the verdicts on the other suspicions, and [changed-t
 
 ## Since 0.3.0
 
-- `history/paused_follower_stays_throttled` failed twice at f7925fb0 and passed on 0.3.0: ISRs lack a resumed follower after 25 s. It is not traced, and has no project test.
 - `mixed/all-stock-brokers-crash` left a partition offline once under load, and passed on an idle machine.
 - `RandomFaultTest` with stock brokers failed once under load: an outage outlasted `delivery.timeout.ms`, and later batches got sequence errors.
