@@ -61,6 +61,9 @@ Three controllers with 1 GiB, six real brokers and 993 simulated ones shared fou
 the pacing followed the delivery to 660 brokers. The zone was fenced after 21 s. A broker that was killed 2 s into the silence lost its leaderships in 0.7 s, and one that was killed
 after the return in 0.3 s. No operation waited longer than 0.35 s.
 
+A second run, at 72d786c2, fenced the zone after 17 s, and the other failover took 0.4 s. All simulated brokers then went silent, and were fenced within 30 s without a change of the
+leading controller. After their return it wrote 35,000 elections a second, and had not finished when the run ended 30 s later.
+
 ## On 300 real brokers
 
 In one run with 120,000 partitions, 100 brokers and the leading controller lost power, and were started 40 s later. Every acknowledged record was read back.

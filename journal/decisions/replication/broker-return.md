@@ -66,6 +66,7 @@ partitions and of the load, and gave the returning rack two cores of its own. Th
 
 | Design | Paused: ISRs full; longest latency | Killed: ISRs full, as above; longest latency |
 |---|---|---|
+| Stock 4.4.0 | 3.4 s; 3,323 ms | Not run |
 | 0.3.0 | 21.3 s; 3,875 ms | 5.3 s; 1,139 ms |
 | That rule, without pacing (9323289c) | 2.3 s; 422 ms | 2.2 s; 366 ms |
 | **That rule, and a restarted follower is paced until it has been fast for 2.5 s** | 1.5 s; 396 ms | 3.7 s; 251 ms |
