@@ -170,14 +170,14 @@ class FullDiskTest {
     assertThat(follower.readLog()).hasSize(60);
   }
 
-  private static void limitCapacity(ScriptedBroker... brokers) throws IOException {
+  static void limitCapacity(ScriptedBroker... brokers) throws IOException {
     for (ScriptedBroker broker : brokers) {
       broker.disk.setCapacityBytes(CAPACITY_BYTES);
       getStore(broker).checkSpace();
     }
   }
 
-  private static void writeForeignFile(ScriptedBroker broker, int remainingBytes)
+  static void writeForeignFile(ScriptedBroker broker, int remainingBytes)
       throws IOException {
     int sizeBytes = (int) broker.disk.getUsableBytes(FOREIGN_FILE) - remainingBytes;
     try (var file = broker.disk.openForWrite(FOREIGN_FILE)) {
@@ -188,7 +188,7 @@ class FullDiskTest {
     }
   }
 
-  private static LogStore getStore(ScriptedBroker broker) {
+  static LogStore getStore(ScriptedBroker broker) {
     return requireNonNull(broker.getDirectories().getAll().getFirst().store());
   }
 
