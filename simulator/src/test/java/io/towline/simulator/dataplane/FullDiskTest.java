@@ -177,8 +177,7 @@ class FullDiskTest {
     }
   }
 
-  static void writeForeignFile(ScriptedBroker broker, int remainingBytes)
-      throws IOException {
+  static void writeForeignFile(ScriptedBroker broker, int remainingBytes) throws IOException {
     int sizeBytes = (int) broker.disk.getUsableBytes(FOREIGN_FILE) - remainingBytes;
     try (var file = broker.disk.openForWrite(FOREIGN_FILE)) {
       file.write(ByteBuffer.allocate(sizeBytes), 0);

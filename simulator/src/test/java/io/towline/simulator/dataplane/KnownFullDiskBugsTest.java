@@ -47,8 +47,9 @@ class KnownFullDiskBugsTest {
     }
     third.isIsolated = true;
     cluster.electLeader(1, 1, 2);
-    cluster.writeAndCommit(Batches.createKeyedBatch("key0", 10, null));
-    cluster.writeAndCommit(Batches.createKeyedBatch("later", 11, "v"));
+    for (int sequence = 10; sequence < 13; sequence++) {
+      cluster.writeAndCommit(Batches.createKeyedBatch("later", sequence, "v"));
+    }
     first.compactLog(Duration.ofDays(2));
     first.compactLog(Duration.ofDays(4));
     getStore(third).checkpoint();
@@ -57,8 +58,12 @@ class KnownFullDiskBugsTest {
     third.isIsolated = false;
     cluster.runFor(4 * ScriptedCluster.MAX_LAG_MS);
     assertThat(getStore(third).getSpace().hasSpace(SpaceUse.PRODUCE, 0)).isTrue();
+    int[] isrWithoutSpace = cluster.getPartition().isr();
+    third.disk.setCapacityBytes(usedBytes + 10_000_000);
+    cluster.runFor(4 * ScriptedCluster.MAX_LAG_MS);
+    assertThat(cluster.getPartition().isr()).contains(3);
 
-    assertThatThrownBy(() -> assertThat(cluster.getPartition().isr()).contains(3))
+    assertThatThrownBy(() -> assertThat(isrWithoutSpace).contains(3))
         .isInstanceOf(AssertionError.class);
   }
 

@@ -34,6 +34,28 @@ public final class FileCache implements Closeable {
       return this;
     }
 
+    /**
+     * Adds a user who may keep the file open for any time, and must call {@link #unpin}. Each pin
+     * takes one descriptor from the cache. Returns false if half of them are taken.
+     */
+    public boolean tryPin() {
+      synchronized (FileCache.this) {
+        if (pinCount >= maxOpenCount / 2) {
+          return false;
+        }
+        pinCount++;
+        userCount++;
+        return true;
+      }
+    }
+
+    public void unpin() throws IOException {
+      synchronized (FileCache.this) {
+        pinCount--;
+        close();
+      }
+    }
+
     @Override
     public void close() throws IOException {
       synchronized (FileCache.this) {
@@ -61,6 +83,9 @@ public final class FileCache implements Closeable {
 
   @GuardedBy("this")
   private final Map<Key, Lease> leases = new LinkedHashMap<>(16, 0.75f, true);
+
+  @GuardedBy("this")
+  private int pinCount;
 
   public FileCache(Disk disk, int maxOpenCount) {
     this.disk = disk;
@@ -110,7 +135,7 @@ public final class FileCache implements Closeable {
       if (concurrent != null) {
         concurrent.evict();
       }
-      evictBeyond(maxOpenCount);
+      evictBeyond(maxOpenCount - pinCount);
     }
     return lease;
   }

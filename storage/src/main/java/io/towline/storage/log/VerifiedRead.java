@@ -51,16 +51,18 @@ public final class VerifiedRead implements Closeable {
 
   /**
    * Returns the same bytes as a region of their file, which the caller must release. Returns null
-   * if they were not read from a local file, or end above {@code committedOffset}: a truncation can
-   * change bytes that the kernel has accepted but not yet sent.
+   * if they were not read from a local file, or too many regions are leased. It does the same if
+   * they end above {@code committedOffset}: a truncation can change bytes that the kernel has
+   * accepted but not yet sent.
    */
   public @Nullable FileLease leaseRegion(long committedOffset) throws IOException {
     if (source == null || source.endOffset() > committedOffset) {
       return null;
     }
     return source.lease().getFile().getRegion(source.position(), batches.remaining())
-            instanceof Records.File region
-        ? new RegionLease(log, region, source.lease().retain(), source.truncationCount())
+                instanceof Records.File region
+            && source.lease().tryPin()
+        ? new RegionLease(log, region, source.lease(), source.truncationCount())
         : null;
   }
 
@@ -84,7 +86,7 @@ public final class VerifiedRead implements Closeable {
     @Override
     public void release() {
       try {
-        lease.close();
+        lease.unpin();
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }

@@ -24,6 +24,7 @@ import java.util.WeakHashMap;
 
 /** Builds and reads the logs of tests, whose records have the text form {@code key=value}. */
 public final class TestLogs {
+  static final int MAX_OPEN_FILE_COUNT = 6;
   public static final Uuid TOPIC_ID = new Uuid(7, 7);
   public static final LogConfig CONFIG = new LogConfig(1 << 20, Long.MAX_VALUE, 1 << 16, 0);
 
@@ -54,7 +55,7 @@ public final class TestLogs {
                 256 << 10,
                 8 << 10,
                 128 << 10,
-                6,
+                MAX_OPEN_FILE_COUNT,
                 3,
                 20,
                 isCompactionEnabled,

@@ -1,12 +1,17 @@
 package io.towline.storage.log;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.protocol.FileLease;
 import io.towline.storage.store.LogStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -55,6 +60,56 @@ class VerifiedReadTest {
       assertThat(lease.isValid()).isFalse();
       lease.release();
     }
+  }
+
+  @Test
+  void countsLeasedFilesTowardTheLimitOfOpenFiles() throws IOException {
+    try (LogStore store = TestLogs.openStore(root, 1)) {
+      PartitionLog log = store.getLogs().getFirst();
+      for (int count = 0; count < 4 * TestLogs.MAX_OPEN_FILE_COUNT; count++) {
+        log.roll();
+        TestLogs.append(log, count, "b=" + count);
+      }
+      store.checkpoint();
+      log.shrinkCache(0);
+      var leases = new ArrayList<FileLease>();
+      for (long offset = 10; offset < log.getEndOffset(); offset++) {
+        try (var read =
+            VerifiedRead.open(
+                log,
+                offset,
+                offset + 1,
+                1,
+                true,
+                /* usesPageCache= */ true,
+                ByteBuffer::allocate)) {
+          assertThat(read.getBatches().getLong(0)).isEqualTo(offset);
+          Optional.ofNullable(read.leaseRegion(Long.MAX_VALUE)).ifPresent(leases::add);
+        }
+      }
+
+      assertThat(leases).isNotEmpty();
+      assertThat(countOpenFiles(log.getDirectory())).isEqualTo(TestLogs.MAX_OPEN_FILE_COUNT);
+
+      leases.forEach(FileLease::release);
+      try (var read = openRead(log)) {
+        requireNonNull(read.leaseRegion(10)).release();
+      }
+    }
+  }
+
+  private static int countOpenFiles(Path directory) throws IOException {
+    int count = 0;
+    try (var descriptors = Files.newDirectoryStream(Path.of("/proc/self/fd"))) {
+      for (Path descriptor : descriptors) {
+        try {
+          count += Files.readSymbolicLink(descriptor).startsWith(directory.toRealPath()) ? 1 : 0;
+        } catch (NoSuchFileException _) {
+          // Another thread has closed the descriptor since the listing.
+        }
+      }
+    }
+    return count;
   }
 
   private static VerifiedRead openRead(Log log) throws IOException {
