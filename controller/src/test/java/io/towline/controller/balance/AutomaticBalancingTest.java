@@ -244,6 +244,21 @@ class AutomaticBalancingTest {
   }
 
   @Test
+  void movesFollowersOfExemptBrokers() {
+    cluster.usesLeases = true;
+    startCluster();
+    cluster.liveIds.forEach(id -> cluster.controller.exemptions.put(id, SuspicionExemption.SENDER));
+    List<Integer> leaderIds = listLeaderIds();
+    cluster.startBrokers(6, 9).runFor(MINUTE_MS);
+    assertThat(listLeaderIds()).isEqualTo(leaderIds);
+    assertThat(cluster.liveIds).allMatch(id -> cluster.countReplicas(id) == 12);
+  }
+
+  private List<Integer> listLeaderIds() {
+    return cluster.listPartitions().stream().map(entry -> entry.partition().leader()).toList();
+  }
+
+  @Test
   void placesSmallTopicsOnLessLoadedBrokers() {
     startCluster();
     for (int index = 0; index < 4; index++) {

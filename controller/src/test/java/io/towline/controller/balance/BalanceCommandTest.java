@@ -2,6 +2,7 @@ package io.towline.controller.balance;
 
 import static io.towline.controller.balance.BalancedCluster.MIB;
 import static io.towline.controller.balance.BalancedCluster.MINUTE_MS;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.protocol.ErrorCode;
@@ -113,6 +114,31 @@ class BalanceCommandTest {
           .allMatch(entry -> entry.partition().replicas().length == factor);
       assertThat(cluster.getStatus().replicationFactors()).isEmpty();
     }
+  }
+
+  @Test
+  void factorDecreaseWaitsForOnlyReplicaOfRack() {
+    cluster.controller.createTopic("spread", 0, 3, 1, 2);
+    cluster.killBrokers(2);
+    runCommand(new BalanceCommand.SetReplicationFactor("spread", 3));
+    assertThat(cluster.getStatus().blockedCounts()).containsOnlyKeys(MoveReason.REPLICATION_FACTOR);
+    cluster.startBrokers(2, 3).runFor(MINUTE_MS);
+    assertThat(getReplicas("spread")).hasSize(3).contains(1, 2);
+  }
+
+  @Test
+  void factorDecreaseDropsReplicaOfDrainedRack() {
+    cluster.controller.createTopic("spread", 0, 3, 1, 2);
+    cluster.killBrokers(2, 5);
+    runCommand(new BalanceCommand.SetReplicationFactor("spread", 3));
+    runCommand(new BalanceCommand.Drain(List.of(2, 5)));
+    assertThat(getReplicas("spread")).containsExactly(0, 3, 1);
+  }
+
+  private int[] getReplicas(String topicName) {
+    return requireNonNull(cluster.controller.getImage().getTopic(topicName))
+        .requirePartition(0)
+        .replicas();
   }
 
   @Test

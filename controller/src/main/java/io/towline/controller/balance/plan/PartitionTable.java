@@ -27,7 +27,7 @@ final class PartitionTable {
   /** The numbers in the order of the image, in which its objects are adjacent in memory. */
   final int[] numbers;
 
-  /** The larger of the current and the requested replica count. */
+  /** The larger of the current and the requested replica count, as far as brokers exist. */
   final int[] maxReplicaCounts;
 
   private final List<Topic> topics = new ArrayList<>();
@@ -65,6 +65,7 @@ final class PartitionTable {
     topicIndexes = new int[count];
     partitionIndexes = new int[count];
     states = new Partition[count];
+    int brokerCount = input.image().cluster().brokers().size();
     for (int topicIndex = 0; topicIndex < topics.size(); topicIndex++) {
       Topic topic = topics.get(topicIndex);
       int factor = input.replicationFactors().getOrDefault(topic.id(), 0);
@@ -75,7 +76,8 @@ final class PartitionTable {
         partitionIndexes[number] = index;
         Partition state = topic.requirePartition(index);
         states[number] = state;
-        maxReplicaCounts[number] = Math.max(factor, state.replicas().length);
+        maxReplicaCounts[number] =
+            Math.clamp(factor, state.replicas().length, state.replicas().length + brokerCount);
         if (isManual.test(index)) {
           manual.set(number);
         }

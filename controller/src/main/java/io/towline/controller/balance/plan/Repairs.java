@@ -81,7 +81,9 @@ final class Repairs {
     return IntStream.range(0, placement.countReplicas(partition))
         .mapToObj(position -> placement.getReplica(partition, position))
         .max(
-            Comparator.<BrokerNode, Boolean>comparing(broker -> !state.isInIsr(broker.id))
+            Comparator.<BrokerNode, Boolean>comparing(
+                    broker -> !isOnlyReplicaOfRack(partition, broker))
+                .thenComparing(broker -> !state.isInIsr(broker.id))
                 .thenComparing(broker -> broker.role.isEvacuated())
                 .thenComparingInt(
                     broker -> placement.countReplicasInRack(partition, broker.rackIndex))
@@ -89,6 +91,13 @@ final class Repairs {
                 .thenComparingLong(broker -> broker.getLoad(Metric.BYTES))
                 .thenComparingLong(broker -> broker.getLoad(Metric.REPLICAS)))
         .orElseThrow();
+  }
+
+  /** Returns whether the removal of {@code broker} would vacate a rack that retains brokers. */
+  private boolean isOnlyReplicaOfRack(int partition, BrokerNode broker) {
+    return broker.rackIndex != BrokerNode.NO_RACK
+        && placement.brokers.rackSizes[broker.rackIndex] > 0
+        && placement.countReplicasInRack(partition, broker.rackIndex) == 1;
   }
 
   /** Replaces the lagging replicas first, since an in-sync one cannot leave while one lags. */

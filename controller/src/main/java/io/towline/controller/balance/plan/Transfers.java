@@ -77,10 +77,10 @@ final class Transfers {
       return false;
     }
     // The preferred leader, which the placement has, can differ from the current one.
-    if (placement.brokers.hasExemptBroker
-        && (source.isExempt || placement.isLeader(partition, source))) {
+    if (placement.brokers.hasExemptBroker) {
       int leaderId = placement.partitions.getPartition(partition).leader();
-      if (placement.brokers.getOrAddNode(leaderId).isExempt) {
+      if ((source.id == leaderId || placement.isLeader(partition, source))
+          && placement.brokers.getOrAddNode(leaderId).isExempt) {
         return false;
       }
     }
