@@ -46,6 +46,9 @@ final class CatchUpFetcher {
   private static final int MAX_PARTITIONS_PER_REQUEST = 64;
   private static final long DISK_BACKOFF_MS = 1;
 
+  /** Bounds the cost of thousands of partitions that wait for one disk or throttle. */
+  private static final int MAX_RETRIES_PER_MS = 16;
+
   /** The delay after a response without records, which shows the leader's throttle. */
   private static final long THROTTLED_LEADER_BACKOFF_MS = 50;
 
@@ -138,7 +141,7 @@ final class CatchUpFetcher {
               ? DISK_BACKOFF_MS
               : partition.getThrottleDelayMs();
       if (delayMs > 0) {
-        delayPartition(partition, delayMs);
+        delayPartition(partition, delayMs + delays.size() / MAX_RETRIES_PER_MS);
         return null;
       }
     }
