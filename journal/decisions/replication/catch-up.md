@@ -42,7 +42,12 @@ The quiet p99 was 11 to 14 ms. Each row is one run, and includes the rows above 
 | The same, four at a time (not kept) | 732 | 13.2 | 620 | 1 |
 | Direct reads on the leader, and no copy into the follower's cache | 763 | 9.0 | 53 | 0 |
 | The same, where the sources delete nothing (an experiment) | 882 | 7.5 | 22 | 0 |
-MOVE_ROWS
+| Deletion in steps, three runs of 6 to 8 GiB | 853, 876, 964 | 8.2, 7.9, 7.1 | 22, 23, 21 | 0 |
+
+The last row's p99 is 2.2, 2.1 and 1.9 times the quiet one. Each move took 7 to 9 s. The copy of the same files through one socket reached 359, 342 and 822 MiB/s in those runs, and at most 940 in any. It goes through the page cache,
+which is slow on a machine whose memory is untouched, so it is a weak limit: direct writes alone reached about 2,050 MiB/s. The move itself is no faster than before.
+
+A consumer's cold read of 2.3 GiB/s still raises the produce p99 3.8 to 4 times, and once 16.5 times. Consumers read through the page cache, with its readahead, since several groups can share what they read. Direct reads were not tried for them.
 
 The first guess was that the target's writes cause the remaining delay. Two other causes were larger:
 

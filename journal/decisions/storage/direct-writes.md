@@ -53,8 +53,16 @@ its CPU time includes the JIT compiler, which was a fifth of Towline's.
 | With a bypass size of 256 KiB; 512 KiB | 194; 211 |
 | Without the `syncfs` calls of write-behind; and with a checkpoint size of 512 MiB | 142; 116 |
 
-Every few seconds the synced rate falls to a quarter for about 3 s, so these short runs differ more by chance than by their variant. Between those periods, large batches ran at 490 to 540 MiB/s and the small ones at 200 to 300.
-FINAL
+At times the rate falls to a quarter for 3 to 8 s, so these short runs differ more by chance than by their variant. Between those periods, large batches ran at 490 to 540 MiB/s and the small ones at 200 to 300.
+The cause was not found. Release 0.3.0 has those periods too, and one direct writer averaged 2,156 MB/s for 15 s, with no small sync above 36 ms.
+
+| With all changes | Stock | 0.3.0 | Now |
+|---|---|---|---|
+| 500 KB on 24 partitions, 18 s: MiB/s; CPU ms/MiB | 413; 21.8 | 358; 9.8 | 391; 8.9 |
+| One partition, after a warm-up of 13 s, three runs: MiB/s | 27.8, 26.0, 29.3 | Not run | 52.7, 57.0, 51.7 |
+| 10,000 small requests a second: CPU µs for each; p99 ms | Not run | 191; 8.9 | 197; 8.8 |
+
+So **the gain for large batches is within the noise**. Their three replicas write 57% of the disk's direct rate. Their CPU time is 41% of stock's, but 0.3.0 is below half on this machine too.
 
 ## What was not kept, or not built
 

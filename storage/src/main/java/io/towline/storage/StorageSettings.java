@@ -31,7 +31,7 @@ public final class StorageSettings {
           "towline.log.wal.commit.interval.us",
           2000,
           0,
-          "The least time between two syncs of the write-ahead log. An idle log syncs at once, and so does the record of a bypass. Lower it for a lower median latency at a higher CPU cost.");
+          "The least time between two syncs of the write-ahead log. An idle log syncs at once, and so does a batch of 8 KiB or more. Lower it for a lower median latency at a higher CPU cost.");
 
   public static final Setting<Integer> CACHE_BYTES =
       Setting.defineInt(
