@@ -1,0 +1,49 @@
+# The last of 300 brokers
+
+## Problem
+
+On 300 brokers with 2 cores each, the median broker showed a small change within 60 ms (p99) during a rebalance, and the last one within 550 to 880 ms.
+The last brokers' machines were 93 to 98% busy, with 12 to 58% steal.
+
+**The change waits in the replay queue.** While such a broker was 500 ms behind, it still showed the probes one by one, 10 to 50 ms apart. A broker has one fetch in
+flight, so a delay in the network would make them appear together. That is an inference from two brokers' observations; the queue's length was not recorded.
+Their replay threads used 1.3 and 1.5 s of CPU time in 35 s, against a median of 0.7 s.
+
+In a profile of 11 brokers, the compilers had 25% of the JVM's samples, replication 21%, client connections 17%, the write-ahead log 8% and replay 6.5%.
+Within replay, the listeners had 24% and a second decompression of each batch 8%.
+
+## Changes
+
+| Change | Gain by itself |
+|---|---|
+| `MaxInlineLevel=6`, `InlineSmallCode=1000`, `FreqInlineSize=100` | C2's CPU time 6.2 to 3.3 s and the broker's 19.8 to 17.5 s over 3 rebalances; 16.5 to 6.1 s and 45.8 to 34.7 s over 14 |
+| Replay decompresses once, merges queued commits up to 2,000 records, and its listeners skip unchanged topic sets, voters and settings | Replay's CPU time 624 to 545 ms; 1,310 to 1,121 ms and 1,009 to 967 ms on a starved broker. The parts were not timed alone. No latency gain above the noise |
+| DescribeConfigs looks up the requested keys, and topic names need no regular expression | The client connections' CPU time 3,582 to 3,251 ms |
+| Snapshots are written at nice 4 | Not measured |
+
+The figures are means of three brokers for each variant, in one cluster of nine on four shared cores, under producers, with 750 moves in each rebalance.
+A starved broker is one that shares a core with 5 or 14 busy loops and follows 25,000 moves among 300 registered brokers and 100,000 partitions.
+Each comparison ran once, with its variants side by side.
+
+The inlining limits do not slow small writes. In three alternating runs of `data-small` on an idle machine, a record cost 117 to 134 us without them and 121 to 130 us
+with them at 400 producers, and 75 to 76 against 73 to 79 us at 1,200. Large batches, TLS and the controller's throughput were not measured.
+
+## Thread priorities
+
+| Option | Result on a starved broker: delay after the commit in three rebalances, in ms |
+|---|---|
+| C1 at nice 0 | Medians 67, 43, 66 against 174, 69, 42, and maxima no better. Rejected |
+| Replay at nice -10 (`-XX:JavaPriority7_To_OSPriority=-10`) | Medians 19, 20, 15 and 13, 13, 14 against 39, 18, 49 and 56, 29, 36. Maxima 62 to 756 against 154 to 709. Off by default, since it needs a privilege |
+| Lowering other threads, which needs none | Not built. Those that no producer waits for have under 8% of the JVM's samples, and over half of the machine's CPU time was outside the JVM |
+
+## Not changed
+
+- **Admission** follows the 270th of 300 brokers. Those that lag by 300 to 800 ms are about three, so following the 297th would lengthen a rebalance and still ignore them.
+- **A bulk request's 60 ms.** A forwarded probe took 30 to 38 ms on average in the same rebalances. The remainder was not attributed.
+- **A change cannot overtake earlier records,** since an image is a prefix of the log.
+
+## The rebalances that stalled for 5 s
+
+A broker that misses heartbeats for 600 ms is suspected for at least 4 s, and joins no ISR meanwhile, so the moves to it wait. Its leaders then retry within 1 s.
+Pausing one of six brokers for 700 ms made a rebalance take 4,478 ms, between two of 1,038 and 755 ms. The logs of the unprovoked stalls were not kept, so this
+is their probable cause. Admitting a suspect whose heartbeats have resumed to the ISRs of its moves would end the stall, and was not tried.
