@@ -32,5 +32,7 @@ Transactions in a spilled compaction, a catch-up from a stock leader, and XFS we
 | `TombstoneReplicationTest.keepsItsLogUntilTheVolumeHasSpaceForAStray` | Stricter in space. It allows 40 more exchanges for the rejoin |
 | `TestLogs`, `LogStoreCrashTest`, `LogStoreTest`, `CompactorTest`, `TrafficMemoryTest` | As strict. They pass new arguments, or intercept a renamed method. The crash test runs without a reserve |
 | `HeavyClientTest.startsWithADescriptorTableThatNoConnectionEnlarges` | Sound: a table of at least the limit never grows. If the node inherits such a table, that run cannot notice a broken launcher |
+| `HeavyClientTest.servesOthersWhileFetchResponsesAreUnread` | Sound, with unchanged assertions. Its stalled responses now have 1 MB from the cache, so no test there stalls a large copied response, as TLS would. The new test for file regions has one segment, and passes with D-160 by reading |
+| `LogModel`, `ScriptedBroker`, `PlantedTransactionBugTest` | As strict. The model now also covers the three write modes |
 | `field/full-disk-with-reserve-file` | As strict: it requires the refusal or the exit, the restart and new writes. It reads no records back, as before; the run on full volumes above did |
 | `storage/recreated-topic-after-failed-move`, `replication/upgrade-omits-directories` | As strict. A reserve of 0 keeps their trigger, and no assertion changed |
