@@ -1,9 +1,12 @@
-# R-130: a leader change by the balancer can lose `acks=1` records
+# R-130: a leader change by the balancer lost `acks=1` records
 
-- **Found by:** reading, while the [balancer](../../decisions/controller/balancer.md) was built. No run has shown a loss.
-- **Symptom:** the balancer changes a leader with a preferred election. Records that the old leader has acknowledged with `acks=1`, and that the new one has not fetched yet, are truncated.
-  This is the last kind of [R-9](R-009-acks-one-backlog.md), but it now happens without a failure or an operator. A move that removes a Towline leader's replica waits for its handover, and loses nothing.
-- **Open:** a leader hands over only while a reassignment lists it as removing. Listing it so, and keeping the replica at its approval, would work under this release. It was rejected without an attempt,
-  because a stock or 0.3.0 successor would complete that removal and silently lower the replication factor. A safe fix needs a new signal to the leader.
-- **Workaround:** `acks=all`, or `auto.leader.rebalance.enable=false` on the controllers, with which the balancer holds no election.
-- **Test:** `KnownBalancerBugsTest.changesLeaderOnlyAfterItsApproval` is expected to fail.
+- **Found by:** reading, while the [balancer](../../decisions/controller/balancer.md) was built.
+- **Symptom:** the balancer changed leaders with preferred elections. With slow followers, one rebalance of 24 partitions lost 6,003 acknowledged records, without any failure.
+- **Fix:** the leader is listed as removing, which starts the handover of [R-9](R-009-acks-one-backlog.md), and the stored move makes the controller retain its replica. The same test then lost none, in two runs.
+  A stock or 0.3.0 successor would remove that replica, so no handover starts unless every registered controller is current.
+- **Rejected:** moving only the leaderships of brokers without recent `acks=1` writes. One such producer would stop the balancing of leaders, and the first write after a pause would still be exposed.
+- **Wrong guess:** `replica.fetch.min.bytes` would keep the test's followers behind. Towline has no such setting, so that test passed without the fix.
+- **Test:** `BalancerTest.keepsAcksOneRecordsWhileItChangesLeaders`, `LeaderHandoverTest`.
+- **Cost:** `acks=1` has the latency of replication during a handover. If a controller is rolled back and becomes active during one, that partition loses a replica, but no record.
+- **Open:** a stock leader acknowledges `acks=1` until it is deposed, and no request makes it stop earlier or tells which `acks` its producers use.
+  `KnownBalancerBugsTest.changesStockLeaderOnlyAfterItsApproval` is expected to fail.

@@ -12,7 +12,6 @@ import io.towline.controller.engine.Task;
 import io.towline.controller.operation.ChangeSet;
 import io.towline.controller.operation.Priority;
 import io.towline.controller.partition.ElectionRules;
-import io.towline.controller.partition.PartitionSettings;
 import io.towline.controller.partition.Reassignments;
 import io.towline.controller.topic.PlacementAdvice;
 import io.towline.metadata.MetadataImage;
@@ -53,9 +52,7 @@ public final class Balancer {
     this.config = config;
     this.channel = channel;
     this.background = background;
-    executor =
-        new MoveExecutor(
-            reassignments, signals, config.get(PartitionSettings.AUTO_LEADER_REBALANCE));
+    executor = new MoveExecutor(reassignments, signals);
     commandRecords = new CommandRecords(rules);
     engine.scheduleTask(
         () ->

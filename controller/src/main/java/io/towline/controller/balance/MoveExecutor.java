@@ -11,26 +11,29 @@ import io.towline.metadata.Partition;
 import io.towline.metadata.PartitionEntry;
 import io.towline.metadata.Topic;
 import io.towline.metadata.config.BalanceStore;
+import io.towline.node.PeerCapabilities;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.Uuid;
+import io.towline.protocol.extension.PeerVersion;
 import io.towline.protocol.extension.balance.BrokerRole;
 import io.towline.protocol.extension.balance.MoveReason;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Carries out one move as an ordinary reassignment, which removes a replica only once its
  * replacement is in sync. A record beside it tells a successor that the balancer owns it.
  */
-record MoveExecutor(Reassignments reassignments, BrokerSignals signals, boolean electsLeaders) {
+record MoveExecutor(Reassignments reassignments, BrokerSignals signals) {
 
   /** The state of a move that has started. */
   enum State {
     COPYING,
     /** It waits for a broker that is down, and uses no bandwidth. */
     STALLED,
-    /** It waits for a broker that is lost or draining, so it is to be reverted. */
+    /** It waits for a lost or draining broker, or is a handover with a lagging replica. */
     OBSOLETE,
     COMPLETED,
     /** The topic was deleted, or an operator has cancelled or replaced the reassignment. */
@@ -61,6 +64,12 @@ record MoveExecutor(Reassignments reassignments, BrokerSignals signals, boolean 
     if (move.reason() != MoveReason.BALANCE) {
       return true;
     }
+    // An earlier controller would complete a handover by removing the leader's replica.
+    if (move.changesOnlyLeader()
+        && handsOver(image, partition)
+        && !PeerCapabilities.areAllControllersAtLeast(image.cluster(), PeerVersion.RELEASE_0_4)) {
+      return false;
+    }
     boolean takesLeadership =
         !BrokerIds.contains(move.target(), partition.leader())
             || (move.target()[0] != move.source()[0] && move.target()[0] != partition.leader());
@@ -77,27 +86,75 @@ record MoveExecutor(Reassignments reassignments, BrokerSignals signals, boolean 
   }
 
   /**
-   * Starts a move that is valid and ready, and returns whether it has replicas to add or to remove.
+   * Starts a move that is valid and ready, and returns it as it runs, or null if it is complete. A
+   * copy changes no leader whose replica stays: the next plan does that, through a handover.
    */
-  boolean startMove(ChangeSet changes, Move move, PartitionEntry entry) {
-    if (!reassignments.startMove(changes, entry, move.target()).isReassigning()) {
-      electLeader(changes, move);
-      return false;
+  @Nullable Move startMove(ChangeSet changes, Move move, PartitionEntry entry) {
+    Partition partition = entry.partition();
+    if (move.changesOnlyLeader()) {
+      if (partition.leader() != move.target()[0] && handsOver(changes.getImage(), partition)) {
+        storeMove(changes, move);
+        reassignments.startHandover(changes, entry, move.target());
+        return move;
+      }
+      Partition next = reassignments.startMove(changes, entry, move.target());
+      if (!next.hasPreferredLeader()) {
+        reassignments.electPreferredLeader(
+            changes, new PartitionEntry(entry.topic(), entry.index(), next));
+      }
+      return null;
     }
+    int firstId =
+        BrokerIds.contains(move.target(), move.source()[0]) ? move.source()[0] : partition.leader();
+    int[] target =
+        BrokerIds.contains(move.target(), partition.leader())
+            ? moveToFront(move.target(), firstId)
+            : move.target();
+    if (!reassignments.startMove(changes, entry, target).isReassigning()) {
+      return null;
+    }
+    var started =
+        new Move(
+            move.topicId(), move.index(), move.source(), target, move.sizeBytes(), move.reason());
+    storeMove(changes, started);
+    return started;
+  }
+
+  private static boolean handsOver(MetadataView image, Partition partition) {
+    Broker leader = image.getBroker(partition.leader());
+    return leader != null && PeerCapabilities.supportsHandover(leader);
+  }
+
+  private static void storeMove(ChangeSet changes, Move move) {
     changes.append(
         BalanceStore.createMoveRecord(
             new BalanceStore.StoredMove(
                 move.topicId(), move.index(), move.reason().name(), move.target())));
-    return true;
+  }
+
+  private static int[] moveToFront(int[] brokerIds, int firstId) {
+    return IntStream.concat(
+            IntStream.of(firstId), Arrays.stream(brokerIds).filter(id -> id != firstId))
+        .toArray();
   }
 
   static State getState(MetadataView image, Move move, Map<Integer, BrokerRole> roles) {
     PartitionEntry entry = findEntry(image, move.topicId(), move.index());
-    if (entry == null
-        || !Arrays.equals(Reassignments.getTarget(entry.partition()), move.target())) {
+    if (entry == null || BalanceStore.findMoveTarget(image, move.topicId(), move.index()) == null) {
       return State.REPLACED;
     }
     Partition partition = entry.partition();
+    if (BalanceStore.isHandover(
+        image,
+        move.topicId(),
+        move.index(),
+        partition.replicas(),
+        partition.addingReplicas(),
+        partition.removingReplicas())) {
+      return partition.isr().length == partition.replicas().length ? State.COPYING : State.OBSOLETE;
+    } else if (!Arrays.equals(Reassignments.getTarget(partition), move.target())) {
+      return State.REPLACED;
+    }
     if (!partition.isReassigning()) {
       return State.COMPLETED;
     }
@@ -132,22 +189,22 @@ record MoveExecutor(Reassignments reassignments, BrokerSignals signals, boolean 
     }
   }
 
-  /** Ends the balancer's ownership of a move, and elects its leader if it has completed. */
-  void endMove(ChangeSet changes, Move move, boolean isCompleted) {
-    if (isCompleted) {
-      electLeader(changes, move);
-    }
+  /** Ends the balancer's ownership of a move. */
+  void endMove(ChangeSet changes, Move move, boolean isReplaced) {
     changes.append(BalanceStore.createMoveRemoval(move.topicId(), move.index()));
-  }
-
-  private void electLeader(ChangeSet changes, Move move) {
     PartitionEntry entry = findEntry(changes.getImage(), move.topicId(), move.index());
-    if (entry != null
-        && electsLeaders
-        && entry.partition().hasLeader()
-        && !entry.partition().hasPreferredLeader()
-        && !signals.isExempt(entry.partition().leader())) {
-      reassignments.electPreferredLeader(changes, entry);
+    if (entry == null || isReplaced) {
+      return;
+    }
+    Partition partition = entry.partition();
+    if (!partition.isReassigning()
+        && partition.hasLeader()
+        && !partition.hasPreferredLeader()
+        && (move.changesOnlyLeader() || partition.replicas()[0] != move.source()[0])) {
+      // The move has put another replica first, which the periodic election would elect without a
+      // handover.
+      reassignments.startMove(
+          changes, entry, moveToFront(partition.replicas(), partition.leader()));
     }
   }
 }

@@ -175,8 +175,9 @@ final class MoveScheduler {
 
   private void startMove(ChangeSet changes, Move move, PartitionEntry entry) {
     pacer.chargeMove(move, entry.partition());
-    if (executor.startMove(changes, move, entry)) {
-      running.put(new PartitionKey(move.topicId(), move.index()), move);
+    Move started = executor.startMove(changes, move, entry);
+    if (started != null) {
+      running.put(new PartitionKey(move.topicId(), move.index()), started);
       copyingCount++;
     } else {
       completedCount++;
@@ -198,18 +199,18 @@ final class MoveScheduler {
       case COMPLETED -> {
         completedCount++;
         completedBytes += move.getCopiedBytes();
-        yield endMove(changes, move, true);
+        yield endMove(changes, move, /* isReplaced= */ false);
       }
-      case REPLACED -> endMove(changes, move, false);
+      case REPLACED -> endMove(changes, move, /* isReplaced= */ true);
     };
   }
 
   private boolean tryRevert(ChangeSet changes, Move move) {
-    return executor.revertMove(changes, move) && endMove(changes, move, false);
+    return executor.revertMove(changes, move) && endMove(changes, move, /* isReplaced= */ false);
   }
 
-  private boolean endMove(ChangeSet changes, Move move, boolean isCompleted) {
-    executor.endMove(changes, move, isCompleted);
+  private boolean endMove(ChangeSet changes, Move move, boolean isReplaced) {
+    executor.endMove(changes, move, isReplaced);
     lastChangeMs = changes.getMonotonicMs();
     return true;
   }

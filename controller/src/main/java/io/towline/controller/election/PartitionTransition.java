@@ -9,6 +9,7 @@ import io.towline.metadata.MetadataView;
 import io.towline.metadata.Partition;
 import io.towline.metadata.PartitionEntry;
 import io.towline.metadata.Topic;
+import io.towline.metadata.config.BalanceStore;
 import io.towline.node.PeerCapabilities;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.metadata.PartitionChangeRecord;
@@ -168,16 +169,19 @@ public final class PartitionTransition {
     }
     boolean isComplete = canCompleteReassignment();
     boolean awaitsLeader = isComplete && needsLeaderApproval();
-    if (isComplete && !awaitsLeader) {
+    Election effectiveElection = awaitsLeader ? Election.CLEAN : election;
+    if (isComplete
+        && !awaitsLeader
+        && BalanceStore.isHandover(image, topic.id(), entry.index(), replicas, adding, removing)) {
+      setAssignment(replicas, BrokerIds.NONE, BrokerIds.NONE);
+      effectiveElection = isApprovedByLeader ? Election.PREFERRED : election;
+    } else if (isComplete && !awaitsLeader) {
       isr = ReplicaLists.subtract(isr, removing);
       setAssignment(ReplicaLists.subtract(replicas, removing), BrokerIds.NONE, BrokerIds.NONE);
     }
     updateElr();
     int backlogBrokerId = findBacklogBroker();
-    int leader =
-        electLeader(
-            awaitsLeader ? Election.CLEAN : election,
-            hasLeaderFailed() ? NO_BROKER : backlogBrokerId);
+    int leader = electLeader(effectiveElection, hasLeaderFailed() ? NO_BROKER : backlogBrokerId);
     updateBacklogMark(backlogBrokerId, leader);
     boolean isCommitBlocked = isCommitBlocked(leader);
     int[] eligibleIds = isCommitBlocked ? elr : BrokerIds.NONE;

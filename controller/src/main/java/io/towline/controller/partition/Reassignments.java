@@ -9,6 +9,7 @@ import io.towline.metadata.BrokerIds;
 import io.towline.metadata.MetadataView;
 import io.towline.metadata.Partition;
 import io.towline.metadata.PartitionEntry;
+import io.towline.metadata.config.BalanceStore;
 import io.towline.node.PeerCapabilities;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
@@ -32,6 +33,21 @@ public record Reassignments(ElectionRules rules, AutomaticMinIsr automaticMinIsr
     return next;
   }
 
+  /** Starts a {@link BalanceStore#isHandover handover}, whose move the caller has stored. */
+  public void startHandover(ChangeSet changes, PartitionEntry entry, int[] target) {
+    Partition partition = entry.partition();
+    PartitionWriter.applyEvent(
+        rules,
+        changes,
+        entry,
+        new PartitionEvent.Assign(
+            target,
+            BrokerIds.NONE,
+            new int[] {partition.leader()},
+            partition.isr(),
+            Election.CLEAN));
+  }
+
   public void electPreferredLeader(ChangeSet changes, PartitionEntry entry) {
     PartitionWriter.applyEvent(rules, changes, entry, new PartitionEvent.Elect(Election.PREFERRED));
   }
@@ -53,17 +69,18 @@ public record Reassignments(ElectionRules rules, AutomaticMinIsr automaticMinIsr
       retained = ReplicaLists.union(established, partition.isr());
     }
     int[] removing = ReplicaLists.sort(ReplicaLists.subtract(retained, target));
+    int[] replicas = ReplicaLists.union(target, removing);
+    if (BalanceStore.isHandover(
+        changes.getImage(), entry.topic().id(), entry.index(), replicas, adding, removing)) {
+      // This removal is meant, although it resembles the balancer's earlier change of the leader.
+      changes.append(BalanceStore.createMoveRemoval(entry.topic().id(), entry.index()));
+    }
     Partition next =
         PartitionWriter.applyEvent(
             rules,
             changes,
             entry,
-            new PartitionEvent.Assign(
-                ReplicaLists.union(target, removing),
-                adding,
-                removing,
-                partition.isr(),
-                Election.CLEAN));
+            new PartitionEvent.Assign(replicas, adding, removing, partition.isr(), Election.CLEAN));
     automaticMinIsr.handleReassignment(changes, entry.topic().name(), target);
     return next;
   }

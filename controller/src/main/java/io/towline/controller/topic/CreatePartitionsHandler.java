@@ -6,7 +6,6 @@ import io.towline.controller.operation.Priority;
 import io.towline.controller.operation.RequestContext;
 import io.towline.controller.operation.RequestHandler;
 import io.towline.controller.operation.RequestItems;
-import io.towline.controller.partition.Reassignments;
 import io.towline.controller.partition.ReplicaTargets;
 import io.towline.metadata.MetadataView;
 import io.towline.metadata.Partition;
@@ -118,13 +117,15 @@ public final class CreatePartitionsHandler
     int addedCount = growth.count() - topic.partitionCount();
     Partition first = topic.requirePartition(0);
     // During an operator's reassignment this counts both sets of replicas, as clients and stock do.
+    int[] moveTarget =
+        first.isReassigning() ? BalanceStore.findMoveTarget(image, topic.id(), 0) : null;
     boolean isBalancerMove =
-        BalanceStore.hasMove(image, topic.id(), 0)
+        moveTarget != null
             && (growth.assignments() == null
                 || growth.assignments().stream()
                     .noneMatch(
                         assignment -> assignment.brokerIds().length == first.replicas().length));
-    int factor = (isBalancerMove ? Reassignments.getTarget(first) : first.replicas()).length;
+    int factor = (moveTarget != null && isBalancerMove ? moveTarget : first.replicas()).length;
     if (growth.assignments() == null) {
       return partitions.placeReplicas(addedCount, factor);
     }

@@ -22,7 +22,7 @@ class KnownBalancerBugsTest {
 
   // journal/bugs/replication/R-130-balancer-election-with-acks-one.md
   @Test
-  void changesLeaderOnlyAfterItsApproval() {
+  void changesStockLeaderOnlyAfterItsApproval() {
     // No leader sends an AlterPartition.
     cluster.isCatchingUp = false;
     cluster.sendCommand(new BalanceCommand.Start(true));

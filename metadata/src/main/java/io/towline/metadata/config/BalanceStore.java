@@ -79,7 +79,7 @@ public final class BalanceStore {
   /** Returns the replication factors that topics are being changed to, by topic id. */
   public static SortedMap<Uuid, Integer> listReplicationFactors(MetadataView image) {
     var factors = readEntries(FACTORS, image, Uuid::parse, Integer::valueOf);
-    factors.values().removeIf(factor -> factor < 1 || factor > image.cluster().brokers().size());
+    factors.values().removeIf(factor -> factor < 1 || factor > Short.MAX_VALUE);
     return factors;
   }
 
@@ -145,8 +145,23 @@ public final class BalanceStore {
         .toList();
   }
 
-  public static boolean hasMove(MetadataView image, Uuid topicId, int index) {
-    return MOVES.findValue(image, topicId + ":" + index) != null;
+  /** Returns the target of the balancer's move of a partition, or null if it has none. */
+  public static int @Nullable [] findMoveTarget(MetadataView image, Uuid topicId, int index) {
+    String key = topicId + ":" + index;
+    String value = MOVES.findValue(image, key);
+    StoredMove move = value == null ? null : tryParse(key + " " + value, BalanceStore::parseMove);
+    return move == null ? null : move.target();
+  }
+
+  /**
+   * Returns whether an assignment only changes the leader. It lists that leader as removing, which
+   * makes it hand over its {@code acks=1} records, but the stored target retains every replica.
+   */
+  public static boolean isHandover(
+      MetadataView image, Uuid topicId, int index, int[] replicas, int[] adding, int[] removing) {
+    return adding.length == 0
+        && removing.length == 1
+        && Arrays.equals(findMoveTarget(image, topicId, index), replicas);
   }
 
   public static ConfigRecord createMoveRecord(StoredMove move) {

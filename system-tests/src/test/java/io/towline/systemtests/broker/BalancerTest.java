@@ -17,14 +17,25 @@ import io.towline.testkit.ProducerWorkload;
 import io.towline.testkit.Security;
 import io.towline.testkit.Waits;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -77,6 +88,76 @@ class BalancerTest {
       assertThat(describePartitions(cluster.getAdmin(), TOPIC))
           .allMatch(partition -> partition.isr().size() == 2);
       assertThat(cluster.findStockFaults()).isEmpty();
+    }
+  }
+
+  @Test
+  void keepsAcksOneRecordsWhileItChangesLeaders() throws Exception {
+    try (Cluster cluster =
+            new ClusterBuilder(directory)
+                .addControllers(1, Distribution.TOWLINE)
+                .addBrokers(3, Distribution.TOWLINE)
+                // Short delays for the balancer, and followers that are always somewhat behind.
+                .setProperty("towline.balance.absence.timeout.ms", "4000")
+                .setProperty("replica.fetch.response.max.bytes", "1")
+                .start();
+        QuorumClient quorum = openQuorum(cluster)) {
+      int partitionCount = 24;
+      Map<Integer, List<Integer>> assignments =
+          IntStream.range(0, partitionCount)
+              .boxed()
+              .collect(Collectors.toMap(index -> index, _ -> List.of(101, 102, 103)));
+      cluster.getAdmin().createTopics(List.of(new NewTopic(TOPIC, assignments))).all().get();
+      var properties =
+          new HashMap<String, Object>(cluster.buildClientProperties(Security.NODE_USER));
+      var balancer = new BalanceClient(quorum, Waits.TIMEOUT);
+      Set<String> missingValues = ConcurrentHashMap.newKeySet();
+      var producerProperties = new HashMap<>(properties);
+      producerProperties.putAll(
+          Map.of("acks", "1", "enable.idempotence", "false", "linger.ms", "0"));
+      try (var producer =
+          new KafkaProducer<>(producerProperties, new StringSerializer(), new StringSerializer())) {
+        balancer.sendCommand(new BalanceCommand.Start(true));
+        long deadlineNanos = System.nanoTime() + Waits.TIMEOUT.toNanos();
+        for (int round = 0;
+            round % 20 > 0 || balancer.getStatus().activity() != BalanceStatus.Activity.IDLE;
+            round++) {
+          assertThat(deadlineNanos - System.nanoTime())
+              .as("the time left for the rebalance")
+              .isPositive();
+          for (int index = 0; index < partitionCount; index++) {
+            String value = index + "/" + round;
+            var _ =
+                producer.send(
+                    new ProducerRecord<>(TOPIC, index, null, value),
+                    (_, failure) -> {
+                      if (failure == null) {
+                        missingValues.add(value);
+                      }
+                    });
+          }
+          Waits.sleep(Duration.ofMillis(5));
+        }
+      }
+      List<TopicPartitionInfo> partitions = describePartitions(cluster.getAdmin(), TOPIC);
+      assertThat(partitions).allMatch(partition -> partition.replicas().size() == 3);
+      assertThat(partitions)
+          .filteredOn(partition -> partition.leader().id() == 101)
+          .hasSizeLessThan(partitionCount / 2);
+      assertThat(missingValues).isNotEmpty();
+      properties.putAll(
+          Map.of("auto.offset.reset", "earliest", "max.poll.records", Integer.MAX_VALUE));
+      try (var consumer =
+          new KafkaConsumer<>(properties, new StringDeserializer(), new StringDeserializer())) {
+        consumer.assign(
+            assignments.keySet().stream().map(index -> new TopicPartition(TOPIC, index)).toList());
+        for (int emptyCount = 0; emptyCount < 10 && !missingValues.isEmpty(); ) {
+          var records = consumer.poll(Duration.ofSeconds(1));
+          records.forEach(record -> missingValues.remove(record.value()));
+          emptyCount = records.isEmpty() ? emptyCount + 1 : 0;
+        }
+      }
+      assertThat(missingValues.stream().count()).as("acknowledged records that are lost").isZero();
     }
   }
 

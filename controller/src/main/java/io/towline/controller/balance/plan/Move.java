@@ -19,6 +19,10 @@ public record Move(
     return ReplicaLists.filter(target, brokerId -> !BrokerIds.contains(source, brokerId));
   }
 
+  public boolean changesOnlyLeader() {
+    return target.length == source.length && BrokerIds.containsAll(source, target);
+  }
+
   public long getCopiedBytes() {
     return Math.max(0, sizeBytes) * listAddedReplicas().length;
   }
