@@ -117,6 +117,24 @@ class RelaySourceTest {
     assertThat(getSource(child)).isEqualTo(relay);
   }
 
+  /** The result depends on the phase of the relays' requests to the leader. */
+  @Test
+  void followsTheSuccessorOfASilentLeader() {
+    for (int busyMs = 0; busyMs < 1000; busyMs += 50) {
+      startQuorum(3);
+      measureMaxDelayMs(busyMs);
+      quorum.getLeader().getHost().getProcess().pause();
+      quorum.waitUntil(() -> quorum.cluster.getChecker().getLatestLeaderEpoch() > 1);
+      long electionMs = quorum.getNowMs();
+      quorum.waitUntil(() ->
+          quorum.cluster.getNodes().stream()
+              .filter(node -> !node.isController())
+              .allMatch(node -> node.hasView(view -> view.epoch() > 1 && view.hasLeaderContact())));
+
+      assertThat(quorum.getNowMs() - electionMs).as("busyMs=%d", busyMs).isLessThan(MAX_DELAY_MS);
+    }
+  }
+
   @Test
   void leavesASourceThatFollowsADeposedLeader() {
     startQuorum(5);

@@ -360,7 +360,14 @@ final class SourceFetcher {
       return false;
     }
     if (hint == null || errorCode != ErrorCode.NONE.code() || hint.epoch() != replica.getEpoch()) {
+      boolean hasLostLeader =
+          !source.hasFailed && errorCode == ErrorCode.NOT_LEADER_OR_FOLLOWER.code();
       choice.recordFailure(source, "it answered " + ErrorCode.forCode(errorCode));
+      if (hasLostLeader && isReady(source)) {
+        // Its wait expires about when a silent leader is replaced, and this node may suspect that
+        // leader only much later. The source answers another waiting request with the successor.
+        requestHighWatermark(source, QuorumRequests.FETCH_MAX_WAIT_MS);
+      }
       return false;
     }
     return true;
