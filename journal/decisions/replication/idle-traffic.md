@@ -54,7 +54,7 @@ The wait was forced to 15 s in every simulated cluster, to find what depended on
 - A follower learns a high watermark when its poll ends, because waking it would double the round trips. So the leader first waits `replica.fetch.wait.max.ms`, and any change ends the extension after that.
 - A follower interrupts its poll with a second request. If both had arrived before the poll's turn, the server never noticed the second. That cost 500 ms, and would have cost 15 s.
 - The first version shortened only the polls of Towline followers. A leader whose metadata still showed the follower as stock then kept it out of the ISR for a whole long poll. The rule now covers every follower.
-- A follower that is cut off from its leader alone serves idle consumers for one long poll instead of 2.5 s. It serves only committed records, and stops once it has left the ISR or lost its lease. This cost stays.
+- A follower that is cut off from its leader alone served idle consumers for one long poll instead of 2.5 s. That broke the guarantee of 3.5 s, so a broker with follower reads keeps the short poll ([Q-150](../../bugs/replication/Q-150-long-poll-hides-lost-leader.md)).
 - A poll on a connection that is lost silently times out after 45 s instead of 30.5 s.
 
 A slow follower still makes each of its leaders ask the controller, which needs a commit. Those requests now share the relays' packets, and concurrent ones share a commit.

@@ -24,7 +24,7 @@ public final class ReplicaSettings {
               "replica.fetch.wait.max.ms",
               500,
               Integer.MIN_VALUE,
-              "The longest poll of a follower. Between Towline brokers, a poll with nothing to report lasts up to 15 ms for each broker of the cluster, if that is longer.")
+              "The longest poll of a follower. Between Towline brokers without follower reads, a poll with nothing to report lasts up to 15 ms for each broker of the cluster, if that is longer.")
           .map(waitMs -> Math.max(waitMs, 1));
   public static final Setting<Integer> REPLICA_FETCH_MAX_BYTES =
       Setting.defineInt(

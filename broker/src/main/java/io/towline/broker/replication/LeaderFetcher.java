@@ -187,10 +187,14 @@ final class LeaderFetcher implements ResponseApplier.Listener {
     }
   }
 
-  /** A leader of release 0.4.0 or later uses the longer wait only while the session is idle. */
+  /**
+   * A leader of release 0.4.0 or later uses the longer wait only while the session is idle. With
+   * follower reads, each response also shows that this broker may still serve consumers.
+   */
   private int getMaxWaitMs() {
     MetadataImage image = broker.getImage();
-    return PeerCapabilities.getBrokerVersion(image.cluster(), leaderId)
+    return !broker.getFollowerReads().isEnabled()
+            && PeerCapabilities.getBrokerVersion(image.cluster(), leaderId)
             .isAtLeast(PeerVersion.RELEASE_0_4)
         ? Math.max(limits.maxWaitMs(), IdleTraffic.getIntervalMs(image))
         : limits.maxWaitMs();

@@ -6,11 +6,14 @@ import io.towline.broker.fetch.ConsumerConfirmations;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchResponse;
+import io.towline.protocol.metadata.RegisterBrokerRecordBuilder;
 import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Consumers with {@code client.rack}. Broker N is in {@code rack-N}. */
 class FollowerReadTest {
@@ -75,8 +78,12 @@ class FollowerReadTest {
     assertRefused(fetchPartition(2, "rack-2", 0));
   }
 
-  @Test
-  void endsAPollOnceItHasLostItsLeader() {
+  @ParameterizedTest
+  @ValueSource(ints = {3, 1_000})
+  void endsAPollOnceItHasLostItsLeader(int brokerCount) {
+    for (int id = 4; id <= brokerCount; id++) {
+      cluster.applyRecord(new RegisterBrokerRecordBuilder().setBrokerId(id).build());
+    }
     var poll = startPoll(2, "rack-2", 1);
     cluster.runFor(4_000);
     assertThat(poll).isNotDone();
