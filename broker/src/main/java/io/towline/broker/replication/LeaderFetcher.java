@@ -195,7 +195,7 @@ final class LeaderFetcher implements ResponseApplier.Listener {
     MetadataImage image = broker.getImage();
     return !broker.getFollowerReads().isEnabled()
             && PeerCapabilities.getBrokerVersion(image.cluster(), leaderId)
-            .isAtLeast(PeerVersion.RELEASE_0_4)
+                .isAtLeast(PeerVersion.RELEASE_0_4)
         ? Math.max(limits.maxWaitMs(), IdleTraffic.getIntervalMs(image))
         : limits.maxWaitMs();
   }
