@@ -70,9 +70,9 @@ public record Reassignments(ElectionRules rules, AutomaticMinIsr automaticMinIsr
     }
     int[] removing = ReplicaLists.sort(ReplicaLists.subtract(retained, target));
     int[] replicas = ReplicaLists.union(target, removing);
-    if (BalanceStore.isHandover(
-        changes.getImage(), entry.topic().id(), entry.index(), replicas, adding, removing)) {
-      // This removal is meant, although it resembles the balancer's earlier change of the leader.
+    if (BalanceStore.findMoveTarget(changes.getImage(), entry.topic().id(), entry.index())
+        != null) {
+      // This replaces the balancer's move, even if it has the same target or resembles a handover.
       changes.append(BalanceStore.createMoveRemoval(entry.topic().id(), entry.index()));
     }
     Partition next =

@@ -13,6 +13,7 @@ import io.towline.protocol.extension.balance.BalanceRequests.Query;
 import io.towline.protocol.extension.balance.BalanceStatus.Activity;
 import io.towline.protocol.extension.balance.Hotspots;
 import io.towline.protocol.extension.balance.MoveReason;
+import io.towline.protocol.message.cluster.UnregisterBrokerRequest;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -133,6 +134,29 @@ class BalanceCommandTest {
     runCommand(new BalanceCommand.SetReplicationFactor("spread", 3));
     runCommand(new BalanceCommand.Drain(List.of(2, 5)));
     assertThat(getReplicas("spread")).containsExactly(0, 3, 1);
+  }
+
+  @Test
+  void cancelEndsFactorChangeAboveBrokerCount() {
+    cluster.killBrokers(5);
+    runCommand(new BalanceCommand.SetReplicationFactor("events", 6));
+    cluster.controller.call(new UnregisterBrokerRequest(5));
+    cluster.runFor(MINUTE_MS);
+    assertThat(cluster.getStatus().replicationFactors()).containsEntry("events", 6);
+    runCommand(new BalanceCommand.Cancel());
+    cluster.startBrokers(6, 7).runFor(MINUTE_MS);
+    assertThat(getReplicas("events")).hasSize(3);
+  }
+
+  @Test
+  void cancelLeavesOperatorsReassignmentToTargetOfMove() {
+    cluster.isCatchingUp = false;
+    cluster.controller.createTopic("single", 3, 4, 5);
+    runCommand(new BalanceCommand.Drain(List.of(5)));
+    assertThat(getReplicas("single")).containsExactly(3, 4, 2, 5);
+    cluster.controller.reassignPartition("single", 3, 4, 2);
+    runCommand(new BalanceCommand.Cancel());
+    assertThat(getReplicas("single")).containsExactly(3, 4, 2, 5);
   }
 
   private int[] getReplicas(String topicName) {

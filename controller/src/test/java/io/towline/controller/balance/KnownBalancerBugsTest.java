@@ -33,6 +33,16 @@ class KnownBalancerBugsTest {
         .isInstanceOf(AssertionError.class);
   }
 
+  // journal/bugs/replication/R-150-balancer-moves-kafkajs-leader-on-stock.md
+  @Test
+  void keepsLeadershipsOfStockBrokerWithUnknownClients() {
+    cluster.createTopic("events", 24, 3).startBrokers(3, 6).runFor(MINUTE_MS);
+
+    assertThatThrownBy(() ->
+            assertThat(cluster.listPartitions()).allMatch(entry -> entry.partition().leader() < 3))
+        .isInstanceOf(AssertionError.class);
+  }
+
   // journal/bugs/replication/R-131-unrecorded-manual-assignment.md
   @Test
   void leavesAssignmentFromAnotherController() {
