@@ -89,6 +89,7 @@ time at which it was written. [docs/](../docs) describes today's product.
 - [One sync for many logs](decisions/storage/checkpoint-syncs.md)
 - [The keys of a compaction pass](decisions/storage/compaction-keys.md)
 - [Gaps in a converted log](decisions/storage/conversion-gaps.md)
+- [Direct I/O, the bypass size and the commit interval](decisions/storage/direct-writes.md)
 - [A reserve of free space](decisions/storage/free-space.md)
 - [Checksums for base offsets that follow a gap](decisions/storage/gap-checksums.md)
 - [Index entries stay in their files](decisions/storage/index-memory.md)
@@ -151,6 +152,7 @@ time at which it was written. [docs/](../docs) describes today's product.
 ## Checks and reviews
 
 - [Adapted reproductions](checks/adapted-reproductions.md)
+- [Independent check of the balancer](checks/balancer-0.4.0.md)
 - [Tests that changed since 0.2.0](checks/changed-tests.md)
 - [Contradictions between the documents of 0.2.0](checks/contradictions.md)
 - [Independent test of listings, regained partitions and stock-only features](checks/groups-0.4.0.md)
@@ -165,6 +167,7 @@ time at which it was written. [docs/](../docs) describes today's product.
 - [Independent test of name reuse, clocks and forwarded changes](checks/metadata-0.4.0.md)
 - [Independent test: producer state, retries, lost segments and racks](checks/producers-and-elections-0.4.0.md)
 - [Promise check](checks/promise-check.md)
+- [Independent test of the data path](checks/storage-0.4.0.md)
 - [Independent test of swaps and rollbacks](checks/swap-0.4.0.md)
 
 ## Bugs
