@@ -31,6 +31,7 @@ time at which it was written. [docs/](../docs) describes today's product.
 - [The cost of a burst with TLS or many observers](decisions/delivery/burst-fan-out-cost.md)
 - [Keeping the leader's link busy](decisions/delivery/busy-link.md)
 - [The fan-out takes its threads and its log as arguments](decisions/delivery/fan-out-source.md)
+- [The last of 300 brokers](decisions/delivery/last-broker.md)
 - [A burst on a 1 Gbit/s link](decisions/delivery/limited-link.md)
 - [Compressing the metadata log](decisions/delivery/metadata-compression.md)
 - [Sending the log to 300 observers](decisions/delivery/observer-fan-out.md)
