@@ -83,6 +83,9 @@ class HeavyClientTest {
   void closesNoConnectionWhileFileRegionsAreUnread() throws Throwable {
     int connectionCount = 100;
     byte[] frame = encodeFrame(HeavyRequests.createFullFetch(TOPIC), TOPIC_NAME_VERSION);
+    cluster.waitUntil(
+        "the connections of other tests to close",
+        () -> SmallCluster.readMetric(broker, "connections") < connectionCount / 2);
     SmallCluster.assertSurvives(
         cluster,
         "unread-regions",
@@ -94,8 +97,10 @@ class HeavyClientTest {
             }
             assertThat(produceBatches(List.of(LARGE_BATCH, LARGE_BATCH)))
                 .containsOnly(ErrorCode.NONE);
-            assertThat(SmallCluster.readMetric(broker, "connections"))
-                .isGreaterThanOrEqualTo(connectionCount);
+            // The broker may not have accepted all yet. A closed one would never be replaced.
+            cluster.waitUntil(
+                "all connections to be open",
+                () -> SmallCluster.readMetric(broker, "connections") >= connectionCount);
           }
         });
   }
