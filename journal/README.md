@@ -168,6 +168,7 @@ time at which it was written. [docs/](../docs) describes today's product.
 - [Independent test of name reuse, clocks and forwarded changes](checks/metadata-0.4.0.md)
 - [Independent test: producer state, retries, lost segments and racks](checks/producers-and-elections-0.4.0.md)
 - [Promise check](checks/promise-check.md)
+- [Independent test of the relay tree, idle polls and zone failures](checks/relays-0.4.0.md)
 - [Independent test of the data path](checks/storage-0.4.0.md)
 - [Independent test of swaps and rollbacks](checks/swap-0.4.0.md)
 

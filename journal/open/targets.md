@@ -7,7 +7,7 @@ Each target is met, missed or not measured. A ratio compares with tuned stock 4.
 
 | Target | State | Figure | Commit |
 |---|---|---|---|
-| Every reproduction of a loss passes, and none regresses | Missed | 271 of 281 cases; `listing-after-pause` still fails, and `paused_follower_stays_throttled` has regressed | f7925fb0 |
+| Every reproduction of a loss passes, and none regresses | Missed | 278 of 281 [adapted](../checks/adapted-reproductions-0.4.0.patch) cases. `listing-after-pause` still fails, and so do the cases of Q-13 and M-15, as on 0.3.0 | 10b7e2d5 |
 | Offset requests do not query the quorum under Towline controllers | Met | 0 queries against 10 | 02aed421 |
 
 ## The main job
