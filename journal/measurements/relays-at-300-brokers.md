@@ -38,5 +38,7 @@ One machine with 32 cores starves 51 real brokers, and simulated brokers neither
 1. With the relay tree, what limits a rebalance of 25,000 moves on 300 brokers, and why is the last broker behind the median one?
 2. Does a zone's return still stall producers?
 3. Does the new admission keep the leader's link busy with 300 real stock brokers?
+4. On the same 300 machines with stock brokers, is the new admission better or worse than 0.3.0's and than stock's controller? Which rule reaches 0.95 times stock's
+   speed with half of its p99? A first run gave 19 to 25 s and a p99 of 7 s, which the simulated brokers did not predict, and it had no control on those machines.
 
-The slowdown of questions 1 and 3 did not show on 98 brokers, so the cluster has 300.
+The slowdown of questions 1, 3 and 4 did not show on 98 brokers, so the cluster has 300.
