@@ -13,6 +13,16 @@ public class ManualLog implements ReplicatedLog {
   final ArrayDeque<ByteBuffer> uncommittedBatches = new ArrayDeque<>();
   private long observerOffset = Long.MAX_VALUE;
   private int observerCount = 200;
+  private int replyIntervalMicros;
+
+  public int getReplyIntervalMicros() {
+    return replyIntervalMicros;
+  }
+
+  @Override
+  public void setObserverReplyInterval(int intervalMicros) {
+    replyIntervalMicros = intervalMicros;
+  }
 
   public int getUncommittedBatchCount() {
     return uncommittedBatches.size();

@@ -29,6 +29,12 @@ public interface ReplicatedLog {
   default void recordObserverProgress(int nodeId, long endOffset) {}
 
   /**
+   * Sends observers that follow the log's end at most one reply with records every {@code
+   * intervalMicros}, all together, so that each reply carries more commits. 0 removes the limit.
+   */
+  default void setObserverReplyInterval(int intervalMicros) {}
+
+  /**
    * Writes a snapshot from data batches, adding its header, voters and footer. Blocks the calling
    * thread.
    */

@@ -1,5 +1,7 @@
 package io.towline.controller.engine;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.towline.config.Config;
 import io.towline.raft.ReplicatedLog;
 import java.util.List;
@@ -29,13 +31,14 @@ final class AdmissionControl {
   /** A stock broker's cost is that of its own replicas: about 20 records for each broker. */
   private static final long MIN_UNAPPLIED_BYTES_PER_BROKER = 20 * MIN_BULK_RECORD_BYTES;
 
-  /**
-   * Their backlog lasts seconds, so few are ignored; but the longest delay grows with the count.
-   */
-  private static final int IGNORED_STOCK_PERCENT = 1;
-
   /** Towline brokers apply a batch in a tenth of stock's time, and report 16 times as often. */
   private static final int TOWLINE_BACKLOG_DIVISOR = 10;
+
+  /** A round of replies takes up to this part of the slow stock brokers' delay, which includes it. */
+  private static final int DELAY_TO_ROUND_RATIO = 3;
+
+  /** Below the 500 ms for which a fetch waits, so that no reply is sent without its records. */
+  private static final int MAX_ROUND_MS = 300;
 
   /** The bulk writes that the slow brokers of one kind have not applied. */
   private final class ApplyStage {
@@ -66,6 +69,7 @@ final class AdmissionControl {
   private final ApplyStage towlineBrokers;
   private final List<ApplyStage> applyStages;
   private long updateMs = Long.MIN_VALUE;
+  private int replyIntervalMicros;
 
   /** Read from the log at most once in an update, and only if a window has writes. */
   private long @Nullable [] observerOffsets;
@@ -89,7 +93,8 @@ final class AdmissionControl {
             MIN_WINDOW_BYTES,
             config.get(EngineSettings.BULK_DELAY_MS),
             _ -> getFetchOffset(IGNORED_PERCENT));
-    stockBrokers = new ApplyStage(IGNORED_STOCK_PERCENT, maxBacklogMs);
+    // A stock broker's backlog lasts seconds, so none is ignored.
+    stockBrokers = new ApplyStage(0, maxBacklogMs);
     towlineBrokers = new ApplyStage(IGNORED_PERCENT, maxBacklogMs / TOWLINE_BACKLOG_DIVISOR);
     applyStages = List.of(stockBrokers, towlineBrokers);
   }
@@ -119,6 +124,36 @@ final class AdmissionControl {
       if (!unfetchedSmall.hasCapacity()) {
         unfetchedSmall.releaseWrites(nowMs);
       }
+      setReplyInterval(computeReplyIntervalMicros(nowMs));
+    }
+  }
+
+  /** Removes the limit on the reply rate at the end of the epoch. */
+  void close() {
+    setReplyInterval(0);
+  }
+
+  /**
+   * Each reply costs the leader packets and a stock broker a new image, whatever its size. So while
+   * stock brokers lag behind bulk writes they get fewer replies, in rounds of up to 1 ms for each.
+   */
+  private int computeReplyIntervalMicros(long nowMs) {
+    if (stockBrokers.window.getOutstandingBytes() < MIN_WINDOW_BYTES) {
+      return 0;
+    }
+    long roundMs =
+        Math.min(
+            stockBrokers.delays.getDelayMs(nowMs) / DELAY_TO_ROUND_RATIO,
+            Math.min(MAX_ROUND_MS, stockBrokers.delays.getBrokerCount()));
+    return (int) (MILLISECONDS.toMicros(roundMs) / Math.max(1, pipeline.getBrokerCount()));
+  }
+
+  private void setReplyInterval(int intervalMicros) {
+    if (intervalMicros != replyIntervalMicros) {
+      replyIntervalMicros = intervalMicros;
+      log.setObserverReplyInterval(intervalMicros);
+      // A second batch keeps the link busy during a longer round.
+      unfetchedBulk.setMinBytes(intervalMicros > 0 ? 2 * MIN_WINDOW_BYTES : MIN_WINDOW_BYTES);
     }
   }
 

@@ -27,6 +27,10 @@ final class ApplyDelays {
     this.ignoredPercent = ignoredPercent;
   }
 
+  int getBrokerCount() {
+    return reportsByBrokerId.size();
+  }
+
   void recordDelay(long nowMs, int brokerId, long delayMs) {
     var report = new Report(brokerId, nowMs, delayMs);
     Report previous = reportsByBrokerId.putLast(brokerId, report);

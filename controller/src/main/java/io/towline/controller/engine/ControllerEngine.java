@@ -149,6 +149,7 @@ public final class ControllerEngine {
       return;
     }
     pipeline = null;
+    getAdmission().close();
     var operations = new ArrayList<Operation>();
     for (Priority priority : Priority.values()) {
       getQueue(priority).forEach(queued -> operations.add(queued.operation()));

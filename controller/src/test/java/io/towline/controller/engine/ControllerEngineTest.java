@@ -196,6 +196,18 @@ class ControllerEngineTest {
   }
 
   @Test
+  void repliesAreSpacedOnlyWhileStockBrokersLagBehindBulkWrites() {
+    reportApplyDelay(400);
+    controller.runFor(10);
+    assertThat(controller.log.getReplyIntervalMicros()).isZero();
+    controller.call(buildCreation("bulk", 2_000, 3));
+    controller.runFor(10);
+    assertThat(controller.log.getReplyIntervalMicros()).isBetween(500, 1000);
+    controller.runFor(AdmissionWindow.EXPIRY_MS);
+    assertThat(controller.log.getReplyIntervalMicros()).isZero();
+  }
+
+  @Test
   void fewDirectFetchersDoNotPaceAClusterWithRelays() {
     controller.startBrokers(IntStream.rangeClosed(4, 10).toArray());
     controller.log.setObserverCount(1);

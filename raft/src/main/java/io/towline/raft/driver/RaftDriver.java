@@ -238,6 +238,11 @@ public final class RaftDriver implements RaftNode {
   }
 
   @Override
+  public void setObserverReplyInterval(int intervalMicros) {
+    fanOut.setObserverReplyInterval(intervalMicros);
+  }
+
+  @Override
   public long[] getObserverOffsets() {
     return fanOut.getObserverOffsets();
   }

@@ -167,6 +167,11 @@ public final class FanOut {
     }
   }
 
+  /** Implements {@link ReplicatedLog#setObserverReplyInterval}. */
+  public void setObserverReplyInterval(int intervalMicros) {
+    loops.forEach(loop -> loop.setMinReplyInterval(intervalMicros * loops.size()));
+  }
+
   public void handleFetch(Exchange<FetchRequest, FetchResponse> exchange) {
     // A broker knows the leader's address only on the listener that it uses itself.
     String listenerName =

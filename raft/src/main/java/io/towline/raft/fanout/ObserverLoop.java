@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The waiting fetches of one fan-out thread: parked ones wait for records, and throttled ones for
- * the {@link SendBudget}. Only {@link #wake} and {@link #submit} are thread-safe.
+ * the {@link SendBudget}. Only {@link #wake}, {@link #submit} and the setter are thread-safe.
  */
 final class ObserverLoop {
   /** Answers fetches from the current view. */
@@ -56,6 +56,10 @@ final class ObserverLoop {
     this.thread = thread;
     this.responder = responder;
     this.budget = budget;
+  }
+
+  void setMinReplyInterval(int intervalMicros) {
+    budget.setMinReplyInterval(intervalMicros);
   }
 
   FanOutThread getThread() {

@@ -66,6 +66,7 @@ final class SendBudget {
   private static final double RATE_AVERAGING_MS = 200;
 
   private static final double MS_PER_SECOND = 1000;
+  private static final double MICROS_PER_MS = 1000;
 
   private record Transfer(ObserverSession session, int requestCount, int sizeBytes, long sentMs) {}
 
@@ -78,11 +79,17 @@ final class SendBudget {
   private double bytesPerMs;
   private long rateUpdateMs;
   private long replyCount;
+  private volatile double minReplyIntervalMs;
   private double nextReplyMs = Double.NEGATIVE_INFINITY;
 
   SendBudget(long limitBytes, int repliesPerSecond) {
     this.limitBytes = limitBytes;
     replyIntervalMs = MS_PER_SECOND / repliesPerSecond;
+  }
+
+  /** Lowers the reply rate to one in {@code intervalMicros}, or restores it for 0. Thread-safe. */
+  void setMinReplyInterval(int intervalMicros) {
+    minReplyIntervalMs = intervalMicros / MICROS_PER_MS;
   }
 
   /** Returns whether another reply, of any size, may be sent. */
@@ -145,7 +152,7 @@ final class SendBudget {
     boolean isLarge = sizeBytes >= MIN_LARGE_REPLY_BYTES;
     nextReplyMs =
         Math.max(nextReplyMs, (double) (nowMs - MAX_CREDIT_MS))
-            + replyIntervalMs * (isLarge ? LARGE_REPLY_WEIGHT : 1);
+            + Math.max(minReplyIntervalMs, replyIntervalMs * (isLarge ? LARGE_REPLY_WEIGHT : 1));
     if (isLarge) {
       transfers.addLast(new Transfer(session, session.requestCount.get(), sizeBytes, nowMs));
       inFlightBytes += sizeBytes;

@@ -69,6 +69,20 @@ class SendBudgetTest {
     assertThat(budget.hasCapacity(10)).isTrue();
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 1000", "500, 1000", "4000, 250"})
+  void minReplyIntervalOnlyLowersTheReplyRate(int intervalMicros, int expectedReplyCount) {
+    budget.setMinReplyInterval(intervalMicros);
+    int replyCount = 0;
+    for (long nowMs = 0; nowMs < 2000; nowMs++) {
+      while (budget.hasCapacity(nowMs)) {
+        budget.addTransfer(session, 100, nowMs);
+        replyCount += nowMs >= 1000 ? 1 : 0;
+      }
+    }
+    assertThat(replyCount).isEqualTo(expectedReplyCount);
+  }
+
   @Test
   void replyCountsBeforeItHasReachedTheSocket() {
     connection.unacknowledgedBytes = 0;

@@ -250,6 +250,13 @@ public final class ReplicaHost implements RaftEffects, ReplicatedLog, RelayedLog
   }
 
   @Override
+  public void setObserverReplyInterval(int intervalMicros) {
+    if (fanOut != null) {
+      fanOut.setObserverReplyInterval(intervalMicros);
+    }
+  }
+
+  @Override
   public long[] getObserverOffsets() {
     return fanOut == null ? new long[0] : fanOut.getObserverOffsets();
   }
