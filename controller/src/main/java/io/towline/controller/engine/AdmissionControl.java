@@ -34,7 +34,9 @@ final class AdmissionControl {
   /** Towline brokers apply a batch in a tenth of stock's time, and report 16 times as often. */
   private static final int TOWLINE_BACKLOG_DIVISOR = 10;
 
-  /** A round of replies takes up to this part of the slow stock brokers' delay, which includes it. */
+  /**
+   * A round of replies takes up to this part of the slow stock brokers' delay, which includes it.
+   */
   private static final int DELAY_TO_ROUND_RATIO = 3;
 
   /** Below the 500 ms for which a fetch waits, so that no reply is sent without its records. */
