@@ -57,6 +57,25 @@ against its third rebalance the ratios are 1.01 and 2.0. Stock's second run show
 - The leader handed over to a faster voter once among the variants, and 0.3.0 ran under that voter too.
 - A cluster with both kinds of broker was not measured. Towline brokers that fetch from the leader share the spaced rounds.
 
+Produce p99 was 617 to 1,229 ms in stock's first run and 477 to 668 in its second, 475 to 745 under 17422f29's rules, 320 to 451 under 0.3.0, and 396 to 478 under the rules above.
+
+### Towline brokers on the same machines
+
+A new cluster then ran Towline on every node, at d6672ad4 with the rules above. Steal time was 5 to 9% on the median broker, up to 63% on the worst, and 14 to 22% on the leader.
+Creation was acknowledged after 3.7 s and written after 36.9 s, against stock's 14.2 and 69.2 s. All 1,260,203 acknowledged records were read back.
+
+| ms | Rebalance 1 | 2 | 3 | 4 |
+|---|---|---|---|---|
+| Duration | **12,468** | **8,781** | 2,892 | 2,586 |
+| Until the 25 requests are acknowledged | 1,886 | 1,866 | 1,686 | 1,424 |
+| Probe acknowledged, p99 | 195 | 155 | 186 | 143 |
+| Probe on the median broker, p99 | 98 | 98 | 97 | 65 |
+| Probe on the last broker, p99 | 1,034 | 2,345 | 859 | 937 |
+| Produce p99 | 195 | 191 | 404 | 1,530 |
+
+In the second rebalance, a broker with high steal time was suspected for 4.7 s. **The first is unexplained:** the leader's traffic was back at its idle level after 3 s, no broker was suspected,
+and no node logged a warning, yet a move remained listed for 9 s more.
+
 ## Simulated brokers
 
 These runs had no spaced rounds, and ignored the slowest 1% of stock brokers.
