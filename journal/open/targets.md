@@ -14,9 +14,9 @@ Each target is met, missed or not measured. A ratio compares with tuned stock 4.
 
 | Target | State | Figure | Commit |
 |---|---|---|---|
-| 300 Towline brokers: last broker's p99 20x, duration 6x, acknowledged p99 4x | Missed | 6.3x, 1.6x, 0.9x | 3a880973 |
-| 300 Towline brokers: produce p99 no worse than 91 ms | Not measured | | |
-| 300 stock brokers: last broker's p99 2x, duration 0.95x | Missed | 2.0x, 0.58x | 3a880973 |
+| 300 Towline brokers: last broker's p99 20x, duration 6x, acknowledged p99 4x | Missed | 6.4x, 2.2x, 3.5x on one cluster with much steal time ([runs](../decisions/delivery/busy-link.md)); two of its four rebalances stalled | d6672ad4 |
+| 300 Towline brokers: produce p99 no worse than 91 ms | Missed | 191 to 1,530 ms | d6672ad4 |
+| 300 stock brokers: last broker's p99 2x, duration 0.95x | Met on one cluster, the p99 within its noise | 2.1x, 1.13x | f744aeac |
 | 300 stock brokers: duration 1.5x with compression | Not measured | | |
 | 300 stock brokers: new partitions are writable no later than under stock | Missed | 89 s against 80 s | 3a880973 |
 | 1,000 brokers: p99 and duration at most 1.5 times those of 300 | Not measured | | |
