@@ -7,7 +7,7 @@ The cases came from reading the planner, the executor and the commands against t
 
 | Bug | Trigger | Runs | Without the trigger | State |
 |---|---|---|---|---|
-| [R-150](../bugs/replication/R-150-balancer-moves-kafkajs-leader-on-stock.md) | A broker joins stock brokers that serve kafkajs | 3 of 3 lost a record | No loss | Open |
+| [R-150](../bugs/replication/R-150-balancer-moves-kafkajs-leader-on-stock.md) | A broker joins stock brokers that serve kafkajs | 3 of 3 lost a record | No loss | Fixed; not rerun |
 | [R-151](../bugs/replication/R-151-exempt-followers-stay.md) | A broker joins Towline brokers that serve kafkajs | 1 | Brokers that were not exempt gave it its share | Fixed; 3 runs gave it 18 of 72 replicas, and lost no record |
 | [R-152](../bugs/replication/R-152-factor-decrease-vacates-rack.md) | A factor decrease while a broker is stopped | 1 | Passes | Fixed, and rerun |
 | [R-153](../bugs/replication/R-153-cancelled-factor-change-resumes.md) | A factor above the remaining brokers is cancelled | 1 | Passes | Fixed, and rerun |

@@ -8,5 +8,6 @@
 - **Wrong guess:** `replica.fetch.min.bytes` would keep the test's followers behind. Towline has no such setting, so that test passed without the fix.
 - **Test:** `BalancerTest.keepsAcksOneRecordsWhileItChangesLeaders`, `LeaderHandoverTest`.
 - **Cost:** `acks=1` has the latency of replication during a handover. If a controller is rolled back and becomes active during one, that partition loses a replica, but no record.
-- **Open:** a stock leader acknowledges `acks=1` until it is deposed, and no request makes it stop earlier or tells which `acks` its producers use.
+- **Stock leaders:** automatic balancing takes no leadership from them ([R-150](R-150-balancer-moves-kafkajs-leader-on-stock.md)).
+- **Open, for `towline balance start`, drains and repairs:** a stock leader acknowledges `acks=1` until it is deposed, and no request makes it stop earlier or tells which `acks` its producers use.
   `KnownBalancerBugsTest.changesStockLeaderOnlyAfterItsApproval` is expected to fail.

@@ -1,9 +1,10 @@
-# R-150: the balancer moves a stock leader that serves kafkajs (open)
+# R-150: the balancer moves a stock leader that serves kafkajs
 
 - **Found by:** an [independent check](../../checks/balancer-0.4.0.md).
 - **Symptom:** two kafkajs producers wrote to three stock 4.4.0 brokers under a new Towline controller, and a fourth broker joined. Each of three runs lost one acknowledged record, and stored 4 to 13 twice.
   With the balancer off, or with Towline brokers, none was lost. A stock controller moves no leader when a broker joins.
 - **Cause:** kafkajs can lose records in any change of the leader ([T-33](../transactions/T-033-kafkajs-after-leader-move.md)). A Towline broker reports such a client, and the balancer leaves its leaderships alone. A stock broker reports nothing.
-- **Open:** no request tells a controller which clients a stock broker serves. The only safe rule would take no leadership from any stock broker, which ends the automatic balancing of their traffic for all users. It was not attempted.
-- **Workaround:** `towline balance disable` while stock brokers serve kafkajs producers. A cluster that was swapped from stock has the balancer off.
-- **Test:** `KnownBalancerBugsTest.keepsLeadershipsOfStockBrokerWithUnknownClients` is expected to fail.
+- **Fix:** no request tells a controller which clients a stock broker serves, so every stock broker counts as exempt. Automatic balancing moves only its follower replicas.
+  A drain, a repair or `towline balance start` may still take its leaderships, with the risk of T-33.
+- **Cost:** the leader traffic of stock brokers is balanced only on command.
+- **Test:** `StockLeaderTest`. The kafkajs runs were not repeated.

@@ -190,7 +190,9 @@ record Demand(
         loads,
         roles,
         unregisteredRole,
-        roles.keySet().stream().filter(signals::isExempt).collect(Collectors.toSet()),
+        roles.keySet().stream()
+            .filter(id -> signals.keepsLeaderships(image, id))
+            .collect(Collectors.toSet()),
         replicationFactors,
         topic -> BalanceStore.getManualPartitions(image, topic.id()),
         goals,

@@ -73,7 +73,7 @@ record MoveExecutor(Reassignments reassignments, BrokerSignals signals) {
     boolean takesLeadership =
         !BrokerIds.contains(move.target(), partition.leader())
             || (move.target()[0] != move.source()[0] && move.target()[0] != partition.leader());
-    return !(takesLeadership && signals.isExempt(partition.leader()))
+    return !(takesLeadership && signals.keepsLeaderships(image, partition.leader()))
         && !BalanceStore.getManualPartitions(image, move.topicId()).test(move.index());
   }
 

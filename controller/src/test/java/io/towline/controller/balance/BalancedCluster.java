@@ -46,6 +46,7 @@ final class BalancedCluster {
   /** Whether a live replica joins its ISR within a step. */
   boolean isCatchingUp = true;
 
+  boolean startsStockBrokers;
   boolean usesLeases;
   long elapsedMs;
 
@@ -62,17 +63,22 @@ final class BalancedCluster {
   /** Starts brokers in the rack {@code id % 3}. */
   BalancedCluster startBrokers(int firstId, int endId) {
     for (int brokerId = firstId; brokerId < endId; brokerId++) {
-      Uuid incarnationId =
-          usesLeases ? IncarnationIds.generateWithLeases(random) : Uuid.generate(random);
       controller.startBroker(
           controller
               .beginRegistration(brokerId)
-              .setIncarnationId(incarnationId)
+              .setIncarnationId(generateIncarnationId())
               .setRack("rack-" + brokerId % 3)
               .build());
       liveIds.add(brokerId);
     }
     return this;
+  }
+
+  private Uuid generateIncarnationId() {
+    if (startsStockBrokers) {
+      return Uuid.generate(random);
+    }
+    return usesLeases ? IncarnationIds.generateWithLeases(random) : IncarnationIds.generate(random);
   }
 
   void killBrokers(int... brokerIds) {

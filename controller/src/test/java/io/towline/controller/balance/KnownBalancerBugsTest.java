@@ -12,9 +12,10 @@ import org.junit.jupiter.api.Test;
 
 /** Each test's last assertion states the right behavior, and is expected to fail. */
 class KnownBalancerBugsTest {
-  private final BalancedCluster cluster = new BalancedCluster(Map.of()).startBrokers(0, 3);
+  private final BalancedCluster cluster = new BalancedCluster(Map.of());
 
-  KnownBalancerBugsTest() {
+  private void startCluster() {
+    cluster.startBrokers(0, 3);
     for (int index = 0; index < 6; index++) {
       cluster.controller.createTopic("manual-" + index, 0, 1, 2);
     }
@@ -23,6 +24,8 @@ class KnownBalancerBugsTest {
   // journal/bugs/replication/R-130-balancer-election-with-acks-one.md
   @Test
   void changesStockLeaderOnlyAfterItsApproval() {
+    cluster.startsStockBrokers = true;
+    startCluster();
     // No leader sends an AlterPartition.
     cluster.isCatchingUp = false;
     cluster.sendCommand(new BalanceCommand.Start(true));
@@ -33,19 +36,10 @@ class KnownBalancerBugsTest {
         .isInstanceOf(AssertionError.class);
   }
 
-  // journal/bugs/replication/R-150-balancer-moves-kafkajs-leader-on-stock.md
-  @Test
-  void keepsLeadershipsOfStockBrokerWithUnknownClients() {
-    cluster.createTopic("events", 24, 3).startBrokers(3, 6).runFor(MINUTE_MS);
-
-    assertThatThrownBy(() ->
-            assertThat(cluster.listPartitions()).allMatch(entry -> entry.partition().leader() < 3))
-        .isInstanceOf(AssertionError.class);
-  }
-
   // journal/bugs/replication/R-131-unrecorded-manual-assignment.md
   @Test
   void leavesAssignmentFromAnotherController() {
+    startCluster();
     // Another controller's log has the same topics without the marks.
     cluster.controller.startNewEpoch(
         BalanceStore.listManualTopicIds(cluster.controller.getImage()).stream()
