@@ -28,11 +28,14 @@ class SlowControllerTest {
             .addControllers(1, Distribution.STOCK_4_4)
             .addBrokers(1, Distribution.TOWLINE)
             .addBrokers(1, Distribution.STOCK_4_4)
-            // Only a handover may end an epoch.
-            .setProperty("controller.quorum.fetch.timeout.ms", "30000")
             .setProperty("towline.quorum.suspicion.timeout.ms", "30000");
     try (Cluster cluster = builder.format();
         var network = new ProxyNetwork(cluster)) {
+      // Only a handover may end an epoch. Brokers keep the default, since a stock broker stays with
+      // a silent leader for this long.
+      for (Node voter : cluster.getControllers()) {
+        voter.setProperty("controller.quorum.fetch.timeout.ms", "30000");
+      }
       cluster.getNodes().forEach(Node::start);
       cluster.waitUntilServing();
       Node slow = electTowlineLeader(cluster);
@@ -79,6 +82,10 @@ class SlowControllerTest {
             !leader.fetchHttp("/metrics").body().contains(metric + "0")
                 && !cluster.findLeader().equals(leader));
 
+    // A leader lists only the observers that have fetched in its epoch.
+    cluster.waitUntil(
+        "both brokers to follow the successor",
+        () -> cluster.describeQuorum().observers().size() == cluster.getBrokers().size());
     cluster.getAdmin().createTopics(List.of(new NewTopic(label, 1, (short) 1))).all().get();
     assertThat(leader.fetchHttp("/metrics").body()).contains(metric);
     assertThat(leader.readLog()).containsPattern("Resigning as leader of epoch \\d+: " + reason);
