@@ -11,15 +11,10 @@
 - **Cost:** One new file, which every voter writes at each recovery of any of them. One probe to each voter at a start. A restarted static
   voter that can reach no majority does not vote. A voter with a stalled disk does not answer a recovery.
 - **Same kind:** The former disk of a static voter that was replaced on another host; the same test covers it.
-- **Not covered:** Stock and 0.2.0 voters store no generation, and `quorum trust` on the copy skips the survey. An old dynamic log may have
-  no running voter's address, and only a leader can replace it, so its check ends 4 s after a request for a vote, unless that candidate
-  answers a probe with the same voter ids. Without that timeout, a voter that was down during a change of voters or addresses would never vote. A virtual machine
+- **Not covered:** Stock and 0.2.0 voters store no generation, and `quorum trust` on the copy skips the survey. A virtual machine
   that is restored with its memory does not start again, and has the same generation.
   Beside a stock voter no fix is possible: it and the original have the disks and messages of a plain restart of both, after which they must elect.
-  The same holds in a dynamic quorum if no probe reaches the candidate, or it has other voters: the original then equals a voter that was merely down
-  during a change of addresses or voters, whose vote the candidate needs. Only the absent voters know the later generation.
-- **Expected to fail:** `KnownQuorumBugsTest.supersededDirectoryElectsNoLaggingStockVoter` and
-  `.supersededDynamicDirectoryElectsNoCandidateThatItCannotReach`.
+- **Expected to fail:** `KnownQuorumBugsTest.supersededDirectoryElectsNoLaggingStockVoter`.
 
 Checks of the fix found six gaps. `OutdatedWitnessTest` has a test for each.
 
@@ -32,5 +27,14 @@ Checks of the fix found six gaps. `OutdatedWitnessTest` has a test for each.
 | A voter of five that recovered from a lost disk while the copy was down did not learn the copy's generation | An answer to a probe has every generation that its sender knows |
 | The 4 s timeout of a dynamic quorum also ran while the candidate was reachable and had the same voters | Its answer cancels the timeout. [Q-38](Q-038-four-voters-beside-rebooted-one.md) therefore applies to dynamic quorums too |
 
-**Failed attempt:** 75ae68a6 applied the dynamic timeout only after `quorum trust`. After `quorum recover --voters`, the other voters then never voted, which
-broke the procedure for changed host names (`QuorumRecoveryTest`). It is undone. Left to try: exempt a vote for a candidate with a forced log.
+## The timeout of a dynamic quorum
+
+An old dynamic log may have no running voter's address, so the check passed 4 s after a request for a vote, unless that candidate answered a probe with the same voter ids.
+A superseded directory then elected a lagging candidate. It equals a voter that was merely down during a change of addresses or voters, so only an operator can tell them apart.
+
+- **Fix:** The timeout applies only after an operator's statement. One is `towline quorum trust`, for which the node asks in its log. It stores the log end in `towline-trusted-end`,
+  and ends when the log changes. The other is the pre-vote of a log that ends with the record of `towline quorum recover`: the operator has chosen that log, so it cannot lag.
+- **Tests:** `OutdatedWitnessTest.supersededDynamicDirectoryElectsNoCandidateThatItCannotReach`, `.dynamicVoterThatReachesNoVoterVotesOnceItIsTrusted` and
+  `.dynamicVoterThatReachesNoVoterVotesForARecoveredLog`.
+- **Cost:** An operator's command, if such a voter reaches no majority of its former voters and no leader can be elected without it.
+- **Failed attempt:** 75ae68a6 accepted only `quorum trust`. After `quorum recover --voters` the other voters never voted, which broke the procedure for changed host names (`QuorumRecoveryTest`).

@@ -123,6 +123,7 @@ final class DirectoryLoader {
             logControlBatches,
             LogMarkFiles.readOffset(disk, partitionDirectory, LogMark.COMMIT_POINT, log),
             LogMarkFiles.readOffset(disk, partitionDirectory, LogMark.OWN_ADDITION, log),
+            logEnd.equals(LogMarkFiles.readPosition(disk, partitionDirectory, LogMark.TRUSTED_END)),
             loadCommittedVoters(log, snapshotId),
             GenerationFile.read(disk, partitionDirectory),
             witness);

@@ -75,6 +75,7 @@ final class LogMarkFiles {
           case OWN_ADDITION -> "towline-own-addition";
           case FORK -> "towline-fork";
           case SOLE_VOTER_COMMIT -> "towline-sole-voter-commit";
+          case TRUSTED_END -> "towline-trusted-end";
         });
   }
 }

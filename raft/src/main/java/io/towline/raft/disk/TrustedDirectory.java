@@ -5,13 +5,14 @@ import io.towline.raft.core.io.DiskTask;
 import io.towline.raft.core.io.DiskWorker;
 import io.towline.raft.core.io.StoredState;
 import io.towline.raft.core.io.WitnessCheck;
+import io.towline.raft.core.model.LogMark;
 import io.towline.raft.core.model.RaftConfig;
 import io.towline.raft.core.model.Witness;
 import io.towline.storage.disk.Disk;
 import java.io.IOException;
 import java.util.List;
 
-/** Records an operator's statement that a stopped voter's directory is no old copy. */
+/** Records an operator's statement that a stopped voter's directory is its latest one. */
 public final class TrustedDirectory {
   private TrustedDirectory() {}
 
@@ -32,6 +33,8 @@ public final class TrustedDirectory {
       }
       new DiskWorker(directory, stored, /* canVote= */ true)
           .execute(List.of(new DiskTask.SetWitnessStatus(Witness.Status.CURRENT)));
+      LogMarkFiles.write(
+          disk, directoryConfig.getPartitionDirectory(), LogMark.TRUSTED_END, stored.log().end());
       return stored;
     }
   }

@@ -119,6 +119,7 @@ public final class ScriptedReplica implements RaftEffects, RaftListener {
             controlBatches,
             /* committedOffset= */ 0,
             /* ownAdditionOffset= */ 0,
+            /* isTrusted= */ false,
             committedVoters,
             /* generations= */ Map.of(),
             new Witness(0, -1, LogPosition.ORIGIN, Witness.Status.CURRENT));

@@ -14,7 +14,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "trust",
     description = {
-      "States that a stopped controller's disk was not restored from a copy, so that it votes after a reboot without waiting for absent voters.",
+      "States that a stopped controller's disk was not restored from a copy or superseded by one, so that it votes after a reboot or a missed change of voters without waiting for absent voters.",
       "On a restored disk this can lose acknowledged changes. Run it as the node's user, on its host. See docs/operations/recovery.md."
     },
     footer = {"", "Example:", "  towline quorum trust --config controller.properties"})

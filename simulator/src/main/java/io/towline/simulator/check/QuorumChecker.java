@@ -105,6 +105,7 @@ public final class QuorumChecker {
         stored.logControlBatches(),
         stored.committedOffset(),
         stored.ownAdditionOffset(),
+        stored.isTrusted(),
         stored.committedVoters(),
         stored.generations(),
         witness == null ? null : witness.withStatus(Witness.Status.UNVERIFIED));

@@ -48,6 +48,7 @@ record DiskImage(
         batches.stream().filter(batch -> RecordBatch.wrap(batch).isControl()).toList(),
         /* committedOffset= */ 0,
         /* ownAdditionOffset= */ 0,
+        /* isTrusted= */ false,
         CommittedVoters.STATIC,
         generations,
         witness);

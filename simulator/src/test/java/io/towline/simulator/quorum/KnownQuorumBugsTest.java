@@ -184,26 +184,4 @@ class KnownQuorumBugsTest {
         .isInstanceOf(SafetyViolation.class)
         .hasMessageContaining("lacks the committed");
   }
-
-  // journal/bugs/quorum/Q-012-original-volume-restarts.md
-  @Test
-  void supersededDynamicDirectoryElectsNoCandidateThatItCannotReach() {
-    var quorum = new ScriptedQuorum(ClusterSpec.create(3).withDynamicVoters(0, false));
-    quorum.waitForConvergence();
-    QuorumNode moved = quorum.getFollowers().getFirst();
-    QuorumNode lagging = quorum.getFollowers().getLast();
-    List<MemoryDisk.Backup> original = OutdatedWitnessTest.startOnCopy(quorum, moved);
-    quorum.waitForConvergence();
-    lagging.kill();
-    quorum.commitRecord();
-    quorum.cluster.getNodes().forEach(QuorumNode::kill);
-    original.forEach(moved::restore);
-    quorum.network.block(
-        message -> message.sourceId() == moved.getId() && message.body() instanceof FetchRequest);
-    List.of(moved, lagging).forEach(QuorumNode::start);
-
-    assertThatThrownBy(() -> quorum.runFor(ABSTENTION_MS))
-        .isInstanceOf(SafetyViolation.class)
-        .hasMessageContaining("lacks the committed");
-  }
 }

@@ -258,6 +258,76 @@ class OutdatedWitnessTest {
   }
 
   @Test
+  void supersededDynamicDirectoryElectsNoCandidateThatItCannotReach() {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(3).withDynamicVoters(0, false));
+    quorum.waitForConvergence();
+    QuorumNode moved = quorum.getFollowers().getFirst();
+    QuorumNode lagging = quorum.getFollowers().getLast();
+    List<MemoryDisk.Backup> original = startOnCopy(quorum, moved);
+    quorum.waitForConvergence();
+    lagging.kill();
+    quorum.commitRecord();
+    quorum.cluster.getNodes().forEach(QuorumNode::kill);
+    original.forEach(moved::restore);
+    quorum.network.block(
+        message -> message.sourceId() == moved.getId() && message.body() instanceof FetchRequest);
+    List.of(moved, lagging).forEach(QuorumNode::start);
+
+    quorum.runFor(20_000);
+
+    assertThat(quorum.cluster.findLeader()).isNull();
+    quorum.network.heal();
+    quorum.cluster.startAll();
+    quorum.waitForConvergence();
+  }
+
+  @Test
+  void dynamicVoterThatReachesNoVoterVotesOnceItIsTrusted() {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(3).withDynamicVoters(0, false));
+    quorum.waitForConvergence();
+    QuorumNode absent = quorum.getFollowers().getFirst();
+    QuorumNode candidate = quorum.getFollowers().getLast();
+    absent.kill();
+    quorum.commitRecord();
+    quorum.getLeader().kill();
+    // As after a change of addresses, no probe arrives.
+    quorum.network.block(
+        message -> message.sourceId() == absent.getId() && message.body() instanceof FetchRequest);
+    absent.start();
+    quorum.runFor(20_000);
+    assertThat(quorum.cluster.findLeader()).isNull();
+
+    absent.kill();
+    absent.trustDirectory();
+    absent.start();
+
+    quorum.waitUntil(() -> candidate.equals(quorum.cluster.findLeader()));
+    quorum.network.heal();
+    quorum.commitRecord();
+  }
+
+  @Test
+  void dynamicVoterThatReachesNoVoterVotesForARecoveredLog() {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(3).withDynamicVoters(0, false));
+    quorum.waitForConvergence();
+    QuorumNode recovered = quorum.getLeader();
+    List<QuorumNode> voters = List.copyOf(quorum.cluster.getNodes());
+    int epoch = quorum.getEpoch();
+    voters.forEach(QuorumNode::kill);
+    recovered.forceRecovery(epoch, voters);
+    // As after a change of all addresses, only the recovered node's requests arrive.
+    quorum.network.block(
+        message ->
+            message.sourceId() != recovered.getId() && message.body() instanceof FetchRequest);
+
+    voters.forEach(QuorumNode::start);
+
+    quorum.waitUntil(() -> recovered.equals(quorum.cluster.findLeader()));
+    quorum.network.heal();
+    quorum.commitRecord();
+  }
+
+  @Test
   void voterWithoutStoredGenerationsLearnsThemAtItsStart() {
     var quorum = new ScriptedQuorum(ClusterSpec.create(3));
     quorum.waitForConvergence();

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param logControlBatches the control batches after that snapshot, in order
  * @param committedOffset the end of the records that a previous run stored as committed, or 0
  * @param ownAdditionOffset the offset of {@code LogMark.OWN_ADDITION}, or 0
+ * @param isTrusted whether the log still ends at {@code LogMark.TRUSTED_END}
  * @param committedVoters the stored range, or the static one
  * @param generations by node id, the generation of its latest known recovery
  * @param witness null if it is missing or invalid, or if stock has run on the directory since it
@@ -30,6 +31,7 @@ public record StoredState(
     List<ByteBuffer> logControlBatches,
     long committedOffset,
     long ownAdditionOffset,
+    boolean isTrusted,
     CommittedVoters committedVoters,
     Map<Integer, Long> generations,
     @Nullable Witness witness) {}

@@ -12,5 +12,8 @@ public enum LogMark {
   FORK,
 
   /** A recent commit point of a quorum's only voter, so that a shorter log shows damage. */
-  SOLE_VOTER_COMMIT
+  SOLE_VOTER_COMMIT,
+
+  /** The end of the log for which an operator has run {@code towline quorum trust}. */
+  TRUSTED_END
 }

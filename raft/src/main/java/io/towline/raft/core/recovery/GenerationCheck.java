@@ -1,12 +1,15 @@
 package io.towline.raft.core.recovery;
 
+import io.towline.protocol.extension.ReservedValues;
 import io.towline.protocol.message.fetch.FetchResponse;
+import io.towline.protocol.message.quorum.VoteRequest;
 import io.towline.raft.core.io.OutboundRequest;
 import io.towline.raft.core.model.Endpoint;
 import io.towline.raft.core.model.Voter;
 import io.towline.raft.core.model.VoterSet;
 import io.towline.raft.core.model.Witness;
 import io.towline.raft.core.runtime.RequestTracker;
+import io.towline.raft.core.runtime.WarningTimer;
 import io.towline.raft.core.state.Replica;
 import io.towline.raft.core.state.ReplicaContext;
 import io.towline.raft.core.wire.ProbeResponse;
@@ -14,16 +17,20 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a voter that matches its witness out of elections until a majority, itself included, knows
  * no later generation of it. A recovery on another directory has reached a voter of every majority.
  */
 final class GenerationCheck {
-  private static final int DYNAMIC_TIMEOUT_MS = 4000;
+  private static final Logger LOG = LoggerFactory.getLogger(GenerationCheck.class);
+  private static final int CANDIDATE_TIMEOUT_MS = 4000;
 
   private final ReplicaContext context;
   private final Replica replica;
+  private final WarningTimer warningTimer = new WarningTimer();
   private final Set<Integer> confirmingIds = new HashSet<>();
 
   /** Also has the recovering voters, which may have lost a generation that they had stored. */
@@ -35,9 +42,13 @@ final class GenerationCheck {
   /** By id, the deadline of each candidate that has not since confirmed the local voter set. */
   private final Map<Integer, Long> candidateDeadlinesMs = new HashMap<>();
 
-  GenerationCheck(ReplicaContext context, Replica replica) {
+  /** Whether an operator has trusted this directory, or has chosen a candidate's log. */
+  private boolean hasOperatorApproval;
+
+  GenerationCheck(ReplicaContext context, Replica replica, boolean isTrusted) {
     this.context = context;
     this.replica = replica;
+    hasOperatorApproval = isTrusted;
     requests = context.createTracker(OutboundRequest.Lane.FETCH);
     confirmingIds.add(context.config().localId());
     answeredIds.add(context.config().localId());
@@ -47,13 +58,21 @@ final class GenerationCheck {
   /** Returns whether the check has ended. A later answer can still begin a recovery. */
   boolean poll() {
     VoterSet voterSet = context.getVoterSet();
+    boolean mayHaveOldVoters =
+        candidateDeadlinesMs.values().stream().anyMatch(context.clock()::hasExpired);
     if (replica.getRecoveryPhase().isRecovering()
-        || candidateDeadlinesMs.values().stream().anyMatch(context.clock()::hasExpired)
+        || (mayHaveOldVoters && hasOperatorApproval)
         || (voterSet.size() > 0 && answeredIds.containsAll(voterSet.listIds()))
         || voterSet.listIds().stream().filter(confirmingIds::contains).count()
             >= voterSet.getMajoritySize()) {
       replica.setGenerationConfirmed(true);
       return true;
+    }
+    if (mayHaveOldVoters && warningTimer.tryAcquire(context.clock())) {
+      LOG.warn(
+          "Not voting: of voters {}, only {} have confirmed that this node has not run on another directory. Start the others. If the voters or their addresses changed while this node was down, and this is its latest directory, stop it and run towline quorum trust",
+          voterSet.listIds(),
+          confirmingIds);
     }
     for (Voter voter : voterSet.voters()) {
       int voterId = voter.nodeId();
@@ -75,14 +94,15 @@ final class GenerationCheck {
 
   /**
    * Notes that a candidate needs this node's vote. An old dynamic log may lack the address of every
-   * running voter, and only a leader can replace it, so the check then has a timeout, unless the
-   * candidate answers a probe and has the same voters.
+   * running voter, and only a leader can replace it. With an operator's approval the check then has
+   * a timeout, unless the candidate answers a probe and has the same voters.
    */
-  void handleVoteRequest(int candidateId) {
+  void handleVoteRequest(VoteRequest.Partition vote) {
+    hasOperatorApproval |= vote.replicaDirectoryId().equals(ReservedValues.FORCED_LOG_DIRECTORY_ID);
     requests.clearDelays();
     if (context.log().getVoterHistory().kraftVersion() > 0 || !context.isVoter()) {
       candidateDeadlinesMs.putIfAbsent(
-          candidateId, context.clock().getNowMs() + DYNAMIC_TIMEOUT_MS);
+          vote.replicaId(), context.clock().getNowMs() + CANDIDATE_TIMEOUT_MS);
     }
   }
 

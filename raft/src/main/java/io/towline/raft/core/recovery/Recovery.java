@@ -53,14 +53,14 @@ public final class Recovery {
       context.disk().submit(new DiskTask.SetWitnessStatus(Witness.Status.CURRENT));
       replica.setRecoveryPhase(RecoveryPhase.VERIFYING, null);
       state = new Verifying(new StartupCheck(context, replica));
-      generationCheck = new GenerationCheck(context, replica);
+      generationCheck = new GenerationCheck(context, replica, stored.isTrusted());
     }
   }
 
   /** Records the evidence in {@code vote}, and returns whether the disk lets this node grant it. */
   public boolean evaluateVoteRequest(VoteRequest.Partition vote) {
     if (generationCheck != null) {
-      generationCheck.handleVoteRequest(vote.replicaId());
+      generationCheck.handleVoteRequest(vote);
       return false;
     }
     SurveyScope scope = findScope();
