@@ -37,7 +37,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * What a {@link PartitionReplica} does during one epoch as the leader: it appends, records its
+ * What a {@link PartitionReplica} does during one epoch as the leader: it admits writes, records its
  * followers' progress, advances the high watermark and acknowledges. The replica's lock guards it.
  */
 public final class LeaderRole {
@@ -47,19 +47,16 @@ public final class LeaderRole {
   private final LocalBroker broker;
   private final ReplicaWaiters waiters;
   private final int leaderEpoch;
-  private final long electionTimeMs;
   private final Leadership leadership;
-
-  /** The producers to whose open transaction this leader has added the partition. */
-  private final LongSet addedProducerIds = new LongOpenHashSet(0);
+  private final LeaderAppender appender;
 
   public LeaderRole(PartitionReplica replica, LocalBroker broker, ReplicaWaiters waiters) {
     this.replica = replica;
     this.broker = broker;
     this.waiters = waiters;
     leaderEpoch = replica.getLeaderEpoch();
-    electionTimeMs = broker.getScheduler().getNowMs();
     leadership = new Leadership(broker, leaderEpoch, getLog().getEndOffset());
+    appender = new LeaderAppender(replica, broker, leadership);
     getLog().prepareAppends(WriteMode.CACHED, 0);
   }
 
@@ -100,24 +97,7 @@ public final class LeaderRole {
   public @Nullable VerificationGuard startVerification(
       long producerId, short producerEpoch, boolean addsPartition) {
     requireClusterContact(/* waitsForReplicas= */ true);
-    if (getProducers().hasOpenTransaction(producerId, producerEpoch)) {
-      // When transaction.version rises to 2, the open transaction can be the previous one of this
-      // epoch. No AddPartitionsToTxn of the client has then waited for its marker.
-      return !addsPartition || addedProducerIds.contains(producerId)
-          ? null
-          : new VerificationGuard(
-              leaderEpoch, getLog().getEndOffset(), addsPartition, /* opensTransaction= */ false);
-    }
-    long sizeBytes = getProducers().recountTransactionBytes();
-    if (sizeBytes > broker.getMaxTransactionBytes()) {
-      // Clients retry this error with the same sequence.
-      throw new ApiException(
-          ErrorCode.NOT_ENOUGH_REPLICAS,
-          "%s accepts no new transaction: its open and aborted ones take %d bytes, above the limit of %d. Raise the heap or lower the retention"
-              .formatted(replica, sizeBytes, broker.getMaxTransactionBytes()));
-    }
-    return new VerificationGuard(
-        leaderEpoch, getLog().getEndOffset(), addsPartition, /* opensTransaction= */ true);
+    return appender.startVerification(producerId, producerEpoch, addsPartition);
   }
 
   /** See {@link PartitionReplica#append}. */
@@ -127,39 +107,8 @@ public final class LeaderRole {
       requireClusterContact(request.waitsForReplicas());
     }
     requireMinIsr(request);
-    if (batch.producerId() >= 0 && request.expectedLeaderEpoch() == PartitionReplica.ANY_EPOCH) {
-      replica.getStateTransfer().requireMergedSources();
-    }
     long nowMs = broker.getScheduler().getNowMs();
-    ProducerStates producers = getProducers();
-    AppendResult result = null;
-    // The group coordinator resends no batch, and starts each at sequence 0, as stock does.
-    if (!batch.isTransactional() || !replica.getTopic().equals(TopicNames.CONSUMER_OFFSETS)) {
-      producers.requireKnownSequences(batch, getLog(), broker.getDiskExecutor());
-      RetryClassifier.Decision decision = classifyBatch(batch, request);
-      if (decision instanceof RetryClassifier.Reject(ErrorCode error, String message)) {
-        throw new ApiException(error, message);
-      }
-      result = decision instanceof RetryClassifier.Duplicate(AppendResult stored) ? stored : null;
-    }
-    if (result == null) {
-      validateTransaction(batch, guard);
-      if (producers.lacksPredecessor(batch)) {
-        // On a re-created topic, that client has no earlier batch in flight unless sends overlap.
-        long causeTimeMs =
-            leaderEpoch == 0 && request.client().losesRecordsInRetries()
-                ? Long.MIN_VALUE
-                : electionTimeMs;
-        broker
-            .getDeferredBatches()
-            .requireResolvedPredecessors(
-                replica.getId(), batch, causeTimeMs, request.timeoutMs(), nowMs);
-      }
-      result = writeBatch(batch, nowMs);
-      if (guard != null && guard.addsPartition()) {
-        addedProducerIds.add(batch.producerId());
-      }
-    }
+    AppendResult result = appender.appendBatch(batch, request, guard, nowMs);
     // A retry waits for the log end too, which keeps the waiters in order of offset.
     acknowledgeAtLogEnd(request, nowMs);
     return result;
@@ -167,46 +116,19 @@ public final class LeaderRole {
 
   /** See {@link PartitionReplica#confirmRetry}. */
   public @Nullable AppendResult confirmRetry(RecordBatch received, AppendRequest request) {
-    if (received.baseSequence() < 0
-        || received.isControl()
-        || !(classifyBatch(received, request)
-            instanceof RetryClassifier.Duplicate(AppendResult stored))) {
-      return null;
+    AppendResult stored = appender.findStoredBatch(received, request);
+    if (stored != null) {
+      requireMinIsr(request);
+      acknowledgeAtLogEnd(request, broker.getScheduler().getNowMs());
     }
-    requireMinIsr(request);
-    acknowledgeAtLogEnd(request, broker.getScheduler().getNowMs());
     return stored;
-  }
-
-  private RetryClassifier.Decision classifyBatch(RecordBatch batch, AppendRequest request) {
-    RetryClassifier.Decision decision =
-        new RetryClassifier(getProducers(), batch, request.client(), request.comparison())
-            .classifyBatch();
-    if (decision instanceof RetryClassifier.CompareStored(long offset)) {
-      throw new BatchComparison.RequiredException(offset);
-    }
-    return decision;
   }
 
   /** See {@link PartitionReplica#appendMarker}. */
   public AppendResult appendMarker(WriteTxnMarkersRequest.Marker marker, AppendRequest request) {
     requireMinIsr(request);
     long nowMs = broker.getScheduler().getNowMs();
-    replica.getStateTransfer().requireMergedSources();
-    getProducers().validateMarker(marker);
-    RecordBatch batch =
-        new TransactionMarker(marker.transactionResult(), marker.coordinatorEpoch())
-            .buildBatch(
-                marker.producerId(),
-                marker.producerEpoch(),
-                broker.getScheduler().getWallClockMs());
-    boolean isFirstOfEpoch = !getProducers().mayHaveEndedSince(batch, 0);
-    AppendResult result = writeBatch(batch, nowMs);
-    addedProducerIds.remove(marker.producerId());
-    if (marker.endsEarlierEpoch() && isFirstOfEpoch) {
-      // The next transaction's verification usually overlaps this marker, and need not be repeated.
-      requireNonNull(getProducers().findEntry(marker.producerId())).attributeMarkerToEarlierEpoch();
-    }
+    AppendResult result = appender.appendMarker(marker, nowMs);
     acknowledgeAtLogEnd(request, nowMs);
     return result;
   }
@@ -223,99 +145,8 @@ public final class LeaderRole {
         replica.getReplicaLog(), position, leaderEpoch, /* isFollower= */ true);
   }
 
-  /** See {@link PartitionReplica#requiresNewCopy}. */
-  public boolean requiresNewCopy(int followerId, long fetchOffset, Records records) {
-    FollowerProgress follower = findUnelectableFollower(followerId);
-    // Stock keeps an open transaction when its start offset advances, but not when it truncates.
-    if (follower != null
-        && fetchOffset == getLog().getStartOffset()
-        && !follower.copy.hasStartedIn(leaderEpoch)
-        && mayStartWithLostMarkers(records)) {
-      LOG.info(
-          "Stock broker {} must copy {} again: it ends at start offset {}, and may have missed a lost transaction marker",
-          followerId,
-          replica,
-          fetchOffset);
-      return true;
-    }
-    requireNoLostMarkers(followerId, fetchOffset, records);
-    if (follower == null) {
-      return false;
-    }
-    long offset = fetchOffset;
-    for (ByteBuffer bytes : Batches.listBuffers(records)) {
-      for (RecordBatch batch : RecordBatch.split(bytes)) {
-        // Without compaction, the tombstones in a filler's gap have no effect.
-        if (FillerSegments.hasGap(offset, batch)
-            && (getLog().getPolicy().compacts() || !FillerSegments.isFiller(batch))
-            && !follower.copy.allowsGap(offset, leaderEpoch, getLog().getHighWatermark())) {
-          requireNoLostRecords(follower, getLog().getStartOffset(), fetchOffset);
-          LOG.info(
-              "Stock broker {} must copy {} again: records after offset {} are compacted, and may have included tombstones",
-              followerId,
-              replica,
-              offset);
-          return true;
-        }
-        offset = batch.endOffset();
-      }
-    }
-    return false;
-  }
-
-  /** See {@link PartitionReplica#mayTruncateFollower}. */
-  public boolean mayTruncateFollower(int followerId, long fetchOffset) {
-    FollowerProgress follower = findUnelectableFollower(followerId);
-    return follower != null
-        && !follower.copy.allowsGap(fetchOffset, leaderEpoch, getLog().getHighWatermark());
-  }
-
-  /** An electable replica has every record that compaction can remove, and must keep them. */
-  private @Nullable FollowerProgress findUnelectableFollower(int followerId) {
-    return leadership.isInIsr(followerId)
-            || leadership.listPossibleSuccessors(/* isAnyElectable= */ false).contains(followerId)
-        ? null
-        : leadership.findFollower(followerId);
-  }
-
-  /**
-   * Throws if a stock follower may end inside a lost segment with transaction markers. It would
-   * miss some of them if it continued, and a truncation may delete the only copy of its records.
-   */
-  private void requireNoLostMarkers(int followerId, long fetchOffset, Records records) {
-    FollowerProgress follower = leadership.findFollower(followerId);
-    if (follower == null || fetchOffset >= follower.firstSentOffset) {
-      return;
-    }
-    if (fetchOffset > getLog().getStartOffset() && mayStartWithLostMarkers(records)) {
-      requireNoLostRecords(follower, fetchOffset - 1, fetchOffset);
-    }
-    follower.firstSentOffset = fetchOffset;
-  }
-
-  private boolean mayStartWithLostMarkers(Records records) {
-    return FillerSegments.replacesLostRecords(
-            RecordBatch.wrap(Batches.listBuffers(records).getFirst()))
-        && broker.getImage().getTopic(TopicNames.TRANSACTION_STATE) != null;
-  }
-
-  /**
-   * Throws unless {@code follower} is known to have no record from {@code startOffset} on that this
-   * log has lost.
-   */
-  private void requireNoLostRecords(FollowerProgress follower, long startOffset, long fetchOffset) {
-    LostRecordScan scan = follower.lostRecordScan;
-    if (scan == null || !scan.isValidFor(getLog(), startOffset, fetchOffset)) {
-      scan =
-          new LostRecordScan(
-              getLog(), follower.brokerId, startOffset, fetchOffset, broker.getDiskExecutor());
-      follower.lostRecordScan = scan;
-      scan.start();
-    }
-    if (!scan.permitsNewCopy()) {
-      // Stock repeats its fetch after replica.fetch.backoff.ms.
-      throw new ApiException(ErrorCode.NOT_LEADER_OR_FOLLOWER);
-    }
+  public StockFollowerCopies getStockFollowerCopies() {
+    return new StockFollowerCopies(replica, broker, leadership, leaderEpoch);
   }
 
   /** See {@link PartitionReplica#startConsumerRead}. */
@@ -500,42 +331,6 @@ public final class LeaderRole {
           "%s has %d in-sync replicas, fewer than min.insync.replicas=%d"
               .formatted(replica, leadership.getIsrSize(), replica.getMinIsrSize()));
     }
-  }
-
-  /**
-   * A batch that opened a transaction after that transaction's marker would keep it open forever.
-   */
-  private void validateTransaction(RecordBatch batch, @Nullable VerificationGuard guard) {
-    ProducerStates producers = getProducers();
-    if (!batch.isTransactional()) {
-      if (producers.getTransactions().findOpen(batch.producerId()) != null) {
-        throw new ApiException(
-            ErrorCode.INVALID_TXN_STATE,
-            "Producer %d has an open transaction, but the batch is not transactional"
-                .formatted(batch.producerId()));
-      }
-    } else if (!producers.hasOpenTransaction(batch.producerId(), batch.producerEpoch())
-        && (guard == null
-            || guard.leaderEpoch() != leaderEpoch
-            || producers.mayHaveEndedSince(batch, guard.endOffset()))) {
-      throw new ApiException(
-          ErrorCode.CONCURRENT_TRANSACTIONS,
-          "The transaction of producer %d may have ended since its verification"
-              .formatted(batch.producerId()));
-    }
-  }
-
-  private AppendResult writeBatch(RecordBatch batch, long nowMs) {
-    var result = new AppendResult(getLog().getEndOffset(), batch.maxTimestamp());
-    batch.setBaseOffset(result.baseOffset());
-    batch.setLeaderEpoch(leaderEpoch);
-    replica
-        .getReplicaLog()
-        .append(batch, getLog().getHighWatermark(), broker.getScheduler().getWallClockMs());
-    leadership.recordAppend(result.baseOffset(), nowMs);
-    replica.scheduleLatencyReview();
-    replica.notifyWatchers(ReplicaWatcher.Change.APPENDED);
-    return result;
   }
 
   private void acknowledgeAtLogEnd(AppendRequest request, long nowMs) {

@@ -1,0 +1,146 @@
+package io.towline.broker.partition.leader;
+
+import static java.util.Objects.requireNonNull;
+
+import io.towline.broker.partition.AppendRequest;
+import io.towline.broker.partition.LocalBroker;
+import io.towline.broker.partition.LogBounds;
+import io.towline.broker.partition.PartitionReplica;
+import io.towline.broker.partition.ReadBounds;
+import io.towline.broker.partition.ReplicaWaiters;
+import io.towline.broker.partition.ReplicaWatcher;
+import io.towline.broker.partition.leader.LeadershipClaim.Verdict;
+import io.towline.broker.producer.AppendResult;
+import io.towline.broker.producer.BatchComparison;
+import io.towline.broker.producer.ProducerStates;
+import io.towline.broker.producer.RetryClassifier;
+import io.towline.metadata.Partition;
+import io.towline.metadata.TopicNames;
+import io.towline.protocol.ApiException;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Records;
+import io.towline.protocol.message.cluster.AlterPartitionResponse;
+import io.towline.protocol.message.fetch.FetchRequest;
+import io.towline.protocol.message.transaction.WriteTxnMarkersRequest;
+import io.towline.protocol.record.RecordBatch;
+import io.towline.protocol.record.TransactionMarker;
+import io.towline.storage.batch.Batches;
+import io.towline.storage.log.PartitionLog;
+import io.towline.storage.log.WriteMode;
+import io.towline.storage.segment.FillerSegments;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.nio.ByteBuffer;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides for one leader epoch whether a stock follower must discard its log and copy it again,
+ * because compaction or a lost segment has removed records that it needs. The replica's lock guards
+ * it.
+ */
+public record StockFollowerCopies(
+    PartitionReplica replica, LocalBroker broker, Leadership leadership, int leaderEpoch) {
+  private static final Logger LOG = LoggerFactory.getLogger(StockFollowerCopies.class);
+
+  /** See {@link PartitionReplica#requiresNewCopy}. */
+  public boolean requiresNewCopy(int followerId, long fetchOffset, Records records) {
+    FollowerProgress follower = findUnelectableFollower(followerId);
+    // Stock keeps an open transaction when its start offset advances, but not when it truncates.
+    if (follower != null
+        && fetchOffset == getLog().getStartOffset()
+        && !follower.copy.hasStartedIn(leaderEpoch)
+        && mayStartWithLostMarkers(records)) {
+      LOG.info(
+          "Stock broker {} must copy {} again: it ends at start offset {}, and may have missed a lost transaction marker",
+          followerId,
+          replica,
+          fetchOffset);
+      return true;
+    }
+    requireNoLostMarkers(followerId, fetchOffset, records);
+    if (follower == null) {
+      return false;
+    }
+    long offset = fetchOffset;
+    for (ByteBuffer bytes : Batches.listBuffers(records)) {
+      for (RecordBatch batch : RecordBatch.split(bytes)) {
+        // Without compaction, the tombstones in a filler's gap have no effect.
+        if (FillerSegments.hasGap(offset, batch)
+            && (getLog().getPolicy().compacts() || !FillerSegments.isFiller(batch))
+            && !follower.copy.allowsGap(offset, leaderEpoch, getLog().getHighWatermark())) {
+          requireNoLostRecords(follower, getLog().getStartOffset(), fetchOffset);
+          LOG.info(
+              "Stock broker {} must copy {} again: records after offset {} are compacted, and may have included tombstones",
+              followerId,
+              replica,
+              offset);
+          return true;
+        }
+        offset = batch.endOffset();
+      }
+    }
+    return false;
+  }
+
+  /** See {@link PartitionReplica#mayTruncateFollower}. */
+  public boolean mayTruncateFollower(int followerId, long fetchOffset) {
+    FollowerProgress follower = findUnelectableFollower(followerId);
+    return follower != null
+        && !follower.copy.allowsGap(fetchOffset, leaderEpoch, getLog().getHighWatermark());
+  }
+
+  /** An electable replica has every record that compaction can remove, and must keep them. */
+  private @Nullable FollowerProgress findUnelectableFollower(int followerId) {
+    return leadership.isInIsr(followerId)
+            || leadership.listPossibleSuccessors(/* isAnyElectable= */ false).contains(followerId)
+        ? null
+        : leadership.findFollower(followerId);
+  }
+
+  /**
+   * Throws if a stock follower may end inside a lost segment with transaction markers. It would
+   * miss some of them if it continued, and a truncation may delete the only copy of its records.
+   */
+  private void requireNoLostMarkers(int followerId, long fetchOffset, Records records) {
+    FollowerProgress follower = leadership.findFollower(followerId);
+    if (follower == null || fetchOffset >= follower.firstSentOffset) {
+      return;
+    }
+    if (fetchOffset > getLog().getStartOffset() && mayStartWithLostMarkers(records)) {
+      requireNoLostRecords(follower, fetchOffset - 1, fetchOffset);
+    }
+    follower.firstSentOffset = fetchOffset;
+  }
+
+  private boolean mayStartWithLostMarkers(Records records) {
+    return FillerSegments.replacesLostRecords(
+            RecordBatch.wrap(Batches.listBuffers(records).getFirst()))
+        && broker.getImage().getTopic(TopicNames.TRANSACTION_STATE) != null;
+  }
+
+  /**
+   * Throws unless {@code follower} is known to have no record from {@code startOffset} on that this
+   * log has lost.
+   */
+  private void requireNoLostRecords(FollowerProgress follower, long startOffset, long fetchOffset) {
+    LostRecordScan scan = follower.lostRecordScan;
+    if (scan == null || !scan.isValidFor(getLog(), startOffset, fetchOffset)) {
+      scan =
+          new LostRecordScan(
+              getLog(), follower.brokerId, startOffset, fetchOffset, broker.getDiskExecutor());
+      follower.lostRecordScan = scan;
+      scan.start();
+    }
+    if (!scan.permitsNewCopy()) {
+      // Stock repeats its fetch after replica.fetch.backoff.ms.
+      throw new ApiException(ErrorCode.NOT_LEADER_OR_FOLLOWER);
+    }
+  }
+
+  private PartitionLog getLog() {
+    return replica.getLog();
+  }
+}
