@@ -22,6 +22,5 @@ The `leads-*.md` files have the verdicts on the other suspicions, and [changed-t
 - One of three runs with mixed brokers, the balancer and kills stored 2 of 85,040 idempotent librdkafka records twice ([check](../checks/balancer-0.4.0.md)). It resembles T-57, and was not traced.
 - After a rollback to nearly all stock nodes, six rules of the history checker failed without an all-stock control ([check](../checks/relays-0.4.0.md)). No acknowledged record was lost.
 - A suspected broker delays the moves to it by 4 to 5 s ([last-broker.md](../decisions/delivery/last-broker.md)).
-- Three encodings of the quorum's probes are still in `raft.core.wire`, not in `protocol.extension`.
 - With 300 Towline brokers at d6672ad4, one rebalance of four stayed listed for 9 s after the leader's traffic had ended, without a suspicion or a warning. Seven rebalances at 87a3e374 did not show that.
   It is not traced. A leader that keeps a slow follower out of its ISR would have that effect.

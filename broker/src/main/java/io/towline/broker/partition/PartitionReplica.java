@@ -388,12 +388,16 @@ public final class PartitionReplica {
    */
   public synchronized boolean requiresNewCopy(
       int followerId, int epoch, long fetchOffset, Records records) {
-    return requireLeadership(epoch).getStockFollowerCopies().requiresNewCopy(followerId, fetchOffset, records);
+    return requireLeadership(epoch)
+        .getStockFollowerCopies()
+        .requiresNewCopy(followerId, fetchOffset, records);
   }
 
   /** Whether broker {@code followerId} is neither electable nor making a copy from an empty log. */
   public synchronized boolean mayTruncateFollower(int followerId, int epoch, long fetchOffset) {
-    return requireLeadership(epoch).getStockFollowerCopies().mayTruncateFollower(followerId, fetchOffset);
+    return requireLeadership(epoch)
+        .getStockFollowerCopies()
+        .mayTruncateFollower(followerId, fetchOffset);
   }
 
   /** Returns what a consumer may read at {@code position}. */

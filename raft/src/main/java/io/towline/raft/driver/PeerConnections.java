@@ -7,6 +7,7 @@ import io.towline.network.VersionRange;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
+import io.towline.protocol.extension.ControllerReport;
 import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.message.quorum.AddRaftVoterRequest;
 import io.towline.protocol.message.quorum.BeginQuorumEpochResponse;
@@ -15,7 +16,6 @@ import io.towline.protocol.message.quorum.VoteResponse;
 import io.towline.raft.MonotonicClock;
 import io.towline.raft.core.io.OutboundRequest;
 import io.towline.raft.core.model.Endpoint;
-import io.towline.raft.core.wire.ProbeResponse;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -163,7 +163,7 @@ final class PeerConnections {
 
   /** A resigned leader also refuses a Fetch while it names {@code nodeId} as the leader. */
   private static boolean mayBeFromOtherNode(int nodeId, FetchResponse.Partition partition) {
-    int senderId = ProbeResponse.readSenderId(partition);
+    int senderId = ControllerReport.readSenderId(partition);
     return nodeId >= 0
         && (senderId >= 0
             ? senderId != nodeId

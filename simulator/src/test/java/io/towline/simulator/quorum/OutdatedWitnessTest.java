@@ -316,9 +316,8 @@ class OutdatedWitnessTest {
     voters.forEach(QuorumNode::kill);
     recovered.forceRecovery(epoch, voters);
     // As after a change of all addresses, only the recovered node's requests arrive.
-    quorum.network.block(
-        message ->
-            message.sourceId() != recovered.getId() && message.body() instanceof FetchRequest);
+    quorum.network.block(message ->
+        message.sourceId() != recovered.getId() && message.body() instanceof FetchRequest);
 
     voters.forEach(QuorumNode::start);
 

@@ -4,37 +4,22 @@ import static java.util.Objects.requireNonNull;
 
 import io.towline.broker.partition.AppendRequest;
 import io.towline.broker.partition.LocalBroker;
-import io.towline.broker.partition.LogBounds;
 import io.towline.broker.partition.PartitionReplica;
-import io.towline.broker.partition.ReadBounds;
-import io.towline.broker.partition.ReplicaWaiters;
 import io.towline.broker.partition.ReplicaWatcher;
-import io.towline.broker.partition.leader.LeadershipClaim.Verdict;
 import io.towline.broker.producer.AppendResult;
 import io.towline.broker.producer.BatchComparison;
 import io.towline.broker.producer.ProducerStates;
 import io.towline.broker.producer.RetryClassifier;
-import io.towline.metadata.Partition;
 import io.towline.metadata.TopicNames;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
-import io.towline.protocol.Records;
-import io.towline.protocol.message.cluster.AlterPartitionResponse;
-import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.transaction.WriteTxnMarkersRequest;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.TransactionMarker;
-import io.towline.storage.batch.Batches;
 import io.towline.storage.log.PartitionLog;
-import io.towline.storage.log.WriteMode;
-import io.towline.storage.segment.FillerSegments;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.nio.ByteBuffer;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Validates a leader's batches and markers against the producer state, and writes them, for one

@@ -11,34 +11,25 @@ import io.towline.broker.partition.ReplicaWaiters;
 import io.towline.broker.partition.ReplicaWatcher;
 import io.towline.broker.partition.leader.LeadershipClaim.Verdict;
 import io.towline.broker.producer.AppendResult;
-import io.towline.broker.producer.BatchComparison;
 import io.towline.broker.producer.ProducerStates;
-import io.towline.broker.producer.RetryClassifier;
 import io.towline.metadata.Partition;
-import io.towline.metadata.TopicNames;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
-import io.towline.protocol.Records;
 import io.towline.protocol.message.cluster.AlterPartitionResponse;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.transaction.WriteTxnMarkersRequest;
 import io.towline.protocol.record.RecordBatch;
-import io.towline.protocol.record.TransactionMarker;
-import io.towline.storage.batch.Batches;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.log.WriteMode;
-import io.towline.storage.segment.FillerSegments;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
-import java.nio.ByteBuffer;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * What a {@link PartitionReplica} does during one epoch as the leader: it admits writes, records its
- * followers' progress, advances the high watermark and acknowledges. The replica's lock guards it.
+ * What a {@link PartitionReplica} does during one epoch as the leader: it admits writes, records
+ * its followers' progress, advances the high watermark and acknowledges. The replica's lock guards
+ * it.
  */
 public final class LeaderRole {
   private static final Logger LOG = LoggerFactory.getLogger(LeaderRole.class);

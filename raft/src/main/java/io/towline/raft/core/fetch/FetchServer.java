@@ -3,6 +3,8 @@ package io.towline.raft.core.fetch;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Records;
 import io.towline.protocol.Uuid;
+import io.towline.protocol.extension.ControllerReport;
+import io.towline.protocol.extension.GenerationReport;
 import io.towline.protocol.extension.HealthReport;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchResponse;
@@ -17,9 +19,7 @@ import io.towline.raft.core.state.Leader;
 import io.towline.raft.core.state.Replica;
 import io.towline.raft.core.state.ReplicaContext;
 import io.towline.raft.core.state.VoterProgress;
-import io.towline.raft.core.wire.GenerationReport;
 import io.towline.raft.core.wire.MetadataPartition;
-import io.towline.raft.core.wire.ProbeResponse;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -74,13 +74,12 @@ public final class FetchServer {
     FetchCall call = FetchCall.parse(request, inbound.version(), inbound.listenerName());
     GenerationReport report =
         call.isProbe() && fetchPolicy.isAddressed(call) ? GenerationReport.read(request) : null;
-    if (report != null && context.tracksGeneration(report.sender())) {
+    if (report != null
+        && context.tracksGeneration(new ReplicaKey(report.senderId(), report.directoryId()))) {
       context
           .generations()
           .recordGeneration(
-              report.sender().nodeId(),
-              report.generation(),
-              () -> answerReport(inbound, call, report));
+              report.senderId(), report.generation(), () -> answerReport(inbound, call, report));
       return;
     }
     if (report != null) {
@@ -159,16 +158,16 @@ public final class FetchServer {
     Generations generations = context.generations();
     // A non-voter's generation is not stored, but must exceed that of a voter that it may replace.
     long senderGeneration =
-        Math.max(report.generation(), generations.getGeneration(report.sender().nodeId()));
+        Math.max(report.generation(), generations.getGeneration(report.senderId()));
     context
         .outbox()
         .respond(
             inbound,
-            ProbeResponse.addGenerations(
-                reply.response(),
-                generations.getLocalGeneration(),
-                senderGeneration,
-                generations.getAllGenerations()));
+            new ControllerReport.Generations(
+                    generations.getLocalGeneration(),
+                    senderGeneration,
+                    generations.getAllGenerations())
+                .encode(reply.response()));
   }
 
   private void recordSender(QuorumView view, FetchCall call, FetchRequest request) {

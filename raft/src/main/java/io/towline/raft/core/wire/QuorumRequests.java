@@ -1,6 +1,8 @@
 package io.towline.raft.core.wire;
 
 import io.towline.protocol.Uuid;
+import io.towline.protocol.extension.CommittedVotersReport;
+import io.towline.protocol.extension.GenerationReport;
 import io.towline.protocol.extension.HealthReport;
 import io.towline.protocol.extension.ReservedValues;
 import io.towline.protocol.message.fetch.FetchRequest;
@@ -15,10 +17,9 @@ import io.towline.raft.core.model.CommittedVoters;
 import io.towline.raft.core.model.Endpoint;
 import io.towline.raft.core.model.RaftConfig;
 import io.towline.raft.core.model.ReplicaKey;
+import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.function.Supplier;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the requests of one replica, with the field values that stock sends. */
@@ -38,9 +39,6 @@ public final class QuorumRequests {
                   MetadataPartition.TOPIC_NAME,
                   List.of(new DescribeQuorumRequest.Partition(MetadataPartition.INDEX)))));
 
-  private static final Pattern SENDER_ADDRESS = Pattern.compile("([\\w.:%-]{1,255}):(\\d{1,5})");
-  private static final int MAX_PORT = 65_535;
-
   private final RaftConfig config;
   private final Supplier<@Nullable CommittedVoters> committedVoters;
 
@@ -56,13 +54,11 @@ public final class QuorumRequests {
 
   /** Returns the end of the sender's committed voters, or null if {@code request} has none. */
   public static @Nullable CommittedVoters readCommittedVoters(FetchRequest request) {
-    List<FetchRequest.ForgottenTopic> entries = request.forgottenTopicsData();
-    if (entries.size() != 1 || entries.getFirst().partitions().length != 1) {
-      return null;
-    }
-    Uuid fields = entries.getFirst().topicId();
-    return CommittedVoters.createAt(
-        fields.high(), new LogPosition(fields.low(), entries.getFirst().partitions()[0]));
+    CommittedVotersReport report = CommittedVotersReport.read(request);
+    return report == null
+        ? null
+        : CommittedVoters.createAt(
+            report.keysHash(), new LogPosition(report.endOffset(), report.epoch()));
   }
 
   public VoteRequest buildVote(ReplicaKey voter, int epoch, LogPosition logEnd, boolean isPreVote) {
@@ -152,20 +148,21 @@ public final class QuorumRequests {
    */
   public FetchRequest buildRecoveryProbe(long generation, boolean hasAddress) {
     Endpoint local = Endpoint.find(config.localEndpoints(), config.listenerName());
-    String address = local == null || !hasAddress ? "" : local.host() + ":" + local.port();
-    var sender = new ReplicaKey(ANONYMOUS.nodeId(), config.localKey().directoryId());
-    return buildFetch(sender, 0, LogPosition.ORIGIN, -1, 0, generation, config.localId(), address);
+    InetSocketAddress address =
+        local == null || !hasAddress
+            ? null
+            : InetSocketAddress.createUnresolved(local.host(), local.port());
+    return new GenerationReport(
+            config.localId(), config.localKey().directoryId(), generation, address)
+        .encode(buildProbe());
   }
 
   /** Returns the address in a request from {@link #buildRecoveryProbe} of this cluster, or null. */
   public @Nullable Endpoint readSenderAddress(FetchRequest request) {
-    Matcher address = SENDER_ADDRESS.matcher(request.rackId());
-    int port =
-        address.matches() && config.clusterId().equals(request.clusterId())
-            ? Integer.parseInt(address.group(2))
-            : 0;
-    return port > 0 && port <= MAX_PORT
-        ? new Endpoint(config.listenerName(), address.group(1), port)
+    GenerationReport report = GenerationReport.read(request);
+    InetSocketAddress address = report == null ? null : report.address();
+    return address != null && config.clusterId().equals(request.clusterId())
+        ? new Endpoint(config.listenerName(), address.getHostString(), address.getPort())
         : null;
   }
 
@@ -197,34 +194,14 @@ public final class QuorumRequests {
       long highWatermark,
       int maxWaitMs,
       HealthReport report) {
-    return buildFetch(
-        sender,
-        epoch,
-        logEnd,
-        highWatermark,
-        maxWaitMs,
-        report.delayMs(),
-        report.observerCount(),
-        "");
-  }
-
-  private FetchRequest buildFetch(
-      ReplicaKey sender,
-      int epoch,
-      LogPosition logEnd,
-      long highWatermark,
-      int maxWaitMs,
-      long logStartOffset,
-      int partitionMaxBytes,
-      String rackId) {
     var partition =
         new FetchRequest.Partition(
             MetadataPartition.INDEX,
             epoch,
             logEnd.endOffset(),
             logEnd.epoch(),
-            logStartOffset,
-            partitionMaxBytes,
+            report.delayMs(),
+            report.observerCount(),
             sender.directoryId(),
             highWatermark);
     // Both id fields are set, and the negotiated version encodes one of them.
@@ -238,18 +215,18 @@ public final class QuorumRequests {
         /* sessionEpoch= */ -1,
         List.of(new FetchRequest.Topic("", Uuid.METADATA_TOPIC_ID, List.of(partition))),
         encodeCommittedVoters(),
-        rackId,
+        /* rackId= */ "",
         config.clusterId(),
         new FetchRequest.ReplicaState(sender.nodeId(), -1));
   }
 
-  /** The quorum has no fetch sessions, so stock and earlier releases ignore this field. */
   private List<FetchRequest.ForgottenTopic> encodeCommittedVoters() {
     CommittedVoters voters = committedVoters.get();
     if (config.isStrict() || voters == null || voters.keysHash() == 0) {
       return List.of();
     }
-    var fields = new Uuid(voters.keysHash(), voters.end().endOffset());
-    return List.of(new FetchRequest.ForgottenTopic("", fields, new int[] {voters.end().epoch()}));
+    return new CommittedVotersReport(
+            voters.keysHash(), voters.end().endOffset(), voters.end().epoch())
+        .encode();
   }
 }
