@@ -26,6 +26,6 @@
   show that no rule at the former coordinator keeps both. Duplicates are the lesser error.
 - **No protocol between brokers is exact.** In a rolling restart, brokers F and S return one after the other. Three clients share an id: X knows only F, Z only S, and Y both. F cannot tell Y's request
   from X's, even if it knows of every request to S, since Z may have sent that one. The same holds for S. X needs an entry from F and Z needs it from S, so Y gets it twice.
-- **Untried:** if only S has returned, it could leave its partitions to F for each client id that keeps listing. That would end both errors in that case. Every listing would then depend on F and on state that
-  must survive a restart of either, and a mistake in the hand-back omits entries, where today's error is mostly a duplicate. No code was written for it.
+- **Fixed if only S has returned:** F [claims the partitions](../../decisions/coordinators/listing-claims.md), and S omits them (`GroupReadTest.listsEachGroupOnceAfterAPauseWhetherOrNotTheClientKnowsTheBroker`, `ListingClaimsTest`).
+  The errors above remain without a claim: after a move between two brokers that have both just returned, and for ListGroups version 0.
 - **Expected to fail:** two tests of `KnownListingBugsTest`, for that omission and for the duplicates.

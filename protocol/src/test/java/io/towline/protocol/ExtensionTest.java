@@ -44,15 +44,18 @@ class ExtensionTest {
 
   @Test
   void encodesListingSelectors() {
-    var selectors = new ListingSelectors(List.of(3, 49), 17, true, false);
+    var selectors = new ListingSelectors(List.of(3, 49), 17, true, false, 2, false);
 
     assertThat(selectors.encode())
         .containsExactly(
             "towline-partition-client-17",
+            "towline-partition-sender-2",
             "towline-partition-3",
             "towline-partition-49",
             "towline-partition-returned");
     assertThat(ListingSelectors.decode(selectors.encode())).isEqualTo(selectors);
+    var claim = ListingSelectors.createClaim(List.of(3), 2);
+    assertThat(ListingSelectors.decode(claim.encode())).isEqualTo(claim);
     assertThat(ListingSelectors.removeFrom(List.of("Stable", "towline-partition-3")))
         .containsExactly("Stable");
   }

@@ -22,6 +22,7 @@ import io.towline.network.Exchange;
 import io.towline.network.Futures;
 import io.towline.network.RequestSender;
 import io.towline.protocol.ApiException;
+import io.towline.protocol.ApiKey;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
@@ -34,6 +35,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -48,7 +50,9 @@ import java.util.stream.Collectors;
  * answered before its election. The former coordinator therefore keeps listing the partition for an
  * overlap period, with entries that it gets from the current one. Some clients remove no
  * duplicates, so the current one returns only the partitions that it may have omitted from that
- * client's running listing. Confined to {@code scheduler}; any thread may call the public methods.
+ * client's running listing. If the current one has just returned, clients may not know it, so the
+ * former one lists the partition in its place ({@link ListingClaims}). Confined to {@code
+ * scheduler}; any thread may call the public methods.
  *
  * @param <S> the state of one partition
  */
@@ -62,6 +66,10 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
   private final PeerSenders senders;
   private final Scheduler scheduler;
   private final Supplier<CompletableFuture<Void>> metadataBarrier;
+  private final Function<List<String>, Request<?>> claimRequest;
+
+  /** By partition index: until when a successor may rely on this broker's claim. */
+  private final Map<Integer, Long> claimEndTimesMs = new HashMap<>();
 
   /** By partition index; {@code Long.MAX_VALUE} while this broker leads. */
   private final Map<Integer, Long> resignationTimesMs = new HashMap<>();
@@ -74,14 +82,23 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
 
   private volatile boolean isServing;
 
-  private final ListingHistory history = new ListingHistory();
+  /** By broker id, the latest unfencing after the creation of the coordinator's topic. */
+  private final Map<Integer, Long> returnTimesMs = new HashMap<>();
 
-  /** {@code metadataBarrier} waits until {@code plane} has applied all that is committed. */
+  private final ListingHistory history = new ListingHistory();
+  private final ListingClaims claims = new ListingClaims(history);
+
+  /**
+   * @param metadataBarrier waits until {@code plane} has applied all that is committed
+   * @param claimRequest builds a listing request with the given state filter
+   */
   public CoordinatorListings(
       Coordinator<S> coordinator,
       DataPlane plane,
       Scheduler scheduler,
-      Supplier<CompletableFuture<Void>> metadataBarrier) {
+      Supplier<CompletableFuture<Void>> metadataBarrier,
+      Function<List<String>, Request<?>> claimRequest) {
+    this.claimRequest = claimRequest;
     this.coordinator = coordinator;
     broker = plane.getReplicas().getBroker();
     senders = new PeerSenders(broker, plane.getPeers());
@@ -108,22 +125,67 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
 
   /** Takes the images in order, from one thread. */
   public void handleMetadata(MetadataImage image) {
+    Topic topic = image.getTopic(coordinator.getTopicName());
     for (int brokerId : new MetadataChanges(previousImage, image).getChangedBrokerIds()) {
       Broker previous = previousImage.getBroker(brokerId);
       Broker current = image.getBroker(brokerId);
-      if (current != null && !current.isFenced() && (previous == null || previous.isFenced())) {
-        scheduler.execute(() -> unfencingTimesMs.put(brokerId, scheduler.getNowMs()));
+      if (current == null || current.isFenced()) {
+        scheduler.execute(() -> claims.removeClaimsOf(brokerId));
+      } else if (previous == null || previous.isFenced()) {
+        scheduler.execute(() -> recordUnfencing(brokerId, topic != null));
       }
     }
     Topic previousTopic = previousImage.getTopic(coordinator.getTopicName());
     int partitionCount = previousTopic == null || !isServing ? 0 : previousTopic.partitionCount();
+    Map<Integer, List<Integer>> indexesBySuccessor = new TreeMap<>();
     for (int index = 0; index < partitionCount; index++) {
-      if (!requireNonNull(previousTopic).requirePartition(index).hasLeader()) {
+      Partition previous = requireNonNull(previousTopic).requirePartition(index);
+      Partition current = topic == null ? null : topic.getPartition(index);
+      if (!previous.hasLeader()) {
         int leaderlessIndex = index;
         scheduler.execute(() -> recordMissingLeader(leaderlessIndex));
+      } else if (previous.leader() == broker.getId()
+          && current != null
+          && current.leader() != broker.getId()) {
+        indexesBySuccessor.computeIfAbsent(current.leader(), _ -> new ArrayList<>()).add(index);
       }
     }
+    indexesBySuccessor.forEach(
+        (successorId, indexes) -> scheduler.execute(() -> claimPartitions(successorId, indexes)));
     previousImage = image;
+  }
+
+  private void recordUnfencing(int brokerId, boolean hasTopic) {
+    claims.removeClaimsOf(brokerId);
+    unfencingTimesMs.put(brokerId, scheduler.getNowMs());
+    if (hasTopic) {
+      returnTimesMs.put(brokerId, scheduler.getNowMs());
+    }
+  }
+
+  private boolean hasRecentlyReturned(int brokerId) {
+    return returnTimesMs.getOrDefault(brokerId, Long.MIN_VALUE) > scheduler.getNowMs() - OVERLAP_MS;
+  }
+
+  /**
+   * Promises to list partitions whose new coordinator some clients may not know, unless they may
+   * not know this broker either. If the claim is lost, both brokers list the partitions.
+   */
+  private void claimPartitions(int successorId, List<Integer> indexes) {
+    long nowMs = scheduler.getNowMs();
+    if (!hasRecentlyReturned(successorId)
+        || hasRecentlyReturned(broker.getId())
+        || !knowsSelectors(successorId)) {
+      return;
+    }
+    RequestSender sender = senders.findSender(successorId);
+    if (sender != null) {
+      // The last term covers a claim that the successor receives late.
+      indexes.forEach(
+          index -> claimEndTimesMs.put(index, nowMs + ListingClaims.MAX_DURATION_MS + OVERLAP_MS));
+      List<String> claim = ListingSelectors.createClaim(indexes, broker.getId()).encode();
+      var _ = sender.send(claimRequest.apply(claim), PEER_TIMEOUT_MS);
+    }
   }
 
   /** A client's broker list may lack the next leader, and a refused client retries only here. */
@@ -143,7 +205,12 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
 
   private void setResignationTime(PartitionReplica replica, long timeMs) {
     if (replica.getTopic().equals(coordinator.getTopicName())) {
-      scheduler.execute(() -> resignationTimesMs.put(replica.getId().index(), timeMs));
+      scheduler.execute(() -> {
+        resignationTimesMs.put(replica.getId().index(), timeMs);
+        if (timeMs != Long.MAX_VALUE) {
+          claims.removeClaim(replica.getId().index());
+        }
+      });
     }
   }
 
@@ -172,10 +239,12 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
         ClientRecognition.isJavaOrLibrdkafka(exchange.connection())
             ? exchange.connection().getOpenTimeMs()
             : Long.MIN_VALUE;
+    // Clients of version 0 describe each group at the broker that has listed it.
+    boolean honorsClaims = exchange.api() != ApiKey.LIST_GROUPS || exchange.version() > 0;
     return barrier.thenComposeAsync(
         _ ->
             Responses.mapAll(
-                    List.copyOf(planListing(clientHash, connectionId).entrySet()),
+                    List.copyOf(planListing(clientHash, connectionId, honorsClaims).entrySet()),
                     entry -> {
                       if (entry.getKey() == broker.getId()) {
                         return coordinator.collectAll(entry.getValue(), query);
@@ -244,6 +313,10 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
     return CompletableFuture.completedFuture(indexes)
         .thenComposeAsync(
             requested -> {
+              if (selectors.isClaim()) {
+                requested.forEach(index -> acceptClaim(index, selectors.senderId()));
+                return CompletableFuture.completedFuture(List.<T>of());
+              }
               Map<Boolean, List<Integer>> indexesByOmission =
                   requested.stream()
                       .collect(Collectors.partitioningBy(index -> mayBeOmitted(selectors, index)));
@@ -258,7 +331,26 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
             scheduler);
   }
 
+  private void acceptClaim(int index, int claimantId) {
+    Topic topic = broker.getImage().getTopic(coordinator.getTopicName());
+    if (topic != null && index < topic.partitionCount()) {
+      claims.addClaim(index, claimantId, scheduler.getNowMs());
+    }
+  }
+
+  /** Returns the unfenced broker that lists partition {@code index} in place of this one. */
+  private OptionalInt findClaimant(int index, int clientHash) {
+    OptionalInt claimantId = claims.findClaimant(index, clientHash, scheduler.getNowMs());
+    Broker claimant =
+        claimantId.isEmpty() ? null : broker.getImage().getBroker(claimantId.getAsInt());
+    return claimant == null || claimant.isFenced() ? OptionalInt.empty() : claimantId;
+  }
+
   private boolean mayBeOmitted(ListingSelectors selectors, int index) {
+    OptionalInt claimantId = findClaimant(index, selectors.clientHash());
+    if (claimantId.isPresent()) {
+      return claimantId.getAsInt() == selectors.senderId();
+    }
     Topic topic = broker.getImage().getTopic(coordinator.getTopicName());
     boolean hasMoved =
         topic != null
@@ -274,7 +366,8 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
   }
 
   /** Records a client's listing, and returns the indexes of its partitions by their leader. */
-  private Map<Integer, List<Integer>> planListing(int clientHash, int connectionId) {
+  private Map<Integer, List<Integer>> planListing(
+      int clientHash, int connectionId, boolean honorsClaims) {
     var ledIndexes = new BitSet();
     Map<Integer, List<Integer>> indexesByLeader = new TreeMap<>();
     Topic topic = broker.getImage().getTopic(coordinator.getTopicName());
@@ -282,13 +375,18 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
     int partitionCount = topic == null ? 0 : topic.partitionCount();
     for (int index = 0; index < partitionCount; index++) {
       Partition partition = requireNonNull(topic).requirePartition(index);
-      ledIndexes.set(index, partition.leader() == broker.getId());
+      boolean isLeader = partition.leader() == broker.getId();
+      if (isLeader && honorsClaims && findClaimant(index, clientHash).isPresent()) {
+        continue;
+      }
+      ledIndexes.set(index, isLeader);
       if (!partition.hasLeader()) {
         recordMissingLeader(index);
       }
       // Before a restart, this broker may have led any of its replicas. A partition without a
       // leader fails the listing, which would otherwise omit its entries.
-      if (partition.leader() == broker.getId()
+      if (isLeader
+          || claimEndTimesMs.getOrDefault(index, Long.MIN_VALUE) > overlapStartMs
           || resignationTimesMs.getOrDefault(index, Long.MIN_VALUE) > overlapStartMs
           || (history.hasRecentlyStarted(scheduler.getNowMs())
               && partition.hasReplica(broker.getId()))) {
@@ -300,14 +398,15 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
     return indexesByLeader;
   }
 
-  /**
-   * Returns none for stock and release 0.1.0, which know no selectors and list all their
-   * partitions.
-   */
+  /** Stock knows no selectors, and lists all its partitions. */
+  private boolean knowsSelectors(int brokerId) {
+    Broker peer = broker.getImage().getBroker(brokerId);
+    return peer != null && IncarnationIds.findBuild(peer.incarnationId()).isPresent();
+  }
+
   private List<String> createSelectors(
       int successorId, List<Integer> indexes, int clientHash, long brokerListTimeMs) {
-    Broker successor = broker.getImage().getBroker(successorId);
-    if (successor == null || IncarnationIds.findBuild(successor.incarnationId()).isEmpty()) {
+    if (!knowsSelectors(successorId)) {
       return List.of();
     }
     long unfencingTimeMs = unfencingTimesMs.getOrDefault(successorId, Long.MIN_VALUE);
@@ -316,7 +415,9 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
             indexes,
             clientHash,
             unfencingTimeMs > nowMs - OVERLAP_MS,
-            brokerListTimeMs > unfencingTimeMs && !history.isClientIdShared(clientHash, nowMs))
+            brokerListTimeMs > unfencingTimeMs && !history.isClientIdShared(clientHash, nowMs),
+            broker.getId(),
+            /* isClaim= */ false)
         .encode();
   }
 

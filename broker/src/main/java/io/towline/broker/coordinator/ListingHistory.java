@@ -8,7 +8,8 @@ import java.util.LinkedHashMap;
 
 /**
  * Which partitions this broker has omitted from each client's recent listings, because it did not
- * lead them. See journal/decisions/coordinators/group-coordinator.md. Not thread-safe.
+ * lead them or another broker had claimed them. See
+ * journal/decisions/coordinators/group-coordinator.md. Not thread-safe.
  */
 final class ListingHistory {
   /** The longest default timeout of a client's listing or request. */
@@ -82,6 +83,12 @@ final class ListingHistory {
     return listing != null && listing.otherConnectionTimeMs > nowMs - 2 * MAX_SKEW_MS;
   }
 
+  /** Returns whether a response within the overlap period lacked partition {@code index}. */
+  boolean hasOmitted(int clientHash, int index, long nowMs) {
+    Listing listing = listings.get(clientHash);
+    return listing != null && listing.getOmissionTimeMs(index) > nowMs - OVERLAP_MS;
+  }
+
   /**
    * Returns whether a running listing with the client id may lack partition {@code index} from this
    * broker. A later listing does not show that an earlier one has ended, since they can overlap.
@@ -92,11 +99,10 @@ final class ListingHistory {
    */
   boolean mayBeOmitted(
       int clientHash, int index, boolean hasReturned, boolean hasCurrentBrokers, long nowMs) {
-    Listing listing = listings.get(clientHash);
-    long omissionTimeMs = listing == null ? Long.MIN_VALUE : listing.getOmissionTimeMs(index);
-    if (Math.max(unknownUntilMs, omissionTimeMs) > nowMs - OVERLAP_MS) {
+    if (unknownUntilMs > nowMs - OVERLAP_MS || hasOmitted(clientHash, index, nowMs)) {
       return true;
     }
+    Listing listing = listings.get(clientHash);
     // The client's cached metadata may lack this broker, or it may have asked the previous process.
     boolean hasAsked = hasCurrentBrokers && listing != null && listing.timeMs > nowMs - MAX_SKEW_MS;
     return (hasReturned || hasRecentlyStarted(nowMs)) && !hasAsked;

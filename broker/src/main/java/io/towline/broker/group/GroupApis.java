@@ -15,6 +15,8 @@ import io.towline.coordinator.GroupShard;
 import io.towline.coordinator.shard.MetadataCatchUp;
 import io.towline.metadata.MetadataImage;
 import io.towline.network.ApiRegistry;
+import io.towline.protocol.message.group.ListGroupsRequest;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -41,7 +43,13 @@ public final class GroupApis {
     int timeoutMs = config.get(GroupSettings.COMMIT_TIMEOUT_MS);
     coordinator = new GroupCoordinator(config, thread, offsetQuery, pool);
     thread.attachCoordinator(coordinator, plane, timeoutMs);
-    listings = new CoordinatorListings<>(coordinator, plane, thread.scheduler(), metadataBarrier);
+    listings =
+        new CoordinatorListings<>(
+            coordinator,
+            plane,
+            thread.scheduler(),
+            metadataBarrier,
+            states -> new ListGroupsRequest(states, List.of()));
     transactions =
         new OffsetTransactions(
             coordinator, plane.getReplicas(), verifier, thread.scheduler(), timeoutMs);

@@ -5,7 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.metadata.MetadataImage;
 import java.util.List;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Open bugs. The final assertion of each test is the correct behavior, and is expected to fail. */
 class KnownMetadataLagBugsTest {
@@ -14,8 +15,10 @@ class KnownMetadataLagBugsTest {
       new NameCheckFixture(MetadataImage.EMPTY.withEndOffset(5));
 
   // journal/bugs/transactions/T-016-lagging-coordinator.md
-  @Test
-  void refusesACommitWhileALiveQuorumIsUnreachableThroughEveryBroker() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesACommitWhileALiveQuorumIsUnreachableThroughEveryBroker(boolean isQueryPending) {
+    disconnectQuorum(isQueryPending);
     var admission = fixture.nameCheck.waitUntilCurrent();
     fixture.link.advanceTime(5_000);
 
@@ -24,13 +27,14 @@ class KnownMetadataLagBugsTest {
   }
 
   // journal/bugs/transactions/T-016-lagging-coordinator.md
-  @Test
-  void servesDuringAnOutageThatBeganWithALagOfThreeRecords() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void servesDuringAnOutageThatBeganWithALagOfThreeRecords(boolean isQueryPending) {
     fixture.quorumOffset = 8;
     var admissionBeforeOutage = fixture.nameCheck.waitUntilNoTopicIsReplaced();
     fixture.link.advanceTime(100);
     assertThat(admissionBeforeOutage).isNotDone();
-    fixture.quorumOffset = MetadataReadIndex.UNKNOWN_OFFSET;
+    disconnectQuorum(isQueryPending);
     fixture.link.advanceTime(60_000);
 
     var commit = fixture.nameCheck.waitUntilNoTopicIsReplaced();
@@ -40,5 +44,13 @@ class KnownMetadataLagBugsTest {
     List<Boolean> admissions = List.of(commit.resultNow(), fetch.resultNow());
     assertThatThrownBy(() -> assertThat(admissions).contains(true))
         .isInstanceOf(AssertionError.class);
+  }
+
+  /**
+   * Later queries fail at once, or stay pending beyond the test, so only a timeout ends a check.
+   */
+  private void disconnectQuorum(boolean isQueryPending) {
+    fixture.quorumOffset = isQueryPending ? 8 : MetadataReadIndex.UNKNOWN_OFFSET;
+    fixture.queryDelayMs = isQueryPending ? 600_000 : 0;
   }
 }

@@ -20,6 +20,9 @@ public final class NameCheckFixture implements Peers {
   /** The result of each quorum query. */
   public long quorumOffset = MetadataReadIndex.UNKNOWN_OFFSET;
 
+  /** How long each quorum query stays pending. */
+  long queryDelayMs;
+
   public int queryCount;
   private final MetadataApplier applier = new MetadataApplier(Runnable::run);
 
@@ -50,6 +53,12 @@ public final class NameCheckFixture implements Peers {
 
   private CompletableFuture<Long> queryQuorum() {
     queryCount++;
-    return CompletableFuture.completedFuture(quorumOffset);
+    long offset = quorumOffset;
+    if (queryDelayMs == 0) {
+      return CompletableFuture.completedFuture(offset);
+    }
+    var result = new CompletableFuture<Long>();
+    link.schedule(() -> result.complete(offset), queryDelayMs);
+    return result;
   }
 }

@@ -10,23 +10,35 @@ import java.util.List;
  * @param clientHash the hash of the id of the client whose listing the request serves
  * @param hasReceiverReturned whether the receiver was unfenced lately
  * @param hasCurrentBrokers whether the client has got its list of brokers since then
+ * @param senderId the sender's broker id, or -1 from release 0.3.0
+ * @param isClaim whether the sender promises to list the partitions, and needs no entries now
  */
 public record ListingSelectors(
     List<Integer> partitionIndexes,
     int clientHash,
     boolean hasReceiverReturned,
-    boolean hasCurrentBrokers) {
+    boolean hasCurrentBrokers,
+    int senderId,
+    boolean isClaim) {
   private static final String PREFIX = "towline-partition-";
   private static final String CLIENT_PREFIX = PREFIX + "client-";
   private static final String RETURNED = PREFIX + "returned";
   private static final String CURRENT_BROKERS = PREFIX + "current-brokers";
+  private static final String SENDER_PREFIX = PREFIX + "sender-";
+  private static final String CLAIM = PREFIX + "claim";
+
+  public static ListingSelectors createClaim(List<Integer> partitionIndexes, int senderId) {
+    return new ListingSelectors(partitionIndexes, 0, false, false, senderId, true);
+  }
 
   public static ListingSelectors decode(List<String> states) {
     return new ListingSelectors(
         parseNumbers(states, PREFIX),
         parseNumbers(states, CLIENT_PREFIX).stream().findFirst().orElse(0),
         states.contains(RETURNED),
-        states.contains(CURRENT_BROKERS));
+        states.contains(CURRENT_BROKERS),
+        parseNumbers(states, SENDER_PREFIX).stream().findFirst().orElse(-1),
+        states.contains(CLAIM));
   }
 
   /** Returns {@code states} without any selector. */
@@ -35,13 +47,16 @@ public record ListingSelectors(
   }
 
   public List<String> encode() {
-    var states = new ArrayList<>(List.of(CLIENT_PREFIX + clientHash));
+    var states = new ArrayList<>(List.of(CLIENT_PREFIX + clientHash, SENDER_PREFIX + senderId));
     partitionIndexes.forEach(index -> states.add(PREFIX + index));
     if (hasReceiverReturned) {
       states.add(RETURNED);
     }
     if (hasCurrentBrokers) {
       states.add(CURRENT_BROKERS);
+    }
+    if (isClaim) {
+      states.add(CLAIM);
     }
     return states;
   }

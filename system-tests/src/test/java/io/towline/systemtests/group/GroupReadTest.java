@@ -153,6 +153,32 @@ class GroupReadTest {
   }
 
   @Test
+  void listsEachGroupOnceAfterAPauseWhetherOrNotTheClientKnowsTheBroker() throws Exception {
+    try (Cluster cluster = describeCluster().start()) {
+      List<String> ids = createGroups(cluster);
+      listIdsOf(cluster, GroupCoordinator.TOPIC, 101, 102, 103);
+      pauseAndElectThirdBroker(cluster, ids.getFirst());
+      // Without claims, this client id would get duplicates for 60 s, and this broker all groups.
+      cluster.waitUntil(
+          "the claims of the former coordinators",
+          () -> listIdsOf(cluster, GroupCoordinator.TOPIC, 103).isEmpty());
+
+      for (int[] brokerIds : new int[][] {{101, 102, 103}, {103, 102, 101}, {101, 102}}) {
+        assertThat(listIdsOf(cluster, GroupCoordinator.TOPIC, brokerIds))
+            .containsExactlyInAnyOrderElementsOf(ids);
+      }
+
+      cluster.getNode(101).terminate();
+      cluster.waitUntil(
+          "the fencing of broker 101",
+          () ->
+              cluster.getAdmin().describeCluster().nodes().get().stream()
+                  .noneMatch(node -> node.id() == 101));
+      assertThat(listIdsOf(cluster, GroupCoordinator.TOPIC, 102, 103)).containsAll(ids);
+    }
+  }
+
+  @Test
   void listsTheGroupsOfAnUnknownBrokerForAClientThatHasListedBefore() throws Exception {
     try (Cluster cluster = describeCluster().start();
         var first = new WireConnection(cluster.getNode(101));
