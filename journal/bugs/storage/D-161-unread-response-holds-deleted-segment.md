@@ -1,10 +1,11 @@
-# D-161: an unread response keeps the space of deleted segments (open)
+# D-161: an unread response keeps the space of deleted segments
 
 - **Found by:** an [independent test](../../checks/storage-0.4.0.md). 0.3.0 does not have it.
 - **Symptom:** a consumer had sent a Fetch for six partitions and did not read the response. Retention deleted their segments, and 240 MB stayed allocated. A full broker therefore
   recovers later from a lower retention. Each connection holds one segment for each partition in its response, until it reads, closes or reaches `connections.max.idle.ms`.
 - **Cause:** a range that awaits `sendfile` keeps its file open. Stock closes the file after `log.segment.delete.delay.ms`, which breaks the response.
 - **Rejected, by reading:** closing the file from the storage's thread, since an event loop may be passing its descriptor to `sendfile`, and the number can be reused. Truncating it would
-  zero pages that a socket holds. A fix must close the connection on its event loop, and has not been tried.
-- **Workaround:** stop the stalled consumer, or lower `connections.max.idle.ms`.
-- **Test:** `KnownLogBugsTest.freesADeletedSegmentWhoseRangeAwaitsAConsumer`.
+  zero pages that a socket holds.
+- **Fix:** the cache of open files marks each lease of a deleted or replaced file. A response with leases checks them once a second on its event loop, and closes its connection 10 s after it first finds such a mark.
+  The delay lets a consumer that is reading finish. A deadline for every response was rejected: it would disconnect a paused consumer that costs nothing.
+- **Test:** `VerifiedReadTest.reportsALeaseAsObsoleteOnceItsFileIsDeleted`, `ResponseBuffersTest`, `HeavyClientTest.freesDeletedSegmentsWhileFileRegionsAreUnread`.

@@ -7,5 +7,8 @@ public interface FileLease {
   /** Returns false once the region may hold other bytes than when it was leased. */
   boolean isValid();
 
+  /** Whether the file was deleted or replaced, so that this lease keeps its disk space in use. */
+  boolean isObsolete();
+
   void release();
 }

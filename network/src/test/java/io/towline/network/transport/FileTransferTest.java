@@ -30,6 +30,11 @@ class FileTransferTest {
   private record Lease(Records.File region, boolean isValid, CountDownLatch released)
       implements FileLease {
     @Override
+    public boolean isObsolete() {
+      return false;
+    }
+
+    @Override
     public void release() {
       released.countDown();
     }

@@ -1,5 +1,7 @@
 package io.towline.storage.cache;
 
+import java.util.HashSet;
+import java.util.Set;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.storage.disk.Disk;
 import io.towline.storage.disk.DiskFile;
@@ -15,11 +17,19 @@ public final class FileCache implements Closeable {
   /** An open file, which stays open until the lease is closed. */
   public final class Lease implements Closeable {
     final DiskFile file;
+    private final Path path;
     private int userCount;
     private boolean evicted;
+    private volatile boolean isObsolete;
 
-    private Lease(DiskFile file) {
+    private Lease(DiskFile file, Path path) {
       this.file = file;
+      this.path = path;
+    }
+
+    /** Whether the file was deleted or replaced, so that only its users keep its disk space. */
+    public boolean isObsolete() {
+      return isObsolete;
     }
 
     public DiskFile getFile() {
@@ -66,11 +76,13 @@ public final class FileCache implements Closeable {
 
     private void evict() throws IOException {
       evicted = true;
+      evictedLeases.add(this);
       closeIfUnused();
     }
 
     private void closeIfUnused() throws IOException {
       if (evicted && userCount == 0) {
+        evictedLeases.remove(this);
         file.close();
       }
     }
@@ -83,6 +95,9 @@ public final class FileCache implements Closeable {
 
   @GuardedBy("this")
   private final Map<Key, Lease> leases = new LinkedHashMap<>(16, 0.75f, true);
+
+  /** The files that have left {@link #leases} and still have users. Guarded by this cache. */
+  private final Set<Lease> evictedLeases = new HashSet<>();
 
   @GuardedBy("this")
   private int pinCount;
@@ -112,6 +127,11 @@ public final class FileCache implements Closeable {
         lease.evict();
       }
     }
+    for (Lease lease : evictedLeases) {
+      if (lease.path.equals(path)) {
+ lease.isObsolete = true;
+ }
+    }
   }
 
   @Override
@@ -128,7 +148,7 @@ public final class FileCache implements Closeable {
       }
     }
     // Creating a file can block, so it happens outside the monitor.
-    var lease = new Lease(key.writable ? disk.openForWrite(key.path) : disk.openForRead(key.path));
+    var lease = new Lease(key.writable ? disk.openForWrite(key.path) : disk.openForRead(key.path), key.path);
     synchronized (this) {
       lease.userCount++;
       Lease concurrent = leases.put(key, lease);

@@ -84,6 +84,11 @@ public final class VerifiedRead implements Closeable {
     }
 
     @Override
+    public boolean isObsolete() {
+      return lease.isObsolete();
+    }
+
+    @Override
     public void release() {
       try {
         lease.unpin();

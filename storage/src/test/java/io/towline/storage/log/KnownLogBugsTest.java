@@ -35,31 +35,4 @@ class KnownLogBugsTest {
           .isInstanceOf(AssertionError.class);
     }
   }
-
-  // journal/bugs/storage/D-161-unread-response-holds-deleted-segment.md
-  @Test
-  void freesADeletedSegmentWhoseRangeAwaitsAConsumer(@TempDir Path root) throws IOException {
-    try (LogStore store = TestLogs.openStore(root, 1)) {
-      PartitionLog log = store.create(TestLogs.TOPIC_ID, "events", 0);
-      TestLogs.append(log, 0, "a=expired");
-      log.roll();
-      TestLogs.append(log, 0, "b=kept");
-      store.checkpoint();
-      log.shrinkCache(0);
-      FileLease lease;
-      try (var read =
-          VerifiedRead.open(log, 0, 1, 1, true, /* usesPageCache= */ true, ByteBuffer::allocate)) {
-        lease = requireNonNull(read.leaseRegion(1));
-      }
-      log.deletePrefix(1);
-      store.checkpoint();
-      store.removeDeletedFiles();
-      FileChannel channel = lease.region().channel();
-      long heldBytes = channel.isOpen() ? channel.size() : 0;
-      lease.release();
-      assertThat(channel.isOpen()).isFalse();
-
-      assertThatThrownBy(() -> assertThat(heldBytes).isZero()).isInstanceOf(AssertionError.class);
-    }
-  }
 }

@@ -1,5 +1,7 @@
 package io.towline.storage.log;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -58,6 +60,35 @@ class VerifiedReadTest {
       store.getLogs().getFirst().truncate(4);
 
       assertThat(lease.isValid()).isFalse();
+      lease.release();
+    }
+  }
+
+  // journal/bugs/storage/D-161-unread-response-holds-deleted-segment.md
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reportsALeaseAsObsoleteOnceItsFileIsDeleted(boolean deletesLog) throws IOException {
+    try (LogStore store = TestLogs.openStore(root, 1);
+        var read = openRead(store.getLogs().getFirst())) {
+      FileLease lease = requireNonNull(read.leaseRegion(10));
+      PartitionLog log = store.getLogs().getFirst();
+      // These files displace the leased one from the cache of open files.
+      for (int count = 0; count < 2 * TestLogs.MAX_OPEN_FILE_COUNT; count++) {
+        log.roll();
+        TestLogs.append(log, count, "b=" + count);
+      }
+      store.checkpoint();
+      assertThat(lease.isObsolete()).isFalse();
+
+      if (deletesLog) {
+        store.delete(log);
+      } else {
+        log.deletePrefix(10);
+      }
+      store.checkpoint();
+      store.removeDeletedFiles();
+
+      assertThat(lease.isObsolete()).isTrue();
       lease.release();
     }
   }

@@ -1,5 +1,8 @@
 package io.towline.systemtests.overload;
 
+import io.towline.testkit.Distribution;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.nio.file.NoSuchFileException;
 import static io.towline.testkit.overload.HeavyRequests.TOPIC_NAME_VERSION;
 import static io.towline.testkit.overload.HeavyRequests.createBatch;
 import static io.towline.testkit.overload.HeavyRequests.encodeFrame;
@@ -80,6 +83,43 @@ class HeavyClientTest {
   }
 
   @Test
+  void servesOthersWhileResponsesFromSegmentsAreUnread() throws Throwable {
+    byte[] frame = encodeFrame(HeavyRequests.createFullFetch(TOPIC), TOPIC_NAME_VERSION);
+    SmallCluster.assertSurvives(
+        cluster,
+        "unread-segments",
+        () -> {
+          try (var stalled = new StalledClients()) {
+            stalled.addConnections(broker.getSocketAddress(), 600, frame).join();
+            stalled.waitUntilAnswered();
+            assertServesLargeRequests();
+          }
+        });
+  }
+
+  // journal/bugs/storage/D-161-unread-response-holds-deleted-segment.md
+  @Test
+  void freesDeletedSegmentsWhileFileRegionsAreUnread() throws Throwable {
+    String topic = "deleted";
+    cluster.getAdmin().createTopics(List.of(new NewTopic(topic, 1, (short) 1))).all().get();
+    for (int index = 0; index < 60; index++) {
+      cluster.waitUntil(
+          "an append",
+          () -> SmallCluster.produceBatches(broker, topic, List.of(LARGE_BATCH)).contains(ErrorCode.NONE));
+    }
+    try (var stalled = new StalledClients()) {
+      byte[] frame = encodeFrame(HeavyRequests.createFullFetch(topic), TOPIC_NAME_VERSION);
+      stalled.addConnections(broker.getSocketAddress(), 1, frame).join();
+      stalled.waitUntilAnswered();
+      assertThat(hasOpenSegment(topic)).isTrue();
+
+      cluster.getAdmin().deleteTopics(List.of(topic)).all().get();
+
+      cluster.waitUntil("the broker to close the deleted segments", () -> !hasOpenSegment(topic));
+    }
+  }
+
+  @Test
   void closesNoConnectionWhileFileRegionsAreUnread() throws Throwable {
     int connectionCount = 100;
     byte[] frame = encodeFrame(HeavyRequests.createFullFetch(TOPIC), TOPIC_NAME_VERSION);
@@ -136,6 +176,21 @@ class HeavyClientTest {
         .singleElement()
         // A process inherits a larger table from a test JVM with more open descriptors.
         .matches(tableSize -> tableSize >= SmallCluster.DESCRIPTOR_COUNT);
+  }
+
+  @Test
+  void enlargesTheDescriptorTableToExactlyTheLimit(@TempDir Path javaHome) throws Exception {
+    Files.copy(Path.of(System.getProperty("java.home"), "release"), javaHome.resolve("release"));
+    Path java = Files.createDirectory(javaHome.resolve("bin")).resolve("java");
+    Files.writeString(java, "#!/bin/sh\ngrep FDSize /proc/$$/status\n");
+    Files.setPosixFilePermissions(java, PosixFilePermissions.fromString("rwx------"));
+    // The shell forks, so that the launcher does not inherit the table of this JVM.
+    ProcessBuilder command = Distribution.TOWLINE.createCommand("server");
+    command.command().addAll(0, List.of("sh", "-c", "\"$@\"; exit", "sh", "prlimit", "--nofile=" + SmallCluster.DESCRIPTOR_COUNT));
+    command.environment().put("JAVA_HOME", javaHome.toString());
+
+    assertThat(command.redirectErrorStream(true).start().getInputStream())
+        .hasContent("FDSize:\t" + SmallCluster.DESCRIPTOR_COUNT);
   }
 
   @Test
@@ -247,21 +302,35 @@ class HeavyClientTest {
                 () ->
                     countConnectionAttempts() >= acceptedCount + connectionCount
                         && SmallCluster.readMetric(broker, "connections") < connectionCount);
-            // A connection counts as stalled after 100 ms.
-            Thread.sleep(500);
-            try (var connection = new WireConnection(broker)) {
-              for (int index = 0; index < 5; index++) {
-                assertThat(produceBatches(List.of(LARGE_BATCH, LARGE_BATCH)))
-                    .containsOnly(ErrorCode.NONE);
-                assertThat(
-                        connection
-                            .send(HeavyRequests.createFullFetch(TOPIC), TOPIC_NAME_VERSION)
-                            .countRecordBytes())
-                    .isPositive();
-              }
-            }
+            assertServesLargeRequests();
           }
         });
+  }
+
+  private static void assertServesLargeRequests() throws IOException, InterruptedException {
+    // A connection counts as stalled after 100 ms.
+    Thread.sleep(500);
+    try (var connection = new WireConnection(broker)) {
+      for (int index = 0; index < 5; index++) {
+        assertThat(produceBatches(List.of(LARGE_BATCH, LARGE_BATCH))).containsOnly(ErrorCode.NONE);
+        assertThat(connection.send(HeavyRequests.createFullFetch(TOPIC), TOPIC_NAME_VERSION).countRecordBytes()).isPositive();
+      }
+    }
+  }
+
+  private static boolean hasOpenSegment(String topic) throws IOException {
+    try (var descriptors = Files.newDirectoryStream(Path.of("/proc", Long.toString(broker.getPid()), "fd"))) {
+      for (Path descriptor : descriptors) {
+        try {
+          if (Files.readSymbolicLink(descriptor).toString().contains("/%s-0".formatted(topic))) {
+            return true;
+          }
+        } catch (NoSuchFileException _) {
+          // The broker has closed the descriptor since the listing.
+        }
+      }
+    }
+    return false;
   }
 
   private static long countConnectionAttempts() throws IOException, InterruptedException {

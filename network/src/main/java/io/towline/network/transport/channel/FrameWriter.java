@@ -139,7 +139,7 @@ public final class FrameWriter {
 
     private Object createMessage(Records segment) {
       if (segment instanceof Records.File file) {
-        Object leased = buffers == null ? null : buffers.createRegion(file);
+        Object leased = buffers == null ? null : buffers.createRegion(file, channel);
         return leased != null ? leased : createRegion(file);
       }
       ByteBuffer bytes = ((Records.Memory) segment).buffer();

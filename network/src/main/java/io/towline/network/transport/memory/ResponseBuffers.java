@@ -1,5 +1,9 @@
 package io.towline.network.transport.memory;
 
+import io.towline.network.MemoryLimitException;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import io.netty.util.concurrent.ScheduledFuture;
+import io.netty.channel.Channel;
 import io.netty.buffer.AdaptiveByteBufAllocator;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -25,11 +29,18 @@ public final class ResponseBuffers extends AbstractReferenceCounted {
   /** The default allocator frees an empty chunk, so each response would fault in new pages. */
   private static final ByteBufAllocator ALLOCATOR = new AdaptiveByteBufAllocator();
 
+  private static final int LEASE_CHECK_INTERVAL_MS = 1000;
+
+  /** A client has this many intervals to receive a range of a file that has been deleted. */
+  private static final int MAX_OBSOLETE_CHECK_COUNT = 10;
+
   private final List<ByteBuf> buffers = new ArrayList<>(1);
   private final List<FileLease> leases = new ArrayList<>();
   private final Map<Records.File, FileLease> leasesByRegion = new HashMap<>();
   private long sizeBytes;
   private long fileBytes;
+  private @Nullable ScheduledFuture<?> leaseTimer;
+  private int obsoleteCheckCount;
 
   /** Returns the size of the buffers. */
   public long getSizeBytes() {
@@ -70,11 +81,17 @@ public final class ResponseBuffers extends AbstractReferenceCounted {
     };
   }
 
-  /** Returns a message that sends {@code file} and keeps it open, or null if it is not leased. */
-  public @Nullable FileRegion createRegion(Records.File file) {
+  /**
+   * Returns a message that sends {@code file} and keeps it open, or null if it is not leased. {@code
+   * channel} is closed if it keeps a deleted file open by not taking the message.
+   */
+  public @Nullable FileRegion createRegion(Records.File file, Channel channel) {
     FileLease lease = leasesByRegion.get(file);
     if (lease == null) {
       return null;
+    }
+    if (leaseTimer == null) {
+      leaseTimer = channel.eventLoop().scheduleWithFixedDelay(() -> checkLeases(channel), LEASE_CHECK_INTERVAL_MS, LEASE_CHECK_INTERVAL_MS, MILLISECONDS);
     }
     retain();
     return new DefaultFileRegion(file.channel(), file.position(), file.sizeBytes()) {
@@ -101,7 +118,16 @@ public final class ResponseBuffers extends AbstractReferenceCounted {
 
   @Override
   protected void deallocate() {
+    if (leaseTimer != null) {
+      leaseTimer.cancel(false);
+    }
     buffers.forEach(ByteBuf::release);
     leases.forEach(FileLease::release);
+  }
+
+  private void checkLeases(Channel channel) {
+    if (leases.stream().anyMatch(FileLease::isObsolete) && ++obsoleteCheckCount > MAX_OBSOLETE_CHECK_COUNT) {
+      channel.pipeline().fireExceptionCaught(new MemoryLimitException("its unread response keeps the disk space of a deleted segment"));
+    }
   }
 }
