@@ -33,36 +33,51 @@ class DiskReadHandoffTest {
     Executor diskExecutor =
         task -> {
           var read = CompletableFuture.runAsync(task, Thread::startVirtualThread);
-          var _ = read.whenComplete((_, failure) -> response.completeExceptionally(new AssertionError("The read ended without a response", failure)));
+          var _ =
+              read.whenComplete((_, failure) ->
+                  response.completeExceptionally(
+                      new AssertionError("The read ended without a response", failure)));
           CompletableFuture.anyOf(fileOpened, read).join();
         };
-    RequestMemory memory = createMemory(() -> {
-      fileOpened.complete(null);
-      loopReturned.join();
-    });
+    RequestMemory memory =
+        createMemory(() -> {
+          fileOpened.complete(null);
+          loopReturned.join();
+        });
     var replicas = broker.getPlane().getReplicas();
     var reader = new ResponseReader(replicas, diskExecutor, diskExecutor, 1 << 20);
     new FetchHandler(replicas, reader, 1, 1, new MemoryPool(1 << 20), new Random(1))
         .handle(
             Batches.buildFetch(cluster.getTopicId(), Batches.createPosition(0, 0)).build(),
-            new FetchOrigin(ScriptedBroker.CALLER, (short) 17, ScriptedBroker.LISTENER, broker.getScheduler(), new ConsumerConfirmations(), memory, response::complete));
+            new FetchOrigin(
+                ScriptedBroker.CALLER,
+                (short) 17,
+                ScriptedBroker.LISTENER,
+                broker.getScheduler(),
+                new ConsumerConfirmations(),
+                memory,
+                response::complete));
     cluster.awaitResponse(fileOpened);
     loopReturned.complete(null);
 
-    assertThat(Batches.readValues(response.join().responses().getFirst().partitions().getFirst())).containsExactly(value);
+    assertThat(Batches.readValues(response.join().responses().getFirst().partitions().getFirst()))
+        .containsExactly(value);
   }
 
-  /** Returns the memory of a plaintext connection, whose {@code canSendFiles} runs {@code listener}. */
+  /**
+   * Returns the memory of a plaintext connection, whose {@code canSendFiles} runs {@code listener}.
+   */
   private static RequestMemory createMemory(Runnable listener) {
-    return (RequestMemory) Proxy.newProxyInstance(
-        RequestMemory.class.getClassLoader(),
-        new Class<?>[] {RequestMemory.class},
-        (_, method, arguments) -> {
-          if (!method.getName().equals("canSendFiles")) {
-            return method.invoke(RequestMemory.UNCOUNTED, arguments);
-          }
-          listener.run();
-          return true;
-        });
+    return (RequestMemory)
+        Proxy.newProxyInstance(
+            RequestMemory.class.getClassLoader(),
+            new Class<?>[] {RequestMemory.class},
+            (_, method, arguments) -> {
+              if (!method.getName().equals("canSendFiles")) {
+                return method.invoke(RequestMemory.UNCOUNTED, arguments);
+              }
+              listener.run();
+              return true;
+            });
   }
 }

@@ -1,16 +1,16 @@
 package io.towline.storage.cache;
 
-import java.util.HashSet;
-import java.util.Set;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.storage.disk.Disk;
 import io.towline.storage.disk.DiskFile;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 
 /** Bounds the number of open segment files by closing the least recently used. */
 public final class FileCache implements Closeable {
@@ -129,8 +129,8 @@ public final class FileCache implements Closeable {
     }
     for (Lease lease : evictedLeases) {
       if (lease.path.equals(path)) {
- lease.isObsolete = true;
- }
+        lease.isObsolete = true;
+      }
     }
   }
 
@@ -148,7 +148,9 @@ public final class FileCache implements Closeable {
       }
     }
     // Creating a file can block, so it happens outside the monitor.
-    var lease = new Lease(key.writable ? disk.openForWrite(key.path) : disk.openForRead(key.path), key.path);
+    var lease =
+        new Lease(
+            key.writable ? disk.openForWrite(key.path) : disk.openForRead(key.path), key.path);
     synchronized (this) {
       lease.userCount++;
       Lease concurrent = leases.put(key, lease);

@@ -1,8 +1,5 @@
 package io.towline.systemtests.overload;
 
-import io.towline.testkit.Distribution;
-import java.nio.file.attribute.PosixFilePermissions;
-import java.nio.file.NoSuchFileException;
 import static io.towline.testkit.overload.HeavyRequests.TOPIC_NAME_VERSION;
 import static io.towline.testkit.overload.HeavyRequests.createBatch;
 import static io.towline.testkit.overload.HeavyRequests.encodeFrame;
@@ -15,6 +12,7 @@ import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchRequestBuilder;
 import io.towline.protocol.record.Compression;
 import io.towline.testkit.Cluster;
+import io.towline.testkit.Distribution;
 import io.towline.testkit.Node;
 import io.towline.testkit.WireConnection;
 import io.towline.testkit.overload.HeavyRequests;
@@ -22,7 +20,9 @@ import io.towline.testkit.overload.StalledClients;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -105,7 +105,9 @@ class HeavyClientTest {
     for (int index = 0; index < 60; index++) {
       cluster.waitUntil(
           "an append",
-          () -> SmallCluster.produceBatches(broker, topic, List.of(LARGE_BATCH)).contains(ErrorCode.NONE));
+          () ->
+              SmallCluster.produceBatches(broker, topic, List.of(LARGE_BATCH))
+                  .contains(ErrorCode.NONE));
     }
     try (var stalled = new StalledClients()) {
       byte[] frame = encodeFrame(HeavyRequests.createFullFetch(topic), TOPIC_NAME_VERSION);
@@ -186,7 +188,17 @@ class HeavyClientTest {
     Files.setPosixFilePermissions(java, PosixFilePermissions.fromString("rwx------"));
     // The shell forks, so that the launcher does not inherit the table of this JVM.
     ProcessBuilder command = Distribution.TOWLINE.createCommand("server");
-    command.command().addAll(0, List.of("sh", "-c", "\"$@\"; exit", "sh", "prlimit", "--nofile=" + SmallCluster.DESCRIPTOR_COUNT));
+    command
+        .command()
+        .addAll(
+            0,
+            List.of(
+                "sh",
+                "-c",
+                "\"$@\"; exit",
+                "sh",
+                "prlimit",
+                "--nofile=" + SmallCluster.DESCRIPTOR_COUNT));
     command.environment().put("JAVA_HOME", javaHome.toString());
 
     assertThat(command.redirectErrorStream(true).start().getInputStream())
@@ -313,13 +325,18 @@ class HeavyClientTest {
     try (var connection = new WireConnection(broker)) {
       for (int index = 0; index < 5; index++) {
         assertThat(produceBatches(List.of(LARGE_BATCH, LARGE_BATCH))).containsOnly(ErrorCode.NONE);
-        assertThat(connection.send(HeavyRequests.createFullFetch(TOPIC), TOPIC_NAME_VERSION).countRecordBytes()).isPositive();
+        assertThat(
+                connection
+                    .send(HeavyRequests.createFullFetch(TOPIC), TOPIC_NAME_VERSION)
+                    .countRecordBytes())
+            .isPositive();
       }
     }
   }
 
   private static boolean hasOpenSegment(String topic) throws IOException {
-    try (var descriptors = Files.newDirectoryStream(Path.of("/proc", Long.toString(broker.getPid()), "fd"))) {
+    try (var descriptors =
+        Files.newDirectoryStream(Path.of("/proc", Long.toString(broker.getPid()), "fd"))) {
       for (Path descriptor : descriptors) {
         try {
           if (Files.readSymbolicLink(descriptor).toString().contains("/%s-0".formatted(topic))) {

@@ -1,16 +1,17 @@
 package io.towline.network.transport.memory;
 
-import io.towline.network.MemoryLimitException;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import io.netty.util.concurrent.ScheduledFuture;
-import io.netty.channel.Channel;
+
 import io.netty.buffer.AdaptiveByteBufAllocator;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.UnpooledDirectByteBuf;
+import io.netty.channel.Channel;
 import io.netty.channel.DefaultFileRegion;
 import io.netty.channel.FileRegion;
 import io.netty.util.AbstractReferenceCounted;
+import io.netty.util.concurrent.ScheduledFuture;
+import io.towline.network.MemoryLimitException;
 import io.towline.protocol.FileLease;
 import io.towline.protocol.Records;
 import java.io.IOException;
@@ -82,8 +83,8 @@ public final class ResponseBuffers extends AbstractReferenceCounted {
   }
 
   /**
-   * Returns a message that sends {@code file} and keeps it open, or null if it is not leased. {@code
-   * channel} is closed if it keeps a deleted file open by not taking the message.
+   * Returns a message that sends {@code file} and keeps it open, or null if it is not leased.
+   * {@code channel} is closed if it keeps a deleted file open by not taking the message.
    */
   public @Nullable FileRegion createRegion(Records.File file, Channel channel) {
     FileLease lease = leasesByRegion.get(file);
@@ -91,7 +92,14 @@ public final class ResponseBuffers extends AbstractReferenceCounted {
       return null;
     }
     if (leaseTimer == null) {
-      leaseTimer = channel.eventLoop().scheduleWithFixedDelay(() -> checkLeases(channel), LEASE_CHECK_INTERVAL_MS, LEASE_CHECK_INTERVAL_MS, MILLISECONDS);
+      leaseTimer =
+          channel
+              .eventLoop()
+              .scheduleWithFixedDelay(
+                  () -> checkLeases(channel),
+                  LEASE_CHECK_INTERVAL_MS,
+                  LEASE_CHECK_INTERVAL_MS,
+                  MILLISECONDS);
     }
     retain();
     return new DefaultFileRegion(file.channel(), file.position(), file.sizeBytes()) {
@@ -126,8 +134,13 @@ public final class ResponseBuffers extends AbstractReferenceCounted {
   }
 
   private void checkLeases(Channel channel) {
-    if (leases.stream().anyMatch(FileLease::isObsolete) && ++obsoleteCheckCount > MAX_OBSOLETE_CHECK_COUNT) {
-      channel.pipeline().fireExceptionCaught(new MemoryLimitException("its unread response keeps the disk space of a deleted segment"));
+    if (leases.stream().anyMatch(FileLease::isObsolete)
+        && ++obsoleteCheckCount > MAX_OBSOLETE_CHECK_COUNT) {
+      channel
+          .pipeline()
+          .fireExceptionCaught(
+              new MemoryLimitException(
+                  "its unread response keeps the disk space of a deleted segment"));
     }
   }
 }

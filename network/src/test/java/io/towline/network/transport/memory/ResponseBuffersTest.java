@@ -33,7 +33,8 @@ class ResponseBuffersTest {
   }
 
   @Test
-  void failsAConnectionOnlyAfterItHasKeptADeletedFileOpen(@TempDir Path directory) throws IOException {
+  void failsAConnectionOnlyAfterItHasKeptADeletedFileOpen(@TempDir Path directory)
+      throws IOException {
     var channel = new EmbeddedChannel();
     channel.freezeTime();
     try (var file = FileChannel.open(Files.write(directory.resolve("segment"), new byte[8]))) {
