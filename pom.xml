@@ -24,6 +24,7 @@
     <module>controller</module>
     <module>coordinator</module>
     <module>broker</module>
+    <module>plugins</module>
     <module>server</module>
     <module>simulator</module>
     <module>testkit</module>
@@ -331,6 +332,7 @@
                   <directory>${project.build.directory}</directory>
                   <includes>
                     <include>dist/lib/towline-*.jar</include>
+                    <include>dist/lib/plugin-runtime/towline-*.jar</include>
                     <include>dependency/towline-*.jar</include>
                   </includes>
                   <excludes>

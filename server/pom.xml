@@ -17,6 +17,19 @@
       <groupId>io.towline</groupId>
       <artifactId>towline-broker</artifactId>
     </dependency>
+    <!-- Only orders the build: the assembly puts the module in lib/plugin-runtime. -->
+    <dependency>
+      <groupId>io.towline</groupId>
+      <artifactId>towline-plugins</artifactId>
+      <version>${project.version}</version>
+      <scope>provided</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
     <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>

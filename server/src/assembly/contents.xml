@@ -24,6 +24,10 @@
       <outputDirectory>lib/native</outputDirectory>
     </fileSet>
     <fileSet>
+      <directory>../plugins/${output.directory}/dependency</directory>
+      <outputDirectory>lib/plugin-runtime</outputDirectory>
+    </fileSet>
+    <fileSet>
       <directory>..</directory>
       <outputDirectory/>
       <includes>
@@ -39,6 +43,10 @@
     </fileSet>
   </fileSets>
   <files>
+    <file>
+      <source>../plugins/${output.directory}/towline-plugins-${project.version}.jar</source>
+      <outputDirectory>lib/plugin-runtime</outputDirectory>
+    </file>
     <file>
       <source>../scripts/find-jdk.sh</source>
       <outputDirectory>libexec</outputDirectory>

@@ -9,6 +9,7 @@ import io.towline.config.ConfigException;
 import io.towline.config.ConfigProviders;
 import io.towline.config.NodeSettings;
 import io.towline.config.Setting;
+import io.towline.config.plugin.PluginSettings;
 import io.towline.controller.admin.TokenSettings;
 import io.towline.controller.balance.BalanceSettings;
 import io.towline.controller.cluster.ClusterSettings;
@@ -54,6 +55,7 @@ public final class SettingCatalog {
   private static final List<Map.Entry<String, List<Class<?>>>> DECLARATIONS =
       List.of(
           Map.entry("Node", List.of(NodeSettings.class, ConfigProviders.class, HttpSettings.class)),
+          Map.entry("Plug-ins", List.of(PluginSettings.class)),
           Map.entry("Network", List.of(NetworkSettings.class)),
           Map.entry(
               "Security", List.of(SecuritySettings.class, TlsSettings.class, SaslSettings.class)),
