@@ -25,8 +25,7 @@ What follows applies under stock and 0.3.0 controllers. `MetadataLag` is now `To
   [T-80](T-080-lag-in-quorum-outage.md) covers the case in which a reachable broker has the re-creation.
 - **Tried:** refusing requests while the query is unanswered. In unit tests, that closes the case, but it refuses every commit and fetch of a quorum outage
   (`MetadataLagTest.asksTheQuorumAgainOnceItHasSentMetadata` fails), so it was left out.
-- **Untried:** the argument above covers only a coordinator without clocks. No code was written for this change.
-  - A returning coordinator could keep the offsets whose commit timestamp follows the new topic's creation. The image and its snapshots have no creation times, a wrong clock would make a group skip records,
+- **Clocks give no fix either,** by argument; no code was written. A returning coordinator could keep the offsets whose commit timestamp follows the new topic's creation. The image and its snapshots have no creation times, a wrong clock would make a group skip records,
     and a fetch during the cut would still return the old offset.
 - **Expected to fail:** `KnownMetadataLagBugsTest.refusesACommitWhileALiveQuorumIsUnreachableThroughEveryBroker` and
   `.servesDuringAnOutageThatBeganWithALagOfThreeRecords`.

@@ -61,9 +61,11 @@ public final class MarkerHandler {
     Connection connection = exchange.connection();
     long nowMs = scheduler.getNowMs();
     long minSendTimeMs =
-        Objects.requireNonNullElse(
+        Objects.requireNonNullElseGet(
             connection.attributes().attr(PREVIOUS_ARRIVAL_MS).getAndSet(nowMs),
-            connection.getOpenTimeMs());
+            () ->
+                MarkerOrder.getFirstMinSendTimeMs(
+                    connection.getOpenTimeMs(), replicas.getBroker().getImage()));
     var arrival = new MarkerOrder.Arrival(exchange.correlationId(), minSendTimeMs, nowMs);
     Caller caller = exchange.caller();
     boolean isAuthorized =

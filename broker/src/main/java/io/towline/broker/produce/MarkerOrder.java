@@ -2,6 +2,9 @@ package io.towline.broker.produce;
 
 import static java.util.Objects.requireNonNull;
 
+import io.towline.metadata.MetadataView;
+import io.towline.node.PeerCapabilities;
+import io.towline.protocol.extension.PeerVersion;
 import io.towline.protocol.message.transaction.WriteTxnMarkersRequest.Marker;
 import java.util.LinkedHashMap;
 
@@ -28,6 +31,18 @@ final class MarkerOrder {
   private final LinkedHashMap<Long, LatestMarker> latestMarkers = new LinkedHashMap<>();
 
   private long evictedArrivalMs = Long.MIN_VALUE;
+
+  /**
+   * Returns {@link Arrival#minSendTimeMs} for a connection's first request. A coordinator of
+   * release 0.3.0 can send a marker that was superseded before the connection was set up.
+   */
+  static long getFirstMinSendTimeMs(long openTimeMs, MetadataView metadata) {
+    return metadata.getBrokers().stream()
+            .anyMatch(
+                broker -> PeerCapabilities.getBrokerVersion(broker) == PeerVersion.RELEASE_0_3)
+        ? Long.MIN_VALUE
+        : openTimeMs;
+  }
 
   /**
    * Returns whether {@code marker} is in order. After a refusal, a retry on the same connection is
