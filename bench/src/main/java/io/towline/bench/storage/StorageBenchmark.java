@@ -9,6 +9,7 @@ import io.towline.storage.disk.DiskFile;
 import io.towline.storage.disk.LocalDisk;
 import io.towline.storage.log.Log;
 import io.towline.storage.log.LogConfig;
+import io.towline.storage.log.LogStateProvider;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.store.LogStore;
 import io.towline.storage.store.StoreConfig;
@@ -150,14 +151,19 @@ public final class StorageBenchmark {
     for (PartitionLog log : logs) {
       var queue = new ArrayDeque<PendingAppend>();
       queues.add(queue);
-      log.setDurabilityListener(() -> {
-        synchronized (queue) {
-          while (!queue.isEmpty() && queue.getFirst().endOffset <= log.getDurableEndOffset()) {
-            latencies.recordValue(System.nanoTime() - queue.removeFirst().startNanos);
-            permits.release();
-          }
-        }
-      });
+      log.setStateProvider(
+          new LogStateProvider() {
+            @Override
+            public void handleDurableOffset() {
+              synchronized (queue) {
+                while (!queue.isEmpty()
+                    && queue.getFirst().endOffset <= log.getDurableEndOffset()) {
+                  latencies.recordValue(System.nanoTime() - queue.removeFirst().startNanos);
+                  permits.release();
+                }
+              }
+            }
+          });
     }
     ByteBuffer template =
         new RecordBatchBuilder().append(0, null, createValue(shape.valueBytes)).build(0, 0);

@@ -253,7 +253,8 @@ public final class ResponseReader {
       }
       long offset = plan.position().fetchOffset();
       long maxOffset = plan.bounds().maxOffset();
-      AbortedTransactions aborted = readsCommitted ? log.getTransactionOutcomes().aborted() : null;
+      AbortedTransactions aborted =
+          readsCommitted ? log.getStateProvider().getTransactionOutcomes().aborted() : null;
       Records records = readBatches(log, offset, maxOffset, maxBytes, mayBlock);
       if (records != null && senderId >= 0 && FillerRuns.endsWithFiller(records)) {
         records = FillerRuns.removeTrailingFillers(records);
@@ -287,7 +288,7 @@ public final class ResponseReader {
         }
         // This precedes the checks, which then also cover a change of the aborted ranges.
         abortedTransactions = AbortedRanges.findRanges(aborted, records);
-        TransactionOutcomes outcomes = log.getTransactionOutcomes();
+        TransactionOutcomes outcomes = log.getStateProvider().getTransactionOutcomes();
         if (!outcomes.aborted().equals(aborted)
             || outcomes.lastStableOffset() < plan.bounds().lastStableOffset()) {
           // A follower has started to copy the log again since the plan was made.

@@ -596,7 +596,7 @@ public final class PartitionReplica {
     return log.toString();
   }
 
-  private synchronized FollowerOffsets getFollowerOffsets() {
+  synchronized FollowerOffsets getFollowerOffsets() {
     return leader == null ? FollowerOffsets.NONE : leader.getLeadership().getFollowerOffsets();
   }
 
@@ -656,8 +656,7 @@ public final class PartitionReplica {
 
   private void attachLog(long durableStartOffset) {
     durableStart = new DurableStartOffset(getLog(), durableStartOffset);
-    getLog().setFollowerOffsetsSupplier(this::getFollowerOffsets);
-    log.attach(this, this::handleDurableOffset);
+    log.attach(this);
     getLog().setPolicy(policy.logPolicy());
   }
 
@@ -703,7 +702,7 @@ public final class PartitionReplica {
     return isLatencyReviewed;
   }
 
-  private synchronized void handleDurableOffset() {
+  synchronized void handleDurableOffset() {
     if (leader != null) {
       leader.handleDurableOffset();
     } else {

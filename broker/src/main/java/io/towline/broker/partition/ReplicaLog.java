@@ -13,8 +13,6 @@ import io.towline.protocol.Records;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.log.LogOrigin;
 import io.towline.storage.log.PartitionLog;
-import io.towline.storage.log.StateSnapshot;
-import io.towline.storage.log.TransactionOutcomes;
 import io.towline.storage.space.FreeSpace;
 import io.towline.storage.space.SpaceUse;
 import io.towline.storage.store.LogStore;
@@ -196,27 +194,9 @@ public final class ReplicaLog {
     return Objects.requireNonNull(checksummer, "The log is not attached to a replica");
   }
 
-  void attach(PartitionReplica lock, Runnable durabilityListener) {
-    log.setDurabilityListener(durabilityListener);
-    checksummer = new BatchChecksummer(this, lock);
-    log.setSequenceRunSupplier(() -> {
-      getChecksummer().prepareCompaction();
-      synchronized (lock) {
-        return producers.getSequenceRuns();
-      }
-    });
-    log.setTransactionOutcomesSupplier(() -> {
-      synchronized (lock) {
-        return new TransactionOutcomes(
-            getLastStableOffset(), producers.getTransactions().getAborted());
-      }
-    });
-    log.setStateSupplier(() -> {
-      synchronized (lock) {
-        return new StateSnapshot(
-            log.getEndOffset(), ProducerSnapshots.encode(producers, log.getEndOffset()));
-      }
-    });
+  void attach(PartitionReplica replica) {
+    checksummer = new BatchChecksummer(this, replica);
+    log.setStateProvider(new ReplicaStateProvider(this, replica));
   }
 
   public void append(RecordBatch batch, long highWatermark, long wallClockMs) {

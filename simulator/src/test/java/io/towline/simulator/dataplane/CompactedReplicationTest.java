@@ -92,7 +92,7 @@ class CompactedReplicationTest {
   void keepsItsProducersIfItCopiesALogThatStockHasCompacted() throws IOException {
     ScriptedBroker leader = cluster.getBroker(1);
     // Stock keeps no empty batches for retries.
-    leader.getReplica(0).getLog().setSequenceRunSupplier(Map::of);
+    OverriddenState.of(leader.getReplica(0).getLog()).hideProducers();
     for (int sequence = 0; sequence < 4; sequence++) {
       cluster.writeAndCommit(Batches.createKeyedBatch("key", sequence, "v"));
     }

@@ -9,7 +9,6 @@ import io.towline.protocol.message.data.DescribeProducersResponse;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordCursor;
 import io.towline.storage.log.ConvertedStartState;
-import io.towline.storage.log.FollowerOffsets;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.log.StateSnapshot;
 import java.io.IOException;
@@ -169,7 +168,7 @@ class DeletedOpenTransactionTest {
     transactions.commitTransaction(3, 0);
     transactions.commitTransaction(1, 0);
     first.getReplica(0).expireProducers(Long.MAX_VALUE);
-    first.getReplica(0).getLog().setFollowerOffsetsSupplier(() -> FollowerOffsets.NONE);
+    OverriddenState.of(first.getReplica(0).getLog()).hideFollowers();
     for (int pass = 1; pass <= 3; pass++) {
       transactions.writeRecord(2, 0, pass - 1, "key=" + pass);
       transactions.commitTransaction(2, 0);

@@ -10,7 +10,6 @@ import io.towline.protocol.metadata.ConfigRecord;
 import io.towline.protocol.metadata.RegisterBrokerRecordBuilder;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordBatchBuilder;
-import io.towline.storage.log.FollowerOffsets;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.segment.DirectoryNames;
 import java.io.IOException;
@@ -18,7 +17,6 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -65,7 +63,7 @@ class KnownStorageBugsTest {
     writeRecord("deleted", null);
     writeRecord("later", "v");
     registerFirstAsStock();
-    first.getReplica(0).getLog().setFollowerOffsetsSupplier(() -> FollowerOffsets.NONE);
+    OverriddenState.of(first.getReplica(0).getLog()).hideFollowers();
     throttleThird();
     third.isIsolated = false;
     cluster.runFor(5_000);
@@ -124,7 +122,7 @@ class KnownStorageBugsTest {
     cluster.getBroker(2).isIsolated = true;
     cluster.electLeader(1, 1, 3);
     // Stock keeps no empty batches for retries.
-    first.getReplica(0).getLog().setSequenceRunSupplier(Map::of);
+    OverriddenState.of(first.getReplica(0).getLog()).hideProducers();
     for (int sequence = 0; sequence < 4; sequence++) {
       cluster.writeAndCommit(Batches.createKeyedBatch("key", sequence, "v"));
     }

@@ -7,7 +7,6 @@ import io.towline.protocol.message.data.DescribeProducersResponse.Producer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -87,7 +86,7 @@ class ProducerStateTransferTest {
   void confirmsTheRetriesOfBatchesThatStockHasCompacted() throws IOException {
     cluster.setTopicConfig("cleanup.policy", "compact");
     // Stock keeps no empty batches for retries.
-    first.getReplica(0).getLog().setSequenceRunSupplier(Map::of);
+    OverriddenState.of(first.getReplica(0).getLog()).hideProducers();
     writeBatches(4);
     first.compactLog(Duration.ofDays(2));
     startCopy();

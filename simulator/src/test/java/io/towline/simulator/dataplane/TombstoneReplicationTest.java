@@ -15,7 +15,6 @@ import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordBatchBuilder;
 import io.towline.protocol.record.RecordCursor;
 import io.towline.simulator.disk.MemoryDisk;
-import io.towline.storage.log.FollowerOffsets;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.segment.DirectoryNames;
 import io.towline.storage.store.LogStore;
@@ -179,11 +178,7 @@ class TombstoneReplicationTest {
             .setBrokerEpoch(1)
             .setFenced(false)
             .build());
-    cluster
-        .getBroker(1)
-        .getReplica(0)
-        .getLog()
-        .setFollowerOffsetsSupplier(() -> FollowerOffsets.NONE);
+    OverriddenState.of(cluster.getBroker(1).getReplica(0).getLog()).hideFollowers();
     cluster.setTopicConfig("follower.replication.throttled.replicas", "*");
     cluster.applyRecord(
         new ConfigRecord(

@@ -11,7 +11,6 @@ import io.towline.protocol.message.data.DescribeProducersResponse;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordBatchBuilder;
 import io.towline.storage.log.PartitionLog;
-import io.towline.storage.log.StateSnapshot;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -67,7 +66,7 @@ class TransactionStateTest {
     transactions.writeRecord(2, 0, 0, "open");
     PartitionLog log = second.getReplica(0).getLog();
     // This is what release 0.1.0 saves once the producers have expired.
-    log.setStateSupplier(() -> new StateSnapshot(log.getEndOffset(), new byte[0]));
+    OverriddenState.of(log).saveEmptySnapshots();
     electSecond("snapshot");
     assertThat(transactions.readCommitted(1)).containsExactly("plain");
     assertThat(second.getReplica(0).describeProducers())
@@ -178,7 +177,14 @@ class TransactionStateTest {
       assertThat(broker.readLog()).contains("a1", "b2").doesNotContain("a2", "b1");
       broker.compactLog(Duration.ofDays(4));
       assertThat(listMarkerOffsets(broker)).containsExactly(2L, 8L);
-      assertThat(broker.getReplica(0).getLog().getTransactionOutcomes().aborted().isEmpty())
+      assertThat(
+              broker
+                  .getReplica(0)
+                  .getLog()
+                  .getStateProvider()
+                  .getTransactionOutcomes()
+                  .aborted()
+                  .isEmpty())
           .isTrue();
     }
     electSecond(stateSource);

@@ -68,12 +68,12 @@ public final class Compactor {
     this.bufferBytes = bufferBytes;
     this.isCanceled = isCanceled;
     policy = log.getPolicy();
-    followers = log.getFollowerOffsets();
+    followers = log.getStateProvider().getFollowerOffsets();
     // The count is read first, because a truncation can reopen a transaction.
     synchronized (log) {
       truncationCount = log.getSegments().getTruncationCount();
     }
-    transactions = log.getTransactionOutcomes();
+    transactions = log.getStateProvider().getTransactionOutcomes();
   }
 
   /**
@@ -92,7 +92,7 @@ public final class Compactor {
     // This moves the recovery point past the cleanable range, so no replay starts inside it.
     log.flushSegments();
     boolean removesTombstones = haveTombstonesExpired();
-    Map<Long, SequenceRun> sequenceRuns = log.getSequenceRuns();
+    Map<Long, SequenceRun> sequenceRuns = log.getStateProvider().getSequenceRuns();
     var markers =
         new MarkerFilter(
             sequenceRuns,

@@ -25,7 +25,7 @@ public final class Retention {
       rollIfExpired(log, nowMs);
       ages.readFileTimes(log);
     }
-    long lastStableOffset = log.getTransactionOutcomes().lastStableOffset();
+    long lastStableOffset = log.getStateProvider().getTransactionOutcomes().lastStableOffset();
     long startOffset;
 
     synchronized (log) {

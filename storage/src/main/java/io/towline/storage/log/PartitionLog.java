@@ -1,10 +1,7 @@
 package io.towline.storage.log;
 
 import io.towline.protocol.Uuid;
-import io.towline.storage.batch.AbortedTransactions;
-import io.towline.storage.batch.SequenceRun;
 import io.towline.storage.cache.FileCache;
-import io.towline.storage.disk.Disk;
 import io.towline.storage.segment.IndexFile;
 import io.towline.storage.segment.LogLoader;
 import io.towline.storage.segment.Segment;
@@ -18,14 +15,11 @@ import io.towline.storage.wal.WriteAheadLog;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +36,8 @@ public final class PartitionLog extends Log {
   final LogIdentity identity;
   final RecoveryFiles recoveryFiles = new RecoveryFiles(this);
   private final StartState startState = new StartState(this);
+  private final LogDurability durability = new LogDurability(this);
+  private final DirectoryRemoval removal;
   private volatile LogPolicy policy = LogPolicy.RETAIN_ALL;
   private volatile WriteMode writeMode = WriteMode.CACHED;
   private volatile long highWatermark;
@@ -51,11 +47,7 @@ public final class PartitionLog extends Log {
   private volatile boolean isDeleted;
   private volatile boolean hasMissingRecords;
   private volatile boolean isCompactionPaused;
-  private volatile Runnable durabilityListener = () -> {};
-  private volatile Supplier<Map<Long, SequenceRun>> sequenceRunSupplier = Map::of;
-  private volatile Supplier<FollowerOffsets> followerOffsetsSupplier = () -> FollowerOffsets.NONE;
-  private volatile Supplier<TransactionOutcomes> transactionOutcomesSupplier =
-      () -> new TransactionOutcomes(Long.MAX_VALUE, new AbortedTransactions());
+  private volatile LogStateProvider stateProvider = LogStateProvider.NONE;
 
   /** Null during recovery and after deletion, when changes are not recorded. */
   private volatile @Nullable LogOwner store;
@@ -72,23 +64,13 @@ public final class PartitionLog extends Log {
   // Guarded by the monitor.
   CompactionProgress compaction = CompactionProgress.NONE;
   private Revision flushed = Revision.INITIAL;
-  private boolean isBypassing;
   long lastRemovalVersion;
   long appendedBytes;
 
   /** The latest append that a flush must evict, or -1. */
   private long transientVersion = -1;
 
-  private long durableBytes;
-  private long durableVersion;
   private long reportedCachedBytes;
-
-  // Guarded by writeLock.
-  private boolean isDirectoryReleased;
-  private @Nullable Path deletedDirectory;
-
-  /** A deleted log whose directory this one reuses. */
-  private @Nullable PartitionLog predecessor;
 
   public PartitionLog(
       FileCache files,
@@ -98,7 +80,7 @@ public final class PartitionLog extends Log {
       @Nullable PartitionLog predecessor) {
     super(files, directory, identity.topicId(), NO_PREALLOCATION, loaded);
     this.identity = identity;
-    this.predecessor = predecessor;
+    removal = new DirectoryRemoval(this, predecessor);
   }
 
   public LogIdentity getIdentity() {
@@ -111,6 +93,10 @@ public final class PartitionLog extends Log {
 
   public StartState getStartState() {
     return startState;
+  }
+
+  public DirectoryRemoval getRemoval() {
+    return removal;
   }
 
   public Uuid getTopicId() {
@@ -161,7 +147,7 @@ public final class PartitionLog extends Log {
     writeMode = mode;
     LogOwner owner = store;
     if (owner != null && sizeBytes > 0) {
-      updateBypassing(owner, sizeBytes);
+      durability.updateBypassing(owner, sizeBytes);
     }
   }
 
@@ -176,7 +162,7 @@ public final class PartitionLog extends Log {
 
   /** Returns whether the log, with all changes up to {@code revision}, survives a power loss. */
   public synchronized boolean isDurable(Revision revision) {
-    return isCreationDurable && durableVersion >= revision.version();
+    return isCreationDurable && durability.getDurableVersion() >= revision.version();
   }
 
   /** Returns the last value set, or after a restart a value that was set a few seconds before. */
@@ -198,42 +184,17 @@ public final class PartitionLog extends Log {
     }
   }
 
-  /** Sets what runs, on a thread of the store, when {@link #getDurableEndOffset} has advanced. */
-  public void setDurabilityListener(Runnable listener) {
-    durabilityListener = listener;
+  /** Sets the owner of the state that follows from the records, and drops the recovered state. */
+  public void setStateProvider(LogStateProvider provider) {
+    stateProvider = provider;
+    recoveryFiles.dropRecoveredState();
   }
 
-  /** Sets the source of state snapshots, which a thread of the store calls without its locks. */
-  public void setStateSupplier(Supplier<StateSnapshot> supplier) {
-    recoveryFiles.setStateSupplier(supplier);
+  public LogStateProvider getStateProvider() {
+    return stateProvider;
   }
 
-  /**
-   * Sets the source of the known producers, by id. Compaction calls it without the store's locks.
-   */
-  public void setSequenceRunSupplier(Supplier<Map<Long, SequenceRun>> supplier) {
-    sequenceRunSupplier = supplier;
-  }
-
-  /** Sets the source of the followers' offsets. Compaction calls it without the store's locks. */
-  public void setFollowerOffsetsSupplier(Supplier<FollowerOffsets> supplier) {
-    followerOffsetsSupplier = supplier;
-  }
-
-  public FollowerOffsets getFollowerOffsets() {
-    return followerOffsetsSupplier.get();
-  }
-
-  /** Sets the source of the transactions' outcomes, which the store calls without its locks. */
-  public void setTransactionOutcomesSupplier(Supplier<TransactionOutcomes> supplier) {
-    transactionOutcomesSupplier = supplier;
-  }
-
-  public TransactionOutcomes getTransactionOutcomes() {
-    return transactionOutcomesSupplier.get();
-  }
-
-  /** Returns the saved snapshot that matches the recovered log, until a supplier is set. */
+  /** Returns the saved snapshot that matches the recovered log, until a provider is set. */
   public Optional<StateSnapshot> getRecoveredState() {
     return recoveryFiles.getRecoveredState();
   }
@@ -249,10 +210,6 @@ public final class PartitionLog extends Log {
   /** See {@link SegmentWriter#setRewriting}. */
   public void setRewriting(boolean isRewriting) {
     writer.setRewriting(isRewriting);
-  }
-
-  public Map<Long, SequenceRun> getSequenceRuns() {
-    return sequenceRunSupplier.get();
   }
 
   /**
@@ -285,7 +242,10 @@ public final class PartitionLog extends Log {
     isCreationDurable = true;
   }
 
-  /** Empties the log and stops all writes. The files stay until {@link #releaseDirectory}. */
+  /**
+   * Empties the log and stops all writes. The files stay until {@link
+   * DirectoryRemoval#releaseDirectory}.
+   */
   public synchronized void detach() {
     isDeleted = true;
     reportCachedBytes(0);
@@ -302,46 +262,6 @@ public final class PartitionLog extends Log {
 
   boolean isDetached() {
     return isDeleted;
-  }
-
-  /**
-   * Frees the directory name of a detached log, whose deletion must be durable already.
-   *
-   * @return the directory's new path, which is not synced yet, or null if the log had no files
-   */
-  public @Nullable Path releaseDirectory() throws IOException {
-    rewriteLock.lock();
-    writeLock.lock();
-    try {
-      if (!isDirectoryReleased) {
-        releasePredecessor();
-        var removed = new ArrayList<Segment>();
-        synchronized (this) {
-          removed.addAll(segments.takeExpired());
-          removed.addAll(segments.takeDeletions());
-        }
-        for (Segment segment : removed) {
-          writer.closeFile(segment);
-        }
-        deletedDirectory = writer.renameDirectoryToDeleted();
-        isDirectoryReleased = true;
-      }
-      return deletedDirectory;
-    } finally {
-      writeLock.unlock();
-      rewriteLock.unlock();
-    }
-  }
-
-  /** Flushes an idle log and renames its directory to a stray one. Delete the log next. */
-  public void renameToStray(String reason) throws IOException {
-    writeLock.lock();
-    try {
-      flushSegments();
-      writer.renameDirectoryToStray(reason, getStartOffset());
-    } finally {
-      writeLock.unlock();
-    }
   }
 
   public synchronized LogCheckpoint getCheckpointEntry() {
@@ -414,33 +334,6 @@ public final class PartitionLog extends Log {
     return cachedBytes;
   }
 
-  /** Makes the log durable up to one of its states. */
-  private final class Completion implements Runnable {
-    private final long completedVersion;
-    private final long endOffset;
-    private final long completedBytes;
-
-    Completion(long completedVersion, long endOffset, long completedBytes) {
-      this.completedVersion = completedVersion;
-      this.endOffset = endOffset;
-      this.completedBytes = completedBytes;
-    }
-
-    @Override
-    public void run() {
-      synchronized (PartitionLog.this) {
-        durableBytes = Math.max(durableBytes, completedBytes);
-        durableVersion = Math.max(durableVersion, completedVersion);
-        // After a truncation the offset may denote other records. That change completes separately.
-        if (completedVersion < lastRemovalVersion || endOffset <= durableEndOffset) {
-          return;
-        }
-        durableEndOffset = endOffset;
-      }
-      durabilityListener.run();
-    }
-  }
-
   @Override
   int getSegmentBytes() {
     return policy.segmentBytes();
@@ -454,7 +347,7 @@ public final class PartitionLog extends Log {
   @Override
   boolean areAppendsTransient() {
     // A move to another directory, which pauses the compaction, ends with batches from the cache.
-    return isBypassing && writeMode != WriteMode.CACHED && !isCompactionPaused;
+    return durability.isBypassing() && writeMode != WriteMode.CACHED && !isCompactionPaused;
   }
 
   @Override
@@ -471,15 +364,17 @@ public final class PartitionLog extends Log {
       if (areAppendsTransient()) {
         transientVersion = version;
       }
-      updateBypassing(owner, 0);
-      if (isBypassing && writeMode == WriteMode.CATCH_UP) {
+      durability.updateBypassing(owner, 0);
+      if (durability.isBypassing() && writeMode == WriteMode.CATCH_UP) {
         owner.scheduleCatchUpFlush(this, batches.remaining());
-      } else if (isBypassing) {
+      } else if (durability.isBypassing()) {
         owner.scheduleFlush(this);
       } else {
         owner
             .getWriteAheadLog()
-            .add(new WalEntry.Append(identity.logId(), version, batches), createCompletion());
+            .add(
+                new WalEntry.Append(identity.logId(), version, batches),
+                durability.createCompletion());
       }
       reportCachedBytes(segments.getCachedBytes());
     }
@@ -498,10 +393,10 @@ public final class PartitionLog extends Log {
           .getWriteAheadLog()
           .add(
               new WalEntry.Remove(identity.logId(), getRevision(), isRestart),
-              isBypassing ? null : createCompletion());
+              durability.isBypassing() ? null : durability.createCompletion());
       // A restart deletes every segment, which would otherwise be the work of the next checkpoint.
       // A full directory cannot wait for that either.
-      if (isBypassing
+      if (durability.isBypassing()
           || (isRestart && flushed.endOffset() > flushed.startOffset())
           || !owner.getSpace().allowsWrite(SpaceUse.PRODUCE)) {
         owner.scheduleFlush(this);
@@ -550,7 +445,7 @@ public final class PartitionLog extends Log {
     if (log != null) {
       recoveryFiles.deleteInvalidState(log);
     }
-    releasePredecessor();
+    removal.releasePredecessor();
   }
 
   @Override
@@ -572,15 +467,9 @@ public final class PartitionLog extends Log {
     }
     LogOwner owner = store;
     if (owner != null) {
-      isBypassing &= revision.version() < version;
       owner
           .getWriteAheadLog()
-          .add(
-              new WalEntry.Flush(identity.logId(), revision),
-              new Completion(
-                  revision.version(),
-                  revision.endOffset(),
-                  revision.version() < version ? durableBytes : appendedBytes));
+          .add(new WalEntry.Flush(identity.logId(), revision), durability.recordFlush(revision));
     }
   }
 
@@ -602,14 +491,6 @@ public final class PartitionLog extends Log {
     return intact;
   }
 
-  private void updateBypassing(LogOwner owner, long expectedBytes) {
-    isBypassing |= appendedBytes + expectedBytes - durableBytes >= owner.getBypassBytes();
-  }
-
-  private Completion createCompletion() {
-    return new Completion(version, getEndOffset(), appendedBytes);
-  }
-
   private void reportCachedBytes(long cachedBytes) {
     LogOwner owner = store;
     if (owner != null && cachedBytes != reportedCachedBytes) {
@@ -626,15 +507,6 @@ public final class PartitionLog extends Log {
       }
     } finally {
       writeLock.unlock();
-    }
-  }
-
-  private void releasePredecessor() throws IOException {
-    if (predecessor != null) {
-      if (predecessor.releaseDirectory() != null) {
-        files.getDisk().syncDirectory(Disk.getParent(directory));
-      }
-      predecessor = null;
     }
   }
 }

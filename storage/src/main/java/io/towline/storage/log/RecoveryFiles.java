@@ -8,7 +8,6 @@ import io.towline.storage.wal.WriteAheadLog;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +34,6 @@ public final class RecoveryFiles {
   }
 
   private final PartitionLog log;
-  private volatile @Nullable Supplier<StateSnapshot> stateSupplier;
 
   // Guarded by the log's monitor.
   private @Nullable StateSnapshot recoveredState;
@@ -59,8 +57,7 @@ public final class RecoveryFiles {
     this.log = log;
   }
 
-  void setStateSupplier(Supplier<StateSnapshot> supplier) {
-    stateSupplier = supplier;
+  void dropRecoveredState() {
     synchronized (log) {
       recoveredState = null;
     }
@@ -127,7 +124,6 @@ public final class RecoveryFiles {
 
   /** Writes the segments without a sync. The caller syncs the volume and completes the result. */
   public PendingCheckpoint beginCheckpoint() throws IOException {
-    Supplier<StateSnapshot> supplier = stateSupplier;
     long removalVersion;
     boolean isStateDue;
     synchronized (log) {
@@ -138,7 +134,7 @@ public final class RecoveryFiles {
       }
       checkpointVersion = log.version;
     }
-    StateSnapshot state = isStateDue && supplier != null ? supplier.get() : null;
+    StateSnapshot state = isStateDue ? log.getStateProvider().createSnapshot() : null;
     log.writeLock.lock();
     try {
       isCheckpointing = true;

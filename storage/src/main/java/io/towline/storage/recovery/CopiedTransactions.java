@@ -33,7 +33,7 @@ final class CopiedTransactions {
   CopiedTransactions(PartitionLog log, long rangeEndOffset) {
     this.log = log;
     this.rangeEndOffset = rangeEndOffset;
-    local = log.getTransactionOutcomes();
+    local = log.getStateProvider().getTransactionOutcomes();
   }
 
   /**

@@ -241,7 +241,9 @@ final class SegmentRepair {
           .forEach(superseded::updateKnownKeys);
       offset = later.getLast().endOffset();
     }
-    var filter = new RecordFilter(superseded, 0, log.getSequenceRuns(), transactions.getAborted());
+    var filter =
+        new RecordFilter(
+            superseded, 0, log.getStateProvider().getSequenceRuns(), transactions.getAborted());
     return clean.stream()
         .map(transactions::filterBatch)
         .map(batch ->

@@ -108,7 +108,7 @@ final class LogRegistry {
     wal.commit();
     var renamed = new ArrayList<Path>();
     for (PartitionLog log : released) {
-      Path path = log.releaseDirectory();
+      Path path = log.getRemoval().releaseDirectory();
       if (path != null) {
         renamed.add(path);
       }

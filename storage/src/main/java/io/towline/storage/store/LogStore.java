@@ -1,17 +1,10 @@
 package io.towline.storage.store;
 
-import com.google.errorprone.annotations.concurrent.GuardedBy;
-import io.towline.config.metrics.DurationRecorder;
 import io.towline.protocol.Uuid;
 import io.towline.storage.cache.FileCache;
 import io.towline.storage.compaction.CleanupGuard;
-import io.towline.storage.compaction.CompactionRound;
-import io.towline.storage.compaction.Compactor;
-import io.towline.storage.compaction.PolicyConfirmation;
-import io.towline.storage.compaction.Retention;
 import io.towline.storage.disk.Disk;
 import io.towline.storage.disk.Volume;
-import io.towline.storage.log.LogOwner;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.log.WriteMode;
 import io.towline.storage.recovery.Checkpoint;
@@ -21,7 +14,6 @@ import io.towline.storage.recovery.StoreRecovery;
 import io.towline.storage.segment.CorruptLogException;
 import io.towline.storage.segment.DirectoryNames;
 import io.towline.storage.segment.IndexFile;
-import io.towline.storage.segment.Segment;
 import io.towline.storage.segment.StrayMarker;
 import io.towline.storage.space.FreeSpace;
 import io.towline.storage.space.SpaceStatus;
@@ -33,19 +25,12 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalLong;
-import java.util.Queue;
-import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -61,12 +46,6 @@ import org.slf4j.LoggerFactory;
 public final class LogStore implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(LogStore.class);
 
-  /** Appends are delayed when a slow checkpoint lets the write-ahead log grow by this factor. */
-  private static final int MAX_WAL_GROWTH = 4;
-
-  /** The unwritten batches of logs that are catching up take at most this part of the cache. */
-  private static final int CATCH_UP_CACHE_DIVISOR = 6;
-
   private static final int WAL_FILL_STEP_COUNT = 256;
 
   /** Each file of the write-ahead log takes about this fraction of a small file system. */
@@ -81,48 +60,20 @@ public final class LogStore implements Closeable {
   final RepairQueue repairs;
   final Checkpointer checkpointer;
   final List<Uuid> directoryIds;
+  final LogRegistry registry;
+  final FreeSpace space;
+  final FileRemover remover;
+  final StoreWorkers workers;
+  final StoreWrites writes;
   private final Path directory;
   private final FileCache files;
   private final Volume volume;
   private final CommitWitness witness;
   private final List<String> damage;
   private final long recoveredBrokerEpoch;
-  private final LogRegistry registry;
-  private final FreeSpace space;
-  private final FileRemover remover;
-  private final StoreWorkers workers;
-  private final LogOwner owner = new Owner();
-  private final FlushQueue flushes = new FlushQueue();
-
-  /** Each log waits for its copy before it changes again. */
-  private final Queue<StrayCopy> strayCopies = new ConcurrentLinkedQueue<>();
-
-  private final Queue<StrayCopy> redundantStrays = new ConcurrentLinkedQueue<>();
-
-  /** At most one for each temporary stray. */
-  private final Queue<StrayComparison> strayComparisons = new ConcurrentLinkedQueue<>();
-
-  private final AtomicLong temporaryStrayBytes = new AtomicLong();
-
-  @GuardedBy("itself")
-  private final SequencedMap<PartitionLog, Long> truncationReads = new LinkedHashMap<>();
-
-  /** The heap that the logs' cached batches take. */
-  private final AtomicLong cachedBytes = new AtomicLong();
-
+  private final StrayWriter strayWriter;
+  private final LogCleaner cleaner;
   private final CompletableFuture<IOException> failure = new CompletableFuture<>();
-  private final DurationRecorder bypassSyncDurations = new DurationRecorder();
-  private final AtomicLong compactionCount = new AtomicLong();
-  private volatile CleanupGuard cleanupGuard = CleanupGuard.DENY_ALL;
-
-  /**
-   * The confirmation for which the last round deferred a pass. It belongs to the caller of {@link
-   * #compact}.
-   */
-  private @Nullable PolicyConfirmation pendingConfirmation;
-
-  private volatile CompactionRound lastCompaction =
-      new CompactionRound(System.currentTimeMillis(), 0, 0);
 
   private LogStore(RecoveredStore recovered, StoreConfig config) throws IOException {
     this.config = config;
@@ -145,13 +96,14 @@ public final class LogStore implements Closeable {
     directoryIds = recovery.getDirectoryIds();
     damage = List.copyOf(recovery.getDamage());
     recoveredBrokerEpoch = recovery.getBrokerEpoch();
+    writes = new StoreWrites(this, config);
     workers = new StoreWorkers(this, config);
     space =
         new FreeSpace(
             files.getDisk(),
             directory,
             config.reserveBytes(),
-            this::countUnwrittenBytes,
+            writes::countUnwrittenBytes,
             workers::signalSpaceCheck);
     long totalBytes = config.reserveBytes() == 0 ? 0 : files.getDisk().getTotalBytes(directory);
     checkpointBytes =
@@ -170,6 +122,8 @@ public final class LogStore implements Closeable {
             workers::signalCommitter);
     registry = new LogRegistry(files, directory, wal, recovery.getLogs().values());
     checkpointer = new Checkpointer(this, registry, files.getDisk(), volume, walStart);
+    strayWriter = new StrayWriter(files.getDisk(), config, space, remover, workers);
+    cleaner = new LogCleaner(files.getDisk(), config, registry, checkpointer, workers);
     // This first checkpoint names the new write-ahead log.
     checkpointer.saveBrokerEpoch(recoveredBrokerEpoch, Checkpoint.NO_BROKER_EPOCH);
     wal.truncateFiles(checkpointBytes);
@@ -193,7 +147,7 @@ public final class LogStore implements Closeable {
   static LogStore open(RecoveredStore recovered, StoreConfig config) throws IOException {
     try {
       var store = new LogStore(recovered, config);
-      store.getLogs().forEach(log -> log.attach(store.owner));
+      store.getLogs().forEach(log -> log.attach(store.writes));
       return store;
     } catch (IOException e) {
       recovered.close();
@@ -219,7 +173,7 @@ public final class LogStore implements Closeable {
 
   /** Retention and compaction remove nothing before this call. */
   public void setCleanupGuard(CleanupGuard guard) {
-    cleanupGuard = guard;
+    cleaner.setGuard(guard);
   }
 
   /** Returns how many threads may use the disk at once. */
@@ -265,7 +219,7 @@ public final class LogStore implements Closeable {
 
   /** Creates an empty log without I/O. Its files appear when it is first written. */
   public PartitionLog create(Uuid topicId, String topic, int partition) {
-    return registry.create(owner, topicId, topic, partition);
+    return registry.create(writes, topicId, topic, partition);
   }
 
   /** Deletes a log without I/O. Its name may be used again at once. */
@@ -280,7 +234,7 @@ public final class LogStore implements Closeable {
    */
   public void renameToStray(PartitionLog log, String reason) throws IOException {
     try {
-      log.renameToStray(reason);
+      log.getRemoval().renameToStray(reason);
     } catch (IOException e) {
       fail(e);
       throw e;
@@ -288,46 +242,8 @@ public final class LogStore implements Closeable {
     delete(log);
   }
 
-  /**
-   * Starts to copy the records of {@code log} from {@code offset} on to a stray directory, in the
-   * background.
-   */
-  public StrayCopy copyToStray(PartitionLog log, long offset, String reason) {
-    return scheduleCopy(new StrayCopy(log, offset, reason));
-  }
-
-  /** Starts to copy all of {@code log} to a stray that {@link #removeStray} later removes. */
-  public StrayCopy copyToTemporaryStray(PartitionLog log) {
-    return scheduleCopy(new StrayCopy(log, log.getStartOffset(), null));
-  }
-
-  /** Removes the directory of a temporary {@code copy}, in the background. */
-  public void removeStray(StrayCopy copy) {
-    var _ = copy.cancel();
-    redundantStrays.add(copy);
-    workers.signalStrayWriter();
-  }
-
-  /**
-   * Leaves a durable, temporary {@code copy} to the operator, and ends its reservation of space.
-   */
-  public void keepStray(StrayCopy copy) {
-    LOG.error(
-        "Keeping {}: the leader of its partition may lack some of its committed records",
-        copy.getDirectory());
-    temporaryStrayBytes.addAndGet(-copy.getSizeBytes());
-  }
-
-  /** Removes or keeps a temporary stray as {@code comparison} decides, in the background. */
-  public void compareStray(StrayComparison comparison) {
-    strayComparisons.add(comparison);
-    workers.signalStrayWriter();
-  }
-
-  private StrayCopy scheduleCopy(StrayCopy copy) {
-    strayCopies.add(copy);
-    workers.signalStrayWriter();
-    return copy;
+  public StrayWriter getStrayWriter() {
+    return strayWriter;
   }
 
   /**
@@ -348,9 +264,7 @@ public final class LogStore implements Closeable {
 
   /** Returns whether the disk is so far behind that callers must delay further appends. */
   public boolean isOverloaded() {
-    return cachedBytes.get() > config.cacheBytes()
-        || wal.getPendingBytes() > config.cacheBytes() / MAX_WAL_GROWTH
-        || wal.getReplayBytes() > (long) checkpointBytes * MAX_WAL_GROWTH;
+    return writes.isOverloaded();
   }
 
   public FreeSpace getSpace() {
@@ -368,8 +282,7 @@ public final class LogStore implements Closeable {
 
   /** Returns whether logs in {@link WriteMode#CATCH_UP} must wait before further appends. */
   public boolean isCatchUpBacklogged() {
-    return flushes.getCatchUpBytes() > config.cacheBytes() / CATCH_UP_CACHE_DIVISOR
-        || isOverloaded();
+    return writes.isCatchUpBacklogged();
   }
 
   public boolean hasFailed() {
@@ -378,8 +291,8 @@ public final class LogStore implements Closeable {
 
   /** Makes all earlier changes of all logs durable. */
   public void commit() throws IOException {
-    prepareTruncations();
-    flushBypassingLogs();
+    writes.prepareTruncations();
+    writes.flushBypassingLogs();
     wal.commit();
     checkpointer.saveIfRequested();
   }
@@ -399,15 +312,7 @@ public final class LogStore implements Closeable {
    * free.
    */
   public void writeBehind() throws IOException {
-    long budgetBytes = config.cacheBytes() / 3;
-    List<PartitionLog> cachedLogs =
-        registry.getLogs().stream().filter(log -> log.evict(budgetBytes) > 0).toList();
-    var writes = new BatchedWrites(volume);
-    for (PartitionLog log : cachedLogs) {
-      if (log.shrinkCache(budgetBytes / cachedLogs.size())) {
-        writes.countWrite();
-      }
-    }
+    writes.writeBehind(volume);
   }
 
   /** Syncs all segments, so that the write-ahead log can start over. */
@@ -425,98 +330,26 @@ public final class LogStore implements Closeable {
 
   /** Deletes the segments that each log's time and size limits no longer cover. */
   public void applyRetention(long nowMs) throws IOException {
-    for (PartitionLog log : registry.getLogs()) {
-      if (Retention.apply(log, cleanupGuard.getExpiryTimeMs(nowMs), cleanupGuard)) {
-        log.flushSegments();
-      }
-    }
+    cleaner.applyRetention(nowMs);
   }
 
-  /**
-   * Runs one compaction pass on each log that is due for one. A pass that has to wait for {@link
-   * CleanupGuard#confirmPolicies} is left to the next call.
-   */
+  /** See {@link LogCleaner#compact}. */
   public void compact(long nowMs) throws IOException {
-    if (!config.isCompactionEnabled()) {
-      return;
-    }
-    double maxDirtyRatio = 0;
-    int uncleanableCount = 0;
-    List<PartitionLog> logs =
-        registry.getLogs().stream().filter(log -> log.getPolicy().compacts()).toList();
-    PolicyConfirmation confirmation =
-        pendingConfirmation != null
-            ? pendingConfirmation
-            : new PolicyConfirmation(logs, cleanupGuard, workers::signalCompactor);
-    for (PartitionLog log : logs) {
-      if (!log.getPolicy().compacts()
-          || log.isCompactionPaused()
-          || !cleanupGuard.allowsCleanup(log)) {
-        continue;
-      }
-      try {
-        var compactor =
-            new Compactor(
-                log,
-                files.getDisk(),
-                nowMs,
-                cleanupGuard.getExpiryTimeMs(nowMs),
-                config.compactionBufferBytes(),
-                () -> workers.isStopping() || log.isCompactionPaused());
-        if (compactor.compact(confirmation)) {
-          checkpointer.markStale();
-          compactionCount.incrementAndGet();
-        }
-        maxDirtyRatio = Math.max(maxDirtyRatio, compactor.getDirtyRatio());
-        uncleanableCount += compactor.hasMalformedBatch() ? 1 : 0;
-      } catch (CorruptLogException e) {
-        // The failed read has queued a repair, after which a later pass continues.
-        LOG.error("Cannot compact {}: {}", log.getDirectory(), e.getMessage());
-        uncleanableCount++;
-      }
-    }
-    pendingConfirmation = confirmation.endRound() ? confirmation : null;
-    lastCompaction = new CompactionRound(nowMs, maxDirtyRatio, uncleanableCount);
+    cleaner.compact(nowMs);
   }
 
   public StoreStatus getStatus() {
     return new StoreStatus(
         directory,
-        wal.getSyncDurations().plus(bypassSyncDurations.getCounts()),
-        lastCompaction,
-        compactionCount.get(),
+        wal.getSyncDurations().plus(writes.getBypassSyncDurations().getCounts()),
+        cleaner.getLastCompaction(),
+        cleaner.getCompactionCount(),
         space.getStatus());
   }
 
-  /** Completes the copies that {@link #copyToStray} has started, and resolves temporary ones. */
+  /** Completes the work of the {@link StrayWriter}. */
   public void writeStrayCopies() throws IOException {
-    for (StrayCopy copy = strayCopies.poll();
-        copy != null && !workers.isStopping();
-        copy = strayCopies.poll()) {
-      copy.writeFiles(files.getDisk(), space, temporaryStrayBytes.get(), workers::isStopping);
-      temporaryStrayBytes.addAndGet(
-          copy.isTemporary() && copy.isDurable() ? copy.getSizeBytes() : 0);
-    }
-    // One at a time, because followers wait for the copies.
-    StrayComparison comparison = strayComparisons.poll();
-    if (comparison != null) {
-      if (comparison.isRedundant(
-          files.getDisk(), config.compactionBufferBytes(), workers::isStopping)) {
-        removeStray(comparison.getStray());
-      } else {
-        keepStray(comparison.getStray());
-      }
-      workers.signalStrayWriter();
-    }
-    for (StrayCopy copy = redundantStrays.poll(); copy != null; copy = redundantStrays.poll()) {
-      temporaryStrayBytes.addAndGet(copy.isDurable() ? -copy.getSizeBytes() : 0);
-      Path stray = copy.getDirectory();
-      // An operator may have moved it.
-      if (stray != null && files.getDisk().exists(stray)) {
-        remover.addPath(DirectoryNames.renameToDeleted(files.getDisk(), stray));
-        workers.signalRemover();
-      }
-    }
+    strayWriter.writeCopies();
   }
 
   /** Tries once to repair each segment in which a read has failed. */
@@ -547,38 +380,6 @@ public final class LogStore implements Closeable {
     }
   }
 
-  void flushBypassingLogs() throws IOException {
-    for (FlushQueue.Flush flush = flushes.takeFlush(); flush != null; flush = flushes.takeFlush()) {
-      long startNanos = System.nanoTime();
-      try {
-        flush.log().flushSegments();
-      } finally {
-        flushes.finishFlush(flush);
-      }
-      if (flush.catchUpBytes() == 0) {
-        bypassSyncDurations.recordNanos(System.nanoTime() - startNanos);
-      }
-    }
-  }
-
-  void prepareTruncations() {
-    while (true) {
-      Map.Entry<PartitionLog, Long> read;
-      synchronized (truncationReads) {
-        read = truncationReads.pollFirstEntry();
-      }
-      if (read == null) {
-        return;
-      }
-      try {
-        read.getKey().prepareTruncation(read.getValue());
-      } catch (IOException e) {
-        // The failed read has queued a repair, and the follower keeps retrying.
-        LOG.warn("Cannot truncate {}: {}", read.getKey().getDirectory(), e.getMessage());
-      }
-    }
-  }
-
   void fail(IOException error) {
     if (!failure.isDone()) {
       LOG.error("Data directory {} failed", directory, error);
@@ -589,85 +390,6 @@ public final class LogStore implements Closeable {
   void ensureHealthy() throws IOException {
     if (failure.isDone()) {
       throw new IOException("%s has failed".formatted(directory), failure.join());
-    }
-  }
-
-  private long countUnwrittenBytes() {
-    return cachedBytes.get() == 0
-        ? 0
-        : registry.getLogs().stream().mapToLong(PartitionLog::getUnwrittenBytes).sum();
-  }
-
-  boolean isWriteBehindDue() {
-    return cachedBytes.get() > config.cacheBytes() * 2L / 3;
-  }
-
-  private final class Owner implements LogOwner {
-    @Override
-    public WriteAheadLog getWriteAheadLog() {
-      return wal;
-    }
-
-    @Override
-    public FreeSpace getSpace() {
-      return space;
-    }
-
-    @Override
-    public int getBypassBytes() {
-      return config.bypassBytes();
-    }
-
-    @Override
-    public void markCheckpointStale() {
-      checkpointer.markStale();
-    }
-
-    @Override
-    public void countCachedBytes(long deltaBytes) {
-      cachedBytes.addAndGet(deltaBytes);
-      if (deltaBytes > 0) {
-        config.cachePool().forceReserve(deltaBytes);
-        if (isWriteBehindDue()) {
-          workers.signalCacheWriter();
-        }
-      } else {
-        config.cachePool().release(-deltaBytes);
-      }
-    }
-
-    @Override
-    public void scheduleTruncationRead(PartitionLog log, long offset) {
-      synchronized (truncationReads) {
-        truncationReads.put(log, offset);
-      }
-      workers.signalTruncationReader();
-    }
-
-    @Override
-    public void scheduleFlush(PartitionLog log) {
-      if (flushes.addLog(log)) {
-        workers.signalFlusher();
-      }
-    }
-
-    @Override
-    public void scheduleCatchUpFlush(PartitionLog log, int sizeBytes) {
-      if (flushes.addCatchUpLog(log, sizeBytes)) {
-        workers.signalFlusher();
-      }
-    }
-
-    @Override
-    public void scheduleRemoval(Path path) {
-      remover.addPath(path);
-      workers.signalRemover();
-    }
-
-    @Override
-    public void scheduleRepair(
-        PartitionLog log, Segment segment, long offset, IOException failure) {
-      repairs.addSegment(log, segment, offset, failure);
     }
   }
 }

@@ -35,7 +35,7 @@ final class StoreWorkers {
     checkpointer =
         addWorker("checkpoint", MAINTENANCE_INTERVAL_MS, () -> store.checkpointer.runMaintenance());
     remover = addWorker("remove", MAINTENANCE_INTERVAL_MS, store::removeDeletedFiles);
-    truncationReader = addWorker("truncate", Worker.NO_INTERVAL, store::prepareTruncations);
+    truncationReader = addWorker("truncate", Worker.NO_INTERVAL, store.writes::prepareTruncations);
     strayWriter = addWorker("stray", Worker.NO_INTERVAL, store::writeStrayCopies);
     repairer = addWorker("repair", MAINTENANCE_INTERVAL_MS, store::repairSegments);
     for (int index = 0; index < config.threadCount(); index++) {
@@ -122,7 +122,7 @@ final class StoreWorkers {
 
   private void writeBehindIfDue() throws IOException {
     // Appends keep signaling during a pass, until it has freed enough.
-    while (store.isWriteBehindDue() && !isStopping) {
+    while (store.writes.isWriteBehindDue() && !isStopping) {
       store.writeBehind();
     }
   }
@@ -132,7 +132,7 @@ final class StoreWorkers {
    * until a large batch from it is durable.
    */
   private void flushAndCommit() throws IOException {
-    store.flushBypassingLogs();
+    store.writes.flushBypassingLogs();
     store.ensureHealthy();
     store.wal.commit();
   }

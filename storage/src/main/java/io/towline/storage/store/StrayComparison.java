@@ -192,7 +192,7 @@ public final class StrayComparison {
   private boolean hasLastRecords(BooleanSupplier isStopping) throws IOException {
     for (int scanCount = 0; scanCount < MAX_SCAN_COUNT; scanCount++) {
       long replacementCount = log.getSegments().getReplacementCount();
-      TransactionOutcomes outcomes = log.getTransactionOutcomes();
+      TransactionOutcomes outcomes = log.getStateProvider().getTransactionOutcomes();
       var batches = new BatchCursor(log, startOffset, log.getEndOffset());
       for (ByteBuffer bytes = batches.next(); bytes != null; bytes = batches.next()) {
         if (isStopping.getAsBoolean()) {

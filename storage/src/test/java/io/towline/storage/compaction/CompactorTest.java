@@ -11,6 +11,7 @@ import io.towline.storage.batch.EmptyBatches;
 import io.towline.storage.batch.SequenceRun;
 import io.towline.storage.disk.LocalDisk;
 import io.towline.storage.log.LogPolicy;
+import io.towline.storage.log.LogStateProvider;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.log.TestLogs;
 import io.towline.storage.log.TransactionOutcomes;
@@ -161,7 +162,13 @@ class CompactorTest {
     if (!isOpen) {
       aborted.addRange(7, 1, 2);
     }
-    log.setTransactionOutcomesSupplier(() -> new TransactionOutcomes(isOpen ? 1 : 2, aborted));
+    log.setStateProvider(
+        new LogStateProvider() {
+          @Override
+          public TransactionOutcomes getTransactionOutcomes() {
+            return new TransactionOutcomes(isOpen ? 1 : 2, aborted);
+          }
+        });
     sealSegments();
 
     store.compact(5000);
@@ -251,12 +258,17 @@ class CompactorTest {
     }
     TestLogs.append(log, new RecordBatchBuilder().setProducer(10, (short) 0, 0), 0, "a=1");
     TestLogs.append(log, 0, "a=2");
-    log.setSequenceRunSupplier(() ->
-        Map.of(
-            8L,
-            new SequenceRun((short) 0, 6, 6, 4, -1),
-            9L,
-            new SequenceRun((short) 0, 4, 4, 9, -1)));
+    log.setStateProvider(
+        new LogStateProvider() {
+          @Override
+          public Map<Long, SequenceRun> getSequenceRuns() {
+            return Map.of(
+                8L,
+                new SequenceRun((short) 0, 6, 6, 4, -1),
+                9L,
+                new SequenceRun((short) 0, 4, 4, 9, -1));
+          }
+        });
     sealSegments();
     store.compact(Duration.ofDays(30).toMillis());
 
@@ -285,8 +297,13 @@ class CompactorTest {
     sealSegments();
     TestLogs.append(log, new RecordBatchBuilder().setProducer(8, (short) 0, 1), 300, "b=2");
     sealSegments();
-    log.setSequenceRunSupplier(
-        () -> Map.of(8L, new SequenceRun((short) 0, 2, 2, firstCachedOffset, -1)));
+    log.setStateProvider(
+        new LogStateProvider() {
+          @Override
+          public Map<Long, SequenceRun> getSequenceRuns() {
+            return Map.of(8L, new SequenceRun((short) 0, 2, 2, firstCachedOffset, -1));
+          }
+        });
     // No two segments fit in one.
     log.setPolicy(new LogPolicy(1, Long.MAX_VALUE, false, -1, -1, true, 0, 0, Long.MAX_VALUE, 0));
 

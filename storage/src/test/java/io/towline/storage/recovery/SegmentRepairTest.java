@@ -9,6 +9,7 @@ import io.towline.protocol.record.TransactionMarker;
 import io.towline.storage.batch.AbortedTransactions;
 import io.towline.storage.batch.EmptyBatches;
 import io.towline.storage.log.LogPolicy;
+import io.towline.storage.log.LogStateProvider;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.log.TestLogs;
 import io.towline.storage.log.TransactionOutcomes;
@@ -169,7 +170,13 @@ class SegmentRepairTest {
   void restoresNoBatchOfAnAbortedTransactionWhoseMarkerIsGone() throws IOException {
     var aborted = new AbortedTransactions();
     aborted.addRange(7, 1, 3);
-    log.setTransactionOutcomesSupplier(() -> new TransactionOutcomes(5, aborted));
+    log.setStateProvider(
+        new LogStateProvider() {
+          @Override
+          public TransactionOutcomes getTransactionOutcomes() {
+            return new TransactionOutcomes(5, aborted);
+          }
+        });
     for (PartitionLog replica : List.of(log, peer)) {
       replica.restartAt(0);
       TestLogs.append(replica, 0, "a=committed");

@@ -14,6 +14,7 @@ import io.towline.storage.disk.DiskFile;
 import io.towline.storage.disk.LocalDisk;
 import io.towline.storage.log.Log;
 import io.towline.storage.log.LogPolicy;
+import io.towline.storage.log.LogStateProvider;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.log.StateSnapshot;
 import io.towline.storage.log.TestLogs;
@@ -109,7 +110,13 @@ class LogStoreTest {
   void restoresEpochHighWatermarkAndStateWithoutScanning() throws IOException {
     LogStore store = TestLogs.openStore(root, 1);
     PartitionLog log = store.create(TestLogs.TOPIC_ID, "events", 0);
-    log.setStateSupplier(() -> new StateSnapshot(log.getEndOffset(), new byte[] {9}));
+    log.setStateProvider(
+        new LogStateProvider() {
+          @Override
+          public StateSnapshot createSnapshot() {
+            return new StateSnapshot(log.getEndOffset(), new byte[] {9});
+          }
+        });
     TestLogs.startEpoch(log, 3);
     for (int count = 0; count < 300; count++) {
       TestLogs.append(log, count, "a=" + "v".repeat(1000));
@@ -345,7 +352,13 @@ class LogStoreTest {
                 0,
                 Long.MAX_VALUE,
                 0.1));
-        log.setDurabilityListener(progress::release);
+        log.setStateProvider(
+            new LogStateProvider() {
+              @Override
+              public void handleDurableOffset() {
+                progress.release();
+              }
+            });
         latestValues.clear();
       }
       long endOffset = log.getEndOffset();

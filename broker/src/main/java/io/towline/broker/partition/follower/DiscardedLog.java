@@ -34,7 +34,9 @@ record DiscardedLog(
 
   /** Requires that {@code copy} has reached its leader's high watermark. */
   void startComparison(PartitionLog copy) {
-    store.compareStray(new StrayComparison(stray, end.endOffset(), aborted, openOffsets, copy));
+    store
+        .getStrayWriter()
+        .compareStray(new StrayComparison(stray, end.endOffset(), aborted, openOffsets, copy));
   }
 
   /** Returns whether the unfinished {@code copy} needs no stray of its own. */

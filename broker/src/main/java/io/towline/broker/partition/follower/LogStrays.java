@@ -50,7 +50,7 @@ public final class LogStrays {
   public void releaseStrays(boolean isRedundant) {
     replaceStrayCopy(null);
     if (isRedundant) {
-      discardedLogs.forEach(former -> former.store().removeStray(former.stray()));
+      discardedLogs.forEach(former -> former.store().getStrayWriter().removeStray(former.stray()));
       discardedLogs.clear();
     } else {
       keepDiscardedLogs(_ -> true);
@@ -97,7 +97,7 @@ public final class LogStrays {
     if (reportLackOfSpace()
         || strayCopy == null
         || !strayCopy.includesOffset(log.getStartOffset())) {
-      replaceStrayCopy(store.copyToTemporaryStray(log));
+      replaceStrayCopy(store.getStrayWriter().copyToTemporaryStray(log));
     }
     StrayCopy copy = Objects.requireNonNull(strayCopy);
     if (!copy.isDurable()) {
@@ -136,7 +136,7 @@ public final class LogStrays {
         || strayCopy == null
         || !strayCopy.includesOffset(offset)
         || strayCopy.isTemporary()) {
-      replaceStrayCopy(store.copyToStray(log, offset, reason));
+      replaceStrayCopy(store.getStrayWriter().copyToStray(log, offset, reason));
     }
     boolean isDurable = Objects.requireNonNull(strayCopy).isDurable();
     isWaitingForSpace &= !isDurable;
@@ -165,7 +165,7 @@ public final class LogStrays {
   /** Removes a temporary stray whose log was not discarded after all. */
   private void replaceStrayCopy(@Nullable StrayCopy next) {
     if (strayCopy != null && strayCopy.isTemporary()) {
-      store.removeStray(strayCopy);
+      store.getStrayWriter().removeStray(strayCopy);
     }
     strayCopy = next;
   }
@@ -191,7 +191,7 @@ public final class LogStrays {
   private void keepDiscardedLogs(Predicate<DiscardedLog> filter) {
     discardedLogs.stream()
         .filter(filter)
-        .forEach(former -> former.store().keepStray(former.stray()));
+        .forEach(former -> former.store().getStrayWriter().keepStray(former.stray()));
     discardedLogs.removeIf(filter);
   }
 }

@@ -1,0 +1,46 @@
+package io.towline.broker.partition;
+
+import io.towline.broker.producer.ProducerSnapshots;
+import io.towline.storage.batch.SequenceRun;
+import io.towline.storage.log.FollowerOffsets;
+import io.towline.storage.log.LogStateProvider;
+import io.towline.storage.log.StateSnapshot;
+import io.towline.storage.log.TransactionOutcomes;
+import java.util.Map;
+
+/** Gives the store the state of {@code log}, under the lock of {@code replica}. */
+record ReplicaStateProvider(ReplicaLog log, PartitionReplica replica) implements LogStateProvider {
+  @Override
+  public StateSnapshot createSnapshot() {
+    synchronized (replica) {
+      long endOffset = log.get().getEndOffset();
+      return new StateSnapshot(endOffset, ProducerSnapshots.encode(log.getProducers(), endOffset));
+    }
+  }
+
+  @Override
+  public Map<Long, SequenceRun> getSequenceRuns() {
+    log.getChecksummer().prepareCompaction();
+    synchronized (replica) {
+      return log.getProducers().getSequenceRuns();
+    }
+  }
+
+  @Override
+  public FollowerOffsets getFollowerOffsets() {
+    return replica.getFollowerOffsets();
+  }
+
+  @Override
+  public TransactionOutcomes getTransactionOutcomes() {
+    synchronized (replica) {
+      return new TransactionOutcomes(
+          log.getLastStableOffset(), log.getProducers().getTransactions().getAborted());
+    }
+  }
+
+  @Override
+  public void handleDurableOffset() {
+    replica.handleDurableOffset();
+  }
+}

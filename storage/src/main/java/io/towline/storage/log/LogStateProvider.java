@@ -1,0 +1,37 @@
+package io.towline.storage.log;
+
+import io.towline.storage.batch.AbortedTransactions;
+import io.towline.storage.batch.SequenceRun;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The owner of the state that follows from a log's records, such as that of its producers. The
+ * store calls it from its own threads, without its locks. The defaults describe a log without
+ * producers, transactions and followers.
+ */
+public interface LogStateProvider {
+  /** Applies until a log has an owner. */
+  LogStateProvider NONE = new LogStateProvider() {};
+
+  /** Returns the state at the end of the log for a checkpoint, or null if there is none to save. */
+  default @Nullable StateSnapshot createSnapshot() {
+    return null;
+  }
+
+  /** Returns the known producers, by id. */
+  default Map<Long, SequenceRun> getSequenceRuns() {
+    return Map.of();
+  }
+
+  default FollowerOffsets getFollowerOffsets() {
+    return FollowerOffsets.NONE;
+  }
+
+  default TransactionOutcomes getTransactionOutcomes() {
+    return new TransactionOutcomes(Long.MAX_VALUE, new AbortedTransactions());
+  }
+
+  /** Called when {@link Log#getDurableEndOffset} has advanced. */
+  default void handleDurableOffset() {}
+}
