@@ -103,6 +103,10 @@ final class FetchSession implements FollowerSession {
   @GuardedBy("this")
   private boolean isClosed;
 
+  /** Whether the current poll must end, so that the next request reports {@code joining}. */
+  @GuardedBy("this")
+  private boolean isRequestNeeded;
+
   private volatile long lastUseMs;
 
   @GuardedBy("this")
@@ -383,6 +387,7 @@ final class FetchSession implements FollowerSession {
       long wakeupMs = isExtended ? poll.idleDeadlineMs : poll.deadlineMs;
       if (nowMs < wakeupMs
           && !roundTrip.needsResponse()
+          && !isRequestNeeded
           && !isSatisfied(plans, poll.request.minBytes())) {
         for (SessionEntry entry : candidates) {
           wakeupMs = Math.min(wakeupMs, entry.getWithholdingEndMs());
@@ -392,6 +397,7 @@ final class FetchSession implements FollowerSession {
         return;
       }
       poll = null;
+      isRequestNeeded = false;
       roundTrip.handleResponse();
       // The candidates are now exactly the entries that have a plan, in the same order.
       Iterator<ReadPlan> nextPlan = plans.iterator();
@@ -433,6 +439,8 @@ final class FetchSession implements FollowerSession {
         recordProgress(entry, current.request);
       } else if (entry.isProgressStale()) {
         joining.add(entry);
+        // The change may have ended the proposal that kept the follower from joining.
+        isRequestNeeded |= outsideIsr.contains(entry) && !entry.isInIsr(replicas);
       }
       ReadPlan plan = entry.planRead(replicas, current.fetcher, current.request, canWithhold);
       if (plan == null) {

@@ -95,6 +95,10 @@ final class SessionEntry implements ReplicaWatcher {
     return isProgressStale;
   }
 
+  boolean isInIsr(Replicas replicas) {
+    return replica != null && replicas.getBroker().isInIsr(replica.getId(), followerId);
+  }
+
   boolean isRemoved() {
     return isRemoved;
   }

@@ -63,8 +63,8 @@ final class BrokerLatency {
     return isSlow;
   }
 
-  void recordRemoval() {
-    followerReturn.recordRemoval();
+  synchronized void recordRemoval(long nowMs) {
+    followerReturn.recordRemoval(lastSampleMs, nowMs);
   }
 
   FollowerReturn.Phase updateReturnPhase(long nowMs) {

@@ -23,8 +23,14 @@ final class FollowerReturn {
   /** A follower that has been fast for this long after its probation needs no pacing. */
   private static final long MIN_PACED_MS = 2_500;
 
+  /** With few records, the lack of a recent acknowledgement alone shows no outage. */
+  private static final long MIN_ABSENCE_MS = 2_000;
+
+  private static final long NOT_REMOVED = Long.MAX_VALUE;
+
+  /** The first removal from an ISR since the follower's last fetch outside one. */
   @GuardedBy("this")
-  private boolean isOutsideIsr;
+  private long removalMs = NOT_REMOVED;
 
   @GuardedBy("this")
   private Phase phase = Phase.COMPLETE;
@@ -38,8 +44,11 @@ final class FollowerReturn {
   @GuardedBy("this")
   private long resumptionMs = Long.MIN_VALUE;
 
-  synchronized void recordRemoval() {
-    isOutsideIsr = true;
+  /** Takes {@code lastSampleMs}, the latest time at which the follower was replicating. */
+  synchronized void recordRemoval(long lastSampleMs, long nowMs) {
+    if (removalMs == NOT_REMOVED || removalMs < lastSampleMs) {
+      removalMs = nowMs;
+    }
   }
 
   /** Notes that the process from before the outage fetches again. Its code is still compiled. */
@@ -57,11 +66,11 @@ final class FollowerReturn {
     if (nowMs - startMs > MAX_RETURN_MS) {
       phase = Phase.COMPLETE;
     }
-    if (isOutsideIsr && wasAbsent && phase == Phase.COMPLETE) {
+    if (removalMs <= nowMs - MIN_ABSENCE_MS && wasAbsent && phase == Phase.COMPLETE) {
       phase = Phase.PROBATION;
       startMs = nowMs;
     }
-    isOutsideIsr = false;
+    removalMs = NOT_REMOVED;
     if (phase == Phase.PROBATION
         && nowMs - startMs >= (isFast ? MIN_PROBATION_MS : MAX_PROBATION_MS)) {
       phase = Phase.PACED;

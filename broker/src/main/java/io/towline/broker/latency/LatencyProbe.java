@@ -66,8 +66,8 @@ public final class LatencyProbe {
   }
 
   /** Notes that the replica is outside the ISR, and not because a reassignment adds it. */
-  public void recordRemoval() {
-    broker.recordRemoval();
+  public void recordRemoval(long nowMs) {
+    broker.recordRemoval(nowMs);
   }
 
   /** Notes a fetch while the replica is outside the ISR. */

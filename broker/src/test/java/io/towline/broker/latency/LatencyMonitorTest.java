@@ -80,7 +80,7 @@ final class LatencyMonitorTest {
   void pacesTheRejoinsOfAReturningFollowerForALimitedTime() {
     runLoad(1_000, 0, 2, 2, 2, 2);
     LatencyProbe returning = monitor.createProbe(4);
-    returning.recordRemoval();
+    returning.recordRemoval(nowMs - 3_000);
     assertThat(countRejoins(returning)).isZero();
     runLoad(600, 0, 2, 2, 2, 2);
     assertThat(countRejoins(returning)).isBetween(25L, 26L);
@@ -94,7 +94,7 @@ final class LatencyMonitorTest {
     LatencyProbe returning = probes.get(3);
     runLoad(1_000, 0, 2, 2, 2, 2);
     runLoad(10_000, 0, 2, 2, 2, 20_000);
-    returning.recordRemoval();
+    returning.recordRemoval(nowMs - 9_000);
     returning.recordProgress(Long.MAX_VALUE, nowMs);
     assertThat(isReturning(returning)).isTrue();
     runLoad(1_000, 0, 2, 2, 2, latencyMs);

@@ -10,6 +10,9 @@ final class FollowerProgress {
   static final long UNKNOWN = -1;
   private static final long NEVER_MS = Long.MIN_VALUE / 2;
 
+  /** How long the high watermark waits for a follower that has caught up but is outside the ISR. */
+  private static final long JOIN_WINDOW_MS = 1_000;
+
   final int brokerId;
   final LatencyProbe probe;
   long brokerEpoch = UNKNOWN;
@@ -66,6 +69,10 @@ final class FollowerProgress {
     } else {
       copy.recordProgress(position.fetchOffset(), leaderHighWatermark);
     }
+  }
+
+  boolean hasCaughtUpRecently(long nowMs) {
+    return nowMs - caughtUpMs <= JOIN_WINDOW_MS;
   }
 
   void resetCaughtUpTime() {

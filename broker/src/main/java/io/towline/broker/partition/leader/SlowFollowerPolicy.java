@@ -1,0 +1,136 @@
+package io.towline.broker.partition.leader;
+
+import io.towline.broker.latency.LatencyProbe;
+import io.towline.broker.partition.LocalBroker;
+import io.towline.node.RackDiversity;
+import io.towline.node.Responsiveness;
+
+/**
+ * Times one partition's replicas, and decides which followers its leader keeps out of the ISR
+ * because they are stalled, slow or returning from an outage. The replica's lock guards it.
+ *
+ * <p>A rebalance itself slows brokers down, and a move ends only once its replicas are in sync. So
+ * only a stall keeps out a follower for which a reassignment waits.
+ */
+final class SlowFollowerPolicy {
+  /**
+   * How long a member may take to learn of a new leader epoch before its wait counts as a stall.
+   */
+  private static final long FIRST_FETCH_TIMEOUT_MS = 5_000;
+
+  private final LocalBroker broker;
+  private final Followers followers;
+  private final IsrState isr;
+  private final LatencyProbe localProbe;
+
+  SlowFollowerPolicy(LocalBroker broker, Followers followers, IsrState isr) {
+    this.broker = broker;
+    this.followers = followers;
+    this.isr = isr;
+    localProbe = broker.getLatencies().createProbe(broker.getId());
+  }
+
+  void recordAppend(long previousEndOffset, long nowMs) {
+    for (FollowerProgress follower : followers.getAll()) {
+      if (isReplicatingTail(follower, previousEndOffset, nowMs)) {
+        follower.probe.recordAppend(previousEndOffset, nowMs);
+      }
+    }
+    localProbe.recordAppend(previousEndOffset, nowMs);
+  }
+
+  void recordDurableOffset(long durableEndOffset, long nowMs) {
+    localProbe.recordProgress(durableEndOffset, nowMs);
+  }
+
+  /** Compares the wait for this broker's own sync with that for the fastest follower. */
+  void checkLocalDisk(long nowMs) {
+    localProbe.checkLocalDisk(getFastestLatencyMs(nowMs), nowMs);
+  }
+
+  /** Starts to time the members that have not fetched in this leader epoch for too long. */
+  void checkFirstFetches(long nowMs) {
+    for (FollowerProgress follower : followers.getAll()) {
+      if (follower.endOffset == FollowerProgress.UNKNOWN
+          && isr.contains(follower.brokerId)
+          && nowMs - follower.caughtUpMs > FIRST_FETCH_TIMEOUT_MS) {
+        follower.probe.awaitFirstFetch(nowMs);
+      }
+    }
+  }
+
+  boolean isExcluded(int brokerId, int minIsrSize, long nowMs) {
+    return isExcludedAs(getResponsiveness(brokerId, nowMs), brokerId, minIsrSize, nowMs);
+  }
+
+  /** Returns whether {@code follower} may join now, which counts toward the pace of rejoins. */
+  boolean tryAdmit(FollowerProgress follower, int minIsrSize, long nowMs) {
+    return !isExcluded(follower.brokerId, minIsrSize, nowMs)
+        && (!isReturning(follower)
+            || !isExcludedAs(Responsiveness.SLOW, follower.brokerId, minIsrSize, nowMs)
+            || follower.probe.tryAcquireRejoin(nowMs));
+  }
+
+  /** Whether the high watermark may wait for {@code follower}, which is outside the ISR. */
+  boolean mayDelayCommits(FollowerProgress follower, long nowMs) {
+    return RackDiversity.addsSecondRack(broker.getImage(), follower.brokerId, isr.getMembers())
+        || (!isReturning(follower)
+            && getResponsiveness(follower.brokerId, nowMs) == Responsiveness.NORMAL);
+  }
+
+  private boolean isReturning(FollowerProgress follower) {
+    return follower.probe.isReturning() && !followers.isAwaitedByReassignment(follower.brokerId);
+  }
+
+  private boolean isExcludedAs(Responsiveness state, int brokerId, int minIsrSize, long nowMs) {
+    return state.isExcludedFrom(
+        broker.getImage(),
+        brokerId,
+        isr.getMembers(),
+        minIsrSize,
+        member ->
+            canReplace(member, brokerId, nowMs)
+                ? getResponsiveness(member, nowMs)
+                : Responsiveness.SILENT);
+  }
+
+  /** Returns false if {@code memberId} may be silent, although its stall is not yet detected. */
+  private boolean canReplace(int memberId, int replacedId, long nowMs) {
+    FollowerProgress member = followers.find(memberId);
+    FollowerProgress replaced = followers.find(replacedId);
+    return member == null
+        || replaced == null
+        || (member.endOffset != FollowerProgress.UNKNOWN
+            && member.probe.canReplace(replaced.probe, nowMs));
+  }
+
+  private Responsiveness getResponsiveness(int brokerId, long nowMs) {
+    FollowerProgress follower = followers.find(brokerId);
+    if (follower == null) {
+      return Responsiveness.NORMAL;
+    }
+    Responsiveness state = follower.probe.getResponsiveness(getFastestLatencyMs(nowMs), nowMs);
+    return state == Responsiveness.SLOW && followers.isAwaitedByReassignment(brokerId)
+        ? Responsiveness.NORMAL
+        : state;
+  }
+
+  private long getFastestLatencyMs(long nowMs) {
+    long latencyMs = Long.MAX_VALUE;
+    for (FollowerProgress follower : followers.getAll()) {
+      if (follower.endOffset != FollowerProgress.UNKNOWN
+          && (isr.contains(follower.brokerId) || follower.hasCaughtUpRecently(nowMs))) {
+        latencyMs = Math.min(latencyMs, follower.probe.getLatencyMs(nowMs));
+      }
+    }
+    return latencyMs;
+  }
+
+  /** A follower that is starting, catching up or throttled is late without being slow. */
+  private boolean isReplicatingTail(FollowerProgress follower, long leaderEndOffset, long nowMs) {
+    return isr.contains(follower.brokerId)
+        ? follower.endOffset != FollowerProgress.UNKNOWN
+        : !followers.isReassigning()
+            && (follower.endOffset == leaderEndOffset || follower.hasCaughtUpRecently(nowMs));
+  }
+}
