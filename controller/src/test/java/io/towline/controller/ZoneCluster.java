@@ -1,5 +1,11 @@
 package io.towline.controller;
 
+import io.towline.protocol.extension.ReservedValues;
+import io.towline.protocol.extension.MassFailoverNotice;
+import io.towline.protocol.message.cluster.BrokerHeartbeatResponse;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import io.towline.metadata.BrokerIds;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.config.Config;
@@ -72,6 +78,12 @@ final class ZoneCluster {
   IntPredicate isSilent = _ -> false;
   int shuttingDownId = -1;
 
+  /** How long after its commit the heartbeats report a record as applied. */
+  long applyDelayMs;
+
+  /** Whether the latest heartbeat response had a {@link MassFailoverNotice}. */
+  boolean isMassFailoverAnnounced;
+
   /** Whether a poll takes its CPU time, instead of 1 ms and 2 microseconds for each record. */
   boolean isClockMeasured;
 
@@ -81,6 +93,7 @@ final class ZoneCluster {
   private final ScriptedLogs brokerLogs = new ScriptedLogs();
   private final SplittableRandom random = new SplittableRandom(1);
   private final long[] heartbeatTimesMs;
+  private final NavigableMap<Long, Long> committedOffsetsByTimeMs = new TreeMap<>(Map.of(0L, 1L));
   private long nowNanos;
   private long committedOffset = 1;
 
@@ -185,6 +198,11 @@ final class ZoneCluster {
 
   /** Queues the request in which {@code leaderId} proposes all replicas for its incomplete ISRs. */
   void proposeFullIsrs(int leaderId) {
+    proposeFullIsrs(leaderId, Integer.MAX_VALUE);
+  }
+
+  /** Queues that request as requests of at most {@code maxPartitionCount} partitions. */
+  void proposeFullIsrs(int leaderId, int maxPartitionCount) {
     var topics = new ArrayList<AlterPartitionRequest.Topic>();
     for (PartitionEntry entry : image.getPartitionsOfBroker(leaderId)) {
       Partition partition = entry.partition();
@@ -200,9 +218,33 @@ final class ZoneCluster {
         topics.add(new AlterPartitionRequest.Topic(entry.topic().id(), List.of(proposal)));
       }
     }
+    int start = 0;
+    do {
+      int count = Math.min(maxPartitionCount, topics.size() - start);
+      submitProposals(leaderId, topics.subList(start, start + count));
+      start += count;
+    } while (start < topics.size());
+  }
+
+  /** Queues the request in which {@code followerId} asks for the failover of {@code entry}. */
+  void requestFailover(int followerId, PartitionEntry entry) {
+    var proposal =
+        new AlterPartitionRequest.Partition(
+            entry.index(),
+            entry.partition().leaderEpoch(),
+            BrokerIds.NONE,
+            List.of(),
+            Partition.RECOVERED,
+            ReservedValues.FAILOVER_PARTITION_EPOCH);
+    submitProposals(
+        followerId,
+        List.of(new AlterPartitionRequest.Topic(entry.topic().id(), List.of(proposal))));
+  }
+
+  private void submitProposals(int senderId, List<AlterPartitionRequest.Topic> topics) {
     submitRequest(
         new AlterPartitionRequest(
-            leaderId, requireNonNull(image.getBroker(leaderId)).epoch(), topics));
+            senderId, requireNonNull(image.getBroker(senderId)).epoch(), topics));
   }
 
   long countPartitions(Predicate<Partition> predicate) {
@@ -252,7 +294,7 @@ final class ZoneCluster {
                 .setBrokerId(brokerId)
                 .setBrokerEpoch(broker.epoch())
                 .setWantShutDown(brokerId == shuttingDownId)
-                .setCurrentMetadataOffset(committedOffset - 1)
+                .setCurrentMetadataOffset(committedOffsetsByTimeMs.floorEntry(getNowMs() - applyDelayMs).getValue() - 1)
                 .setOfflineLogDirs(BrokerCondition.NORMAL.appendTo(List.of()))
                 .build());
       }
@@ -267,6 +309,7 @@ final class ZoneCluster {
       RecordBatch batch = RecordBatch.wrap(log.uncommittedBatches.remove());
       batch.setBaseOffset(committedOffset);
       committedOffset = batch.endOffset();
+      committedOffsetsByTimeMs.put(getNowMs(), committedOffset);
       core.getEngine().handleBatchCommit(1, committedOffset, getNowMs());
     }
     long pollNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos;
@@ -287,7 +330,13 @@ final class ZoneCluster {
     Q typedRequest = handler.getRequestType().cast(request);
     handler.handleArrival(typedRequest, CONTEXT, getNowMs());
     core.getEngine()
-        .submit(new RequestOperation<>(handler, typedRequest, CONTEXT, (_, _) -> {}), getNowMs());
+        .submit(new RequestOperation<>(handler, typedRequest, CONTEXT, (response, _) -> recordResponse(response)), getNowMs());
+  }
+
+  private void recordResponse(Response response) {
+    if (response instanceof BrokerHeartbeatResponse heartbeat) {
+      isMassFailoverAnnounced = MassFailoverNotice.decode(heartbeat).isInProgress();
+    }
   }
 
   private Instants getTime() {

@@ -1,5 +1,7 @@
 package io.towline.controller;
 
+import io.towline.metadata.PartitionEntry;
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -54,6 +56,65 @@ class ZoneFailureTest {
             cluster.countPartitions(
                 partition -> partition.replicas()[0] == 1 && isInRack(partition.leader())))
         .isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void electsFirstForThePartitionsThatFollowersName(boolean isKilled) {
+    cluster.log.setObserverOffset(-100_000);
+    List<PartitionEntry> followed =
+        cluster.image.getPartitionsOfBroker(1).stream()
+            .filter(entry -> entry.partition().leader() != 1)
+            .toList();
+    failRack(isKilled);
+    waitUntil(() -> cluster.isMassFailoverAnnounced);
+    cluster.runFor(100);
+
+    followed.forEach(entry -> cluster.requestFailover(1, entry));
+    cluster.runFor(30);
+
+    assertThat(cluster.countPartitions(partition -> isInRack(partition.leader()))).isPositive();
+    assertThat(followed).allSatisfy(entry -> {
+      int leaderId = requireNonNull(cluster.image.findEntry(entry.getKey())).partition().leader();
+      assertThat(isInRack(leaderId)).isFalse();
+      assertThat(leaderId != entry.partition().leader())
+          .isEqualTo(isInRack(entry.partition().leader()));
+    });
+    waitUntil(() -> !cluster.isMassFailoverAnnounced);
+  }
+
+  @Test
+  void pacesTheRemovalsByTheHeartbeatsOfRelayedBrokers() {
+    cluster.applyDelayMs = 1_000;
+    failRack(/* isKilled= */ false);
+    cluster.runFor(400);
+    // The brokers' delay shows only once they lack a record.
+    cluster.createTopic("late");
+    waitUntil(() -> cluster.countPartitions(partition -> isInRack(partition.leader())) == 0);
+    cluster.runFor(300);
+
+    assertThat(countIsrsWithRack()).isGreaterThan(PARTITION_COUNT / 4);
+    waitUntil(() -> cluster.countFencedBrokers() == BROKER_COUNT / 3);
+  }
+
+  @Test
+  void pacesTheSmallExpansionsOfAReturningRack() {
+    var large = new ZoneCluster(BROKER_COUNT, 2 * TOPIC_COUNT);
+    large.isSilent = ZoneFailureTest::isInRack;
+    large.runUntil(() -> large.countFencedBrokers() == BROKER_COUNT / 3, TIMEOUT_MS);
+    large.applyDelayMs = 1_000;
+    large.isSilent = _ -> false;
+    large.runUntil(() -> large.countFencedBrokers() == 0, TIMEOUT_MS);
+    large.runFor(3_000);
+
+    IntStream.range(0, BROKER_COUNT).forEach(leaderId -> large.proposeFullIsrs(leaderId, 20));
+    large.runFor(500);
+
+    assertThat(large.countPartitions(partition -> partition.isr().length == 3))
+        .isBetween(1L, (long) PARTITION_COUNT);
+    large.applyDelayMs = 0;
+    large.runFor(5_000);
+    assertThat(large.countPartitions(partition -> partition.isr().length < 3)).isZero();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.towline.node;
 
+import io.towline.protocol.extension.MassFailoverNotice;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.extension.BrokerCondition;
 import io.towline.protocol.extension.LeaseGrant;
@@ -31,6 +32,7 @@ public final class LeadershipLease {
   private volatile long expiryMs = Long.MAX_VALUE;
   private volatile boolean hasSuspectingController;
   private volatile BrokerCondition condition = BrokerCondition.NORMAL;
+  private volatile Runnable massFailoverListener = () -> {};
 
   /**
    * Applies the successful response to a heartbeat that was first sent at {@code sentMs}.
@@ -42,6 +44,9 @@ public final class LeadershipLease {
     if (!isValid(sentMs)) {
       gapCount.incrementAndGet();
     }
+    if (MassFailoverNotice.decode(response).isInProgress()) {
+      massFailoverListener.run();
+    }
     LeaseGrant grant = LeaseGrant.decode(response);
     int delayMs = grant.heartbeatDelayMs();
     hasSuspectingController = delayMs > 0;
@@ -52,6 +57,11 @@ public final class LeadershipLease {
     }
     expiryMs = sentMs + grant.getDurationMs();
     return Math.min(delayMs, intervalMs);
+  }
+
+  /** Sets what runs at each response with a {@link MassFailoverNotice}. It must not block. */
+  public void setMassFailoverListener(Runnable listener) {
+    massFailoverListener = listener;
   }
 
   /** Ends the lease, which is unlimited until the broker first contacts a controller. */

@@ -35,6 +35,9 @@ final class FollowedPartition {
   /** Until then, the partition stays in the session even if it is behind. */
   long nextCatchUpMs = Long.MIN_VALUE;
 
+  /** Records that arrive before this time are not reported to {@link FailoverRequests}. */
+  long nextActivityReportMs = Long.MIN_VALUE;
+
   /** The bytes for each offset in the last response with records, or 0. */
   long bytesPerOffset;
 

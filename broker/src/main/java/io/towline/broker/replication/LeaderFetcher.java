@@ -58,6 +58,7 @@ final class LeaderFetcher implements ResponseApplier.Listener {
   private final Peers peers;
   private final Scheduler scheduler;
   private final CatchUpFetcher catchUpFetcher;
+  private final FailoverRequests failoverRequests;
   private final FetchLimits limits;
   private final IntSupplier maxResponseBytes;
   private final Consumer<PartitionReplica> progressListener;
@@ -86,11 +87,15 @@ final class LeaderFetcher implements ResponseApplier.Listener {
   private final Backoff reconnectBackoff = new Backoff();
   private long reconnectMs = Long.MIN_VALUE;
 
+  /** Other threads read it. */
+  private volatile long lastResponseMs;
+
   LeaderFetcher(
       LocalBroker broker,
       int leaderId,
       Peers peers,
       CatchUpFetcher catchUpFetcher,
+      FailoverRequests failoverRequests,
       FetchLimits limits,
       IntSupplier maxResponseBytes,
       Consumer<PartitionReplica> progressListener) {
@@ -98,6 +103,7 @@ final class LeaderFetcher implements ResponseApplier.Listener {
     this.leaderId = leaderId;
     this.peers = peers;
     this.catchUpFetcher = catchUpFetcher;
+    this.failoverRequests = failoverRequests;
     this.limits = limits;
     this.maxResponseBytes = maxResponseBytes;
     this.progressListener = progressListener;
@@ -297,6 +303,7 @@ final class LeaderFetcher implements ResponseApplier.Listener {
       handleConnectionFailure(String.valueOf(failure));
       return;
     }
+    lastResponseMs = scheduler.getNowMs();
     var applier = new ResponseApplier(broker, leaderId, this);
     if (response.errorCode() != ErrorCode.NONE.code()) {
       boolean wasIncremental = sessionEpoch != 0;
@@ -354,6 +361,10 @@ final class LeaderFetcher implements ResponseApplier.Listener {
   public void handleProgress(FollowedPartition entry, int byteCount) {
     FetchRequest.Partition position = Objects.requireNonNull(entry.sessionPosition);
     progressListener.accept(entry.replica);
+    if (byteCount > 0 && lastResponseMs >= entry.nextActivityReportMs) {
+      entry.nextActivityReportMs = lastResponseMs + FailoverRequests.ACTIVITY_INTERVAL_MS;
+      failoverRequests.recordActivity(entry, () -> lastResponseMs, lastResponseMs);
+    }
     if (byteCount > 0 && entry.replica.getStore().isOverloaded()) {
       overloadedStore = entry.replica.getStore();
     }

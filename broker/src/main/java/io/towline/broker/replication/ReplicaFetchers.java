@@ -1,5 +1,6 @@
 package io.towline.broker.replication;
 
+import io.towline.node.ControllerChannel;
 import io.towline.broker.partition.LocalBroker;
 import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.PartitionReplica;
@@ -21,16 +22,19 @@ public final class ReplicaFetchers {
   private final Peers peers;
   private final FetchLimits limits;
   private final CatchUpFetcher catchUpFetcher;
+  private final FailoverRequests failoverRequests;
   private final Map<Integer, LeaderFetcher> fetchers = new ConcurrentHashMap<>();
   private final Map<Integer, ProducerStateFetcher> stateFetchers = new ConcurrentHashMap<>();
   private final Map<PartitionId, Route> routes = new HashMap<>();
   private final Map<LeaderFetcher, List<Runnable>> changes = new LinkedHashMap<>();
 
-  public ReplicaFetchers(LocalBroker broker, Peers peers, Peers catchUpPeers, FetchLimits limits) {
+  public ReplicaFetchers(LocalBroker broker, Peers peers, Peers catchUpPeers, ControllerChannel controller, FetchLimits limits) {
     this.broker = broker;
     this.peers = peers;
     this.limits = limits;
     catchUpFetcher = new CatchUpFetcher(broker, catchUpPeers, limits);
+    failoverRequests = new FailoverRequests(broker, controller);
+    broker.getLease().setMassFailoverListener(failoverRequests::requestFailovers);
   }
 
   /** Makes {@code replica} follow {@code leaderId} from the next {@link #commitChanges}. */
@@ -44,6 +48,7 @@ public final class ReplicaFetchers {
                     id,
                     peers,
                     catchUpFetcher,
+                    failoverRequests,
                     limits,
                     this::getMaxResponseBytes,
                     this::requestProducerState));

@@ -53,6 +53,10 @@ public final class BrokerFencing {
     sweeps = new BrokerSweeps(engine, "fence failed brokers", new FailureVisitor());
   }
 
+  public BrokerSweeps getSweeps() {
+    return sweeps;
+  }
+
   /** Begins a term as the active controller, whose leases start at {@code nowMs}. */
   public void activate(long nowMs) {
     lastCheckMs = nowMs;

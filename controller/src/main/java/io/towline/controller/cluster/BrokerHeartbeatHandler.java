@@ -1,5 +1,8 @@
 package io.towline.controller.cluster;
 
+import io.towline.protocol.extension.MassFailoverNotice;
+import io.towline.protocol.extension.PeerVersion;
+import io.towline.node.PeerCapabilities;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.controller.engine.ControllerEngine;
@@ -117,8 +120,15 @@ public final class BrokerHeartbeatHandler
     var response =
         new BrokerHeartbeatResponse(
             0, ErrorCode.NONE.code(), isCaughtUp, result.isFenced(), shouldShutDown);
-    return failureDetector.recordHeartbeat(
-        changes, result, request, response, fencing.isFailed(result));
+    boolean isMassFailover =
+        (fencing.getSweeps().isReplacingLeaders()
+                || failureDetector.getSweeps().isReplacingLeaders())
+            && PeerCapabilities.getBrokerVersion(result).isAtLeast(PeerVersion.RELEASE_0_4);
+    return new MassFailoverNotice(
+            failureDetector.recordHeartbeat(
+                changes, result, request, response, fencing.isFailed(result)),
+            isMassFailover)
+        .encode();
   }
 
   @Override

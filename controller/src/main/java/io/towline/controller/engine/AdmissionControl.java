@@ -42,6 +42,12 @@ final class AdmissionControl {
   /** Below the 500 ms for which a fetch waits, so that no reply is sent without its records. */
   private static final int MAX_ROUND_MS = 300;
 
+  /** The records that the median broker may lack, which a later failover must wait for. */
+  private static final int MAX_MASS_FAILOVER_BACKLOG = 20_000;
+
+  /** The records that the slow Towline brokers may lack. It admits a second step. */
+  private static final int MAX_MASS_SHRINK_BACKLOG = 5_000;
+
   /** The bulk writes that the slow brokers of one kind have not applied. */
   private final class ApplyStage {
     final ApplyDelays delays;
@@ -183,8 +189,18 @@ final class AdmissionControl {
         || unfetchedBulk.getLastRoundTripMs() >= MIN_SLOW_APPLY_DELAY_MS;
   }
 
-  long getMedianFetchOffset() {
-    return getFetchOffset(50);
+  /** The median is a live broker even if a zone has just stopped fetching. */
+  boolean canAdmitMassFailover(long nowMs) {
+    long appliedOffset = commits.findOffset(nowMs - towlineBrokers.delays.getMedianDelayMs(nowMs));
+    return pipeline.getPendingEndOffset() - Math.min(appliedOffset, getFetchOffset(50))
+        < MAX_MASS_FAILOVER_BACKLOG;
+  }
+
+  /** A Towline leader removes a stalled follower itself, so no producer waits for these records. */
+  boolean canAdmitMassShrink(long nowMs) {
+    long appliedOffset = commits.findOffset(nowMs - towlineBrokers.delays.getDelayMs(nowMs));
+    return pipeline.getPendingEndOffset() - appliedOffset < MAX_MASS_SHRINK_BACKLOG
+        && canAdmitMassFailover(nowMs);
   }
 
   boolean hasUnfetchedBulkBatch() {

@@ -16,6 +16,8 @@ import java.util.TreeSet;
 final class ApplyDelays {
   private record Report(int brokerId, long timeMs, long delayMs) {}
 
+  private static final int MEDIAN_PERCENT = 50;
+
   private final int ignoredPercent;
   private final SequencedMap<Integer, Report> reportsByBrokerId = new LinkedHashMap<>();
   private final NavigableSet<Report> longestFirst =
@@ -45,6 +47,14 @@ final class ApplyDelays {
    * small cluster does not limit the admission rate.
    */
   long getDelayMs(long nowMs) {
+    return getDelayMs(nowMs, ignoredPercent);
+  }
+
+  long getMedianDelayMs(long nowMs) {
+    return getDelayMs(nowMs, MEDIAN_PERCENT);
+  }
+
+  private long getDelayMs(long nowMs, int skippedPercent) {
     // Older reports are from stopped brokers.
     while (!reportsByBrokerId.isEmpty()
         && reportsByBrokerId.firstEntry().getValue().timeMs < nowMs - CommitHistory.RETENTION_MS) {
@@ -54,7 +64,7 @@ final class ApplyDelays {
       return 0;
     }
     Iterator<Report> reports = longestFirst.iterator();
-    for (int count = longestFirst.size() * ignoredPercent / 100; count > 0; count--) {
+    for (int count = Math.min(longestFirst.size() * skippedPercent / 100, longestFirst.size() - 2); count > 0; count--) {
       reports.next();
     }
     return Math.min(reports.next().delayMs, 2 * reports.next().delayMs);

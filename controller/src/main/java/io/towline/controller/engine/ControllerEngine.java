@@ -44,10 +44,10 @@ public final class ControllerEngine {
 
   private static final long STEP_DELAY_MS = 100;
 
-  /** A mass failover waits while the median broker lacks this many records, or this long. */
-  private static final int MAX_MASS_FAILOVER_BACKLOG = 30_000;
-
+  /** The longest waits of a step for lagging brokers. */
   private static final long MAX_MASS_FAILOVER_DELAY_MS = 100;
+
+  private static final long MAX_MASS_SHRINK_DELAY_MS = 200;
 
   private static final int MAX_UNPACED_BROKER_COUNT = 100;
   private static final int BROKERS_PER_NO_OP_DELAY_MS = 20;
@@ -63,6 +63,7 @@ public final class ControllerEngine {
   private final ArrayDeque<QueuedOperation> urgentQueue = new ArrayDeque<>();
   private final ArrayDeque<QueuedOperation> failoverQueue = new ArrayDeque<>();
   private final ArrayDeque<QueuedOperation> massFailoverQueue = new ArrayDeque<>();
+  private final ArrayDeque<QueuedOperation> massShrinkQueue = new ArrayDeque<>();
   private final ArrayDeque<QueuedOperation> registrationQueue = new ArrayDeque<>();
   private final ArrayDeque<QueuedOperation> normalQueue = new ArrayDeque<>();
   private final ArrayDeque<QueuedOperation> completionQueue = new ArrayDeque<>();
@@ -245,6 +246,7 @@ public final class ControllerEngine {
     // Nothing signals the observers' progress, so paced work polls for it.
     return bulkQueue.isEmpty()
             && massFailoverQueue.isEmpty()
+            && massShrinkQueue.isEmpty()
             && normalQueue.isEmpty()
             && completionQueue.isEmpty()
             && !getAdmission().hasUnfetchedBulkBatch()
@@ -274,20 +276,24 @@ public final class ControllerEngine {
     // One step a poll lets small changes pass while a whole zone is being fenced.
     boolean hasFailoverWork = !isQuorumBehind(active) && executeFirst(active, failoverQueue, time);
     hasFailoverWork |=
-        canAdmitMassFailover(active, time) && executeFirst(active, massFailoverQueue, time);
+        !isQuorumBehind(active) && executeMassStep(active, time);
     return repeatWithinLimits(active, () -> executeNormalOperation(active, time))
         || hasFailoverWork
         || hasRegistrations;
   }
 
-  /** The median is a live broker even if a zone has just stopped fetching. */
-  private boolean canAdmitMassFailover(WritePipeline active, Instants time) {
-    return !massFailoverQueue.isEmpty()
-        && !isQuorumBehind(active)
-        && (active.getPendingEndOffset() - getAdmission().getMedianFetchOffset()
-                < MAX_MASS_FAILOVER_BACKLOG
-            || time.monotonicMs() - massFailoverQueue.element().arrivalMs()
-                >= MAX_MASS_FAILOVER_DELAY_MS);
+  /** Returns whether it executed a step. Every failed leader precedes any failed follower. */
+  private boolean executeMassStep(WritePipeline active, Instants time) {
+    long nowMs = time.monotonicMs();
+    if (!massFailoverQueue.isEmpty()) {
+      return (getAdmission().canAdmitMassFailover(nowMs)
+              || nowMs - massFailoverQueue.element().arrivalMs() >= MAX_MASS_FAILOVER_DELAY_MS)
+          && executeFirst(active, massFailoverQueue, time);
+    }
+    return !massShrinkQueue.isEmpty()
+        && (getAdmission().canAdmitMassShrink(nowMs)
+            || nowMs - massShrinkQueue.element().arrivalMs() >= MAX_MASS_SHRINK_DELAY_MS)
+        && executeFirst(active, massShrinkQueue, time);
   }
 
   /** Runs {@code step} until it returns false, and returns whether a limit ended that earlier. */
@@ -473,6 +479,7 @@ public final class ControllerEngine {
       case URGENT -> urgentQueue;
       case FAILOVER -> failoverQueue;
       case MASS_FAILOVER -> massFailoverQueue;
+      case MASS_ISR_SHRINK -> massShrinkQueue;
       case REGISTRATION -> registrationQueue;
       case NORMAL -> normalQueue;
       case COMPLETION -> completionQueue;

@@ -12,6 +12,8 @@ public enum Priority {
    * The failover of many brokers, which keeps the backlog short so that another can overtake it.
    */
   MASS_FAILOVER,
+  /** The removal of those brokers from the other ISRs, which yields to the brokers' other work. */
+  MASS_ISR_SHRINK,
   /** Small changes, which wait only if they arrive faster than the brokers can fetch them. */
   NORMAL,
   /** ISR expansions that result from large changes, and are paced like them. */

@@ -1,5 +1,7 @@
 package io.towline.controller.partition;
 
+import io.towline.protocol.extension.ReservedValues;
+import io.towline.metadata.PartitionCondition;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.controller.election.PartitionEvent;
@@ -33,16 +35,22 @@ public final class AlterPartitionHandler
    */
   private static final int MIN_BULK_EXPANSION_COUNT = 100;
 
+  /** With this many displaced leaders, even small requests come from brokers that return. */
+  private static final int MIN_MASS_RETURN_PARTITION_COUNT = 10_000;
+
   private final ElectionRules rules;
   private final SuspectPartitions suspectPartitions;
   private final MinIsrChanges minIsrChanges;
   private final RefusedExpansions refusedExpansions;
+  private final List<BrokerSweeps> failureSweeps;
 
   public AlterPartitionHandler(
       ElectionRules rules,
       SuspectPartitions suspectPartitions,
       MinIsrChanges minIsrChanges,
-      RefusedExpansions refusedExpansions) {
+      RefusedExpansions refusedExpansions,
+      List<BrokerSweeps> failureSweeps) {
+    this.failureSweeps = failureSweeps;
     this.refusedExpansions = refusedExpansions;
     this.minIsrChanges = minIsrChanges;
     this.suspectPartitions = suspectPartitions;
@@ -86,7 +94,8 @@ public final class AlterPartitionHandler
    * {@code acks=all} write depends on it.
    */
   private boolean isCompletion(MetadataView image, AlterPartitionRequest request) {
-    boolean isLarge = countPartitions(request) >= MIN_BULK_EXPANSION_COUNT;
+    boolean isLarge = countPartitions(request) >= MIN_BULK_EXPANSION_COUNT
+ || image.countPartitions(PartitionCondition.NOT_ON_PREFERRED_LEADER) >= MIN_MASS_RETURN_PARTITION_COUNT;
     for (AlterPartitionRequest.Topic topic : request.topics()) {
       for (AlterPartitionRequest.Partition proposal : topic.partitions()) {
         Partition partition = image.getPartition(topic.topicId(), proposal.partitionIndex());
@@ -126,6 +135,10 @@ public final class AlterPartitionHandler
     Partition partition = topic.getPartition(index);
     if (partition == null) {
       return createError(index, ErrorCode.UNKNOWN_TOPIC_OR_PARTITION);
+    }
+    if (proposal.partitionEpoch() == ReservedValues.FAILOVER_PARTITION_EPOCH) {
+      expediteFailover(changes, topicId, index);
+      return createError(index, ErrorCode.INVALID_REQUEST);
     }
     int[] isr = getProposedIsr(proposal);
     ErrorCode error = validateProposal(image, senderId, partition, proposal, isr);
@@ -171,6 +184,15 @@ public final class AlterPartitionHandler
         result.isr(),
         result.leaderRecoveryState(),
         result.partitionEpoch());
+  }
+
+  /** This changes only the order of the records: the controller's own evidence decides. */
+  private void expediteFailover(ChangeSet changes, Uuid topicId, int index) {
+    for (BrokerSweeps sweeps : failureSweeps) {
+      Topic topic = requireNonNull(changes.getImage().getTopic(topicId));
+      sweeps.expeditePartition(
+          changes, new PartitionEntry(topic, index, topic.requirePartition(index)));
+    }
   }
 
   private void bumpPartitionEpoch(ChangeSet changes, Topic topic, int index, Partition partition) {

@@ -83,7 +83,8 @@ public final class BrokerSweeps {
 
   private final Visitor visitor;
   private final CoalescedTask dispatchTask;
-  private final CoalescedTask sweepTask;
+  private final CoalescedTask leaderTask;
+  private final CoalescedTask followerTask;
   private final IntLinkedOpenHashSet addedIds = new IntLinkedOpenHashSet();
   private final Pass leaders = new Pass(true);
   private final Pass followers = new Pass(false);
@@ -92,7 +93,8 @@ public final class BrokerSweeps {
   public BrokerSweeps(ControllerEngine engine, String name, Visitor visitor) {
     this.visitor = visitor;
     dispatchTask = new CoalescedTask(engine, name, Priority.FAILOVER, this::dispatchBrokers);
-    sweepTask = new CoalescedTask(engine, name, Priority.MASS_FAILOVER, this::runSweepStep);
+    leaderTask = new CoalescedTask(engine, name, Priority.MASS_FAILOVER, this::runLeaderStep);
+    followerTask = new CoalescedTask(engine, name, Priority.MASS_ISR_SHRINK, this::runFollowerStep);
   }
 
   public void addFailedBroker(int brokerId) {
@@ -114,8 +116,11 @@ public final class BrokerSweeps {
     if (!addedIds.isEmpty()) {
       dispatchTask.submit();
     }
-    if (isSweeping()) {
-      sweepTask.submit();
+    if (leaders.hasWork()) {
+      leaderTask.submit();
+    }
+    if (hasFollowerWork()) {
+      followerTask.submit();
     }
   }
 
@@ -129,24 +134,48 @@ public final class BrokerSweeps {
   }
 
   public boolean isSweeping() {
-    return leaders.hasWork() || followers.hasWork() || !sweptIds.isEmpty();
+    return leaders.hasWork() || hasFollowerWork();
+  }
+
+  /** Returns whether failed leaders wait for a pass. */
+  public boolean isReplacingLeaders() {
+    return leaders.hasWork();
+  }
+
+  /** Replaces a failed leader of {@code entry} ahead of the pass. */
+  public void expeditePartition(ChangeSet changes, PartitionEntry entry) {
+    if (visitor.isFailed(changes.getImage(), entry.partition().leader())) {
+      visitor.visitPartition(changes, entry);
+    }
+  }
+
+  private boolean hasFollowerWork() {
+    return followers.hasWork() || !sweptIds.isEmpty();
   }
 
   private boolean dispatchBrokers(ChangeSet changes) {
     if (addedIds.size() > (isSweeping() ? MAX_OVERTAKING_BROKER_COUNT : 1)) {
       leaders.waitingIds.addAll(addedIds);
       addedIds.clear();
-      sweepTask.submit();
+      leaderTask.submit();
     } else if (!addedIds.isEmpty()) {
       visitor.handleBroker(changes, addedIds.removeFirstInt());
     }
     return !addedIds.isEmpty();
   }
 
-  private boolean runSweepStep(ChangeSet changes) {
+  private boolean runLeaderStep(ChangeSet changes) {
     if (leaders.hasWork()) {
       leaders.runStep(changes, followers.waitingIds);
-    } else if (!sweptIds.isEmpty()) {
+    }
+    if (hasFollowerWork()) {
+      followerTask.submit();
+    }
+    return leaders.hasWork();
+  }
+
+  private boolean runFollowerStep(ChangeSet changes) {
+    if (!sweptIds.isEmpty()) {
       // Each batch of fences makes every broker derive its relays again.
       int visitCount = 0;
       while (!sweptIds.isEmpty()
@@ -159,6 +188,6 @@ public final class BrokerSweeps {
     } else if (followers.hasWork()) {
       followers.runStep(changes, sweptIds);
     }
-    return isSweeping();
+    return hasFollowerWork();
   }
 }

@@ -1,5 +1,6 @@
 package io.towline.controller.suspicion;
 
+import io.towline.controller.partition.BrokerSweeps;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.controller.engine.ControllerEngine;
@@ -98,6 +99,10 @@ public final class FailureDetector implements Suspects {
 
   public SuspectPartitions getPartitions() {
     return partitions;
+  }
+
+  public BrokerSweeps getSweeps() {
+    return exclusion.getSweeps();
   }
 
   /** Returns the suspicions of unfenced brokers, by id. Thread-safe. */
@@ -295,7 +300,7 @@ public final class FailureDetector implements Suspects {
     }
     suspicions = current;
     exclusion.updateBrokers(monitored, timeoutMs / 2, nowMs);
-    if (isRoundDue && controller.isCommitting(nowMs) && !exclusion.isSweeping()) {
+    if (isRoundDue && controller.isCommitting(nowMs) && !getSweeps().isSweeping()) {
       returns.startRound(changes.getCommittedImage(), monitored);
     }
   }

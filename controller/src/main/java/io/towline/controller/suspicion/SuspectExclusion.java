@@ -85,8 +85,8 @@ final class SuspectExclusion implements BrokerSweeps.Visitor {
     }
   }
 
-  boolean isSweeping() {
-    return sweeps.isSweeping();
+  BrokerSweeps getSweeps() {
+    return sweeps;
   }
 
   boolean isEmpty() {

@@ -1,5 +1,6 @@
 package io.towline.node.upstream;
 
+import io.towline.protocol.extension.LeaseGrant;
 import io.towline.network.ConnectionException;
 import io.towline.node.ControllerChannel;
 import io.towline.node.QuorumLink;
@@ -125,7 +126,7 @@ final class RelayRouter {
     routes.forEach(RelayRoute::reportStall);
     if (route == null) {
       // A controller that asks for no delay suspects no broker, and gets few heartbeats.
-      int delayMs = response.throttleTimeMs();
+      int delayMs = LeaseGrant.decode(response).heartbeatDelayMs();
       lastDirect =
           response.isFenced() || delayMs <= 0
               ? null

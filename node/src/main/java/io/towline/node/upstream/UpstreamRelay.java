@@ -1,5 +1,6 @@
 package io.towline.node.upstream;
 
+import io.towline.protocol.extension.LeaseGrant;
 import io.towline.network.ApiRegistry;
 import io.towline.network.Exchange;
 import io.towline.node.QuorumLink;
@@ -159,7 +160,7 @@ public final class UpstreamRelay {
 
   /** Makes the children's next heartbeats arrive together, so that none waits for the others. */
   private BrokerHeartbeatResponse addPhase(BrokerHeartbeatResponse response, int brokerId) {
-    int intervalMs = response.throttleTimeMs();
+    int intervalMs = LeaseGrant.decode(response).heartbeatDelayMs();
     if (intervalMs <= 0) {
       return response;
     }

@@ -23,7 +23,7 @@ public record LeaseGrant(int heartbeatDelayMs, boolean isGranted, boolean isAnyB
   }
 
   public static LeaseGrant decode(BrokerHeartbeatResponse response) {
-    int delayMs = response.throttleTimeMs();
+    int delayMs = MassFailoverNotice.decode(response).response().throttleTimeMs();
     return new LeaseGrant(delayMs, response.isCaughtUp() && !response.isFenced(), delayMs % 2 == 1);
   }
 

@@ -22,6 +22,12 @@ public final class ReservedValues {
   public static final int PROBE_PARTITION_EPOCH = -1;
 
   /**
+   * The partition epoch of a follower's AlterPartition, which asks the controller to handle this
+   * partition first if its leader has failed.
+   */
+  public static final int FAILOVER_PARTITION_EPOCH = -2;
+
+  /**
    * The {@code logStartOffset} of a Fetch for a replica's producer state at {@code fetchOffset}.
    * The state arrives as the records of an OFFSET_OUT_OF_RANGE response.
    */

@@ -21,6 +21,20 @@ final class UpstreamSignalsTest {
   }
 
   @Test
+  void readsAMassFailoverNoticeBesideALeaseAndAPhase() {
+    var lease =
+        LeaseGrant.create(600, true, true)
+            .encode(new BrokerHeartbeatResponse(0, (short) 0, true, false, false));
+    for (boolean isInProgress : new boolean[] {false, true}) {
+      var notice = new MassFailoverNotice(lease, isInProgress);
+      var relayed = new HeartbeatPhase(notice.encode(), 77).encode();
+
+      assertThat(MassFailoverNotice.decode(HeartbeatPhase.decode(relayed).response()))
+          .isEqualTo(notice);
+    }
+  }
+
+  @Test
   void takesNoOtherClientIdForARelay() {
     assertThat(RelayClientId.isRelayed(null)).isFalse();
     assertThat(RelayClientId.isRelayed("3/RELAY-URGENT")).isFalse();

@@ -1,5 +1,6 @@
 package io.towline.simulator.dataplane;
 
+import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -70,6 +71,8 @@ final class ScriptedCluster {
   private final MetadataImageBuilder metadata = MetadataImage.EMPTY.toBuilder();
   private Uuid topicId = Uuid.ZERO;
   private long nextBrokerEpoch = 1;
+
+  Consumer<AlterPartitionRequest> alterPartitionListener = _ -> {};
 
   ScriptedCluster(int directoryCount) throws IOException {
     this(directoryCount, Map.of());
@@ -294,6 +297,7 @@ final class ScriptedCluster {
     public void close() {}
 
     private AlterPartitionResponse alterPartitions(AlterPartitionRequest request) {
+      alterPartitionListener.accept(request);
       var results = new ArrayList<AlterPartitionResponse.Partition>();
       for (AlterPartitionRequest.Partition proposal : request.topics().getFirst().partitions()) {
         int index = proposal.partitionIndex();
