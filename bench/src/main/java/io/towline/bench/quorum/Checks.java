@@ -1,5 +1,6 @@
 package io.towline.bench.quorum;
 
+import java.util.function.Consumer;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,9 +18,37 @@ final class Checks {
   private final ConcurrentHashMap<Integer, Integer> leaderIdByEpoch = new ConcurrentHashMap<>();
   private volatile Leader latestLeader = new Leader(-1, 0);
 
+  private final ConcurrentHashMap<Long, String> batchesByBaseOffset = new ConcurrentHashMap<>();
+  private final Consumer<String> violationListener;
+
+  Checks() {
+    this(_ -> {});
+  }
+
+  Checks(Consumer<String> violationListener) {
+    this.violationListener = violationListener;
+  }
+
   synchronized void reportViolation(String message) {
     if (violations.size() < MAX_VIOLATION_COUNT) {
       violations.add(message);
+      violationListener.accept(message);
+    }
+  }
+
+  /** Makes the failure of any thread of this process a violation. */
+  void reportUncaughtFailures() {
+    Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> {
+      failure.printStackTrace(System.err);
+      reportViolation("Generator thread %s failed: %s".formatted(thread.getName(), failure));
+    });
+  }
+
+  /** Compares the committed batches of several processes. */
+  void recordBatch(long baseOffset, String description) {
+    String previous = batchesByBaseOffset.putIfAbsent(baseOffset, description);
+    if (previous != null && !previous.equals(description)) {
+      reportViolation("Two processes have committed %s and %s".formatted(previous, description));
     }
   }
 

@@ -166,9 +166,13 @@ final class Quorum {
 
   /** Suspends a node for {@code failover.pause.ms}, and returns once it runs again. */
   void pauseNode(int id) {
-    ChildProcess.sendSignal(getPid(id), "STOP");
+    setPaused(id, true);
     Simulation.sleepMillis(workload.getInt("failover.pause.ms"));
-    ChildProcess.sendSignal(getPid(id), "CONT");
+    setPaused(id, false);
+  }
+
+  void setPaused(int id, boolean isPaused) {
+    ChildProcess.sendSignal(getPid(id), isPaused ? "STOP" : "CONT");
   }
 
   synchronized long getPid(int id) {

@@ -95,11 +95,10 @@ public final class QuorumLoad {
     if (!workload.getString("generator.cpus").isEmpty()) {
       command.addAll(List.of("taskset", "-c", workload.getString("generator.cpus")));
     }
-    command.add(ProcessHandle.current().info().command().orElseThrow());
-    command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
-    command.addAll(List.of(workload.getString("generator.java.options").split("\\s+", -1)));
     command.addAll(
-        List.of("-cp", System.getProperty("java.class.path"), QuorumRun.class.getName()));
+        HostProcess.buildJavaCommand(
+            QuorumRun.class,
+            List.of(workload.getString("generator.java.options").split("\\s+", -1))));
     command.addAll(arguments);
     return new ProcessBuilder(command).inheritIO().start().waitFor();
   }

@@ -38,11 +38,7 @@ public final class QuorumRun {
   private QuorumRun(Workload workload, Quorum quorum) {
     this.workload = workload;
     simulation = new Simulation(workload, quorum);
-    Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> {
-      failure.printStackTrace(System.err);
-      simulation.checks.reportViolation(
-          "Generator thread %s failed: %s".formatted(thread.getName(), failure));
-    });
+    simulation.checks.reportUncaughtFailures();
     monitor = new GeneratorMonitor(simulation);
   }
 

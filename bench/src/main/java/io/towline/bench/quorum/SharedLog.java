@@ -1,5 +1,6 @@
 package io.towline.bench.quorum;
 
+import java.util.concurrent.ConcurrentSkipListMap;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.nio.ByteBuffer;
 import java.util.TreeMap;
@@ -27,8 +28,8 @@ final class SharedLog {
   private final Consumer<Batch> committedBatchConsumer;
   private final ConcurrentHashMap<BatchKey, Batch> receivedBatches = new ConcurrentHashMap<>();
 
-  @GuardedBy("this")
-  private final TreeMap<Long, Batch> committedBatches = new TreeMap<>();
+  /** It is changed only under this object's lock. */
+  private final ConcurrentSkipListMap<Long, Batch> committedBatches = new ConcurrentSkipListMap<>();
 
   private volatile long committedEndOffset;
 
@@ -102,7 +103,7 @@ final class SharedLog {
     }
   }
 
-  synchronized void markRangeVisible(
+  void markRangeVisible(
       long startOffset, long endOffset, int loopIndex, long nowNanos) {
     committedBatches
         .subMap(startOffset, endOffset)

@@ -1,5 +1,6 @@
 package io.towline.bench.quorum;
 
+import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.bench.disk.DeduplicatingDisk;
@@ -35,7 +36,6 @@ final class Simulation {
   final List<EventLoop> requestLoops = new ArrayList<>();
   final List<Broker> brokers = new ArrayList<>();
   final SharedLog log;
-  final SharedImages images = new SharedImages(replayLoop::execute, this::findMinVisibleOffset);
   final AdminClient admin;
 
   /** The log and snapshot bytes that the simulated Towline brokers have received. */
@@ -59,13 +59,19 @@ final class Simulation {
     view.recordsReplicaChanges = workload.getDouble("broker.apply.slowdown") > 0;
     var decoder = new LogDecoder(checks, controlLoop, view);
     boolean hasTowlineBrokers = workload.getStockBrokerPercent() < 100;
+    int processBrokerCount = workload.getInt("process.broker.count");
+    boolean hasProcesses = hasTowlineBrokers && workload.getInt("broker.count") > processBrokerCount;
+    var localHost = new BrokerHost(checks, replayLoop, this::handleHostEvent);
     log =
         new SharedLog(
             checks,
             workload.getInt("observer.thread.count"),
             batch -> {
               if (hasTowlineBrokers) {
-                images.addBatch(requireNonNull(batch.bytes));
+                localHost.addBatch(requireNonNull(batch.bytes));
+              }
+              if (hasProcesses) {
+                checks.recordBatch(batch.baseOffset, batch.toString());
               }
               decoderLoop.execute(() -> decoder.decodeBatch(batch));
             });
@@ -80,13 +86,30 @@ final class Simulation {
       observerLoops.add(new EventLoop("observer-" + index, checks));
     }
     view.isrRemovalListener = new IsrRecovery(this, List.of())::restoreLiveBroker;
-    var pages = new PagePool();
+    Consumer<HostCommand> host = localHost.connect(log);
+    int hostedCount = 0;
     for (int index = 0; index < workload.getInt("broker.count"); index++) {
       int id = FIRST_BROKER_ID + index;
-      brokers.add(
-          workload.isStockBroker(id)
-              ? new StockBroker(id, observerLoops.get(index % observerLoops.size()), this)
-              : new TowlineBroker(id, this, new DeduplicatingDisk(pages)));
+      if (workload.isStockBroker(id)) {
+        brokers.add(new StockBroker(id, observerLoops.get(index % observerLoops.size()), this));
+        continue;
+      }
+      if (hostedCount > 0 && hostedCount % processBrokerCount == 0) {
+        host = HostProcess.startProcess(this::handleHostEvent);
+      }
+      hostedCount++;
+      brokers.add(new TowlineBroker(id, this, host));
+    }
+  }
+
+  private void handleHostEvent(HostEvent event) {
+    switch (event) {
+      case HostEvent.BrokerEvent brokerEvent ->
+          ((TowlineBroker) getBroker(brokerEvent.brokerId())).handleEvent(brokerEvent);
+      case HostEvent.LeaderSeen(int leaderId, int epoch) -> checks.recordLeader(leaderId, epoch);
+      case HostEvent.Committed(long baseOffset, String description) ->
+          checks.recordBatch(baseOffset, description);
+      case HostEvent.Violation(String message) -> checks.reportViolation(message);
     }
   }
 
@@ -152,15 +175,6 @@ final class Simulation {
         .mapToLong(index -> cpuNanos[index] - startCpuNanos[index])
         .max()
         .orElseThrow();
-  }
-
-  private long findMinVisibleOffset() {
-    return brokers.stream()
-        .map(Broker::getObserver)
-        .filter(observer -> observer.measured)
-        .mapToLong(observer -> observer.visibleOffset)
-        .min()
-        .orElse(0);
   }
 
   void startBrokers() {

@@ -1,50 +1,28 @@
 package io.towline.bench.quorum;
 
-import static java.util.Objects.requireNonNull;
-
-import io.towline.broker.partition.PartitionId;
-import io.towline.broker.partition.leader.IsrProposal;
-import io.towline.broker.replication.AlterPartitionSender;
-import io.towline.config.Config;
 import io.towline.protocol.ErrorCode;
-import io.towline.protocol.Uuid;
-import io.towline.protocol.message.cluster.AlterPartitionRequest.BrokerState;
-import io.towline.protocol.message.cluster.AlterPartitionResponse;
-import io.towline.storage.MetaProperties;
-import io.towline.storage.disk.Disk;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Random;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import org.jspecify.annotations.Nullable;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.Consumer;
 
-/** Starts and stops the {@link TowlineNode}s of one broker id, and passes them its ISR changes. */
+/** The generator's side of a {@link HostedBroker}. */
 final class TowlineBroker extends Broker {
   private final Simulation simulation;
   private final TowlineObserver observer;
-  private final MetaProperties identity;
-  private final Disk disk;
+  private final Consumer<HostCommand> host;
+  private final Map<Long, Change> unansweredChanges = new HashMap<>();
+  private long nextProposalId;
 
-  /** The node's thread reads it. */
-  private final Set<Change> unansweredChanges = ConcurrentHashMap.newKeySet();
-
-  private volatile @Nullable TowlineNode node;
-  private volatile CompletableFuture<Void> resumption = new CompletableFuture<>();
-
-  TowlineBroker(int id, Simulation simulation, Disk disk) {
+  TowlineBroker(int id, Simulation simulation, Consumer<HostCommand> host) {
     super(id);
     this.simulation = simulation;
-    this.disk = disk;
+    this.host = host;
     observer =
         new TowlineObserver(
             id, simulation, () -> simulation.controlLoop.execute(this::releaseDeferredChanges));
-    identity =
-        new MetaProperties(
-            simulation.workload.getString("cluster.id"), id, Uuid.generate(new Random()));
   }
 
   @Override
@@ -55,127 +33,94 @@ final class TowlineBroker extends Broker {
   @Override
   void start() {
     state = State.STARTING;
-    runTransition(
-        () -> {
-          stopNode();
-          startNode();
-        },
-        () -> {
-          state = State.RUNNING;
-          observer.measured = true;
-        });
+    observer.caughtUpNanos = 0;
+    host.accept(
+        new HostCommand.Start(
+            id,
+            simulation.workload.getString("cluster.id"),
+            simulation.quorum.buildBrokerConfig(id)));
   }
 
   @Override
   void beginControlledShutdown() {
     state = State.SHUTTING_DOWN;
-    runTransition(this::stopNode, this::markStopped);
+    host.accept(new HostCommand.Stop(id));
   }
 
   @Override
   void beginCrash() {
-    resumption = new CompletableFuture<>();
-    requireNonNull(node).pauseUntil(resumption);
-    observer.measured = false;
+    host.accept(new HostCommand.Pause(id));
     markStopped();
   }
 
   @Override
   void submitChange(Change change) {
     change.attemptCount = 1;
-    unansweredChanges.add(change);
+    long proposalId = nextProposalId++;
+    unansweredChanges.put(proposalId, change);
     if (state != State.RUNNING) {
-      simulation.controlLoop.execute(() -> abandonChange(change));
+      simulation.controlLoop.execute(() -> abandonChange(proposalId));
       return;
     }
     Partition partition = change.getPartition();
-    var topicId =
-        new Uuid(
-            partition.topicId.getMostSignificantBits(),
-            partition.topicId.getLeastSignificantBits());
-    List<BrokerState> members =
-        Arrays.stream(change.brokerIds)
-            .mapToObj(brokerId -> new BrokerState(brokerId, simulation.getBroker(brokerId).epoch))
-            .toList();
-    requireNonNull(node)
-        .submitProposal(
-            new PendingChange(
-                this,
-                change,
-                new PartitionId(topicId, partition.index),
-                new IsrProposal(
-                    change.leaderEpoch, change.partitionEpoch, members, !change.isExpansion)));
+    host.accept(
+        new HostCommand.Propose(
+            id,
+            proposalId,
+            new UUID(
+                partition.topicId.getMostSignificantBits(),
+                partition.topicId.getLeastSignificantBits()),
+            partition.index,
+            change.leaderEpoch,
+            change.partitionEpoch,
+            change.brokerIds,
+            Arrays.stream(change.brokerIds)
+                .mapToLong(brokerId -> simulation.getBroker(brokerId).epoch)
+                .toArray(),
+            !change.isExpansion));
   }
 
-  /**
-   * Runs {@code blockingStep} on another thread, and then {@code completion} on the control loop.
-   */
-  private void runTransition(Runnable blockingStep, Runnable completion) {
-    Thread.startVirtualThread(() -> {
-      blockingStep.run();
-      simulation.controlLoop.execute(completion);
-    });
-  }
-
-  private void startNode() {
-    try {
-      var config = new Config("broker " + id, simulation.quorum.buildBrokerConfig(id));
-      var started = new TowlineNode(this, config, identity, disk);
-      node = started;
-      started.joinCluster();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  private void stopNode() {
-    TowlineNode stopping = node;
-    if (stopping != null) {
-      // The shutdown precedes the resumption, so that a crashed incarnation is never unfenced.
-      CompletableFuture<Void> shutdown = stopping.lifecycle.stop();
-      resumption.complete(null);
-      shutdown.join();
-      observer.measured = false;
-      stopping.close();
-      observer.caughtUpNanos = 0;
-      node = null;
+  /** Any thread may call it. */
+  void handleEvent(HostEvent.BrokerEvent event) {
+    EventLoop loop = simulation.controlLoop;
+    switch (event) {
+      case HostEvent.Applied applied -> observer.recordProgress(applied);
+      case HostEvent.Registered registered -> epoch = registered.brokerEpoch();
+      case HostEvent.Unfenced _ ->
+          loop.execute(() -> {
+            state = State.RUNNING;
+            observer.measured = true;
+          });
+      case HostEvent.Stopped _ -> loop.execute(this::markStopped);
+      case HostEvent.Answered answer ->
+          loop.execute(
+              () -> recordResponse(answer.proposalId(), answer.errorCode(), answer.nanos()));
+      case HostEvent.Unanswered attempt -> loop.execute(() -> countAttempt(attempt.proposalId()));
     }
   }
 
   private void markStopped() {
     state = State.STOPPED;
+    observer.measured = false;
     stoppedNanos = System.nanoTime();
-    List.copyOf(unansweredChanges).forEach(this::abandonChange);
+    List.copyOf(unansweredChanges.keySet()).forEach(this::abandonChange);
   }
 
-  private void abandonChange(Change change) {
-    recordResponse(change, ErrorCode.BROKER_NOT_AVAILABLE.code(), System.nanoTime());
+  private void countAttempt(long proposalId) {
+    Change change = unansweredChanges.get(proposalId);
+    if (change != null) {
+      change.attemptCount++;
+    }
   }
 
-  private void recordResponse(Change change, short errorCode, long responseNanos) {
-    if (unansweredChanges.remove(change)) {
+  private void abandonChange(long proposalId) {
+    recordResponse(proposalId, ErrorCode.BROKER_NOT_AVAILABLE.code(), System.nanoTime());
+  }
+
+  private void recordResponse(long proposalId, short errorCode, long responseNanos) {
+    Change change = unansweredChanges.remove(proposalId);
+    if (change != null) {
       simulation.tracker.recordResponse(change, normalizeErrorCode(errorCode), responseNanos);
-    }
-  }
-
-  private record PendingChange(
-      TowlineBroker broker, Change change, PartitionId partitionId, IsrProposal proposal)
-      implements AlterPartitionSender.Pending {
-    @Override
-    public boolean isPending() {
-      return broker.unansweredChanges.contains(change);
-    }
-
-    @Override
-    public void recordUnanswered() {
-      broker.simulation.controlLoop.execute(() -> change.attemptCount++);
-    }
-
-    @Override
-    public void complete(AlterPartitionResponse.Partition result) {
-      long responseNanos = System.nanoTime();
-      broker.simulation.controlLoop.execute(
-          () -> broker.recordResponse(change, result.errorCode(), responseNanos));
     }
   }
 }

@@ -42,13 +42,13 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * One incarnation of a {@link TowlineBroker}: production's network, Raft observer, lifecycle and
+ * One incarnation of a {@link HostedBroker}: production's network, Raft observer, lifecycle and
  * ISR proposals, wired as in {@code BrokerServer}. All its event loops are one thread.
  */
 final class TowlineNode implements BrokerLifecycle.Member {
   final BrokerLifecycle lifecycle;
 
-  private final TowlineBroker broker;
+  private final HostedBroker broker;
   private final Map<Path, Uuid> directoryIds;
   private final EventLoop eventLoop;
   private final Network network;
@@ -61,7 +61,7 @@ final class TowlineNode implements BrokerLifecycle.Member {
   private final AlterPartitionSender expansionSender;
   private final LeadershipLease lease = new LeadershipLease();
 
-  TowlineNode(TowlineBroker broker, Config config, MetaProperties identity, Disk disk)
+  TowlineNode(HostedBroker broker, Config config, MetaProperties identity, Disk disk)
       throws IOException {
     this.broker = broker;
     Path directory = NodeSettings.getMetadataDirectory(config);
@@ -92,9 +92,9 @@ final class TowlineNode implements BrokerLifecycle.Member {
         new ProposalChannels(
             upstream.createChannel(Lane.URGENT, new ActiveControllerChannel(link, clientId)),
             upstream.createChannel(Lane.EXPANSIONS, new ActiveControllerChannel(link, clientId)));
-    urgentSender = new AlterPartitionSender(broker.id, () -> broker.epoch, link, channels.urgent());
+    urgentSender = new AlterPartitionSender(broker.id, broker::getEpoch, link, channels.urgent());
     expansionSender =
-        new AlterPartitionSender(broker.id, () -> broker.epoch, link, channels.expansions());
+        new AlterPartitionSender(broker.id, broker::getEpoch, link, channels.expansions());
     server = network.createServer(Role.BROKER, Authorizer.DISABLED);
     new ApiVersionsHandler(applier.getReceivedImage()::getImage, raft).register(server);
     upstream.registerApis(server);
@@ -110,7 +110,7 @@ final class TowlineNode implements BrokerLifecycle.Member {
     server.start();
     raft.start(
         broker
-            .getObserver()
+            .commits
             .createListener(
                 eventLoop,
                 update -> {
@@ -146,7 +146,7 @@ final class TowlineNode implements BrokerLifecycle.Member {
 
   @Override
   public long getPreviousEpoch() {
-    return broker.epoch;
+    return broker.getEpoch();
   }
 
   @Override
@@ -161,7 +161,7 @@ final class TowlineNode implements BrokerLifecycle.Member {
 
   @Override
   public void start(long brokerEpoch) {
-    broker.epoch = brokerEpoch;
+    broker.recordRegistration(brokerEpoch);
   }
 
   // The remaining steps concern the data path, which a simulated broker lacks.

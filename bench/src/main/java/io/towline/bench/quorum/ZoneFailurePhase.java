@@ -19,11 +19,26 @@ final class ZoneFailurePhase {
     ShapedLinks.Meter outageLinks = simulation.quorum.links.createMeter();
     outageLinks.beginInterval();
     long startOffset = simulation.log.getCommittedEndOffset();
+    Checks.Leader leader = simulation.checks.getLatestLeader();
+    boolean includesLeader = workload.getBoolean("zone.includes.leader");
+    simulation.controlLoop.run(simulation.view.lastLeadershipLoss::clear);
+    if (includesLeader) {
+      simulation.quorum.setPaused(leader.id(), true);
+    }
     simulation.controlLoop.execute(() -> zone.forEach(Broker::beginCrash));
     simulation.waitUntil(
         "the zone is silent",
         () -> zone.stream().allMatch(broker -> broker.state == Broker.State.STOPPED));
     long silenceNanos = zone.stream().mapToLong(broker -> broker.stoppedNanos).min().orElseThrow();
+    if (includesLeader) {
+      simulation.waitUntil(
+          "a new leader is elected",
+          () -> simulation.checks.getLatestLeader().epoch() > leader.epoch());
+      figures.put("elected_ms", Figures.toMillis(System.nanoTime() - silenceNanos));
+    }
+    simulation.waitUntil(
+        "a leadership has moved", () -> !simulation.view.lastLeadershipLoss.isEmpty());
+    figures.put("first_leader_moved_ms", Figures.toMillis(System.nanoTime() - silenceNanos));
     simulation.waitUntil(
         "the zone is fenced",
         () -> zone.stream().noneMatch(broker -> simulation.view.unfencedBrokerIds.get(broker.id)));
@@ -52,6 +67,9 @@ final class ZoneFailurePhase {
     ShapedLinks.Meter returnLinks = simulation.quorum.links.createMeter();
     returnLinks.beginInterval();
     long returnNanos = System.nanoTime();
+    if (includesLeader) {
+      simulation.quorum.setPaused(leader.id(), false);
+    }
     recovery.runUntilVisible();
     long endNanos = System.nanoTime();
     returnLinks.endInterval();
