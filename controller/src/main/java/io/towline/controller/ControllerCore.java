@@ -127,7 +127,11 @@ public final class ControllerCore {
             new CreatePartitionsHandler(quotas, balancer::getPlacementAdvice),
             new DeleteTopicsHandler(config, quotas, nameReuseBarrier),
             new AlterPartitionHandler(
-                electionRules, failureDetector.getPartitions(), minIsrChanges, refusedExpansions, List.of(failureDetector.getSweeps(), fencing.getSweeps())),
+                electionRules,
+                failureDetector.getPartitions(),
+                minIsrChanges,
+                refusedExpansions,
+                List.of(failureDetector.getSweeps(), fencing.getSweeps())),
             new AlterReassignmentsHandler(reassignments),
             new ListReassignmentsHandler(),
             new ElectLeadersHandler(electionRules, comparisons::awaitsAnswer),

@@ -1,11 +1,5 @@
 package io.towline.controller;
 
-import io.towline.protocol.extension.ReservedValues;
-import io.towline.protocol.extension.MassFailoverNotice;
-import io.towline.protocol.message.cluster.BrokerHeartbeatResponse;
-import java.util.NavigableMap;
-import java.util.TreeMap;
-import io.towline.metadata.BrokerIds;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.config.Config;
@@ -17,6 +11,7 @@ import io.towline.controller.operation.Priority;
 import io.towline.controller.operation.RequestContext;
 import io.towline.controller.operation.RequestHandler;
 import io.towline.metadata.Broker;
+import io.towline.metadata.BrokerIds;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Partition;
 import io.towline.metadata.PartitionEntry;
@@ -35,9 +30,12 @@ import io.towline.protocol.Response;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.extension.BrokerCondition;
 import io.towline.protocol.extension.IncarnationIds;
+import io.towline.protocol.extension.MassFailoverNotice;
 import io.towline.protocol.extension.RegistrationOrder;
+import io.towline.protocol.extension.ReservedValues;
 import io.towline.protocol.message.cluster.AlterPartitionRequest;
 import io.towline.protocol.message.cluster.BrokerHeartbeatRequestBuilder;
+import io.towline.protocol.message.cluster.BrokerHeartbeatResponse;
 import io.towline.protocol.message.cluster.BrokerRegistrationRequestBuilder;
 import io.towline.protocol.metadata.MetadataRecord;
 import io.towline.protocol.metadata.PartitionRecordBuilder;
@@ -51,7 +49,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
@@ -294,7 +294,8 @@ final class ZoneCluster {
                 .setBrokerId(brokerId)
                 .setBrokerEpoch(broker.epoch())
                 .setWantShutDown(brokerId == shuttingDownId)
-                .setCurrentMetadataOffset(committedOffsetsByTimeMs.floorEntry(getNowMs() - applyDelayMs).getValue() - 1)
+                .setCurrentMetadataOffset(
+                    committedOffsetsByTimeMs.floorEntry(getNowMs() - applyDelayMs).getValue() - 1)
                 .setOfflineLogDirs(BrokerCondition.NORMAL.appendTo(List.of()))
                 .build());
       }
@@ -330,7 +331,10 @@ final class ZoneCluster {
     Q typedRequest = handler.getRequestType().cast(request);
     handler.handleArrival(typedRequest, CONTEXT, getNowMs());
     core.getEngine()
-        .submit(new RequestOperation<>(handler, typedRequest, CONTEXT, (response, _) -> recordResponse(response)), getNowMs());
+        .submit(
+            new RequestOperation<>(
+                handler, typedRequest, CONTEXT, (response, _) -> recordResponse(response)),
+            getNowMs());
   }
 
   private void recordResponse(Response response) {

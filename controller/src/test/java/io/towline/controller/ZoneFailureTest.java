@@ -1,13 +1,13 @@
 package io.towline.controller;
 
-import io.towline.metadata.PartitionEntry;
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.metadata.Broker;
 import io.towline.metadata.PartitionCondition;
+import io.towline.metadata.PartitionEntry;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -74,12 +74,14 @@ class ZoneFailureTest {
     cluster.runFor(30);
 
     assertThat(cluster.countPartitions(partition -> isInRack(partition.leader()))).isPositive();
-    assertThat(followed).allSatisfy(entry -> {
-      int leaderId = requireNonNull(cluster.image.findEntry(entry.getKey())).partition().leader();
-      assertThat(isInRack(leaderId)).isFalse();
-      assertThat(leaderId != entry.partition().leader())
-          .isEqualTo(isInRack(entry.partition().leader()));
-    });
+    assertThat(followed)
+        .allSatisfy(entry -> {
+          int leaderId =
+              requireNonNull(cluster.image.findEntry(entry.getKey())).partition().leader();
+          assertThat(isInRack(leaderId)).isFalse();
+          assertThat(leaderId != entry.partition().leader())
+              .isEqualTo(isInRack(entry.partition().leader()));
+        });
     waitUntil(() -> !cluster.isMassFailoverAnnounced);
   }
 

@@ -1,9 +1,9 @@
 package io.towline.node;
 
-import io.towline.protocol.extension.MassFailoverNotice;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.extension.BrokerCondition;
 import io.towline.protocol.extension.LeaseGrant;
+import io.towline.protocol.extension.MassFailoverNotice;
 import io.towline.protocol.extension.SuspicionExemption;
 import io.towline.protocol.message.cluster.BrokerHeartbeatResponse;
 import java.util.List;

@@ -1,10 +1,10 @@
 package io.towline.bench.quorum;
 
-import java.util.function.Consumer;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 
 /** Collects the violations that fail a run, and tracks the leader of each epoch. Thread-safe. */
 final class Checks {

@@ -6,12 +6,12 @@ import io.towline.node.follower.MetadataUpdate;
 import io.towline.raft.LogPosition;
 import io.towline.raft.RaftListener;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
 
 /**
- * Checks and reports what the Raft node of a {@link HostedBroker} delivers. It replaces the broker's
- * replay thread: each delivery yields the image that {@link SharedImages} has for its offset.
+ * Checks and reports what the Raft node of a {@link HostedBroker} delivers. It replaces the
+ * broker's replay thread: each delivery yields the image that {@link SharedImages} has for its
+ * offset.
  */
 final class CommitChecker {
   private final int brokerId;
@@ -55,9 +55,11 @@ final class CommitChecker {
             SharedLog.LOG_OVERHEAD_BYTES + batches.getInt(position + SharedLog.LENGTH_POSITION);
         batch = context.log().internBatch(batches, position, sizeBytes, batch);
         if (batch.baseOffset != deliveredOffset) {
-          context.checks().reportViolation(
-              "Observer %d received %s, expected baseOffset=%d"
-                  .formatted(brokerId, batch, deliveredOffset));
+          context
+              .checks()
+              .reportViolation(
+                  "Observer %d received %s, expected baseOffset=%d"
+                      .formatted(brokerId, batch, deliveredOffset));
           return;
         }
         context.log().commitBatch(batch);
@@ -96,8 +98,9 @@ final class CommitChecker {
 
     private void requestImage() {
       long offset = deliveredOffset;
-      context.images().requestImage(
-          offset, image -> raftThread.execute(() -> applyImage(offset, image)));
+      context
+          .images()
+          .requestImage(offset, image -> raftThread.execute(() -> applyImage(offset, image)));
     }
 
     private void applyImage(long offset, MetadataImage image) {

@@ -1,12 +1,13 @@
 package io.towline.bench.quorum;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import static java.util.Objects.requireNonNull;
 
 /**
  * Runs a {@link BrokerHost} in a child of the generator, since a simulated Towline broker needs
@@ -34,7 +35,9 @@ public final class HostProcess {
     Runtime.getRuntime().halt(0);
   }
 
-  /** Returns the command that runs {@code mainClass} with this JVM's options and {@code options}. */
+  /**
+   * Returns the command that runs {@code mainClass} with this JVM's options and {@code options}.
+   */
   static List<String> buildJavaCommand(Class<?> mainClass, List<String> options) {
     var command = new ArrayList<String>();
     command.add(ProcessHandle.current().info().command().orElseThrow());

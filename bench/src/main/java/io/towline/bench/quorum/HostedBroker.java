@@ -1,6 +1,7 @@
 package io.towline.bench.quorum;
 
 import static java.util.Objects.requireNonNull;
+
 import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.leader.IsrProposal;
 import io.towline.broker.replication.AlterPartitionSender;

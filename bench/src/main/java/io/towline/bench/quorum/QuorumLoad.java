@@ -2,7 +2,6 @@ package io.towline.bench.quorum;
 
 import io.towline.bench.harness.Summary;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

@@ -1,10 +1,8 @@
 package io.towline.bench.quorum;
 
-import java.util.concurrent.ConcurrentSkipListMap;
-import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.nio.ByteBuffer;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -103,8 +101,7 @@ final class SharedLog {
     }
   }
 
-  void markRangeVisible(
-      long startOffset, long endOffset, int loopIndex, long nowNanos) {
+  void markRangeVisible(long startOffset, long endOffset, int loopIndex, long nowNanos) {
     committedBatches
         .subMap(startOffset, endOffset)
         .values()

@@ -1,10 +1,7 @@
 package io.towline.bench.quorum;
 
-import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
-import io.towline.bench.disk.DeduplicatingDisk;
-import io.towline.bench.disk.PagePool;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -12,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.DescribeQuorumResponseData;
@@ -60,7 +58,8 @@ final class Simulation {
     var decoder = new LogDecoder(checks, controlLoop, view);
     boolean hasTowlineBrokers = workload.getStockBrokerPercent() < 100;
     int processBrokerCount = workload.getInt("process.broker.count");
-    boolean hasProcesses = hasTowlineBrokers && workload.getInt("broker.count") > processBrokerCount;
+    boolean hasProcesses =
+        hasTowlineBrokers && workload.getInt("broker.count") > processBrokerCount;
     var localHost = new BrokerHost(checks, replayLoop, this::handleHostEvent);
     log =
         new SharedLog(

@@ -42,8 +42,8 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * One incarnation of a {@link HostedBroker}: production's network, Raft observer, lifecycle and
- * ISR proposals, wired as in {@code BrokerServer}. All its event loops are one thread.
+ * One incarnation of a {@link HostedBroker}: production's network, Raft observer, lifecycle and ISR
+ * proposals, wired as in {@code BrokerServer}. All its event loops are one thread.
  */
 final class TowlineNode implements BrokerLifecycle.Member {
   final BrokerLifecycle lifecycle;
@@ -109,14 +109,12 @@ final class TowlineNode implements BrokerLifecycle.Member {
   void joinCluster() {
     server.start();
     raft.start(
-        broker
-            .commits
-            .createListener(
-                eventLoop,
-                update -> {
-                  metadataRelay.handleUpdate(update);
-                  applier.handleUpdate(update);
-                }));
+        broker.commits.createListener(
+            eventLoop,
+            update -> {
+              metadataRelay.handleUpdate(update);
+              applier.handleUpdate(update);
+            }));
     lifecycle.start().join();
   }
 

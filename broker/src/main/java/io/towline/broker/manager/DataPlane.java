@@ -111,7 +111,12 @@ public final class DataPlane {
             replicas,
             directories,
             configs,
-            new ReplicaFetchers(broker, environment.peers(), environment.catchUpPeers(), proposalChannels.urgent(), limits),
+            new ReplicaFetchers(
+                broker,
+                environment.peers(),
+                environment.catchUpPeers(),
+                proposalChannels.urgent(),
+                limits),
             environment,
             proposalChannels,
             fetchHandler::expectFollower);

@@ -1,7 +1,5 @@
 package io.towline.broker.replication;
 
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.broker.partition.LocalBroker;
 import io.towline.broker.partition.PartitionId;
@@ -12,6 +10,8 @@ import io.towline.protocol.message.cluster.AlterPartitionResponse;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Names the followed partitions with recent records to a controller that is replacing many failed
@@ -117,12 +117,13 @@ final class FailoverRequests {
         .values()
         .removeIf(active -> !active.isPending() || nowMs - active.activityMs > MAX_ACTIVITY_AGE_MS);
     int brokerCount = Math.max(1, broker.getImage().cluster().brokers().size());
-    List<ActivePartition> requested = partitions.sequencedValues().reversed().stream()
-        .filter(active ->
-            nowMs - active.lastResponseMs.getAsLong() >= MIN_SILENCE_MS
-                && nowMs - active.requestMs >= REPEAT_INTERVAL_MS)
-        .limit(Math.ceilDiv(MAX_CLUSTER_REQUEST_COUNT, brokerCount))
-        .toList();
+    List<ActivePartition> requested =
+        partitions.sequencedValues().reversed().stream()
+            .filter(active ->
+                nowMs - active.lastResponseMs.getAsLong() >= MIN_SILENCE_MS
+                    && nowMs - active.requestMs >= REPEAT_INTERVAL_MS)
+            .limit(Math.ceilDiv(MAX_CLUSTER_REQUEST_COUNT, brokerCount))
+            .toList();
     if (!requested.isEmpty()) {
       LOG.info("Asking the controller to handle {} active partitions first", requested.size());
     }

@@ -1,9 +1,9 @@
 package io.towline.broker.replication;
 
-import io.towline.node.ControllerChannel;
 import io.towline.broker.partition.LocalBroker;
 import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.PartitionReplica;
+import io.towline.node.ControllerChannel;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -28,7 +28,12 @@ public final class ReplicaFetchers {
   private final Map<PartitionId, Route> routes = new HashMap<>();
   private final Map<LeaderFetcher, List<Runnable>> changes = new LinkedHashMap<>();
 
-  public ReplicaFetchers(LocalBroker broker, Peers peers, Peers catchUpPeers, ControllerChannel controller, FetchLimits limits) {
+  public ReplicaFetchers(
+      LocalBroker broker,
+      Peers peers,
+      Peers catchUpPeers,
+      ControllerChannel controller,
+      FetchLimits limits) {
     this.broker = broker;
     this.peers = peers;
     this.limits = limits;

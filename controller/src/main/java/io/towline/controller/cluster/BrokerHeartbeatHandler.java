@@ -1,8 +1,5 @@
 package io.towline.controller.cluster;
 
-import io.towline.protocol.extension.MassFailoverNotice;
-import io.towline.protocol.extension.PeerVersion;
-import io.towline.node.PeerCapabilities;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.controller.engine.ControllerEngine;
@@ -15,11 +12,14 @@ import io.towline.controller.partition.LeaderElections;
 import io.towline.controller.suspicion.FailureDetector;
 import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataView;
+import io.towline.node.PeerCapabilities;
 import io.towline.node.Responsiveness;
 import io.towline.node.upstream.HeartbeatStates;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.acl.AclOperation;
+import io.towline.protocol.extension.MassFailoverNotice;
+import io.towline.protocol.extension.PeerVersion;
 import io.towline.protocol.extension.RelayClientId;
 import io.towline.protocol.message.cluster.BrokerHeartbeatRequest;
 import io.towline.protocol.message.cluster.BrokerHeartbeatResponse;

@@ -64,7 +64,9 @@ final class ApplyDelays {
       return 0;
     }
     Iterator<Report> reports = longestFirst.iterator();
-    for (int count = Math.min(longestFirst.size() * skippedPercent / 100, longestFirst.size() - 2); count > 0; count--) {
+    for (int count = Math.min(longestFirst.size() * skippedPercent / 100, longestFirst.size() - 2);
+        count > 0;
+        count--) {
       reports.next();
     }
     return Math.min(reports.next().delayMs, 2 * reports.next().delayMs);

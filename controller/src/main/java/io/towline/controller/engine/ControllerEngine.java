@@ -275,8 +275,7 @@ public final class ControllerEngine {
     }
     // One step a poll lets small changes pass while a whole zone is being fenced.
     boolean hasFailoverWork = !isQuorumBehind(active) && executeFirst(active, failoverQueue, time);
-    hasFailoverWork |=
-        !isQuorumBehind(active) && executeMassStep(active, time);
+    hasFailoverWork |= !isQuorumBehind(active) && executeMassStep(active, time);
     return repeatWithinLimits(active, () -> executeNormalOperation(active, time))
         || hasFailoverWork
         || hasRegistrations;

@@ -1,7 +1,5 @@
 package io.towline.controller.partition;
 
-import io.towline.protocol.extension.ReservedValues;
-import io.towline.metadata.PartitionCondition;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.controller.election.PartitionEvent;
@@ -13,6 +11,7 @@ import io.towline.metadata.Broker;
 import io.towline.metadata.BrokerIds;
 import io.towline.metadata.MetadataView;
 import io.towline.metadata.Partition;
+import io.towline.metadata.PartitionCondition;
 import io.towline.metadata.PartitionEntry;
 import io.towline.metadata.Topic;
 import io.towline.node.PeerCapabilities;
@@ -20,6 +19,7 @@ import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.acl.AclOperation;
 import io.towline.protocol.extension.IncarnationIds;
+import io.towline.protocol.extension.ReservedValues;
 import io.towline.protocol.message.cluster.AlterPartitionRequest;
 import io.towline.protocol.message.cluster.AlterPartitionResponse;
 import java.util.ArrayList;
@@ -94,8 +94,10 @@ public final class AlterPartitionHandler
    * {@code acks=all} write depends on it.
    */
   private boolean isCompletion(MetadataView image, AlterPartitionRequest request) {
-    boolean isLarge = countPartitions(request) >= MIN_BULK_EXPANSION_COUNT
- || image.countPartitions(PartitionCondition.NOT_ON_PREFERRED_LEADER) >= MIN_MASS_RETURN_PARTITION_COUNT;
+    boolean isLarge =
+        countPartitions(request) >= MIN_BULK_EXPANSION_COUNT
+            || image.countPartitions(PartitionCondition.NOT_ON_PREFERRED_LEADER)
+                >= MIN_MASS_RETURN_PARTITION_COUNT;
     for (AlterPartitionRequest.Topic topic : request.topics()) {
       for (AlterPartitionRequest.Partition proposal : topic.partitions()) {
         Partition partition = image.getPartition(topic.topicId(), proposal.partitionIndex());

@@ -1,12 +1,12 @@
 package io.towline.controller.suspicion;
 
-import io.towline.controller.partition.BrokerSweeps;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.controller.engine.ControllerEngine;
 import io.towline.controller.engine.Task;
 import io.towline.controller.operation.ChangeSet;
 import io.towline.controller.operation.Priority;
+import io.towline.controller.partition.BrokerSweeps;
 import io.towline.controller.partition.ElectionRules;
 import io.towline.controller.partition.SuspectPartitions;
 import io.towline.controller.partition.Suspects;

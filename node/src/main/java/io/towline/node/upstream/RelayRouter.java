@@ -1,6 +1,5 @@
 package io.towline.node.upstream;
 
-import io.towline.protocol.extension.LeaseGrant;
 import io.towline.network.ConnectionException;
 import io.towline.node.ControllerChannel;
 import io.towline.node.QuorumLink;
@@ -8,6 +7,7 @@ import io.towline.node.relay.RelayTopology;
 import io.towline.node.upstream.HedgedRequest.Call;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
+import io.towline.protocol.extension.LeaseGrant;
 import io.towline.protocol.extension.RelayClientId.Lane;
 import io.towline.protocol.message.cluster.AlterPartitionRequest;
 import io.towline.protocol.message.cluster.BrokerHeartbeatRequest;

@@ -1,6 +1,5 @@
 package io.towline.node.upstream;
 
-import io.towline.protocol.extension.LeaseGrant;
 import io.towline.network.ApiRegistry;
 import io.towline.network.Exchange;
 import io.towline.node.QuorumLink;
@@ -10,6 +9,7 @@ import io.towline.protocol.Request;
 import io.towline.protocol.Response;
 import io.towline.protocol.acl.AclOperation;
 import io.towline.protocol.extension.HeartbeatPhase;
+import io.towline.protocol.extension.LeaseGrant;
 import io.towline.protocol.extension.RelayClientId;
 import io.towline.protocol.extension.RelayClientId.Hop;
 import io.towline.protocol.extension.RelayClientId.Lane;

@@ -4,9 +4,9 @@ import io.towline.protocol.message.cluster.BrokerHeartbeatResponse;
 import io.towline.protocol.message.cluster.BrokerHeartbeatResponseBuilder;
 
 /**
- * A heartbeat response to a broker of {@link PeerVersion#RELEASE_0_4} or later. Bit 15 of its {@code
- * throttleTimeMs} says that the controller is replacing the leaders of many failed brokers. The
- * broker then names its busy partitions with {@link ReservedValues#FAILOVER_PARTITION_EPOCH}.
+ * A heartbeat response to a broker of {@link PeerVersion#RELEASE_0_4} or later. Bit 15 of its
+ * {@code throttleTimeMs} says that the controller is replacing the leaders of many failed brokers.
+ * The broker then names its busy partitions with {@link ReservedValues#FAILOVER_PARTITION_EPOCH}.
  *
  * @param response the response without that bit
  */

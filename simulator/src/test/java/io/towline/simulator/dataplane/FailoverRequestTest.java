@@ -22,7 +22,8 @@ class FailoverRequestTest {
     cluster.alterPartitionListener =
         request ->
             request.topics().getFirst().partitions().stream()
-                .filter(proposal -> proposal.partitionEpoch() == ReservedValues.FAILOVER_PARTITION_EPOCH)
+                .filter(proposal ->
+                    proposal.partitionEpoch() == ReservedValues.FAILOVER_PARTITION_EPOCH)
                 .map(AlterPartitionRequest.Partition::partitionIndex)
                 .forEach(requestedIndexes::add);
     cluster.writeAndCommit("a");
