@@ -8,6 +8,6 @@
   ([M-33](../migration/M-033-retry-after-copy-from-stock.md)). Stock adds a follower to the ISR at its high watermark, so the follower cannot wait for the tail either.
 - **Fix:** after the description, the follower requests the log end, reads the batches above the high watermark, and lowers each position to its producer's first batch there (`UncommittedBatchScan`).
   It reads with replica id -3. On stock 4.4.0, id -2 got nothing above the high watermark. A lost response now repeats the lookup, where it used to count as a description without producers.
-- **Test:** `StartOffsetLookupTest`.
+- **Tests:** `StartOffsetLookupTest`, and `ProducerStateTest.storesTheRetryOfAnUncommittedBatchThatStockHasDescribed`, which follows the retry to its response.
 - **Cost:** one more round trip for each lookup, one for each partition with records and producers, and one for each MiB of uncommitted records.
 - **Limit:** after 64 requests or a failed one, the remaining positions stay as described.

@@ -37,7 +37,18 @@ An independent test of the fix of [T-56](T-056-first-batch-without-fingerprint.m
 [One rule](../../decisions/replication/retry-classification.md) repeats the undone attempt, deliberately: a batch with the checksum of the deleted one is confirmed for kafkajs too
 (`RetryComparisonTest.confirmsTheRetryOfADeletedBatchOfAClientThatMayBeKafkajs`). A new send of equal records after a failed one is then confirmed at the deleted offset,
 as on stock and as it always was while the batch was readable. The refusal gave every true retry an error to spare that send.
-Expected to fail: `KnownCompatibilityBugsTest.confirmsNoNewSendOfKafkajsThatEqualsAFailedAndDeletedOne`.
+That was a regression against 0.3.0, and a loss, so it is undone below.
+
+## A later timestamp for an unreadable batch
+
+- **Rule:** a batch with a later timestamp than all of its producer's is not confirmed as the retry of that producer's last batch, once that is deleted or compacted. This holds without recognition,
+  because unrecognized kafka-python and franz-go reuse that sequence too. A recognized client only widens the rule to earlier batches, or, for Sarama, lifts it, both as in 0.3.0.
+- **Tests:** `RestartedSequenceTest.refusesEqualRecordsOfKafkajsWithTheSequenceOfADeletedBatch`, and `RetryComparisonTest` for every client profile and replica.
+- **Why no rule serves both:** the renewed retry of a deleted last batch and a new send of equal records are the same bytes, sent to the same state. Storing them again would duplicate the retry silently.
+  So the retry gets the error again, as in 0.3.0. Expected to fail: `RetryComparisonTest.confirmsTheRenewedRetryOfADeletedBatchOfAnUnrecognizedClient`.
+  An unchanged retry, and a renewed one of a readable or an earlier batch, are still confirmed.
+- **Limit:** equal records without a later timestamp count as the retry, as on stock. That takes an application that sets the same timestamps, or LogAppendTime and a client whose clock is behind
+  by more than the time between the two sends. 0.3.0 refused those from kafkajs, and with them Sarama's unchanged retries.
 
 **Still open:** without a checksum, that client's retry still gets UNKNOWN_SERVER_ERROR. kafkajs reuses the sequence after every failed send, so a confirmation would lose any other records.
 Expected to fail: `RetryComparisonTest.storesOtherRecordsOfKafkajsAfterARefusalOfTheirSequence`.

@@ -8,11 +8,13 @@ import io.towline.protocol.record.RecordBatch;
  * How the records of a received batch relate to those that were stored at {@code offset}, apart
  * from their timestamps and their compression.
  *
- * @param storedTimestamp the base timestamp of the stored batch, or else its maximum
- * @param supersedesRefusal see {@code RefusedRetries.supersedesRefusal}
+ * @param isReadable false once the stored batch is deleted or compacted
+ * @param storedTimestamp the base timestamp of a readable batch. Otherwise its maximum, or that of
+ *     the first refused batch with its sequence if that is later
+ * @param supersedesRefusal see {@code RefusedRetries.FirstAttempt}
  */
 public record BatchComparison(
-    long offset, Match match, long storedTimestamp, boolean supersedesRefusal) {
+    long offset, Match match, boolean isReadable, long storedTimestamp, boolean supersedesRefusal) {
   /** The offset that stands for no batch. */
   static final long NO_OFFSET = -1;
 
@@ -20,7 +22,7 @@ public record BatchComparison(
   static final long UNKNOWN_OFFSET = -2;
 
   public static final BatchComparison NONE =
-      new BatchComparison(NO_OFFSET, Match.UNKNOWN, -1, false);
+      new BatchComparison(NO_OFFSET, Match.UNKNOWN, false, -1, false);
 
   public enum Match {
     /** The records of one batch are those of the other, or a prefix of them. */

@@ -8,8 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether a data batch is new or a retry. A batch with the producer id, epoch and sequences
- * of a cached batch is its retry, unless their records are known to differ. It does no I/O and
- * changes nothing. See journal/decisions/replication/retry-classification.md.
+ * of a cached batch is its retry, unless their records are known to differ, or it may be a new send
+ * that a confirmation would leave unreadable. It does no I/O and changes nothing. See
+ * journal/decisions/replication/retry-classification.md.
  */
 public record RetryClassifier(
     ProducerStates producers, RecordBatch batch, ClientProfile client, BatchComparison comparison) {
@@ -73,22 +74,32 @@ public record RetryClassifier(
     if (client.reusesSequencesWithoutRecovery()) {
       return classifyReuse(entry, stored, /* isLastBatch= */ offset == reusedOffset);
     }
-    return stored == null || hasOtherRecords(entry)
+    return stored == null || hasOtherRecords(entry) || mayReplaceUnreadableBatch(entry)
         ? checkSequence(entry, entry.getNextSequence())
         : new Duplicate(stored);
   }
 
   private boolean hasOtherRecords(ProducerEntry entry) {
-    return switch (comparison.match()) {
-      case EQUAL -> false;
-      case DIFFERENT -> true;
-      // With LogAppendTime, a stock leader's recompression changes a batch's fingerprint.
-      case UNKNOWN ->
-          client.keepsRetryTimestamps()
-              && (batch.isLogAppendTime()
-                  ? batch.baseTimestamp() > entry.getMaxTimestamp()
-                  : entry.hasNewRecords(batch));
-    };
+    // With LogAppendTime, a stock leader's recompression changes a batch's fingerprint.
+    return comparison.match() == Match.DIFFERENT
+        || (comparison.match() == Match.UNKNOWN
+            && client.keepsRetryTimestamps()
+            && !batch.isLogAppendTime()
+            && entry.hasNewRecords(batch));
+  }
+
+  /**
+   * Whether the batch may be a new send with the sequence of a failed one that is no longer
+   * readable. Equal records do not exclude that, so only a copy without a later timestamp is
+   * confirmed. Any client may reuse its last sequence, and some also reuse earlier ones.
+   */
+  private boolean mayReplaceUnreadableBatch(ProducerEntry entry) {
+    return !comparison.isReadable()
+        && batch.baseTimestamp() > entry.getMaxTimestamp()
+        && !client.raisesEpochAfterFailure()
+        && (entry.findLastBatchOffset(batch) == comparison.offset()
+            || client.keepsRetryTimestamps()
+            || client.reusesSequencesWithoutRecovery());
   }
 
   /**
@@ -109,6 +120,11 @@ public record RetryClassifier(
       ProducerEntry entry, @Nullable AppendResult stored, boolean isLastBatch) {
     if (comparison.match() == Match.EQUAL) {
       if (!followsTransaction(entry)) {
+        if (mayReplaceUnreadableBatch(entry)) {
+          return rejectAsUndecidable(
+              "the batch with that sequence and the same records at offset=%d is no longer readable"
+                  .formatted(comparison.offset()));
+        }
         return stored == null
             ? checkSequence(entry, entry.getNextSequence())
             : new Duplicate(stored);

@@ -31,20 +31,6 @@ class KnownCompatibilityBugsTest {
         .isInstanceOf(AssertionError.class);
   }
 
-  // journal/bugs/transactions/T-072-retry-of-deleted-batch.md
-  @Test
-  void confirmsNoNewSendOfKafkajsThatEqualsAFailedAndDeletedOne() {
-    first.client = ClientProfile.KAFKAJS;
-    cluster.writeAndCommit(Batches.createIdempotentBatch(0, 0, "first"));
-    cluster.writeAndCommit(Batches.createIdempotentBatch(0, 1, "same"));
-    first.getReplica(0).deleteRecords(2);
-    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
-    var result = cluster.awaitResponse(first.produce(-1, createSecondBatch(1, "same")));
-
-    assertThatThrownBy(() -> assertThat(result.baseOffset()).isIn(-1L, 2L))
-        .isInstanceOf(AssertionError.class);
-  }
-
   // journal/bugs/transactions/T-051-aborted-write-joins-next-transaction.md
   @Test
   void refusesABatchThatKafkajsSendsAfterItsAbort() {

@@ -9,6 +9,7 @@ import io.towline.protocol.Records;
 import io.towline.protocol.message.data.DescribeProducersResponse;
 import io.towline.protocol.message.fetch.FetchResponseBuilder;
 import io.towline.protocol.metadata.RemoveTopicRecord;
+import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordBatchBuilder;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -457,6 +458,36 @@ class ProducerStateTest {
     cluster.writeAndCommit(batch.get());
     cluster.setTopicConfig("max.message.bytes", "1");
     assertThat(cluster.writeAndCommit(batch.get())).isZero();
+  }
+
+  @Test
+  void storesTheRetryOfAnUncommittedBatchThatStockHasDescribed() throws IOException {
+    cluster.writeAndCommit(createBatch(1, 0, 0));
+    deleteRecords(1);
+    cluster.registerAsStock(1);
+    cluster.registerAsStock(3);
+    // The stock leader has appended sequence 1, which no follower copies before the election.
+    RecordBatch uncommitted = RecordBatch.wrap(createBatch(1, 1, 0));
+    uncommitted.setBaseOffset(1);
+    ScriptedBroker second = cluster.getBroker(2);
+    second.stockLeaderTail = new StockLeaderTail(uncommitted);
+    second.responseEditor =
+        response ->
+            response.errorCode() == ErrorCode.OFFSET_OUT_OF_RANGE.code()
+                ? new FetchResponseBuilder.Partition(response)
+                    .setLogStartOffset(-1)
+                    .setRecords(Records.EMPTY)
+                    .build()
+                : response;
+    ScriptedBroker leader = electFrom("new replica");
+
+    assertThat(cluster.awaitError(leader.produce(-1, createBatch(1, 0, 0))))
+        .as("the retry of the deleted batch")
+        .isEqualTo(ErrorCode.UNKNOWN_SERVER_ERROR);
+    var response = cluster.awaitResponse(leader.produce(-1, createBatch(1, 1, 0)));
+    assertThat(response.errorCode()).isEqualTo(ErrorCode.NONE.code());
+    assertThat(response.baseOffset()).isOne();
+    assertThat(leader.getReplica(0).getLog().getEndOffset()).isEqualTo(2);
   }
 
   /** Broker 2 crashes with producer 2's batch, and its successor stores and deletes another. */

@@ -411,6 +411,33 @@ class RestartedSequenceTest {
     assertThat(cluster.writeAndCommit(addHeader(createBatch(1, 1, "old")))).isOne();
   }
 
+  /** A new send of the same record equals a retry, and would not be readable at that offset. */
+  @Test
+  void refusesEqualRecordsOfKafkajsWithTheSequenceOfADeletedBatch() {
+    cluster.getBroker(1).client = ClientProfile.KAFKAJS;
+    cluster.writeAndCommit(createBatch(0, 0, "first"));
+    cluster.writeAndCommit(createBatch(1, 1, "same"));
+    deleteRecords(2);
+    assertThat(produce(createBatch(1, 2, "same"))).isEqualTo(ErrorCode.UNKNOWN_SERVER_ERROR);
+    assertThat(cluster.writeAndCommit(createBatch(1, 3, "next"))).isEqualTo(2);
+  }
+
+  @Test
+  void storesOtherRecordsOfKafkajsAfterARefusalOfTheirSequence() {
+    cluster.getBroker(1).client = ClientProfile.KAFKAJS;
+    cluster.writeAndCommit(createBatch(0, 0, "unanswered"));
+    deleteRecords(1);
+    assertThat(produce(createBatch(0, 2, "unanswered"))).isEqualTo(ErrorCode.UNKNOWN_SERVER_ERROR);
+    assertThat(produce(createBatch(0, 3, "unanswered"))).isEqualTo(ErrorCode.UNKNOWN_SERVER_ERROR);
+    assertThat(produce(createBatch(0, 1, "delayed"))).isEqualTo(ErrorCode.UNKNOWN_SERVER_ERROR);
+    assertThat(cluster.writeAndCommit(createBatch(0, 4, "other"))).isOne();
+
+    deleteRecords(2);
+    assertThat(produce(createBatch(0, 5, "other")))
+        .as("its retry")
+        .isEqualTo(ErrorCode.UNKNOWN_SERVER_ERROR);
+  }
+
   @Test
   void ignoresTheChecksumOfATruncatedBatch() {
     ScriptedBroker first = cluster.getBroker(1);

@@ -30,7 +30,7 @@ class RetryComparisonTest {
   void comparesWithTheLog(String timestampType) {
     cluster.setTopicConfig("message.timestamp.type", timestampType);
     writeBatches();
-    assertRetriesAreIdentified(first);
+    assertRetriesAreIdentified(first, /* isReadable= */ true);
   }
 
   @ParameterizedTest
@@ -45,7 +45,7 @@ class RetryComparisonTest {
       cluster.runFor(ScriptedCluster.FETCH_TIMEOUT_MS);
     }
     cluster.electLeader(2, 1, 2, 3);
-    assertRetriesAreIdentified(cluster.getBroker(2));
+    assertRetriesAreIdentified(cluster.getBroker(2), /* isReadable= */ false);
   }
 
   @Test
@@ -60,7 +60,7 @@ class RetryComparisonTest {
     leader.getLog().flushSegments();
     assertThat(first.disk.exists(leader.getLog().getDirectory().resolve("0".repeat(20) + ".log")))
         .isFalse();
-    assertRetriesAreIdentified(first);
+    assertRetriesAreIdentified(first, /* isReadable= */ false);
   }
 
   @ParameterizedTest
@@ -70,15 +70,17 @@ class RetryComparisonTest {
     writeBatches();
     compactLog(cluster.getBroker(brokerId));
     cluster.electLeader(brokerId, 1, 2, 3);
-    assertRetriesAreIdentified(cluster.getBroker(brokerId));
+    assertRetriesAreIdentified(cluster.getBroker(brokerId), /* isReadable= */ false);
   }
 
   @Test
   void confirmsARenewedRetryByItsSequencesWithoutAChecksum() throws IOException {
     electCopyOfCompactedLog();
     assertThat(cluster.writeAndCommit(createBatch(0, 1, "old"))).isZero();
-    assertThat(cluster.writeAndCommit(createBatch(2, 1, "old"))).isEqualTo(2);
-    ErrorCode error = produce(createBatch(2, 1, "new"));
+    assertThat(cluster.writeAndCommit(createBatch(1, 1, "old"))).isOne();
+    assertThat(cluster.writeAndCommit(createBatch(2, 0, "old"))).isEqualTo(2);
+    assertThat(produce(createBatch(2, 1, "new"))).isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
+    ErrorCode error = produce(createBatch(1, 1, "new"));
 
     // Expected to fail: journal/bugs/transactions/T-048-reused-cached-sequence.md
     assertThatThrownBy(() -> assertThat(error).isNotEqualTo(ErrorCode.NONE))
@@ -142,6 +144,18 @@ class RetryComparisonTest {
   }
 
   @Test
+  void storesEqualRecordsInANewEpochAfterRefusingTheSequenceOfADeletedBatch() throws IOException {
+    cluster.writeAndCommit(createBatch(0, 0, "same"));
+    first.getReplica(0).deleteRecords(1);
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+    assertThat(produce(createBatch(0, 1, "same")))
+        .isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
+
+    assertThat(cluster.writeAndCommit(createBatch(/* epoch= */ 1, 0, 1, "same"))).isOne();
+    assertThat(first.readLog()).containsExactly("same");
+  }
+
+  @Test
   void confirmsTheRenewedRetryOfADeletedBatchOfAnUnrecognizedClient() {
     cluster.writeAndCommit(createBatch(0, 0, "first"));
     cluster.writeAndCommit(createBatch(1, 0, "unanswered"));
@@ -151,7 +165,9 @@ class RetryComparisonTest {
     ErrorCode error = cluster.awaitError(first.produce(-1, retry));
     assertThat(first.getReplica(0).getLog().getEndOffset()).isEqualTo(2);
 
-    assertThat(error).isEqualTo(ErrorCode.NONE);
+    // Expected to fail: journal/bugs/transactions/T-072-retry-of-deleted-batch.md
+    assertThatThrownBy(() -> assertThat(error).isEqualTo(ErrorCode.NONE))
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test
@@ -199,13 +215,22 @@ class RetryComparisonTest {
     assertThat(error).isEqualTo(ErrorCode.NONE);
   }
 
-  private void assertRetriesAreIdentified(ScriptedBroker leader) {
+  private void assertRetriesAreIdentified(ScriptedBroker leader, boolean isReadable) {
     for (ClientProfile client : ClientProfile.values()) {
       leader.client = client;
       for (int sequence = 0; sequence < BATCH_COUNT; sequence++) {
-        assertThat(cluster.writeAndCommit(createBatch(sequence, 1_000, "old")))
-            .as("the retry of %s", client)
+        assertThat(cluster.writeAndCommit(createBatch(sequence, 0, "old")))
+            .as("the unchanged retry of %s", client)
             .isEqualTo(sequence);
+        ByteBuffer renewed = createBatch(sequence, 1_000, "old");
+        ErrorCode expected = isReadable ? ErrorCode.NONE : getRenewedRetryError(client, sequence);
+        if (expected == ErrorCode.NONE) {
+          assertThat(cluster.writeAndCommit(renewed))
+              .as("the renewed retry of %s", client)
+              .isEqualTo(sequence);
+        } else {
+          assertThat(produce(renewed)).as("a new send of %s", client).isEqualTo(expected);
+        }
         if (!client.reusesSequencesWithoutRecovery()) {
           assertThat(produce(createBatch(sequence, 0, "new")))
               .as("other records of %s with sequence %d", client, sequence)
@@ -213,6 +238,17 @@ class RetryComparisonTest {
         }
       }
     }
+  }
+
+  /** Returns the answer to equal records with a later timestamp, if the batch is unreadable. */
+  private static ErrorCode getRenewedRetryError(ClientProfile client, int sequence) {
+    return switch (client) {
+      case SARAMA -> ErrorCode.NONE;
+      case KAFKAJS -> ErrorCode.UNKNOWN_SERVER_ERROR;
+      case FRANZ_GO, KAFKA_PYTHON -> ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER;
+      case DEFAULT, LIBRDKAFKA ->
+          sequence == BATCH_COUNT - 1 ? ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER : ErrorCode.NONE;
+    };
   }
 
   private ScriptedBroker electCopyOfCompactedLog() throws IOException {
@@ -251,8 +287,13 @@ class RetryComparisonTest {
   }
 
   private static ByteBuffer createBatch(int sequence, long timestampOffsetMs, String value) {
+    return createBatch(/* epoch= */ 0, sequence, timestampOffsetMs, value);
+  }
+
+  private static ByteBuffer createBatch(
+      int epoch, int sequence, long timestampOffsetMs, String value) {
     return new RecordBatchBuilder()
-        .setProducer(7, (short) 0, sequence)
+        .setProducer(7, (short) epoch, sequence)
         .append(Batches.TIMESTAMP + timestampOffsetMs, UTF_8.encode("key"), UTF_8.encode(value))
         .build(0, -1);
   }

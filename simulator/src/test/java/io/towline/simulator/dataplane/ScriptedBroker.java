@@ -103,6 +103,9 @@ final class ScriptedBroker {
   /** Changes each partition of the fetch responses that this broker receives as a follower. */
   UnaryOperator<FetchResponse.Partition> responseEditor = UnaryOperator.identity();
 
+  /** If set, answers the lookups that this broker sends to a stock leader. */
+  @Nullable StockLeaderTail stockLeaderTail;
+
   private final ScriptedCluster cluster;
   private final Config config;
 
@@ -393,7 +396,12 @@ final class ScriptedBroker {
                       poll.maxWaitMs() + ScriptedCluster.EXCHANGE_MS)
                   : ScriptedCluster.FETCH_TIMEOUT_MS);
           var codec = Api.forRequest(request).responseCodec();
-          if (canReach(leader) && request instanceof OffsetForLeaderEpochRequest query) {
+          short maxVersion = Api.forRequest(request).maxVersion();
+          ByteBuffer lookupResult =
+              stockLeaderTail == null ? null : stockLeaderTail.encodeResponse(request, maxVersion);
+          if (lookupResult != null) {
+            ownScheduler.execute(() -> result.complete(codec.decode(lookupResult, maxVersion)));
+          } else if (canReach(leader) && request instanceof OffsetForLeaderEpochRequest query) {
             new OffsetLookups(leader.getPlane().getReplicas())
                 .findEpochEnds(
                     query,

@@ -26,7 +26,7 @@ public final class BatchComparator {
     Records cached = replica.getLog().readCached(offset, Long.MAX_VALUE, 1, true);
     RecordBatch stored = cached == null ? null : findCompleteBatch(cached.toBuffer(), offset);
     return stored != null && sliceClientBytes(stored).equals(sliceClientBytes(batch))
-        ? new BatchComparison(offset, Match.EQUAL, stored.baseTimestamp(), false)
+        ? new BatchComparison(offset, Match.EQUAL, true, stored.baseTimestamp(), false)
         : null;
   }
 
@@ -52,6 +52,7 @@ public final class BatchComparator {
       return new BatchComparison(
           offset,
           matchChecksum(checksum, batch, sharedCount, isValid, client),
+          /* isReadable= */ true,
           // A delete horizon replaces the base timestamp.
           stored.hasDeleteHorizon() ? stored.maxTimestamp() : stored.baseTimestamp(),
           false);
@@ -66,11 +67,14 @@ public final class BatchComparator {
         summary == null || summary.recordCount() > recordCount
             ? Match.UNKNOWN
             : matchChecksum(summary.checksum(), batch, summary.recordCount(), isValid, client);
+    RefusedRetries.FirstAttempt first =
+        isValid ? refusals.recordAttempt(replica, offset, batch) : RefusedRetries.FirstAttempt.NONE;
     return new BatchComparison(
         offset,
         match,
-        summary == null ? Long.MAX_VALUE : summary.maxTimestamp(),
-        isValid && match != Match.EQUAL && refusals.supersedesRefusal(replica, offset, batch));
+        /* isReadable= */ false,
+        summary == null ? Long.MAX_VALUE : Math.max(summary.maxTimestamp(), first.baseTimestamp()),
+        match != Match.EQUAL && first.isSuperseded());
   }
 
   /**

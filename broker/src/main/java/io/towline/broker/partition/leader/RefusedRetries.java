@@ -27,19 +27,28 @@ public final class RefusedRetries {
 
   private record Refusal(long baseTimestamp, long firstRecordChecksum) {}
 
+  /**
+   * @param isSuperseded whether the latest batch has another first key or value, and no earlier
+   *     timestamp
+   */
+  record FirstAttempt(long baseTimestamp, boolean isSuperseded) {
+    static final FirstAttempt NONE = new FirstAttempt(Long.MIN_VALUE, false);
+  }
+
   @GuardedBy("this")
   private final LinkedHashMap<Key, Refusal> refusals = new LinkedHashMap<>();
 
-  /**
-   * Whether {@code batch} has the sequence of a refused one, another first key or value and no
-   * earlier timestamp. The first batch with that sequence is recorded as refused.
-   */
-  boolean supersedesRefusal(PartitionReplica replica, long storedOffset, RecordBatch batch) {
+  /** Returns the first batch with the sequence of {@code batch}, which can be that batch itself. */
+  FirstAttempt recordAttempt(PartitionReplica replica, long storedOffset, RecordBatch batch) {
     var candidate = new Refusal(batch.baseTimestamp(), RecordChecksum.computeChecksum(batch, 1));
     Refusal first = recordRefusal(createKey(replica, storedOffset, batch), candidate);
-    return first.baseTimestamp <= candidate.baseTimestamp
-        && !RecordChecksum.areEqual(
-            first.firstRecordChecksum, candidate.firstRecordChecksum, /* includesHeaders= */ false);
+    return new FirstAttempt(
+        first.baseTimestamp,
+        first.baseTimestamp <= candidate.baseTimestamp
+            && !RecordChecksum.areEqual(
+                first.firstRecordChecksum,
+                candidate.firstRecordChecksum,
+                /* includesHeaders= */ false));
   }
 
   private static Key createKey(PartitionReplica replica, long storedOffset, RecordBatch batch) {
