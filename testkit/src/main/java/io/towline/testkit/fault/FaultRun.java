@@ -108,7 +108,7 @@ public record FaultRun(
               new Recorder(
                   Target.describeCluster(cluster),
                   variants.contains(Variant.QUORUM_CHANGES),
-                  usesTransactions(),
+                  !variants.contains(Variant.NO_TRANSACTIONS),
                   history)) {
         try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
           schedule
@@ -144,12 +144,6 @@ public record FaultRun(
           .all()
           .get();
     }
-  }
-
-  /** Release 0.1.0 has no transactions, so another build gets them only with their variant. */
-  private boolean usesTransactions() {
-    return !variants.contains(Variant.NO_TRANSACTIONS)
-        && (launcher.isEmpty() || variants.contains(Variant.TRANSACTION_VERSION_1));
   }
 
   private Cluster formatCluster() throws IOException {
