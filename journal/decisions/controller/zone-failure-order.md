@@ -28,6 +28,7 @@ So the quorum took 1.4 s, and the rest had three causes.
 - The passes are paced by the delays in heartbeats. Elections follow the median broker. Removals follow the 90th percentile with a quarter of that backlog, so that brokers keep time for their clients.
   They have their own queue, since the passes of suspicion and of fencing used to alternate, and one's removals could precede the other's elections.
 - While 10,000 partitions lack their preferred leader, every expansion that no write needs is paced like a reassignment's completion.
+  A partition has one proposal at a time, so one that waited for a minute would block the removal of a stalled follower. Each leader therefore has at most its share of 20,000 such expansions pending.
 
 | Option | Why not |
 |---|---|

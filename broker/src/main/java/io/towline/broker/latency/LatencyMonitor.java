@@ -79,6 +79,7 @@ public final class LatencyMonitor {
   /** It holds each leader with a waiting probe once, so idle partitions cost nothing. */
   private final Queue<BooleanSupplier> reviews = new ConcurrentLinkedQueue<>();
 
+  private volatile BooleanSupplier rejoinCapacityCheck = () -> true;
   private volatile long lastCheckMs;
   private volatile long resumeMs;
   private volatile long overdueLatencyMs = MIN_OVERDUE_LATENCY_MS;
@@ -122,6 +123,15 @@ public final class LatencyMonitor {
         brokerId == localId
             ? localDisk
             : followers.computeIfAbsent(brokerId, _ -> new BrokerLatency(lastCheckMs)));
+  }
+
+  public void setRejoinCapacityCheck(BooleanSupplier check) {
+    rejoinCapacityCheck = check;
+  }
+
+  /** Returns whether the controller keeps up with this leader's ISR expansions. */
+  public boolean hasRejoinCapacity() {
+    return rejoinCapacityCheck.getAsBoolean();
   }
 
   /** Runs {@code review} at each check, until it returns false. */

@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -53,6 +54,12 @@ public final class AlterPartitionSender {
   private final ControllerChannel controller;
   private final LinkedHashMap<PartitionId, Pending> queue = new LinkedHashMap<>();
   private boolean isSending;
+  private int sentCount;
+
+  /** The proposals that have not reached the scheduler, and those that have but lack a result. */
+  private final AtomicInteger submittedCount = new AtomicInteger();
+
+  private volatile int acceptedCount;
 
   public AlterPartitionSender(
       int brokerId, LongSupplier brokerEpoch, Scheduler scheduler, ControllerChannel controller) {
@@ -64,13 +71,21 @@ public final class AlterPartitionSender {
 
   /** Queues a proposal. It may be called from any thread, and under the replica's lock. */
   public void submit(Pending pending) {
+    submittedCount.incrementAndGet();
     scheduler.execute(() -> {
       queue.put(pending.partitionId(), pending);
+      acceptedCount = queue.size() + sentCount;
+      submittedCount.decrementAndGet();
       if (!isSending) {
         isSending = true;
         scheduler.execute(this::sendQueued);
       }
     });
+  }
+
+  /** Returns about how many proposals are queued or in flight. Any thread may call it. */
+  int getBacklogCount() {
+    return submittedCount.get() + acceptedCount;
   }
 
   private static boolean isNotController(AlterPartitionResponse response) {
@@ -107,6 +122,8 @@ public final class AlterPartitionSender {
             .add(encodeProposal(pending));
       }
     }
+    sentCount = sent.size();
+    acceptedCount = queue.size() + sentCount;
     isSending = !sent.isEmpty();
     if (isSending) {
       var request =

@@ -14,6 +14,12 @@ import java.util.function.Consumer;
  * ProposalChannels}. A partition has one proposal at a time, so the two reorder none of an epoch.
  */
 public final class IsrProposals {
+  /**
+   * The controller paces expansions, and a waiting one keeps its leader from removing a stalled
+   * follower. So the leaders together propose only what the brokers apply in about a second.
+   */
+  private static final int MAX_CLUSTER_BACKLOG_COUNT = 20_000;
+
   private final AlterPartitionSender urgentSender;
   private final AlterPartitionSender expansionSender;
   private final Consumer<PartitionId> epochRaiser;
@@ -27,6 +33,11 @@ public final class IsrProposals {
     this.epochRaiser = epochRaiser;
     urgentSender = createSender(broker, channels.urgent());
     expansionSender = createSender(broker, channels.expansions());
+    broker
+        .getLatencies()
+        .setRejoinCapacityCheck(() ->
+            (long) expansionSender.getBacklogCount() * broker.getImage().cluster().brokers().size()
+                < MAX_CLUSTER_BACKLOG_COUNT);
   }
 
   /** Queues a proposal. It may be called from any thread, and under the replica's lock. */

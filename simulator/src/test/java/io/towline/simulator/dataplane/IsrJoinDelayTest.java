@@ -4,8 +4,11 @@ import static io.towline.simulator.dataplane.Batches.createBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.metadata.DirectoryIds;
+import io.towline.protocol.metadata.RegisterBrokerRecordBuilder;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -63,6 +66,29 @@ class IsrJoinDelayTest {
             .build());
     cluster.runFor(ScriptedCluster.EXCHANGE_MS);
     assertThat(cluster.getPartition().isr()).containsExactlyInAnyOrder(1, 2, 3);
+  }
+
+  @Test
+  void proposesFewRejoinsAtATimeInALargeCluster() throws IOException {
+    int partitionCount = 60;
+    cluster.createTopic(partitionCount, 1, 2, 3);
+    for (int brokerId = 4; brokerId <= 1_000; brokerId++) {
+      cluster.applyRecord(new RegisterBrokerRecordBuilder().setBrokerId(brokerId).build());
+    }
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+    cluster.getBroker(3).losePower();
+    for (int index = 0; index < partitionCount; index++) {
+      cluster.applyRecord(
+          cluster.buildChange().setPartitionId(index).setIsr(new int[] {1, 2}).build());
+    }
+    List<Integer> requestSizes = new ArrayList<>();
+    cluster.alterPartitionListener =
+        request -> requestSizes.add(request.topics().getFirst().partitions().size());
+
+    cluster.start(3);
+    cluster.runFor(ABSENCE_MS);
+
+    assertThat(requestSizes).containsExactly(20, 20, 20);
   }
 
   private void runLoad(int durationMs) {

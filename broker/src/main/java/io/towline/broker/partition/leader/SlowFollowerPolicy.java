@@ -65,10 +65,15 @@ final class SlowFollowerPolicy {
 
   /** Returns whether {@code follower} may join now, which counts toward the pace of rejoins. */
   boolean tryAdmit(FollowerProgress follower, int minIsrSize, long nowMs) {
-    return !isExcluded(follower.brokerId, minIsrSize, nowMs)
-        && (!isReturning(follower)
-            || !isExcludedAs(Responsiveness.SLOW, follower.brokerId, minIsrSize, nowMs)
-            || follower.probe.tryAcquireRejoin(nowMs));
+    if (isExcluded(follower.brokerId, minIsrSize, nowMs)) {
+      return false;
+    }
+    boolean isNeeded =
+        followers.isAwaitedByReassignment(follower.brokerId)
+            || !isExcludedAs(Responsiveness.SLOW, follower.brokerId, minIsrSize, nowMs);
+    return isNeeded
+        || (broker.getLatencies().hasRejoinCapacity()
+            && (!follower.probe.isReturning() || follower.probe.tryAcquireRejoin(nowMs)));
   }
 
   /** Whether the high watermark may wait for {@code follower}, which is outside the ISR. */
