@@ -13,10 +13,12 @@ import io.towline.protocol.message.data.InitProducerIdRequest;
 import io.towline.protocol.message.data.ListOffsetsRequest;
 import io.towline.protocol.message.data.ProduceRequest;
 import io.towline.protocol.message.fetch.FetchRequest;
+import io.towline.protocol.message.group.ListGroupsRequest;
 import io.towline.protocol.message.group.OffsetFetchRequest;
 import io.towline.protocol.message.transaction.AddOffsetsToTxnRequest;
 import io.towline.protocol.message.transaction.AddPartitionsToTxnRequest;
 import io.towline.protocol.message.transaction.EndTxnRequest;
+import io.towline.protocol.message.transaction.ListTransactionsRequest;
 import io.towline.protocol.message.transaction.TxnOffsetCommitRequest;
 import io.towline.protocol.message.transaction.WriteTxnMarkersRequest;
 import io.towline.simulator.engine.Call;
@@ -41,6 +43,8 @@ final class SimulatedRegistry implements ApiRegistry {
             FetchRequest.class,
             ListOffsetsRequest.class,
             DescribeLogDirsRequest.class,
+            ListGroupsRequest.class,
+            ListTransactionsRequest.class,
             InitProducerIdRequest.class,
             AddPartitionsToTxnRequest.class,
             AddOffsetsToTxnRequest.class,
