@@ -124,6 +124,7 @@ public final class RaftDriver implements RaftNode {
     diskThread =
         new DiskThread(
             new DiskWorker(directory, stored, raftConfig.canVote()),
+            raftConfig.canVote(),
             latencies,
             this::submitDiskResult);
     raftThread =

@@ -141,7 +141,7 @@ final class RaftThread implements FanOut.VoterPath {
     if (isListenerBehind) {
       deadlineMs = Math.min(deadlineMs, MonotonicClock.getMs() + PAUSED_DELIVERY_POLL_MS);
     }
-    diskThread.submitPendingTasks();
+    deadlineMs = Math.min(deadlineMs, diskThread.submitDueTasks(MonotonicClock.getMs()));
     pollListener.run();
     if (current.isShutdownComplete()) {
       detachReplica();
