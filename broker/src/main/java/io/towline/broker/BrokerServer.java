@@ -1,6 +1,7 @@
 package io.towline.broker;
 
 import io.netty.channel.EventLoop;
+import io.towline.network.MetadataPriority;
 import io.towline.broker.activity.ActivityMeter;
 import io.towline.broker.admin.AdminApis;
 import io.towline.broker.directory.LogDirectories;
@@ -101,6 +102,8 @@ public final class BrokerServer implements Closeable {
     directories = LocalDirectories.openAll(config, identities, network.resources());
     server = network.createServer(Role.BROKER, authorizer);
     Function<String, EventLoop> eventLoops = name -> network.createEventLoops(name, 1).next();
+    EventLoop heartbeatLoop = eventLoops.apply("broker-heartbeat");
+    heartbeatLoop.execute(MetadataPriority::applyToCurrentThread);
     RelayLevel relayLevel = RelaySettings.getRelayLevel(config, network.listeners());
     core =
         new BrokerCore(
@@ -119,7 +122,7 @@ public final class BrokerServer implements Closeable {
                     network.resources(),
                     new ProcessorCounters(Path.of("/proc/stat"))::checkContention),
                 new LifecycleEnvironment(
-                    new NetworkQuorumLink(network, raft, eventLoops.apply("broker-heartbeat")),
+                    new NetworkQuorumLink(network, raft, heartbeatLoop),
                     LocalDisk.INSTANCE,
                     new SecureRandom(),
                     network.listeners().getAdvertised(Role.BROKER),

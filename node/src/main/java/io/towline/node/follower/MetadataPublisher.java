@@ -1,5 +1,6 @@
 package io.towline.node.follower;
 
+import io.towline.network.MetadataPriority;
 import io.towline.config.Config;
 import io.towline.metadata.MetadataImage;
 import io.towline.network.SerialExecutor;
@@ -37,9 +38,6 @@ public final class MetadataPublisher implements RaftListener, AutoCloseable {
    */
   static final int MAX_MERGED_RECORD_COUNT = 2_000;
 
-  /** The launcher maps this Java priority to a nice value, which an operator can lower. */
-  private static final int REPLAY_PRIORITY = 7;
-
   /** The Raft node bounds the queue through {@link #getQueuedBytes}. */
   private final SerialExecutor<Task> replayThread =
       new SerialExecutor<>("metadata-replay", this::executeTasks);
@@ -61,7 +59,7 @@ public final class MetadataPublisher implements RaftListener, AutoCloseable {
   public MetadataPublisher(Config config, ReplicatedLog log) {
     snapshots = new SnapshotScheduler(config, log, snapshotThread);
     follower = new LogFollower(new Broadcaster(), snapshots);
-    enqueue(0, () -> Thread.currentThread().setPriority(REPLAY_PRIORITY));
+    enqueue(0, MetadataPriority::applyToCurrentThread);
     replayThread.start();
   }
 

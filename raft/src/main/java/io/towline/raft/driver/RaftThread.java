@@ -2,6 +2,7 @@ package io.towline.raft.driver;
 
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.ScheduledFuture;
+import io.towline.network.MetadataPriority;
 import io.towline.network.Connection;
 import io.towline.network.Exchange;
 import io.towline.network.Futures;
@@ -100,6 +101,7 @@ final class RaftThread implements FanOut.VoterPath {
   }
 
   private void attachReplica(RaftListener listener, Supplier<QuorumReplica> factory) {
+    MetadataPriority.applyToCurrentThread();
     queuedBytes = listener::getQueuedBytes;
     replica = factory.get();
     earlyInputs.forEach(this::callReplica);

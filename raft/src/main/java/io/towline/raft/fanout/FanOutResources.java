@@ -3,6 +3,7 @@ package io.towline.raft.fanout;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoopGroup;
+import io.towline.network.MetadataPriority;
 import io.towline.config.Config;
 import io.towline.network.Network;
 import io.towline.raft.QuorumSettings;
@@ -36,9 +37,11 @@ public record FanOutResources(
 
   /** Starts {@code threadCount} event loops of each kind. */
   public static FanOutResources startEventLoops(Network network, int threadCount) {
+    EventLoopGroup liveLoops = network.createEventLoops("raft-fan-out", threadCount);
+    liveLoops.forEach(loop -> loop.execute(MetadataPriority::applyToCurrentThread));
     return new FanOutResources(
-        startThreads(network, "raft-fan-out", threadCount),
-        startThreads(network, "raft-catch-up", threadCount),
+        wrapLoops(liveLoops, threadCount),
+        wrapLoops(network.createEventLoops("raft-catch-up", threadCount), threadCount),
         FanOutResources::allocateOffHeap);
   }
 
@@ -46,8 +49,7 @@ public record FanOutResources(
     return Unpooled.directBuffer(capacityBytes, capacityBytes);
   }
 
-  private static List<FanOutThread> startThreads(Network network, String name, int threadCount) {
-    EventLoopGroup eventLoops = network.createEventLoops(name, threadCount);
+  private static List<FanOutThread> wrapLoops(EventLoopGroup eventLoops, int threadCount) {
     return Stream.<FanOutThread>generate(() -> new EventLoopThread(eventLoops.next()))
         .limit(threadCount)
         .toList();
