@@ -1,7 +1,6 @@
 package io.towline.broker;
 
 import io.netty.channel.EventLoop;
-import io.towline.network.MetadataPriority;
 import io.towline.broker.activity.ActivityMeter;
 import io.towline.broker.admin.AdminApis;
 import io.towline.broker.directory.LogDirectories;
@@ -22,6 +21,7 @@ import io.towline.coordinator.GroupCounts;
 import io.towline.metadata.MetadataImage;
 import io.towline.network.Authorizer;
 import io.towline.network.EventLoopScheduler;
+import io.towline.network.MetadataPriority;
 import io.towline.network.Network;
 import io.towline.network.Server;
 import io.towline.node.ActiveControllerChannel;

@@ -1,6 +1,7 @@
 package io.towline.broker.latency;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import java.util.function.Consumer;
 
 /** The recent latency of one broker, over all partitions that this broker leads. Thread-safe. */
 final class BrokerLatency {
@@ -37,6 +38,8 @@ final class BrokerLatency {
   @GuardedBy("this")
   private final MinimumLatency minRoundTrip = new MinimumLatency();
 
+  private final int brokerId;
+  private final Consumer<BrokerLatency> trackingListener;
   private final FollowerReturn followerReturn = new FollowerReturn();
 
   @GuardedBy("this")
@@ -52,11 +55,30 @@ final class BrokerLatency {
   @GuardedBy("this")
   private long returnMs = Long.MIN_VALUE;
 
+  /** Whether the monitor compares this broker with the others at each check. */
+  @GuardedBy("this")
+  private boolean isTracked;
+
   private volatile boolean isSlow;
   private volatile long networkRoundTripMs;
 
-  BrokerLatency(long nowMs) {
+  /**
+   * {@code trackingListener} runs at the first sample, and at the first after {@link #tryUntrack}.
+   */
+  BrokerLatency(int brokerId, Consumer<BrokerLatency> trackingListener, long nowMs) {
+    this.brokerId = brokerId;
+    this.trackingListener = trackingListener;
     overdue = new RecentDuration(nowMs);
+  }
+
+  int getBrokerId() {
+    return brokerId;
+  }
+
+  /** Returns whether no comparison can matter before the next sample, and notes that if so. */
+  synchronized boolean tryUntrack(long nowMs) {
+    isTracked = isSlow || hasRecentSample(nowMs) || getOverdueMs(nowMs) > RECOVERED_OVERDUE_MS;
+    return !isTracked;
   }
 
   boolean isSlow() {
@@ -122,6 +144,10 @@ final class BrokerLatency {
 
   /** Adds a wait of {@code latencyMs} that has ended at {@code nowMs}. */
   synchronized void addSample(long latencyMs, boolean isOverdue, long nowMs) {
+    if (!isTracked) {
+      isTracked = true;
+      trackingListener.accept(this);
+    }
     meanMs += ((double) latencyMs - meanMs) / MEAN_SAMPLE_COUNT;
     // A wait that spans an outage must not hide that outage.
     lastSampleMs = Math.max(lastSampleMs, nowMs - latencyMs);

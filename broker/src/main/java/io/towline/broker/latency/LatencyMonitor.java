@@ -6,6 +6,7 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.node.LeadershipLease;
 import io.towline.node.TokenBucket;
 import io.towline.protocol.extension.BrokerCondition;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -76,6 +77,11 @@ public final class LatencyMonitor {
   private final CpuContention cpuContention;
   private final Map<Integer, BrokerLatency> followers = new ConcurrentSkipListMap<>();
 
+  /** The followers with recent samples, which are few of a large cluster's. */
+  private final List<BrokerLatency> tracked = new ArrayList<>();
+
+  private final Queue<BrokerLatency> newlyTracked = new ConcurrentLinkedQueue<>();
+
   /** It holds each leader with a waiting probe once, so idle partitions cost nothing. */
   private final Queue<BooleanSupplier> reviews = new ConcurrentLinkedQueue<>();
 
@@ -105,7 +111,7 @@ public final class LatencyMonitor {
     this.minStallMs = minStallMs;
     this.lease = lease;
     this.rackFinder = rackFinder;
-    localDisk = new BrokerLatency(nowMs);
+    localDisk = new BrokerLatency(localId, _ -> {}, nowMs);
     cpuContention = new CpuContention(contentionCheck, nowMs);
     lastCheckMs = nowMs;
     clusterFastMs = nowMs;
@@ -122,7 +128,8 @@ public final class LatencyMonitor {
         this,
         brokerId == localId
             ? localDisk
-            : followers.computeIfAbsent(brokerId, _ -> new BrokerLatency(lastCheckMs)));
+            : followers.computeIfAbsent(
+                brokerId, _ -> new BrokerLatency(brokerId, newlyTracked::add, lastCheckMs)));
   }
 
   public void setRejoinCapacityCheck(BooleanSupplier check) {
@@ -244,8 +251,11 @@ public final class LatencyMonitor {
   }
 
   private void compareBrokers(long nowMs) {
+    while (!newlyTracked.isEmpty()) {
+      tracked.add(newlyTracked.remove());
+    }
     List<BrokerLatency> active =
-        followers.values().stream().filter(follower -> follower.hasRecentSample(nowMs)).toList();
+        tracked.stream().filter(follower -> follower.hasRecentSample(nowMs)).toList();
     double meanMs = getTypicalValue(active.stream().mapToDouble(BrokerLatency::getMeanMs));
     double overdueMs =
         getTypicalValue(active.stream().mapToDouble(follower -> follower.getOverdueMs(nowMs)));
@@ -255,16 +265,17 @@ public final class LatencyMonitor {
     areAllDisksSlow =
         isClusterSlow && (areAllDisksSlow || localDisk.getMeanMs() > MIN_OVERDUE_LATENCY_MS);
     localDisk.updateSlowness(meanMs, overdueMs, isClusterSlow, nowMs);
-    followers.forEach((brokerId, follower) -> {
+    for (BrokerLatency follower : tracked) {
       if (follower.updateSlowness(meanMs, overdueMs, isClusterSlow, nowMs)) {
         LOG.info(
             "Follower {} is {}: it syncs a record in {} ms, and the typical follower in {} ms",
-            brokerId,
+            follower.getBrokerId(),
             follower.isSlow() ? "slow" : "no longer slow",
             Math.round(follower.getMeanMs()),
             Math.round(meanMs));
       }
-    });
+    }
+    tracked.removeIf(follower -> follower.tryUntrack(nowMs));
   }
 
   /** Returns whether the typical follower is slow, or others may still be recovering with it. */

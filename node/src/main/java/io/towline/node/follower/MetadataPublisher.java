@@ -1,8 +1,8 @@
 package io.towline.node.follower;
 
-import io.towline.network.MetadataPriority;
 import io.towline.config.Config;
 import io.towline.metadata.MetadataImage;
+import io.towline.network.MetadataPriority;
 import io.towline.network.SerialExecutor;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.raft.LogPosition;

@@ -2,10 +2,10 @@ package io.towline.raft.driver;
 
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.ScheduledFuture;
-import io.towline.network.MetadataPriority;
 import io.towline.network.Connection;
 import io.towline.network.Exchange;
 import io.towline.network.Futures;
+import io.towline.network.MetadataPriority;
 import io.towline.raft.MonotonicClock;
 import io.towline.raft.RaftListener;
 import io.towline.raft.core.io.QuorumReplica;

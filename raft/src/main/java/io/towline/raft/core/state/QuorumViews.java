@@ -50,7 +50,9 @@ final class QuorumViews {
         replica.isLogIntact()
             && (replica.getRecoveryPhase().isRecovering() || !context.outbox().isWithholding()),
         !context.outbox().isWithholding(),
-        context.config().canVote() && !replica.isLeaderAvailable() && context.disk().getStallMs() >= SLOW_WRITE_MS);
+        context.config().canVote()
+            && !replica.isLeaderAvailable()
+            && context.disk().getStallMs() >= SLOW_WRITE_MS);
   }
 
   private static RoleName getRoleName(Role role) {
