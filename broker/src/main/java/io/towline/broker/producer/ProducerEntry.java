@@ -1,5 +1,14 @@
 package io.towline.broker.producer;
 
+import static io.towline.broker.producer.CachedBatches.STRIDE;
+import static io.towline.broker.producer.CachedBatches.MIN_BATCH_COUNT;
+import static io.towline.broker.producer.CachedBatches.getOffset;
+import static io.towline.broker.producer.CachedBatches.getTimestamp;
+import static io.towline.broker.producer.CachedBatches.getLastOffset;
+import static io.towline.broker.producer.CachedBatches.getBaseSequence;
+import static io.towline.broker.producer.CachedBatches.getEndSequence;
+import static io.towline.broker.producer.CachedBatches.findRunStart;
+import static io.towline.broker.producer.CachedBatches.findRepeatStart;
 import io.towline.protocol.EmptyArrays;
 import io.towline.protocol.WireReader;
 import io.towline.protocol.WireWriter;
@@ -16,25 +25,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * One producer's epoch and recent batches in one partition: the last five, and back to one that is
  * committed, so that a truncation leaves an exact state without reading the log.
- *
- * <p>A stock leader that has lost the producer's state stores its retries again. Such
- * <em>repeats</em> follow their originals in the cache, until the producer continues after the last
- * original.
  */
 public final class ProducerEntry {
-  /** Producers have this many batches in flight on each connection. */
-  private static final int MIN_BATCH_COUNT = 5;
-
-  /** Bounds the entry of a producer that does not wait for the high watermark. */
-  private static final int MAX_BATCH_COUNT = 1_000;
-
   /** Half of the sequence space, beyond which an old sequence and a future one look alike. */
   public static final int MAX_WRITTEN_COUNT = 1 << 30;
-
-  // A batch takes three longs: its first and last sequence, its base offset and its timestamp.
-  private static final int STRIDE = 3;
-  private static final int OFFSET = 1;
-  private static final int TIMESTAMP = 2;
 
   /** The object, the header of its array, and its share of a hash table that may be half empty. */
   private static final int FIXED_BYTES = 144;
@@ -50,9 +44,11 @@ public final class ProducerEntry {
 
   private long updateTimeMs;
   private long maxTimestamp = Long.MIN_VALUE;
+
+  /** See {@link CachedBatches}. */
   private long[] batches = EmptyArrays.LONGS;
 
-  /** Pairs of a cached batch's base offset and its checksum, from {@code BatchChecksummer}. */
+  /** See {@link CachedChecksums}. */
   private long[] checksums = EmptyArrays.LONGS;
 
   // The latest marker, of any producer epoch. A truncation keeps its epochs, which remain valid
@@ -62,9 +58,6 @@ public final class ProducerEntry {
 
   /** Whether that marker is known to have ended a transaction of an earlier producer epoch. */
   private boolean isMarkerOfEarlierEpoch;
-
-  /** What remains of a cached batch after its deletion or compaction. */
-  public record BatchSummary(int recordCount, long maxTimestamp, long checksum) {}
 
   ProducerEntry(short epoch) {
     this.epoch = epoch;
@@ -94,11 +87,7 @@ public final class ProducerEntry {
       entry.nextSequence = (producer.lastSequence() + 1) & Integer.MAX_VALUE;
       entry.writtenCount = producer.lastOffsetDelta() + 1;
       entry.batches =
-          new long[] {
-            packSequences(baseSequence, producer.lastSequence()),
-            producer.lastOffset() - producer.lastOffsetDelta(),
-            producer.timestamp()
-          };
+CachedBatches.createSingle(baseSequence, producer.lastSequence(), producer.lastOffset() - producer.lastOffsetDelta(), producer.timestamp());
     }
     return entry;
   }
@@ -166,11 +155,7 @@ public final class ProducerEntry {
   }
 
   long findMaxCachedTimestamp() {
-    long timestamp = Long.MIN_VALUE;
-    for (int index = TIMESTAMP; index < batches.length; index += STRIDE) {
-      timestamp = Math.max(timestamp, batches[index]);
-    }
-    return timestamp;
+    return CachedBatches.findMaxTimestamp(batches);
   }
 
   int estimateBytes() {
@@ -184,7 +169,7 @@ public final class ProducerEntry {
   @Nullable ProducerEntry copyBefore(long endOffset) {
     var copy = new ProducerEntry(epoch);
     copy.setMarker(coordinatorEpoch, -1, updateTimeMs);
-    if (batches.length == 0 || batches[OFFSET] >= endOffset) {
+    if (batches.length == 0 || getOffset(batches, 0) >= endOffset) {
       return coordinatorEpoch >= 0 && markerOffset < endOffset ? copy : null;
     }
     copy.nextSequence = nextSequence;
@@ -199,28 +184,21 @@ public final class ProducerEntry {
 
   long getLastTimestamp() {
     int index = batches.length - STRIDE;
-    if (markerOffset > (index < 0 ? -1 : batches[index + OFFSET])) {
+    if (markerOffset > getLastOffset(batches)) {
       return updateTimeMs;
     }
-    return index < 0 ? -1 : batches[index + TIMESTAMP];
+    return index < 0 ? -1 : getTimestamp(batches, index);
   }
 
   /** Returns the outcome of an earlier append of {@code batch}, or null if it is not a retry. */
   @Nullable AppendResult findDuplicate(RecordBatch batch) {
-    long sequences = packSequences(batch);
-    int runStart = findRunStart();
-    for (int index = runStart; index < batches.length; index += STRIDE) {
-      if (batches[index] == sequences) {
-        return new AppendResult(batches[index + OFFSET], batches[index + TIMESTAMP]);
-      }
-    }
-    int originalIndex = findBatch(sequences, findRepeatStart());
-    if (originalIndex >= 0) {
-      return new AppendResult(batches[originalIndex + OFFSET], batches[originalIndex + TIMESTAMP]);
+    int index = CachedBatches.findSequences(batches, batch);
+    if (index >= 0) {
+      return new AppendResult(getOffset(batches, index), getTimestamp(batches, index));
     }
     // A producer can send five more batches to a new leader while five are unanswered by the old
     // one. Refusing the late retries as out of order would make it write them again in a new epoch.
-    int oldestCached = batches.length == 0 ? nextSequence : getBaseSequence(runStart);
+    int oldestCached = batches.length == 0 ? nextSequence : getBaseSequence(batches, findRunStart(batches));
     int distance = countSequencesSince(batch.baseSequence());
     return distance <= writtenCount
             && distance - batch.lastOffsetDelta() > countSequencesSince(oldestCached)
@@ -231,14 +209,14 @@ public final class ProducerEntry {
 
   /** Whether the latest batches are repeats, and {@code batch} follows the last original. */
   boolean followsOriginals(RecordBatch batch) {
-    int repeatStart = findRepeatStart();
+    int repeatStart = findRepeatStart(batches);
     return repeatStart > 0
         && batch.producerEpoch() == epoch
-        && batch.baseSequence() == getEndSequence(repeatStart - STRIDE);
+        && batch.baseSequence() == getEndSequence(batches, repeatStart - STRIDE);
   }
 
   boolean hasBatchFrom(long offset) {
-    return batches.length > 0 && batches[batches.length - STRIDE + OFFSET] >= offset;
+    return batches.length > 0 && getLastOffset(batches) >= offset;
   }
 
   /** Returns the offset of the last batch if {@code batch} starts at its sequence. */
@@ -246,8 +224,8 @@ public final class ProducerEntry {
     int index = batches.length - STRIDE;
     return index >= 0
             && batch.producerEpoch() == epoch
-            && batch.baseSequence() == getBaseSequence(index)
-        ? batches[index + OFFSET]
+            && batch.baseSequence() == getBaseSequence(batches, index)
+        ? getOffset(batches, index)
         : BatchComparison.NO_OFFSET;
   }
 
@@ -278,46 +256,25 @@ public final class ProducerEntry {
    */
   ProducerEntry merge(ProducerEntry other) {
     boolean isOtherLater =
-        epoch == other.epoch ? other.getLastOffset() > getLastOffset() : other.epoch > epoch;
+        epoch == other.epoch ? getLastOffset(other.batches) > getLastOffset(batches) : other.epoch > epoch;
     ProducerEntry later = isOtherLater ? other : this;
     ProducerEntry earlier = isOtherLater ? this : other;
     later.coordinatorEpoch = Math.max(coordinatorEpoch, other.coordinatorEpoch);
     later.markerOffset = Math.max(markerOffset, other.markerOffset);
     later.updateTimeMs = Math.max(updateTimeMs, other.updateTimeMs);
     if (epoch == other.epoch && earlier.hasBatchFrom(0)) {
-      later.prependBatches(earlier);
-      var joinedChecksums = new LongArrayList(later.checksums);
-      for (int pairIndex = 0; pairIndex < earlier.checksums.length; pairIndex += 2) {
-        if (later.findSummary(earlier.checksums[pairIndex]) == null) {
-          joinedChecksums.addElements(joinedChecksums.size(), earlier.checksums, pairIndex, 2);
-        }
-      }
-      later.setChecksums(joinedChecksums.toLongArray());
+      later.batches = CachedBatches.joinBatches(earlier.batches, later.batches);
+      later.setChecksums(CachedChecksums.joinChecksums(later.checksums, earlier.checksums));
       later.addEarlierSequences(earlier);
     }
     return later;
   }
 
-  private long getLastOffset() {
-    return batches.length == 0 ? -1 : batches[batches.length - STRIDE + OFFSET];
-  }
 
-  /** Caches the batches of {@code earlier} that lead up to the first one of this entry. */
-  private void prependBatches(ProducerEntry earlier) {
-    int length = 0;
-    while (length < earlier.batches.length && earlier.batches[length + OFFSET] < batches[OFFSET]) {
-      length += STRIDE;
-    }
-    if (length > 0 && earlier.getEndSequence(length - STRIDE) == getBaseSequence(0)) {
-      long[] joined = Arrays.copyOf(earlier.batches, length + batches.length);
-      System.arraycopy(batches, 0, joined, length, batches.length);
-      batches = joined;
-    }
-  }
 
   /** Describes this entry to compaction, which keeps what another replica needs to rebuild it. */
   SequenceRun getSequenceRun() {
-    if (findRepeatStart() > 0) {
+    if (findRepeatStart(batches) > 0) {
       // The run of the originals includes the repeats, which a replay recognizes only after them.
       ProducerEntry originals = Objects.requireNonNull(copyBefore(Long.MAX_VALUE));
       originals.markerOffset = markerOffset;
@@ -328,16 +285,16 @@ public final class ProducerEntry {
         epoch,
         nextSequence,
         writtenCount,
-        batches.length == 0 ? Long.MAX_VALUE : batches[findRunStart() + OFFSET],
+        batches.length == 0 ? Long.MAX_VALUE : getOffset(batches, findRunStart(batches)),
         markerOffset);
   }
 
   void add(RecordBatch batch, long highWatermark, long wallClockMs) {
-    if (batches.length > 0 && batches[batches.length - STRIDE + OFFSET] == batch.baseOffset()) {
+    if (batches.length > 0 && getLastOffset(batches) == batch.baseOffset()) {
       // The state at a start offset inside a batch includes that batch, and so does the log.
       return;
     }
-    boolean isRepeat = isRepeat(batch);
+    boolean isRepeat = CachedBatches.isRepeat(batches, batch, nextSequence);
     if (followsOriginals(batch) || (isRepeat && batch.baseSequence() != nextSequence)) {
       removeRepeats();
     }
@@ -354,23 +311,8 @@ public final class ProducerEntry {
       }
       writtenCount = 0;
     }
-    int start = 0;
-    while (!isRepeat
-        && batches.length - start >= MIN_BATCH_COUNT * STRIDE
-        && (batches[start + STRIDE + OFFSET] < highWatermark
-            || batches.length - start >= MAX_BATCH_COUNT * STRIDE)) {
-      start += STRIDE;
-    }
-    if (start == STRIDE) {
-      System.arraycopy(batches, STRIDE, batches, 0, batches.length - STRIDE);
-    } else {
-      batches = Arrays.copyOfRange(batches, start, batches.length + STRIDE);
-    }
-    int index = batches.length - STRIDE;
-    batches[index] = packSequences(batch);
-    batches[index + OFFSET] = batch.baseOffset();
-    batches[index + TIMESTAMP] = batch.maxTimestamp();
-    removeUnusedChecksums();
+    batches = CachedBatches.appendBatch(batches, batch, isRepeat, highWatermark);
+    checksums = CachedChecksums.retainCached(checksums, batches);
     long earlierCount =
         Math.clamp(EmptyBatches.getPrecedingSequenceCount(batch), writtenCount, MAX_WRITTEN_COUNT);
     writtenCount = (int) Math.min(MAX_WRITTEN_COUNT, earlierCount + batch.lastOffsetDelta() + 1);
@@ -387,24 +329,21 @@ public final class ProducerEntry {
    */
   boolean truncate(long endOffset) {
     markerOffset = markerOffset < endOffset ? markerOffset : -1;
-    int length = batches.length;
-    while (length > 0 && batches[length - STRIDE + OFFSET] >= endOffset) {
-      length -= STRIDE;
-    }
-    if (length <= findRepeatStart()) {
+    int length = CachedBatches.findEndIndex(batches, endOffset);
+    if (length <= findRepeatStart(batches)) {
       removeRepeats();
     }
-    if (length > 0 && length <= findRunStart()) {
+    if (length > 0 && length <= findRunStart(batches)) {
       batches = Arrays.copyOf(batches, length);
-      nextSequence = getEndSequence(length - STRIDE);
+      nextSequence = getEndSequence(batches, length - STRIDE);
       writtenCount =
-          Math.min(MAX_WRITTEN_COUNT, countSequencesSince(getBaseSequence(findRunStart())));
+          Math.min(MAX_WRITTEN_COUNT, countSequencesSince(getBaseSequence(batches, findRunStart(batches))));
     } else if (length < batches.length) {
-      writtenCount = Math.max(0, writtenCount - countSequencesSince(getBaseSequence(length)));
-      nextSequence = getBaseSequence(length);
+      writtenCount = Math.max(0, writtenCount - countSequencesSince(getBaseSequence(batches, length)));
+      nextSequence = getBaseSequence(batches, length);
       batches = Arrays.copyOf(batches, length);
     }
-    removeUnusedChecksums();
+    checksums = CachedChecksums.retainCached(checksums, batches);
     return length > 0 || writtenCount == 0;
   }
 
@@ -433,144 +372,40 @@ public final class ProducerEntry {
   }
 
   void setChecksums(long[] values) {
-    checksums = values;
-    removeUnusedChecksums();
+    checksums = CachedChecksums.retainCached(values, batches);
   }
 
   void collectOffsetsWithoutChecksum(long startOffset, long endOffset, LongList offsets) {
-    for (int index = OFFSET; index < batches.length; index += STRIDE) {
-      long offset = batches[index];
-      if (offset >= startOffset && offset < endOffset && findSummary(offset) == null) {
-        offsets.add(offset);
-      }
-    }
+    CachedChecksums.collectMissingOffsets(checksums, batches, startOffset, endOffset, offsets);
   }
 
   /** Does nothing if {@code stored} has left the cache since it was read. */
   void addChecksum(RecordBatch stored, long checksum) {
-    int index = findBatchAt(stored.baseOffset());
-    if (index >= 0
-        && stored.producerEpoch() == epoch
-        && batches[index] == packSequences(stored)
-        && batches[index + TIMESTAMP] == stored.maxTimestamp()
-        && findSummary(stored.baseOffset()) == null) {
-      checksums = Arrays.copyOf(checksums, checksums.length + 2);
-      checksums[checksums.length - 2] = stored.baseOffset();
-      checksums[checksums.length - 1] = checksum;
+    if (stored.producerEpoch() == epoch) {
+ checksums = CachedChecksums.addChecksum(checksums, batches, stored, checksum);
     }
   }
 
   /** Returns null unless the batch at {@code offset} is cached with a checksum. */
   public @Nullable BatchSummary findSummary(long offset) {
-    int index = findBatchAt(offset);
-    for (int pairIndex = 0; index >= 0 && pairIndex < checksums.length; pairIndex += 2) {
-      if (checksums[pairIndex] == offset) {
-        return new BatchSummary(
-            (getEndSequence(index) - getBaseSequence(index)) & Integer.MAX_VALUE,
-            batches[index + TIMESTAMP],
-            checksums[pairIndex + 1]);
-      }
-    }
-    return null;
+    return CachedChecksums.findSummary(checksums, batches, offset);
   }
 
-  /** Replaces the array, which copies of this entry share. */
-  private void removeUnusedChecksums() {
-    if (checksums.length == 0) {
-      return;
-    }
-    var kept = new LongArrayList(checksums.length);
-    for (int pairIndex = 0; pairIndex < checksums.length; pairIndex += 2) {
-      if (findBatchAt(checksums[pairIndex]) >= 0) {
-        kept.addElements(kept.size(), checksums, pairIndex, 2);
-      }
-    }
-    checksums = kept.isEmpty() ? EmptyArrays.LONGS : kept.toLongArray();
-  }
 
-  /** Returns the index of the cached batch with the base offset {@code offset}, or -1. */
-  private int findBatchAt(long offset) {
-    for (int index = 0; index < batches.length; index += STRIDE) {
-      if (batches[index + OFFSET] == offset) {
-        return index;
-      }
-    }
-    return -1;
-  }
 
-  private static long packSequences(RecordBatch batch) {
-    return packSequences(batch.baseSequence(), batch.lastSequence());
-  }
 
-  private static long packSequences(int baseSequence, int lastSequence) {
-    return (long) baseSequence << Integer.SIZE | Integer.toUnsignedLong(lastSequence);
-  }
 
-  private int getBaseSequence(int index) {
-    return (int) (batches[index] >>> Integer.SIZE);
-  }
 
-  private int getEndSequence(int index) {
-    return ((int) batches[index] + 1) & Integer.MAX_VALUE;
-  }
 
-  /** Returns the index from which the cached batches have consecutive sequences. */
-  private int findRunStart() {
-    return findRunStart(batches.length);
-  }
 
-  private int findRunStart(int endIndex) {
-    int index = Math.max(0, endIndex - STRIDE);
-    while (index > 0 && getEndSequence(index - STRIDE) == getBaseSequence(index)) {
-      index -= STRIDE;
-    }
-    return index;
-  }
 
-  /** Returns the index of a batch in the run that ends at {@code endIndex}, or -1. */
-  private int findBatch(long sequences, int endIndex) {
-    for (int index = findRunStart(endIndex); index < endIndex; index += STRIDE) {
-      if (batches[index] == sequences) {
-        return index;
-      }
-    }
-    return -1;
-  }
 
-  /**
-   * Returns the index of the first repeat, or 0 unless the latest run has only repeats. A run that
-   * starts at the last batch's sequence does not count, because kafkajs reuses that for other
-   * records.
-   */
-  private int findRepeatStart() {
-    int runStart = findRunStart();
-    for (int index = runStart; index < batches.length; index += STRIDE) {
-      int originalIndex = findBatch(batches[index], runStart);
-      if (originalIndex < 0 || (index == runStart && originalIndex == runStart - STRIDE)) {
-        return 0;
-      }
-    }
-    return runStart;
-  }
 
-  /** Whether {@code batch} starts or continues a run that {@link #findRepeatStart} recognizes. */
-  private boolean isRepeat(RecordBatch batch) {
-    if (batch.isTransactional()) {
-      return false;
-    }
-    int repeatStart = findRepeatStart();
-    int endIndex = repeatStart > 0 ? repeatStart : batches.length;
-    int originalIndex = findBatch(packSequences(batch), endIndex);
-    return originalIndex >= 0
-        && (batch.baseSequence() == nextSequence
-            ? repeatStart > 0
-            : originalIndex < endIndex - STRIDE);
-  }
 
   private void removeRepeats() {
-    int repeatStart = findRepeatStart();
+    int repeatStart = findRepeatStart(batches);
     if (repeatStart > 0) {
-      int endSequence = getEndSequence(repeatStart - STRIDE);
+      int endSequence = getEndSequence(batches, repeatStart - STRIDE);
       long addedCount = ((long) endSequence - nextSequence) & Integer.MAX_VALUE;
       writtenCount = (int) Math.min(MAX_WRITTEN_COUNT, writtenCount + addedCount);
       nextSequence = endSequence;

@@ -1,5 +1,6 @@
 package io.towline.broker.partition.leader;
 
+import io.towline.broker.producer.BatchSummary;
 import io.towline.broker.client.ClientProfile;
 import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.producer.BatchComparison;
@@ -58,7 +59,7 @@ public final class BatchComparator {
           false);
     }
     replica.getReplicaLog().getChecksummer().completeDeletions();
-    ProducerEntry.BatchSummary summary;
+    BatchSummary summary;
     synchronized (replica) {
       ProducerEntry entry = replica.getReplicaLog().getProducers().findEntry(batch.producerId());
       summary = entry == null ? null : entry.findSummary(offset);
