@@ -144,7 +144,7 @@ public final class ActivityMeter {
       if (state != null
           && BrokerIds.contains(state.addingReplicas(), brokerId)
           && !state.isInIsr(brokerId)) {
-        long lag = replica.getFollowerLag();
+        long lag = replica.getFetches().getFollowerLag();
         CopyProgress progress =
             progressById
                 .getOrDefault(replica.getId(), CopyProgress.start(nowMs))

@@ -188,7 +188,7 @@ public final class CoordinatorLookup {
             new PartitionId(
                 topic.id(),
                 GroupCoordinator.getPartitionIndex(entry.key(), topic.partitionCount())));
-    return replica != null && replica.isIsolatedLeader();
+    return replica != null && replica.getLeadership().isIsolatedLeader();
   }
 
   private void waitForTopic(

@@ -153,7 +153,8 @@ public final class FetchHandler {
     try {
       PartitionReplica replica =
           replicas.require(replicas.findTopic(key.topic(), key.topicId()), key.index());
-      return new ReadPlan(key, replica, position, replica.getLogBounds(position), true, true, null);
+      return new ReadPlan(
+          key, replica, position, replica.getReads().getLogBounds(position), true, true, null);
     } catch (ApiException e) {
       return ReadPlan.ofRefusal(key, position, ReadBounds.ofError(e.error()));
     }

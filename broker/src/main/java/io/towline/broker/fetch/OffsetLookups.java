@@ -127,7 +127,7 @@ public final class OffsetLookups {
             confirmed.requireLeader(replica, leader.leaderEpoch());
           }
           TimestampedOffset candidate = findOffset(leader, lookup.timestamp(), version, request);
-          replica.confirmRead(leader.log(), leader.leaderEpoch());
+          replica.getReads().confirmRead(leader.log(), leader.leaderEpoch());
           found = candidate;
 
         } catch (ApiException e) {
@@ -172,7 +172,7 @@ public final class OffsetLookups {
                       caller, AclOperation.DESCRIBE, topic.topic(), lookup.partition());
           int leaderEpoch = replica.getLeaderView(lookup.currentLeaderEpoch()).leaderEpoch();
           confirmed.requireLeader(replica, leaderEpoch);
-          end = replica.findEpochEnd(leaderEpoch, lookup.leaderEpoch()).orElse(end);
+          end = replica.getReads().findEpochEnd(leaderEpoch, lookup.leaderEpoch()).orElse(end);
         } catch (ApiException e) {
           error = e.error();
         }

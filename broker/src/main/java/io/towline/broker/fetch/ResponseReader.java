@@ -219,6 +219,7 @@ public final class ResponseReader {
               e.toString());
           if (e instanceof CorruptLogException corruption) {
             requireNonNull(plan.replica())
+                .getReads()
                 .handleCorruption(plan.position().fetchOffset(), corruption);
           }
           addPartition(plan, ReadBounds.ofError(ErrorCode.KAFKA_STORAGE_ERROR), Records.EMPTY);
@@ -296,7 +297,7 @@ public final class ResponseReader {
         }
       }
       long startOffset = log.getStartOffset();
-      replica.confirmRead(log, plan.bounds().leaderEpoch());
+      replica.getReads().confirmRead(log, plan.bounds().leaderEpoch());
       if (offset < startOffset) {
         // Only a leader may make a consumer reset its position.
         throw new ApiException(
@@ -409,7 +410,7 @@ public final class ResponseReader {
           && offset > log.getStartOffset()
           && position.lastFetchedEpoch() >= 0
           && log.getEpochs().getEpochAt(offset) > position.lastFetchedEpoch()
-          && replica.mayTruncateFollower(senderId, plan.bounds().leaderEpoch(), offset);
+          && replica.getReads().mayTruncateFollower(senderId, plan.bounds().leaderEpoch(), offset);
     }
 
     private static boolean isLastRecordCompacted(ReadPlan plan) throws IOException {
@@ -417,7 +418,7 @@ public final class ResponseReader {
       PartitionLog log = replica.getLog();
       long offset = plan.position().fetchOffset();
       ByteBuffer bytes = log.read(offset - 1, Long.MAX_VALUE, 1, true);
-      replica.confirmRead(log, plan.bounds().leaderEpoch());
+      replica.getReads().confirmRead(log, plan.bounds().leaderEpoch());
       return bytes.hasRemaining()
           && RecordBatch.wrap(bytes).baseOffset() >= offset
           && !FillerSegments.replacesLostRecords(RecordBatch.wrap(bytes));
@@ -427,6 +428,7 @@ public final class ResponseReader {
       return isStockFollower
           && records.sizeBytes() > 0
           && requireNonNull(plan.replica())
+              .getReads()
               .requiresNewCopy(
                   senderId, plan.bounds().leaderEpoch(), plan.position().fetchOffset(), records);
     }
@@ -438,7 +440,9 @@ public final class ResponseReader {
         return;
       }
       Records state =
-          requireNonNull(plan.replica()).encodeDeletedProducers(plan.bounds().startOffset());
+          requireNonNull(plan.replica())
+              .getReads()
+              .encodeDeletedProducers(plan.bounds().startOffset());
       remainingBytes = Math.max(0, remainingBytes - state.sizeBytes());
       hasRecords |= state.sizeBytes() > 0;
       addPartition(plan, plan.bounds(), state);

@@ -113,6 +113,7 @@ final class SessionEntry implements ReplicaWatcher {
     isProgressStale = false;
     try {
       return attachReplica(replicas)
+          .getReads()
           .recordFollowerFetch(followerId, brokerEpoch, position, reportedHighWatermark);
     } catch (ApiException e) {
       // The response carries the error, which planRead finds again.
@@ -166,8 +167,10 @@ final class SessionEntry implements ReplicaWatcher {
       boolean acceptsFollower = replicas.getBroker().getFollowerReads().appliesTo(request);
       ReadBounds bounds =
           followerId < 0
-              ? current.startConsumerRead(position, request.isolationLevel() != 0, acceptsFollower)
-              : current.startRead(followerId, position);
+              ? current
+                  .getReads()
+                  .startConsumerRead(position, request.isolationLevel() != 0, acceptsFollower)
+              : current.getReads().startRead(followerId, position);
       if (bounds.error() == ErrorCode.OFFSET_NOT_AVAILABLE) {
         // The end can stay unknown for long, and kafkajs discards a whole response with an error.
         // The response that opens a session must list every partition.
@@ -178,8 +181,10 @@ final class SessionEntry implements ReplicaWatcher {
       }
       if (acceptsFollower && !bounds.isRefusal()) {
         int preferredId =
-            current.findPreferredReplica(
-                request.rackId(), fetcher.listenerName(), position.fetchOffset());
+            current
+                .getReads()
+                .findPreferredReplica(
+                    request.rackId(), fetcher.listenerName(), position.fetchOffset());
         if (preferredId >= 0
             && fetcher
                 .confirmations()

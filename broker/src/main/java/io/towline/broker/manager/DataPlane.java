@@ -139,7 +139,7 @@ public final class DataPlane {
     broker.setEpoch(brokerEpoch);
     Scheduler scheduler = broker.getScheduler();
     scheduler.repeat(
-        () -> replicas.getAll().forEach(PartitionReplica::reviewIsr),
+        () -> replicas.getAll().forEach(replica -> replica.getLeadership().reviewIsr()),
         Math.clamp(broker.getMaxLagMs() / 2, 1, MAX_REVIEW_INTERVAL_MS));
     scheduler.repeat(replicas::confirmConsumedLeaders, CONFIRMATION_INTERVAL_MS);
     if (broker.getLatencies().isEnabled()) {
@@ -208,7 +208,7 @@ public final class DataPlane {
     long maxFollowerLag = 0;
     for (PartitionReplica replica : replicas.getAll()) {
       logBytes += replica.getLog().getSizeBytes();
-      maxFollowerLag = Math.max(maxFollowerLag, replica.getFollowerLag());
+      maxFollowerLag = Math.max(maxFollowerLag, replica.getFetches().getFollowerLag());
       Partition state =
           broker.getImage().getPartition(replica.getId().topicId(), replica.getId().index());
       if (state != null && replica.isLeader()) {

@@ -73,7 +73,8 @@ public final class ProducerStateTransfer {
       long startOffset = replica.getLog().getStartOffset();
       long offset = Math.max(startOffset, replica.getLog().getHighWatermark());
       // Each further gap of a running copy would need another transfer.
-      boolean isPassingGaps = getMissingEndOffset() > startOffset && replica.getFollowerLag() > 0;
+      boolean isPassingGaps =
+          getMissingEndOffset() > startOffset && replica.getFetches().getFollowerLag() > 0;
       if (!matchesLeader(epoch) || offset < getMissingEndOffset() || isPassingGaps) {
         return null;
       }
@@ -154,7 +155,7 @@ public final class ProducerStateTransfer {
   }
 
   private boolean matchesLeader(int epoch) {
-    return hasRole(epoch) && (replica.isLeader() || replica.getFollower().matchesLeader());
+    return hasRole(epoch) && (replica.isLeader() || replica.getFetches().matchesLeader());
   }
 
   private boolean hasRole(int epoch) {

@@ -64,7 +64,10 @@ public final class Replicas {
     }
     confirmer.confirm(
         replicas.values().stream()
-            .filter(replica -> isDue ? replica.needsConfirmation() : replica.isUnconfirmedLeader())
+            .filter(replica ->
+                isDue
+                    ? replica.getLeadership().needsConfirmation()
+                    : replica.getLeadership().isUnconfirmedLeader())
             .collect(Collectors.toCollection(LinkedHashSet::new)),
         broker.getScheduler(),
         _ -> {});
@@ -101,7 +104,7 @@ public final class Replicas {
   public List<Uuid> beginShutdown() {
     broker.markStopping();
     return replicas.values().stream()
-        .filter(PartitionReplica::hasBacklog)
+        .filter(replica -> replica.getLeadership().hasBacklog())
         .map(replica -> replica.getId().topicId())
         .distinct()
         .toList();
@@ -112,7 +115,8 @@ public final class Replicas {
    * it.
    */
   public boolean isReplicatingBacklog() {
-    return replicas.values().stream().anyMatch(PartitionReplica::isReplicatingBacklog);
+    return replicas.values().stream()
+        .anyMatch(replica -> replica.getLeadership().isReplicatingBacklog());
   }
 
   public LocalBroker getBroker() {
@@ -185,7 +189,7 @@ public final class Replicas {
     }
     PartitionReplica local = replicas.get(new PartitionId(topicId, index));
     if (local != null
-        && (local.isUnconfirmedLeader()
+        && (local.getLeadership().isUnconfirmedLeader()
             || (error == ErrorCode.NOT_LEADER_OR_FOLLOWER
                 && local.isLeaderIn(partition.leaderEpoch())))) {
       // A hint would send the client back to this broker without a metadata refresh.

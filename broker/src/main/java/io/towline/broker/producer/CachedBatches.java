@@ -129,7 +129,8 @@ final class CachedBatches {
    * Returns {@code batches}, changed in place if the length stays, with {@code batch} at the end.
    * It keeps the last five, and back to one below {@code highWatermark}. A repeat removes none.
    */
-  static long[] appendBatch(long[] batches, RecordBatch batch, boolean isRepeat, long highWatermark) {
+  static long[] appendBatch(
+      long[] batches, RecordBatch batch, boolean isRepeat, long highWatermark) {
     int start = 0;
     while (!isRepeat
         && batches.length - start >= MIN_BATCH_COUNT * STRIDE
@@ -163,7 +164,8 @@ final class CachedBatches {
 
   private static int findRunStart(long[] batches, int endIndex) {
     int index = Math.max(0, endIndex - STRIDE);
-    while (index > 0 && getEndSequence(batches, index - STRIDE) == getBaseSequence(batches, index)) {
+    while (index > 0
+        && getEndSequence(batches, index - STRIDE) == getBaseSequence(batches, index)) {
       index -= STRIDE;
     }
     return index;

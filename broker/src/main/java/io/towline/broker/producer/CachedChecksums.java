@@ -25,7 +25,8 @@ final class CachedChecksums {
       return null;
     }
     int sequenceCount =
-        CachedBatches.getEndSequence(batches, index) - CachedBatches.getBaseSequence(batches, index);
+        CachedBatches.getEndSequence(batches, index)
+            - CachedBatches.getBaseSequence(batches, index);
     return new BatchSummary(
         sequenceCount & Integer.MAX_VALUE,
         CachedBatches.getTimestamp(batches, index),

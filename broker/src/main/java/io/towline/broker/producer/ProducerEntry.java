@@ -1,14 +1,15 @@
 package io.towline.broker.producer;
 
-import static io.towline.broker.producer.CachedBatches.STRIDE;
 import static io.towline.broker.producer.CachedBatches.MIN_BATCH_COUNT;
-import static io.towline.broker.producer.CachedBatches.getOffset;
-import static io.towline.broker.producer.CachedBatches.getTimestamp;
-import static io.towline.broker.producer.CachedBatches.getLastOffset;
+import static io.towline.broker.producer.CachedBatches.STRIDE;
+import static io.towline.broker.producer.CachedBatches.findRepeatStart;
+import static io.towline.broker.producer.CachedBatches.findRunStart;
 import static io.towline.broker.producer.CachedBatches.getBaseSequence;
 import static io.towline.broker.producer.CachedBatches.getEndSequence;
-import static io.towline.broker.producer.CachedBatches.findRunStart;
-import static io.towline.broker.producer.CachedBatches.findRepeatStart;
+import static io.towline.broker.producer.CachedBatches.getLastOffset;
+import static io.towline.broker.producer.CachedBatches.getOffset;
+import static io.towline.broker.producer.CachedBatches.getTimestamp;
+
 import io.towline.protocol.EmptyArrays;
 import io.towline.protocol.WireReader;
 import io.towline.protocol.WireWriter;
@@ -16,7 +17,6 @@ import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.batch.EmptyBatches;
 import io.towline.storage.batch.SequenceRun;
 import io.towline.storage.stock.StockProducers;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
 import java.util.Objects;
@@ -87,7 +87,11 @@ public final class ProducerEntry {
       entry.nextSequence = (producer.lastSequence() + 1) & Integer.MAX_VALUE;
       entry.writtenCount = producer.lastOffsetDelta() + 1;
       entry.batches =
-CachedBatches.createSingle(baseSequence, producer.lastSequence(), producer.lastOffset() - producer.lastOffsetDelta(), producer.timestamp());
+          CachedBatches.createSingle(
+              baseSequence,
+              producer.lastSequence(),
+              producer.lastOffset() - producer.lastOffsetDelta(),
+              producer.timestamp());
     }
     return entry;
   }
@@ -198,7 +202,8 @@ CachedBatches.createSingle(baseSequence, producer.lastSequence(), producer.lastO
     }
     // A producer can send five more batches to a new leader while five are unanswered by the old
     // one. Refusing the late retries as out of order would make it write them again in a new epoch.
-    int oldestCached = batches.length == 0 ? nextSequence : getBaseSequence(batches, findRunStart(batches));
+    int oldestCached =
+        batches.length == 0 ? nextSequence : getBaseSequence(batches, findRunStart(batches));
     int distance = countSequencesSince(batch.baseSequence());
     return distance <= writtenCount
             && distance - batch.lastOffsetDelta() > countSequencesSince(oldestCached)
@@ -256,7 +261,9 @@ CachedBatches.createSingle(baseSequence, producer.lastSequence(), producer.lastO
    */
   ProducerEntry merge(ProducerEntry other) {
     boolean isOtherLater =
-        epoch == other.epoch ? getLastOffset(other.batches) > getLastOffset(batches) : other.epoch > epoch;
+        epoch == other.epoch
+            ? getLastOffset(other.batches) > getLastOffset(batches)
+            : other.epoch > epoch;
     ProducerEntry later = isOtherLater ? other : this;
     ProducerEntry earlier = isOtherLater ? this : other;
     later.coordinatorEpoch = Math.max(coordinatorEpoch, other.coordinatorEpoch);
@@ -269,8 +276,6 @@ CachedBatches.createSingle(baseSequence, producer.lastSequence(), producer.lastO
     }
     return later;
   }
-
-
 
   /** Describes this entry to compaction, which keeps what another replica needs to rebuild it. */
   SequenceRun getSequenceRun() {
@@ -337,9 +342,12 @@ CachedBatches.createSingle(baseSequence, producer.lastSequence(), producer.lastO
       batches = Arrays.copyOf(batches, length);
       nextSequence = getEndSequence(batches, length - STRIDE);
       writtenCount =
-          Math.min(MAX_WRITTEN_COUNT, countSequencesSince(getBaseSequence(batches, findRunStart(batches))));
+          Math.min(
+              MAX_WRITTEN_COUNT,
+              countSequencesSince(getBaseSequence(batches, findRunStart(batches))));
     } else if (length < batches.length) {
-      writtenCount = Math.max(0, writtenCount - countSequencesSince(getBaseSequence(batches, length)));
+      writtenCount =
+          Math.max(0, writtenCount - countSequencesSince(getBaseSequence(batches, length)));
       nextSequence = getBaseSequence(batches, length);
       batches = Arrays.copyOf(batches, length);
     }
@@ -382,7 +390,7 @@ CachedBatches.createSingle(baseSequence, producer.lastSequence(), producer.lastO
   /** Does nothing if {@code stored} has left the cache since it was read. */
   void addChecksum(RecordBatch stored, long checksum) {
     if (stored.producerEpoch() == epoch) {
- checksums = CachedChecksums.addChecksum(checksums, batches, stored, checksum);
+      checksums = CachedChecksums.addChecksum(checksums, batches, stored, checksum);
     }
   }
 
@@ -390,17 +398,6 @@ CachedBatches.createSingle(baseSequence, producer.lastSequence(), producer.lastO
   public @Nullable BatchSummary findSummary(long offset) {
     return CachedChecksums.findSummary(checksums, batches, offset);
   }
-
-
-
-
-
-
-
-
-
-
-
 
   private void removeRepeats() {
     int repeatStart = findRepeatStart(batches);

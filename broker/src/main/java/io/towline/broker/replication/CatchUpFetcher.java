@@ -134,7 +134,7 @@ final class CatchUpFetcher {
   /** Returns null if {@code partition} is complete, or must wait and will be ready again. */
   private FetchRequest.@Nullable Partition preparePosition(
       CatchUpSource source, FollowedPartition partition) {
-    boolean isBehind = partition.replica.isBehindLeader();
+    boolean isBehind = partition.replica.getFetches().isBehindLeader();
     if (isBehind && !partition.isRemoved) {
       long delayMs =
           partition.replica.getStore().isCatchUpBacklogged()
@@ -148,15 +148,18 @@ final class CatchUpFetcher {
     if (!partition.isRemoved) {
       // The session would wait with all its partitions until this one is durable.
       FetchRequest.Partition position =
-          partition.replica.getFetchPosition(
-              partition.leaderEpoch,
-              partition.limitBytes(source.sizer.getSizeBytes()),
-              /* isPipelined= */ isBehind,
-              scheduler,
-              () -> {
-                markReady(partition);
-                sendRequests();
-              });
+          partition
+              .replica
+              .getFetches()
+              .getFetchPosition(
+                  partition.leaderEpoch,
+                  partition.limitBytes(source.sizer.getSizeBytes()),
+                  /* isPipelined= */ isBehind,
+                  scheduler,
+                  () -> {
+                    markReady(partition);
+                    sendRequests();
+                  });
       if (position == null || isBehind) {
         return position;
       }
@@ -192,7 +195,7 @@ final class CatchUpFetcher {
         if (position != null) {
           partitions.put(partition.getId(), partition);
           positions.put(partition.getId(), position);
-          long lag = partition.replica.getFollowerLag();
+          long lag = partition.replica.getFetches().getFollowerLag();
           initialLag += lag;
           expectedBytes +=
               partition.bytesPerOffset == 0
@@ -268,7 +271,7 @@ final class CatchUpFetcher {
     private void finishExchange(RequestSender sender, long durationMs) {
       long lag = 0;
       for (FollowedPartition partition : partitions.values()) {
-        lag += partition.replica.getFollowerLag();
+        lag += partition.replica.getFetches().getFollowerLag();
         delayPartition(
             partition,
             Math.max(

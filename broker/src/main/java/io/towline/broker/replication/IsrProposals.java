@@ -61,20 +61,20 @@ public final class IsrProposals {
 
     @Override
     public boolean isPending() {
-      return replica.isPending(proposal);
+      return replica.getLeadership().isPending(proposal);
     }
 
     @Override
     public void recordUnanswered() {
-      replica.recordUnansweredProposal(proposal);
+      replica.getLeadership().recordUnansweredProposal(proposal);
     }
 
     @Override
     public void complete(AlterPartitionResponse.Partition result) {
-      replica.completeProposal(proposal, result);
+      replica.getLeadership().completeProposal(proposal, result);
       if (result.errorCode() == ErrorCode.NONE.code()
           && result.partitionEpoch() == proposal.partitionEpoch()
-          && replica.hasUnansweredProposal()) {
+          && replica.getLeadership().hasUnansweredProposal()) {
         epochRaiser.accept(replica.getId());
       }
     }

@@ -237,12 +237,15 @@ final class LeaderFetcher implements ResponseApplier.Listener {
     Map<PartitionId, FetchRequest.Partition> positions = new LinkedHashMap<>();
     for (FollowedPartition entry : changed) {
       FetchRequest.Partition position =
-          entry.replica.getFetchPosition(
-              entry.leaderEpoch,
-              getMaxBytes(entry),
-              /* isPipelined= */ false,
-              scheduler,
-              durabilityCallback);
+          entry
+              .replica
+              .getFetches()
+              .getFetchPosition(
+                  entry.leaderEpoch,
+                  getMaxBytes(entry),
+                  /* isPipelined= */ false,
+                  scheduler,
+                  durabilityCallback);
       if (position == null) {
         unsyncedCount++;
       } else {
@@ -368,7 +371,7 @@ final class LeaderFetcher implements ResponseApplier.Listener {
     if (byteCount > 0 && entry.replica.getStore().isOverloaded()) {
       overloadedStore = entry.replica.getStore();
     }
-    if (entry.replica.isBehindLeader()
+    if (entry.replica.getFetches().isBehindLeader()
         && !entry.isInIsr()
         && scheduler.getNowMs() >= entry.nextCatchUpMs) {
       leaveSession(entry);
@@ -379,7 +382,7 @@ final class LeaderFetcher implements ResponseApplier.Listener {
       return;
     }
     boolean wasLagKnown = entry.isLagKnown;
-    entry.isLagKnown = entry.replica.matchesLeader();
+    entry.isLagKnown = entry.replica.getFetches().matchesLeader();
     PartitionLog log = entry.replica.getLog();
     if (log.getEndOffset() != position.fetchOffset()
         || log.getStartOffset() != position.logStartOffset()
@@ -392,7 +395,7 @@ final class LeaderFetcher implements ResponseApplier.Listener {
   /** Any thread may call it. */
   private void resumeAfterCatchUp(FollowedPartition entry) {
     scheduler.execute(() -> {
-      entry.isLagKnown = entry.replica.matchesLeader();
+      entry.isLagKnown = entry.replica.getFetches().matchesLeader();
       if (entry.isLagKnown) {
         entry.nextCatchUpMs = scheduler.getNowMs() + JOIN_PERIOD_MS;
       }

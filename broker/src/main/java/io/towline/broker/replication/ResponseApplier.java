@@ -86,7 +86,7 @@ final class ResponseApplier {
     }
     FetchOutcome outcome;
     try {
-      outcome = partition.replica.applyFetch(position, response, batches);
+      outcome = partition.replica.getFetches().applyFetch(position, response, batches);
     } catch (MalformedInputException e) {
       outcome = new FetchOutcome.Unapplied(e.toString());
     }

@@ -68,7 +68,7 @@ public final class SuccessorLookup {
     }
     var id = new PartitionId(topicId, index);
     PartitionReplica replica = replicas.find(id);
-    if (replica == null || !replica.isIsolatedLeader()) {
+    if (replica == null || !replica.getLeadership().isIsolatedLeader()) {
       return null;
     }
     long queryMs = nextQueryMs.get();
@@ -88,7 +88,7 @@ public final class SuccessorLookup {
     for (PartitionReplica replica : replicas.getAll()) {
       Topic topic = image.getTopic(replica.getId().topicId());
       Partition partition = image.getPartition(replica.getId().topicId(), replica.getId().index());
-      if (topic != null && partition != null && replica.isIsolatedLeader()) {
+      if (topic != null && partition != null && replica.getLeadership().isIsolatedLeader()) {
         for (int brokerId : partition.replicas()) {
           namesByBrokerId.computeIfAbsent(brokerId, _ -> new TreeSet<>()).add(topic.name());
         }

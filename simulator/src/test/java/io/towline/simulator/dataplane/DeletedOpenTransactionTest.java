@@ -84,7 +84,7 @@ class DeletedOpenTransactionTest {
   /** Release 0.2.0 reads row -4, and would keep it open if compaction removed the marker. */
   @Test
   void sendsTheTransactionInARowThatEarlierReleasesIgnore() {
-    Records state = cluster.getBroker(1).getReplica(0).encodeDeletedProducers(1);
+    Records state = cluster.getBroker(1).getReplica(0).getReads().encodeDeletedProducers(1);
     RecordCursor cursor = RecordBatch.wrap(state.toBuffer()).openCursor();
     cursor.next();
 

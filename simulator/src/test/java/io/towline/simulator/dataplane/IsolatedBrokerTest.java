@@ -39,7 +39,7 @@ class IsolatedBrokerTest {
     var waiting = leader.produce(-1, Batches.createBatch("b"));
     leader.getPlane().getReplicas().getBroker().getLease().invalidate();
     cluster.runFor(4_000);
-    assertThat(leader.getReplica(0).isIsolatedLeader()).isTrue();
+    assertThat(leader.getReplica(0).getLeadership().isIsolatedLeader()).isTrue();
     cluster.runFor(ScriptedCluster.PRODUCE_TIMEOUT_MS);
     ErrorCode error = cluster.awaitError(waiting);
     assertThat(error).isIn(ErrorCode.NOT_LEADER_OR_FOLLOWER, ErrorCode.REQUEST_TIMED_OUT);

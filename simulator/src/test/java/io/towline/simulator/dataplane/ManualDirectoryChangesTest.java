@@ -226,7 +226,8 @@ class ManualDirectoryChangesTest {
             1 << 20,
             Uuid.ZERO,
             Long.MAX_VALUE);
-    long divergingOffset = broker.getReplica(0).startRead(2, position).divergingEpoch().endOffset();
+    long divergingOffset =
+        broker.getReplica(0).getReads().startRead(2, position).divergingEpoch().endOffset();
 
     assertThat(divergingOffset).isNegative();
   }

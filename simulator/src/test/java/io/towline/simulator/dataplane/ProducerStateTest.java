@@ -219,7 +219,8 @@ class ProducerStateTest {
     boolean copiesMarker = entrySource.equals("copied marker");
     // This replaces the state that a stock leader's follower keeps from its high watermark.
     ByteBuffer kept =
-        (copiesMarker ? Records.EMPTY : first.getReplica(0).encodeDeletedProducers(2)).toBuffer();
+        (copiesMarker ? Records.EMPTY : first.getReplica(0).getReads().encodeDeletedProducers(2))
+            .toBuffer();
     transactions.writeRecord(1, epoch, sequence, "unanswered");
     deleteRecords(3);
     if (copiesMarker) {

@@ -72,7 +72,7 @@ class RetentionTest {
         broker.shutDown();
       }
       cluster.start(1);
-      assertThat(broker.getReplica(0).getLogBounds(probe).divergingEpoch())
+      assertThat(broker.getReplica(0).getReads().getLogBounds(probe).divergingEpoch())
           .isEqualTo(new FetchResponse.DivergingEpoch(epoch, 2));
     }
   }

@@ -6,8 +6,9 @@ import io.towline.broker.partition.LocalBroker;
 import io.towline.broker.partition.LogBounds;
 import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.ReadBounds;
+import io.towline.broker.partition.ReplicaFetches;
+import io.towline.broker.partition.ReplicaState;
 import io.towline.broker.partition.ReplicaWatcher;
-import io.towline.broker.producer.ProducerStates;
 import io.towline.metadata.BrokerIds;
 import io.towline.metadata.Partition;
 import io.towline.protocol.ErrorCode;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * and serves committed records to the consumers in its rack. The replica's lock guards it.
  */
 public final class FollowerRole {
-  private final PartitionReplica replica;
+  private final ReplicaState replica;
   private final LocalBroker broker;
   private int leaderId = -1;
   private int leaderEpoch = -1;
@@ -42,7 +43,7 @@ public final class FollowerRole {
   private volatile long lag;
   private volatile long leaderHighWatermark = -1;
 
-  public FollowerRole(PartitionReplica replica, LocalBroker broker) {
+  public FollowerRole(ReplicaState replica, LocalBroker broker) {
     this.replica = replica;
     this.broker = broker;
   }
@@ -73,11 +74,10 @@ public final class FollowerRole {
     return lag;
   }
 
-  /** See {@link PartitionReplica#applyFetch}. */
+  /** See {@link ReplicaFetches#applyFetch}. */
   public FetchOutcome applyFetch(FetchResponse.Partition response, List<RecordBatch> batches) {
     PartitionLog log = replica.getLog();
     long highWatermark = log.getHighWatermark();
-    ProducerStates producers = replica.getReplicaLog().getProducers();
     if (!batches.isEmpty()) {
       log.prepareAppends(
           chooseWriteMode(batches.getLast().endOffset(), response.highWatermark()),
@@ -92,14 +92,10 @@ public final class FollowerRole {
         outcome instanceof FetchOutcome.Applied
             && response.errorCode() == ErrorCode.NONE.code()
             && response.divergingEpoch().endOffset() < 0;
-    if (!producers.equals(replica.getReplicaLog().getProducers())) {
-      replica.getStateTransfer().forgetSources();
-    }
     if (response.highWatermark() >= 0) {
       leaderHighWatermark = response.highWatermark();
       lag = Math.max(0, response.highWatermark() - log.getEndOffset());
     }
-    broker.getTraffic().recordReplication(replica, batches);
     if (hasServedConsumer && log.getHighWatermark() != highWatermark) {
       replica.notifyWatchers(ReplicaWatcher.Change.COMMITTED);
     }

@@ -38,12 +38,7 @@ public final class LogReplicator {
   private final LogStrays strays;
   private final LogCopy logCopy = new LogCopy();
 
-  /** The latest leader epoch in which the leader has accepted this log as a prefix of its own. */
-  private int matchedEpoch = EpochCache.NO_EPOCH;
-
-  /** The leader epoch in which the next fetch requests the leader's state at its start offset. */
-  private int startStateEpoch = EpochCache.NO_EPOCH;
-
+  private FollowerState state = new FollowerState.Verifying(EpochCache.NO_EPOCH);
   private @Nullable TransactionRebuild rebuild;
   private @Nullable DiscardedState discarded;
 
@@ -60,7 +55,7 @@ public final class LogReplicator {
         leaderEpoch,
         log.getEndOffset(),
         // An epoch that the leader does not know gets OFFSET_OUT_OF_RANGE, with that state.
-        replicaLog.lacksStartState() || startStateEpoch == leaderEpoch
+        replicaLog.lacksStartState() || isLoadingStartState(leaderEpoch)
             ? Integer.MAX_VALUE
             : log.getEpochs().getLastEpoch(),
         log.getStartOffset(),
@@ -68,7 +63,7 @@ public final class LogReplicator {
         replicaLog.hasSpaceForRecords() ? maxBytes : 1,
         Uuid.ZERO,
         // The leader then verifies that it has the last record, which compaction could hide.
-        matchedEpoch != leaderEpoch
+        !isReplicating(leaderEpoch)
                 && log.getPolicy().compacts()
                 && !strays.hasCommittedRecords(log.getEndOffset() - 1)
             ? log.getHighWatermark()
@@ -103,10 +98,12 @@ public final class LogReplicator {
           truncate(response.divergingEpoch(), broker), "a truncation waits for the disk");
     }
     if (isUnverifiable(response.logStartOffset(), leaderEpoch)) {
-      startStateEpoch = leaderEpoch;
+      state = new FollowerState.LoadingStartState(leaderEpoch);
       return new FetchOutcome.Unapplied("the log cannot be compared, and needs its producer state");
     }
-    matchedEpoch = leaderEpoch;
+    if (!isReplicating(leaderEpoch)) {
+      state = new FollowerState.Replicating(leaderEpoch);
+    }
     updateCopy(leaderId, leaderEpoch, broker);
     return appendBatches(response, batches, leaderId, leaderEpoch, broker);
   }
@@ -206,7 +203,7 @@ public final class LogReplicator {
    * only a policy that this broker has not applied yet can raise it.
    */
   private boolean mayHaveLostPrefix(FetchResponse.Partition response, int leaderEpoch) {
-    return matchedEpoch != leaderEpoch
+    return !isReplicating(leaderEpoch)
         && response.divergingEpoch().endOffset() < 0
         && response.logStartOffset() > log.getStartOffset()
         && !log.getPolicy().deletes();
@@ -222,7 +219,7 @@ public final class LogReplicator {
    * state may then describe records that the leader never had.
    */
   private boolean isUnverifiable(long leaderStartOffset, int leaderEpoch) {
-    return matchedEpoch != leaderEpoch
+    return !isReplicating(leaderEpoch)
         && log.getEpochs().getLastEpoch() != leaderEpoch
         && log.getStartOffset() < log.getEndOffset()
         && log.getEndOffset() <= leaderStartOffset;
@@ -234,7 +231,7 @@ public final class LogReplicator {
   private boolean restartAtLeaderStart(
       long startOffset, List<RecordBatch> batches, int leaderEpoch, boolean isLeaderStock) {
     boolean isEmpty = log.getStartOffset() == log.getEndOffset();
-    boolean isRequested = startStateEpoch == leaderEpoch && startOffset == log.getEndOffset();
+    boolean isRequested = isLoadingStartState(leaderEpoch) && startOffset == log.getEndOffset();
     if (startOffset < 0) {
       // A stock leader can deny the lookup, which must not stop the replication of an intact log.
       if (isLeaderStock && !log.hasMissingRecords()) {
@@ -242,7 +239,9 @@ public final class LogReplicator {
       }
       return false;
     }
-    startStateEpoch = EpochCache.NO_EPOCH;
+    if (isLoadingStartState(leaderEpoch)) {
+      state = new FollowerState.Verifying(leaderEpoch);
+    }
     boolean keepsLog =
         replicaLog.lacksStartState()
             && startOffset <= log.getEndOffset()
@@ -386,6 +385,14 @@ public final class LogReplicator {
         log.getEndOffset());
     replicaLog.restartAt(offset);
     rebuild = null;
+  }
+
+  private boolean isReplicating(int leaderEpoch) {
+    return state.selectEpoch(leaderEpoch) instanceof FollowerState.Replicating;
+  }
+
+  private boolean isLoadingStartState(int leaderEpoch) {
+    return state.selectEpoch(leaderEpoch) instanceof FollowerState.LoadingStartState;
   }
 
   private ProducerStates getProducers() {

@@ -1,10 +1,10 @@
 package io.towline.broker.partition.leader;
 
-import io.towline.broker.producer.BatchSummary;
 import io.towline.broker.client.ClientProfile;
 import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.producer.BatchComparison;
 import io.towline.broker.producer.BatchComparison.Match;
+import io.towline.broker.producer.BatchSummary;
 import io.towline.broker.producer.ProducerEntry;
 import io.towline.protocol.MalformedInputException;
 import io.towline.protocol.Records;

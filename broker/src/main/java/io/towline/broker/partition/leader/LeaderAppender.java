@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.towline.broker.partition.AppendRequest;
 import io.towline.broker.partition.LocalBroker;
 import io.towline.broker.partition.PartitionReplica;
+import io.towline.broker.partition.ReplicaState;
 import io.towline.broker.partition.ReplicaWatcher;
 import io.towline.broker.producer.AppendResult;
 import io.towline.broker.producer.BatchComparison;
@@ -26,8 +27,9 @@ import org.jspecify.annotations.Nullable;
  * leader epoch. The replica's lock guards it.
  */
 final class LeaderAppender {
-  private final PartitionReplica replica;
+  private final ReplicaState replica;
   private final LocalBroker broker;
+  private final LeaderEffects effects;
   private final Leadership leadership;
   private final int leaderEpoch;
   private final long electionTimeMs;
@@ -35,9 +37,11 @@ final class LeaderAppender {
   /** The producers to whose open transaction this leader has added the partition. */
   private final LongSet addedProducerIds = new LongOpenHashSet(0);
 
-  LeaderAppender(PartitionReplica replica, LocalBroker broker, Leadership leadership) {
+  LeaderAppender(
+      ReplicaState replica, LocalBroker broker, Leadership leadership, LeaderEffects effects) {
     this.replica = replica;
     this.broker = broker;
+    this.effects = effects;
     this.leadership = leadership;
     leaderEpoch = replica.getLeaderEpoch();
     electionTimeMs = broker.getScheduler().getNowMs();
@@ -70,7 +74,7 @@ final class LeaderAppender {
   AppendResult appendBatch(
       RecordBatch batch, AppendRequest request, @Nullable VerificationGuard guard, long nowMs) {
     if (batch.producerId() >= 0 && request.expectedLeaderEpoch() == PartitionReplica.ANY_EPOCH) {
-      replica.getStateTransfer().requireMergedSources();
+      effects.requireProducerState();
     }
     ProducerStates producers = getProducers();
     AppendResult result = null;
@@ -125,7 +129,7 @@ final class LeaderAppender {
   }
 
   AppendResult appendMarker(WriteTxnMarkersRequest.Marker marker, long nowMs) {
-    replica.getStateTransfer().requireMergedSources();
+    effects.requireProducerState();
     getProducers().validateMarker(marker);
     RecordBatch batch =
         new TransactionMarker(marker.transactionResult(), marker.coordinatorEpoch())
@@ -174,7 +178,7 @@ final class LeaderAppender {
         .getReplicaLog()
         .append(batch, getLog().getHighWatermark(), broker.getScheduler().getWallClockMs());
     leadership.recordAppend(result.baseOffset(), nowMs);
-    replica.scheduleLatencyReview();
+    effects.scheduleLatencyReview();
     replica.notifyWatchers(ReplicaWatcher.Change.APPENDED);
     return result;
   }

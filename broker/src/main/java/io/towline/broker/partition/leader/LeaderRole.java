@@ -7,6 +7,8 @@ import io.towline.broker.partition.LocalBroker;
 import io.towline.broker.partition.LogBounds;
 import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.ReadBounds;
+import io.towline.broker.partition.ReplicaReads;
+import io.towline.broker.partition.ReplicaState;
 import io.towline.broker.partition.ReplicaWaiters;
 import io.towline.broker.partition.ReplicaWatcher;
 import io.towline.broker.partition.leader.LeadershipClaim.Verdict;
@@ -21,6 +23,7 @@ import io.towline.protocol.message.transaction.WriteTxnMarkersRequest;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.log.WriteMode;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,20 +37,23 @@ import org.slf4j.LoggerFactory;
 public final class LeaderRole {
   private static final Logger LOG = LoggerFactory.getLogger(LeaderRole.class);
 
-  private final PartitionReplica replica;
+  private final ReplicaState replica;
   private final LocalBroker broker;
+  private final LeaderEffects effects;
   private final ReplicaWaiters waiters;
   private final int leaderEpoch;
   private final Leadership leadership;
   private final LeaderAppender appender;
 
-  public LeaderRole(PartitionReplica replica, LocalBroker broker, ReplicaWaiters waiters) {
+  public LeaderRole(
+      ReplicaState replica, LocalBroker broker, ReplicaWaiters waiters, LeaderEffects effects) {
     this.replica = replica;
     this.broker = broker;
+    this.effects = effects;
     this.waiters = waiters;
     leaderEpoch = replica.getLeaderEpoch();
     leadership = new Leadership(broker, leaderEpoch, getLog().getEndOffset());
-    appender = new LeaderAppender(replica, broker, leadership);
+    appender = new LeaderAppender(replica, broker, leadership, effects);
     getLog().prepareAppends(WriteMode.CACHED, 0);
   }
 
@@ -65,7 +71,7 @@ public final class LeaderRole {
 
   public void applyMetadata(Partition state) {
     leadership.applyMetadata(state);
-    replica.sendProposal(leadership.proposeHandover());
+    effects.sendProposal(leadership.proposeHandover());
     replica.notifyWatchers(ReplicaWatcher.Change.STATE);
     advanceHighWatermark();
   }
@@ -124,7 +130,7 @@ public final class LeaderRole {
     return result;
   }
 
-  /** See {@link PartitionReplica#startRead}. */
+  /** See {@link ReplicaReads#startRead}. */
   public ReadBounds startRead(int followerId, FetchRequest.Partition position) {
     FollowerProgress follower = leadership.findFollower(followerId);
     if (follower == null) {
@@ -140,7 +146,7 @@ public final class LeaderRole {
     return new StockFollowerCopies(replica, broker, leadership, leaderEpoch);
   }
 
-  /** See {@link PartitionReplica#startConsumerRead}. */
+  /** See {@link ReplicaReads#startConsumerRead}. */
   public ReadBounds startConsumerRead(FetchRequest.Partition position, boolean readsCommitted) {
     leadership.hasServedConsumer = true;
     ReadBounds bounds =
@@ -176,7 +182,7 @@ public final class LeaderRole {
     follower.recordFetch(position.fetchOffset(), getLog().getEndOffset(), nowMs);
     boolean isInIsr = leadership.isInIsr(followerId);
     if (!isInIsr) {
-      replica.sendProposal(
+      effects.sendProposal(
           leadership.proposeExpansion(
               follower,
               getLog().getStartOffset(),
@@ -184,7 +190,7 @@ public final class LeaderRole {
               replica.getMinIsrSize(),
               nowMs));
     }
-    replica.sendProposal(leadership.proposeHandover());
+    effects.sendProposal(leadership.proposeHandover());
     advanceHighWatermark();
     return isInIsr;
   }
@@ -199,9 +205,9 @@ public final class LeaderRole {
           proposal.members(),
           broker.getMaxLagMs());
     }
-    replica.sendProposal(proposal);
-    replica.sendProposal(leadership.proposeHandover());
-    replica.sendProposal(leadership.proposeEpochBump());
+    effects.sendProposal(proposal);
+    effects.sendProposal(leadership.proposeHandover());
+    effects.sendProposal(leadership.proposeEpochBump());
     advanceHighWatermark();
   }
 
@@ -209,12 +215,12 @@ public final class LeaderRole {
   public void reviewLatency() {
     long nowMs = broker.getScheduler().getNowMs();
     leadership.checkLocalDisk(nowMs);
-    replica.sendProposal(leadership.proposeExclusion(replica.getMinIsrSize(), nowMs));
+    effects.sendProposal(leadership.proposeExclusion(replica.getMinIsrSize(), nowMs));
     advanceHighWatermark();
   }
 
   public void completeProposal(AlterPartitionResponse.Partition result) {
-    replica.sendProposal(leadership.completeProposal(result));
+    effects.sendProposal(leadership.completeProposal(result));
     advanceHighWatermark();
   }
 
@@ -237,11 +243,10 @@ public final class LeaderRole {
     return startOffset;
   }
 
-  public LeadershipClaim createClaim() {
+  public List<Integer> listPossibleSuccessors() {
     // Below the minimum ISR, a log comparison can elect a replica that is not listed as eligible.
     boolean isAnyElectable = replica.getPolicy().allowsUncleanElection() || isBelowMinIsr();
-    return new LeadershipClaim(
-        replica, leaderEpoch, leadership.listPossibleSuccessors(isAnyElectable));
+    return leadership.listPossibleSuccessors(isAnyElectable);
   }
 
   public void recordConfirmation(Verdict verdict, Set<Integer> missingFollowerIds) {

@@ -96,7 +96,7 @@ public final class LeadershipConfirmer {
     var call = new Call(result -> executor.execute(() -> callback.accept(result)));
     scheduler.execute(() -> {
       for (PartitionReplica replica : replicas) {
-        LeadershipClaim claim = replica.createClaim();
+        LeadershipClaim claim = replica.getLeadership().createClaim();
         if (claim != null) {
           call.pendingCount++;
           startQuery(new Query(call, claim, scheduler.getNowMs()));
@@ -178,7 +178,10 @@ public final class LeadershipConfirmer {
     query.sources.forEach(source -> source.queue.remove(query));
     LeadershipClaim claim = query.claim;
 
-    claim.replica().recordConfirmation(claim.leaderEpoch(), verdict, query.missingFollowerIds);
+    claim
+        .replica()
+        .getLeadership()
+        .recordConfirmation(claim.leaderEpoch(), verdict, query.missingFollowerIds);
     if (verdict == Verdict.SUPPORTED) {
       query.call.confirmedEpochs.put(claim.replica(), claim.leaderEpoch());
     }

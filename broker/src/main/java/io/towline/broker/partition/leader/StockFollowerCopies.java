@@ -1,7 +1,8 @@
 package io.towline.broker.partition.leader;
 
 import io.towline.broker.partition.LocalBroker;
-import io.towline.broker.partition.PartitionReplica;
+import io.towline.broker.partition.ReplicaReads;
+import io.towline.broker.partition.ReplicaState;
 import io.towline.metadata.TopicNames;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
@@ -21,10 +22,10 @@ import org.slf4j.LoggerFactory;
  * it.
  */
 public record StockFollowerCopies(
-    PartitionReplica replica, LocalBroker broker, Leadership leadership, int leaderEpoch) {
+    ReplicaState replica, LocalBroker broker, Leadership leadership, int leaderEpoch) {
   private static final Logger LOG = LoggerFactory.getLogger(StockFollowerCopies.class);
 
-  /** See {@link PartitionReplica#requiresNewCopy}. */
+  /** See {@link ReplicaReads#requiresNewCopy}. */
   public boolean requiresNewCopy(int followerId, long fetchOffset, Records records) {
     FollowerProgress follower = findUnelectableFollower(followerId);
     // Stock keeps an open transaction when its start offset advances, but not when it truncates.
@@ -64,7 +65,7 @@ public record StockFollowerCopies(
     return false;
   }
 
-  /** See {@link PartitionReplica#mayTruncateFollower}. */
+  /** See {@link ReplicaReads#mayTruncateFollower}. */
   public boolean mayTruncateFollower(int followerId, long fetchOffset) {
     FollowerProgress follower = findUnelectableFollower(followerId);
     return follower != null

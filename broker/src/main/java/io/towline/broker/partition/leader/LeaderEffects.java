@@ -1,0 +1,15 @@
+package io.towline.broker.partition.leader;
+
+import org.jspecify.annotations.Nullable;
+
+/** What a {@link LeaderRole} needs from outside its partition. It holds the replica's lock. */
+public interface LeaderEffects {
+  /** Sends {@code proposal} to the controller, unless it is null. */
+  void sendProposal(@Nullable IsrProposal proposal);
+
+  /** Has {@link LeaderRole#reviewLatency} called until the log is committed. */
+  void scheduleLatencyReview();
+
+  /** Throws a retriable error while the producer state is being loaded from other replicas. */
+  void requireProducerState();
+}
