@@ -64,7 +64,7 @@ were read from stock's source, not profiled.
 | Urgent | Heartbeats | At once |
 | Failover | Fencing, one broker at a time; elections of missing leaders; ElectLeaders that is unclean or names fewer than 100 partitions; UnregisterBroker | Next, and never paced. Small changes pass between its steps |
 | Normal | Other AlterPartition requests; other requests with fewer than 100 items | At once, unless the typical broker lacks too many of them |
-| Completion | AlterPartition that only enlarges ISRs, of moving partitions or of at least 100, none below its minimum ISR | With compression, together in the next bulk batch. Otherwise as fast as the brokers apply them |
+| Completion | AlterPartition that only enlarges ISRs, of moving partitions or of at least 100, none below its minimum ISR | With compression, together in the next bulk batch, or once the slow Towline brokers have applied the previous one. Otherwise as fast as the brokers apply them |
 | Bulk | Larger requests, periodic preferred elections | As fast as the brokers fetch and apply them |
 
 A request for a full queue gets `REQUEST_TIMED_OUT`. The log is one queue, so a change waits for the records ahead of it. One rule

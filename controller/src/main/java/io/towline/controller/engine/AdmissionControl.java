@@ -207,6 +207,11 @@ final class AdmissionControl {
     return unfetchedBulk.getOutstandingBytes() > 0;
   }
 
+  /** Behind relays, the leader sees only that a batch was applied, and not that it was fetched. */
+  boolean hasUnappliedBulkBatch() {
+    return towlineBrokers.window.getOutstandingBytes() > 0;
+  }
+
   void addSmallChange(long nowMs, long endOffset, long sizeBytes) {
     unfetchedSmall.addWrite(nowMs, endOffset, sizeBytes);
   }

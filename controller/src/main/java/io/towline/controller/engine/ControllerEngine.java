@@ -77,6 +77,7 @@ public final class ControllerEngine {
   private final EngineStatistics statistics = new EngineStatistics();
   private Consumer<ChangeSet> writeListener = _ -> {};
   private @Nullable WritePipeline pipeline;
+  private boolean hasCompletionBacklog;
   private long lastPollMs;
   private @Nullable AdmissionControl admission;
 
@@ -367,15 +368,22 @@ public final class ControllerEngine {
     while (!completionQueue.isEmpty() && active.getWrittenBytes() < endBytes) {
       executeOperation(active, completionQueue.remove(), time);
     }
+    hasCompletionBacklog = !completionQueue.isEmpty();
+  }
+
+  /**
+   * Each batch has a fixed cost on every broker. So completions wait until the brokers have the
+   * previous batch, and many share the next one, unless that batch could not hold them all.
+   */
+  private boolean areCompletionsDue() {
+    return !completionQueue.isEmpty()
+        && !getAdmission().hasUnfetchedBulkBatch()
+        && (hasCompletionBacklog || !getAdmission().hasUnappliedBulkBatch());
   }
 
   /** Appends waiting completions and one bulk operation, and returns whether it admitted any. */
   private boolean appendBulkBatch(WritePipeline active, Instants time) {
-    // Completions wait until the brokers have the previous batch, so that many share the next one.
-    boolean hasWork =
-        !bulkQueue.isEmpty()
-            || (!completionQueue.isEmpty() && !getAdmission().hasUnfetchedBulkBatch());
-    if (!hasWork) {
+    if (bulkQueue.isEmpty() && !areCompletionsDue()) {
       return false;
     }
     long startBytes = active.getWrittenBytes();

@@ -489,6 +489,47 @@ class ControllerEngineTest {
   }
 
   @Test
+  void completionsWaitUntilTowlineBrokersHaveAppliedThePreviousOnes() {
+    var cluster =
+        new ControllerFixture(
+            MetadataVersion.LATEST, Map.of(EngineSettings.COMPRESSION.name(), "true"));
+    var random = new SplittableRandom(1);
+    for (int brokerId = 1; brokerId <= 3; brokerId++) {
+      cluster.startBroker(
+          cluster
+              .beginRegistration(brokerId)
+              .setIncarnationId(IncarnationIds.generate(random))
+              .build());
+    }
+    long appliedOffset = cluster.getImage().endOffset() - 1;
+    cluster.pause(1);
+    for (String name : List.of("a", "b", "c")) {
+      cluster.createTopic(name, 1, 2);
+      cluster.reassignPartition(name, 1, 3);
+    }
+    cluster.pause(50);
+    for (int brokerId = 1; brokerId <= 3; brokerId++) {
+      cluster.call(
+          cluster.beginHeartbeat(brokerId).setCurrentMetadataOffset(appliedOffset).build());
+    }
+    cluster.call(cluster.buildIsrChange("a", 1, 2, 3));
+    cluster.takeBatches();
+
+    var second = cluster.submit(cluster.buildIsrChange("b", 1, 2, 3));
+    cluster.pause(20);
+    cluster.runUntilIdle();
+    var third = cluster.submit(cluster.buildIsrChange("c", 1, 2, 3));
+    cluster.runUntilIdle();
+    assertThat(second).isNotDone();
+
+    cluster.pause(40);
+    cluster.awaitResponse(third);
+    assertThat(cluster.takeBatches())
+        .singleElement()
+        .satisfies(batch -> assertThat(batch).hasSize(2));
+  }
+
+  @Test
   void expansionToTheMinimumIsrIsNotPaced() {
     controller.startBrokers(4);
     controller.createTopic("a", 1, 2, 3);
