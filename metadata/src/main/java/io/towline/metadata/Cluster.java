@@ -73,16 +73,6 @@ public record Cluster(
     return new Cluster(brokers, controllers.with(record.controllerId(), null), directoryOwners);
   }
 
-  /** Returns the registration's own instance of {@code directoryId}, for replicas to share. */
-  Uuid internDirectory(int brokerId, Uuid directoryId) {
-    if (directoryId.isReserved()) {
-      return directoryId.equals(DirectoryIds.MIGRATING) ? DirectoryIds.MIGRATING : directoryId;
-    }
-    Broker broker = brokers.get(brokerId);
-    int index = broker == null ? -1 : broker.logDirs().indexOf(directoryId);
-    return broker == null || index < 0 ? directoryId : broker.logDirs().get(index);
-  }
-
   private Broker requireBroker(int brokerId, long brokerEpoch) {
     Broker broker = brokers.get(brokerId);
     if (broker == null || broker.epoch() != brokerEpoch) {

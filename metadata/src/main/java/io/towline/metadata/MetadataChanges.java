@@ -1,9 +1,8 @@
 package io.towline.metadata;
 
-import io.towline.metadata.collection.IntTrie;
+import io.towline.protocol.Uuid;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -27,18 +26,27 @@ public record MetadataChanges(MetadataImage previous, MetadataImage current) {
 
   /** Visits the partitions of deleted topics first, since a new topic may reuse a name. */
   public void visitPartitions(PartitionVisitor visitor) {
-    IntTrie<Partition> none = IntTrie.createEmpty();
-    for (Topic topic : getDeletedTopics()) {
-      visitTopic(topic, topic.partitions(), none, visitor);
+    visitTopics(getChangedTopics(), visitor);
+  }
+
+  /** Like {@link #visitPartitions}, for those that had or have a replica on {@code brokerId}. */
+  public void visitReplicas(int brokerId, PartitionVisitor visitor) {
+    Set<Uuid> topicIds = current.topicTable.findChangedTopicIds(previous.topicTable, brokerId);
+    List<Topic> topics = topicIds == null ? getChangedTopics() : new ArrayList<>();
+    for (Uuid topicId : topicIds == null ? Set.<Uuid>of() : topicIds) {
+      Topic topic = current.getTopic(topicId);
+      if (topic != null) {
+        topics.add(topic);
+      }
     }
-    for (Topic topic : getChangedTopics()) {
-      Topic previousTopic = previous.getTopic(topic.id());
-      visitTopic(
-          topic,
-          previousTopic == null ? none : previousTopic.partitions(),
-          topic.partitions(),
-          visitor);
-    }
+    visitTopics(
+        topics,
+        (topic, index, before, after) -> {
+          if ((before != null && before.hasReplica(brokerId))
+              || (after != null && after.hasReplica(brokerId))) {
+            visitor.visit(topic, index, before, after);
+          }
+        });
   }
 
   public List<Topic> getDeletedTopics() {
@@ -92,14 +100,25 @@ public record MetadataChanges(MetadataImage previous, MetadataImage current) {
     return topics;
   }
 
+  private void visitTopics(List<Topic> changedTopics, PartitionVisitor visitor) {
+    for (Topic topic : getDeletedTopics()) {
+      visitTopic(topic, topic.partitions(), topic.partitions().clear(), visitor);
+    }
+    for (Topic topic : changedTopics) {
+      Topic previousTopic = previous.getTopic(topic.id());
+      visitTopic(
+          topic,
+          previousTopic == null ? topic.partitions().clear() : previousTopic.partitions(),
+          topic.partitions(),
+          visitor);
+    }
+  }
+
   private static void visitTopic(
-      Topic topic, IntTrie<Partition> before, IntTrie<Partition> after, PartitionVisitor visitor) {
+      Topic topic, Partitions before, Partitions after, PartitionVisitor visitor) {
     after.compareWith(
         before,
-        (index, previousPartition, currentPartition) -> {
-          if (!Objects.equals(previousPartition, currentPartition)) {
-            visitor.visit(topic, index, previousPartition, currentPartition);
-          }
-        });
+        (index, previousPartition, currentPartition) ->
+            visitor.visit(topic, index, previousPartition, currentPartition));
   }
 }

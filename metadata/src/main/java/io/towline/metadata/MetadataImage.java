@@ -5,16 +5,24 @@ package io.towline.metadata;
  * is safely published. Successive images share everything that did not change between them.
  */
 public final class MetadataImage extends MetadataView {
-  public static final MetadataImage EMPTY = new MetadataImage();
+  public static final MetadataImage EMPTY = new MetadataImage(PartitionIndexes.ALL_BROKERS);
 
-  private MetadataImage() {
-    super(new TopicTable());
+  private MetadataImage(int localBrokerId) {
+    super(new TopicTable(localBrokerId));
   }
 
   MetadataImage(MetadataView source, long endOffset) {
     super(source.freezeTopics());
     copyComponents(source);
     this.endOffset = endOffset;
+  }
+
+  /**
+   * Returns an empty image whose successors index only the replicas of {@code brokerId}. They are
+   * cheaper to build, but scan all partitions to list those of another broker or of a condition.
+   */
+  public static MetadataImage createForBroker(int brokerId) {
+    return new MetadataImage(brokerId);
   }
 
   /** Returns a builder that starts from this image, in constant time. */

@@ -67,10 +67,8 @@ public final class MetadataImageBuilder extends MetadataView {
   public void apply(MetadataRecord record) {
     AppendChecks.checkRecord(this, record);
     switch (record) {
-      case PartitionRecord partition ->
-          AppendChecks.checkPartition(topicTable.replay(partition, cluster));
-      case PartitionChangeRecord change ->
-          AppendChecks.checkPartition(topicTable.replay(change, cluster));
+      case PartitionRecord partition -> AppendChecks.checkPartition(topicTable.replay(partition));
+      case PartitionChangeRecord change -> AppendChecks.checkPartition(topicTable.replay(change));
       default -> changeState(record);
     }
     endOffset++;
@@ -94,8 +92,8 @@ public final class MetadataImageBuilder extends MetadataView {
   private void changeState(MetadataRecord metadataRecord) {
     size = size.replay(metadataRecord, this);
     switch (metadataRecord) {
-      case PartitionChangeRecord record -> topicTable.replay(record, cluster);
-      case PartitionRecord record -> topicTable.replay(record, cluster);
+      case PartitionChangeRecord record -> topicTable.replay(record);
+      case PartitionRecord record -> topicTable.replay(record);
       case NoOpRecord _, ZkMigrationStateRecord _ -> {}
       case ConfigRecord record -> configs = configs.replay(record);
       case TopicRecord record -> {

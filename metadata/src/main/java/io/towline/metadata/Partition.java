@@ -43,11 +43,11 @@ public record Partition(
     }
   }
 
-  static Partition fromRecord(PartitionRecord record, Cluster cluster) {
+  static Partition fromRecord(PartitionRecord record) {
     int[] replicas = record.replicas();
     return new Partition(
         replicas,
-        resolveDirectories(record.directories(), replicas, cluster),
+        resolveDirectories(record.directories(), replicas),
         shareIfEqual(record.isr(), replicas),
         selectBrokerIds(record.removingReplicas(), BrokerIds.NONE),
         selectBrokerIds(record.addingReplicas(), BrokerIds.NONE),
@@ -146,7 +146,7 @@ public record Partition(
     return directories.get(BrokerIds.indexOf(replicas, brokerId));
   }
 
-  Partition merge(PartitionChangeRecord change, Cluster cluster) {
+  Partition merge(PartitionChangeRecord change) {
     int[] nextReplicas = selectBrokerIds(change.replicas(), replicas);
     boolean changesLeader = change.leader() != PartitionChangeRecord.NO_LEADER_CHANGE;
     return new Partition(
@@ -154,9 +154,7 @@ public record Partition(
         change.directories() == null && nextReplicas.length == replicas.length
             ? directories
             : resolveDirectories(
-                Objects.requireNonNullElse(change.directories(), directories),
-                nextReplicas,
-                cluster),
+                Objects.requireNonNullElse(change.directories(), directories), nextReplicas),
         shareIfEqual(selectBrokerIds(change.isr(), isr), nextReplicas),
         selectBrokerIds(change.removingReplicas(), removingReplicas),
         selectBrokerIds(change.addingReplicas(), addingReplicas),
@@ -193,26 +191,12 @@ public record Partition(
     return Arrays.equals(isr, replicas) ? replicas : isr;
   }
 
-  private static List<Uuid> resolveDirectories(
-      List<Uuid> directories, int[] replicas, Cluster cluster) {
-    if (directories.size() != replicas.length) {
-      // Records from before directory assignment carry none, however the replica count changes.
-      return directories.stream().allMatch(DirectoryIds.MIGRATING::equals)
-          ? Collections.nCopies(replicas.length, DirectoryIds.MIGRATING)
-          : directories;
-    }
-    if (replicas.length == 3) {
-      // For the usual replica count, this spares the copy that List.of makes of an array.
-      return List.of(
-          cluster.internDirectory(replicas[0], directories.get(0)),
-          cluster.internDirectory(replicas[1], directories.get(1)),
-          cluster.internDirectory(replicas[2], directories.get(2)));
-    }
-    var interned = new Uuid[replicas.length];
-    for (int index = 0; index < interned.length; index++) {
-      interned[index] = cluster.internDirectory(replicas[index], directories.get(index));
-    }
-    return List.of(interned);
+  private static List<Uuid> resolveDirectories(List<Uuid> directories, int[] replicas) {
+    // Records from before directory assignment carry none, however the replica count changes.
+    return directories.size() != replicas.length
+            && directories.stream().allMatch(DirectoryIds.MIGRATING::equals)
+        ? Collections.nCopies(replicas.length, DirectoryIds.MIGRATING)
+        : directories;
   }
 
   @Override

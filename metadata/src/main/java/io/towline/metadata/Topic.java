@@ -1,6 +1,5 @@
 package io.towline.metadata;
 
-import io.towline.metadata.collection.IntTrie;
 import io.towline.protocol.Uuid;
 import org.jspecify.annotations.Nullable;
 
@@ -9,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param slot the topic's key in this node's tables; it follows creation order and is not logged
  */
-public record Topic(String name, Uuid id, int slot, IntTrie<Partition> partitions) {
+public record Topic(String name, Uuid id, int slot, Partitions partitions) {
   /** Returns the number of partitions. Their indexes are 0 to this number, exclusive. */
   public int partitionCount() {
     return partitions.size();

@@ -4,6 +4,7 @@ import io.towline.metadata.collection.HashTrie;
 import io.towline.metadata.collection.IntTrie;
 import io.towline.metadata.collection.KeyIndex;
 import io.towline.metadata.collection.Owner;
+import io.towline.metadata.collection.Varints;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.metadata.ClearElrRecord;
 import io.towline.protocol.metadata.PartitionChangeRecord;
@@ -16,6 +17,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +34,10 @@ final class TopicTable {
    */
   private static final int MAX_SORTED_DIVISOR = 8;
 
+  /** With fewer hints for each topic, many would collide. */
+  private static final int HINTS_PER_TOPIC = 4;
+
+  private final PartitionIndexes indexes;
   private Owner owner = new Owner();
   private IntTrie<Topic> topicsBySlot = IntTrie.createEmpty();
   private HashTrie<Uuid, Integer> slotsById = HashTrie.createEmpty();
@@ -39,8 +46,16 @@ final class TopicTable {
   /** Names that contain a period, by their form with underscores. */
   private HashTrie<String, List<String>> periodNames = HashTrie.createEmpty();
 
-  private IntTrie<KeyIndex> keysByBroker = IntTrie.createEmpty();
-  private IntTrie<KeyIndex> keysByCondition = IntTrie.createEmpty();
+  /**
+   * The slot last found for each hash of a topic id, which spares the cache misses of {@code
+   * slotsById}. Tables and threads share it without a lock, since each hint is checked.
+   */
+  private int[] slotHints = new int[1];
+
+  /** What each new topic starts with, or null before the first. */
+  private @Nullable Partitions noPartitions;
+
+  private @Nullable Varints encodingBuffer;
   private int nextSlot;
   private int partitionCount;
   private long sizeBytes;
@@ -48,19 +63,32 @@ final class TopicTable {
   /** The topic that was stored last, which the next record most often concerns too. */
   private @Nullable Topic lastTopic;
 
+  /** See {@link PartitionIndexes} for {@code localBrokerId}. */
+  TopicTable(int localBrokerId) {
+    indexes = new PartitionIndexes(this, localBrokerId);
+  }
+
+  private TopicTable(TopicTable source) {
+    indexes = new PartitionIndexes(this, source.indexes);
+    topicsBySlot = source.topicsBySlot;
+    slotsById = source.slotsById;
+    slotsByName = source.slotsByName;
+    periodNames = source.periodNames;
+    slotHints = source.slotHints;
+    noPartitions = source.noPartitions;
+    nextSlot = source.nextSlot;
+    partitionCount = source.partitionCount;
+    sizeBytes = source.sizeBytes;
+  }
+
   /** Returns a table with the same contents that can be changed independently. */
   TopicTable copy() {
-    var copy = new TopicTable();
-    copy.topicsBySlot = topicsBySlot;
-    copy.slotsById = slotsById;
-    copy.slotsByName = slotsByName;
-    copy.periodNames = periodNames;
-    copy.keysByBroker = keysByBroker;
-    copy.keysByCondition = keysByCondition;
-    copy.nextSlot = nextSlot;
-    copy.partitionCount = partitionCount;
-    copy.sizeBytes = sizeBytes;
-    return copy;
+    return new TopicTable(this);
+  }
+
+  /** See {@link PartitionIndexes#findChangedTopicIds}. */
+  @Nullable Set<Uuid> findChangedTopicIds(TopicTable previous, int brokerId) {
+    return indexes.findChangedTopicIds(previous.indexes, brokerId);
   }
 
   /** Returns a copy that later changes to this table do not affect. */
@@ -88,8 +116,17 @@ final class TopicTable {
   }
 
   @Nullable Topic getTopic(Uuid id) {
+    int hintIndex = id.hashCode() & (slotHints.length - 1);
+    Topic hinted = topicsBySlot.get(slotHints[hintIndex]);
+    if (hinted != null && hinted.id().equals(id)) {
+      return hinted;
+    }
     Integer slot = slotsById.get(id);
-    return slot == null ? null : topicsBySlot.get(slot);
+    if (slot == null) {
+      return null;
+    }
+    slotHints[hintIndex] = slot;
+    return topicsBySlot.get(slot);
   }
 
   @Nullable Topic getTopic(String name) {
@@ -111,11 +148,12 @@ final class TopicTable {
   }
 
   int countPartitions(PartitionCondition condition) {
-    return getIndex(keysByCondition, condition.getCode()).size();
+    return indexes.countPartitions(condition);
   }
 
   int countPartitions(int brokerId) {
-    return getIndex(keysByBroker, brokerId).size();
+    KeyIndex keys = indexes.findKeys(brokerId);
+    return keys == null ? listKeys(brokerId).length : keys.size();
   }
 
   static long createKey(int slot, int index) {
@@ -150,20 +188,13 @@ final class TopicTable {
   }
 
   long[] listKeys(PartitionCondition condition) {
-    return getIndex(keysByCondition, condition.getCode())
-        .toArray(key -> matches(key, condition.getCode()));
+    return listKeys(indexes.findKeys(condition), key -> matches(key, condition.getCode()));
   }
 
   long[] listKeys(int[] brokerIds) {
     long replicaCount = Arrays.stream(brokerIds).mapToLong(this::countPartitions).sum();
     if (replicaCount > partitionCount / MAX_SORTED_DIVISOR) {
-      var keys = new LongArrayList(partitionCount);
-      for (Topic topic : topicsBySlot) {
-        for (int index = 0; index < topic.partitionCount(); index++) {
-          keys.add(createKey(topic.slot(), index));
-        }
-      }
-      return keys.toLongArray();
+      return listKeys(null, _ -> true);
     }
     var keys = new LongArrayList((int) replicaCount);
     Arrays.stream(brokerIds).forEach(brokerId -> keys.addElements(keys.size(), listKeys(brokerId)));
@@ -172,7 +203,24 @@ final class TopicTable {
   }
 
   private long[] listKeys(int brokerId) {
-    return getIndex(keysByBroker, brokerId).toArray(key -> hasReplica(key, brokerId));
+    return listKeys(indexes.findKeys(brokerId), key -> hasReplica(key, brokerId));
+  }
+
+  /** Tests every partition if {@code index} is null. */
+  private long[] listKeys(@Nullable KeyIndex index, LongPredicate isMember) {
+    if (index != null) {
+      return index.toArray(isMember);
+    }
+    var keys = new LongArrayList();
+    for (Topic topic : topicsBySlot) {
+      for (int position = 0; position < topic.partitionCount(); position++) {
+        long key = createKey(topic.slot(), position);
+        if (isMember.test(key)) {
+          keys.add(key);
+        }
+      }
+    }
+    return keys.toLongArray();
   }
 
   /** Returns a list that resolves each of {@code keys} against this table when it is read. */
@@ -198,7 +246,14 @@ final class TopicTable {
     }
     Integer slot = nextSlot;
     nextSlot = Math.incrementExact(nextSlot);
-    setTopic(slot, new Topic(record.name(), record.topicId(), slot, IntTrie.createEmpty()));
+    if (noPartitions == null) {
+      noPartitions = Partitions.createEmpty(new DirectoryCodes());
+    }
+    setTopic(slot, new Topic(record.name(), record.topicId(), slot, noPartitions));
+    if (topicsBySlot.size() * HINTS_PER_TOPIC > slotHints.length) {
+      slotHints = new int[2 * slotHints.length];
+    }
+    slotHints[record.topicId().hashCode() & (slotHints.length - 1)] = slot;
     slotsById = slotsById.with(owner, record.topicId(), slot);
     slotsByName = slotsByName.with(owner, record.name(), slot);
     updatePeriodNames(record.name(), true);
@@ -213,8 +268,9 @@ final class TopicTable {
     topic
         .partitions()
         .compareWith(
-            IntTrie.createEmpty(),
+            topic.partitions().clear(),
             (index, _, partition) -> updateIndexes(topic, index, partition, null));
+    indexes.removeTopic(owner, topic);
     partitionCount -= topic.partitionCount();
     slotsById = slotsById.with(owner, topic.id(), null);
     slotsByName = slotsByName.with(owner, topic.name(), null);
@@ -223,17 +279,16 @@ final class TopicTable {
     return topic;
   }
 
-  Partition replay(PartitionRecord record, Cluster cluster) {
+  Partition replay(PartitionRecord record) {
     Topic topic = requireTopic(record.topicId());
     int index = record.partitionId();
-    return setPartition(
-        topic, index, topic.getPartition(index), Partition.fromRecord(record, cluster));
+    return setPartition(topic, index, topic.getPartition(index), Partition.fromRecord(record));
   }
 
-  Partition replay(PartitionChangeRecord record, Cluster cluster) {
+  Partition replay(PartitionChangeRecord record) {
     Topic topic = requireTopic(record.topicId());
     Partition previous = topic.requirePartition(record.partitionId());
-    return setPartition(topic, record.partitionId(), previous, previous.merge(record, cluster));
+    return setPartition(topic, record.partitionId(), previous, previous.merge(record));
   }
 
   void replay(ClearElrRecord record) {
@@ -247,10 +302,10 @@ final class TopicTable {
     if (topic == null) {
       throw new ReplayException("Topic %s does not exist".formatted(record.topicName()));
     }
-    for (IntTrie.Cursor<Partition> cursor = topic.partitions().iterator(); cursor.hasNext(); ) {
-      Partition partition = cursor.next();
-      if (partition.hasElr()) {
-        setPartition(requireTopic(topic.id()), cursor.getKey(), partition, partition.clearElr());
+    for (int index = 0; index < topic.partitions().getIndexLimit(); index++) {
+      Partition partition = topic.getPartition(index);
+      if (partition != null && partition.hasElr()) {
+        setPartition(requireTopic(topic.id()), index, partition, partition.clearElr());
       }
     }
   }
@@ -265,10 +320,11 @@ final class TopicTable {
 
   private Partition setPartition(
       Topic topic, int index, @Nullable Partition previous, Partition partition) {
-    IntTrie<Partition> partitions = topic.partitions().with(owner, index, partition);
-    if (partitions != topic.partitions()) {
-      setTopic(topic.slot(), new Topic(topic.name(), topic.id(), topic.slot(), partitions));
+    if (encodingBuffer == null) {
+      encodingBuffer = new Varints();
     }
+    Partitions partitions = topic.partitions().with(index, partition, encodingBuffer);
+    setTopic(topic.slot(), new Topic(topic.name(), topic.id(), topic.slot(), partitions));
     partitionCount += previous == null ? 1 : 0;
     updateIndexes(topic, index, previous, partition);
     return partition;
@@ -282,59 +338,15 @@ final class TopicTable {
   private void updateIndexes(
       Topic topic, int index, @Nullable Partition previous, @Nullable Partition current) {
     sizeBytes += MetadataSize.estimatePartition(current) - MetadataSize.estimatePartition(previous);
-    long key = createKey(topic.slot(), index);
-    int[] previousReplicas = previous == null ? BrokerIds.NONE : previous.replicas();
-    int[] currentReplicas = current == null ? BrokerIds.NONE : current.replicas();
-    if (!Arrays.equals(previousReplicas, currentReplicas)) {
-      updateBrokerIndexes(key, previousReplicas, currentReplicas, false);
-      updateBrokerIndexes(key, currentReplicas, previousReplicas, true);
-    }
-    int currentBits = PartitionCondition.getMatchingBits(current);
-    int changedBits = currentBits ^ PartitionCondition.getMatchingBits(previous);
-    for (; changedBits != 0; changedBits &= changedBits - 1) {
-      int code = Integer.numberOfTrailingZeros(changedBits);
-      KeyIndex keys = getIndex(keysByCondition, code);
-      keysByCondition =
-          keysByCondition.with(
-              owner,
-              code,
-              (currentBits & 1 << code) != 0
-                  ? keys.add(owner, key)
-                  : keys.remove(owner, code, other -> matches(other, code)));
-    }
+    indexes.updatePartition(owner, topic, index, previous, current);
   }
 
-  /** Adds or removes {@code key} for each of {@code brokerIds} that {@code excludedIds} lacks. */
-  private void updateBrokerIndexes(long key, int[] brokerIds, int[] excludedIds, boolean isMember) {
-    for (int position = 0; position < brokerIds.length; position++) {
-      int brokerId = brokerIds[position];
-      // An existing log may list a broker twice, which must count once.
-      if (BrokerIds.contains(excludedIds, brokerId)
-          || BrokerIds.indexOf(brokerIds, brokerId) < position) {
-        continue;
-      }
-      KeyIndex previous = getIndex(keysByBroker, brokerId);
-      KeyIndex keys =
-          isMember
-              ? previous.add(owner, key)
-              : previous.remove(owner, brokerId, other -> hasReplica(other, brokerId));
-      if (keys != previous) {
-        keysByBroker = keysByBroker.with(owner, brokerId, keys.size() == 0 ? null : keys);
-      }
-    }
+  boolean hasReplica(long key, int brokerId) {
+    Topic topic = topicsBySlot.get((int) (key >>> Integer.SIZE));
+    return topic != null && topic.partitions().hasReplica((int) key, brokerId);
   }
 
-  private static KeyIndex getIndex(IntTrie<KeyIndex> indexes, int indexId) {
-    KeyIndex keys = indexes.get(indexId);
-    return keys == null ? KeyIndex.EMPTY : keys;
-  }
-
-  private boolean hasReplica(long key, int brokerId) {
-    Partition partition = findPartition(key);
-    return partition != null && partition.hasReplica(brokerId);
-  }
-
-  private boolean matches(long key, int conditionCode) {
+  boolean matches(long key, int conditionCode) {
     return (PartitionCondition.getMatchingBits(findPartition(key)) & 1 << conditionCode) != 0;
   }
 

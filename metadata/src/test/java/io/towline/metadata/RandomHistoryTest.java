@@ -11,22 +11,27 @@ import io.towline.protocol.metadata.PartitionChangeRecordBuilder;
 import io.towline.protocol.metadata.RemoveTopicRecord;
 import io.towline.protocol.metadata.TopicRecord;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks the indexes, differences and snapshots of images from a random sequence of changes. */
 class RandomHistoryTest {
   private static final int BROKER_COUNT = 6;
+  private static final int LOCAL_ID = 2;
 
   private final Random random = new Random(11);
 
-  @Test
-  void indexesEqualAFullScanInEveryImage() {
-    for (MetadataImage image : createHistory()) {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void indexesEqualAFullScanInEveryImage(boolean isBroker) {
+    for (MetadataImage image : createHistory(createEmptyImage(isBroker))) {
       List<PartitionEntry> all = listPartitions(image);
       assertThat(image.partitionCount()).isEqualTo(all.size());
       IntStream.range(0, BROKER_COUNT)
@@ -53,11 +58,12 @@ class RandomHistoryTest {
 
   @Test
   void changesLeadFromAnyImageToAnyOtherAlsoAcrossASnapshot() {
-    List<MetadataImage> history = createHistory();
+    List<MetadataImage> history = createHistory(MetadataImage.EMPTY);
     for (int round = 0; round < 100; round++) {
       MetadataImage previous = history.get(random.nextInt(history.size()));
       MetadataImage source = history.get(random.nextInt(history.size()));
-      MetadataImage current = round % 2 == 0 ? source : reloadFromSnapshot(source);
+      MetadataImage current =
+          round % 2 == 0 ? source : reloadFromSnapshot(source, MetadataImage.EMPTY);
       Map<String, Partition> partitions = mapPartitions(previous);
 
       new MetadataChanges(previous, current)
@@ -71,8 +77,39 @@ class RandomHistoryTest {
     }
   }
 
-  private static MetadataImage reloadFromSnapshot(MetadataImage image) {
-    MetadataImageBuilder builder = MetadataImage.EMPTY.toBuilder();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void changedReplicasAreTheChangedPartitionsOfTheBroker(boolean isBroker) {
+    MetadataImage empty = createEmptyImage(isBroker);
+    List<MetadataImage> history = createHistory(empty);
+    for (int index = 1; index < history.size(); index++) {
+      MetadataImage previous = history.get(index % 3 == 0 ? random.nextInt(index) : index - 1);
+      MetadataImage current = history.get(index);
+      var changes =
+          new MetadataChanges(
+              previous, index % 4 == 0 ? reloadFromSnapshot(current, empty) : current);
+      var expected = new ArrayList<List<Object>>();
+      changes.visitPartitions((topic, partitionIndex, before, after) -> {
+        if ((before != null && before.hasReplica(LOCAL_ID))
+            || (after != null && after.hasReplica(LOCAL_ID))) {
+          expected.add(Arrays.asList(topic.id(), partitionIndex, before, after));
+        }
+      });
+      var visited = new ArrayList<List<Object>>();
+      changes.visitReplicas(
+          LOCAL_ID,
+          (topic, partitionIndex, before, after) ->
+              visited.add(Arrays.asList(topic.id(), partitionIndex, before, after)));
+      assertThat(visited).containsExactlyInAnyOrderElementsOf(expected);
+    }
+  }
+
+  private static MetadataImage createEmptyImage(boolean isBroker) {
+    return isBroker ? MetadataImage.createForBroker(LOCAL_ID) : MetadataImage.EMPTY;
+  }
+
+  private static MetadataImage reloadFromSnapshot(MetadataImage image, MetadataImage empty) {
+    MetadataImageBuilder builder = empty.toBuilder();
     new SnapshotBatches(image, 0)
         .forEachRemaining(
             batch -> BatchReplay.replaySnapshotBatches(builder, batch, image.endOffset()));
@@ -96,9 +133,10 @@ class RandomHistoryTest {
                 entry -> entry.topic().name() + "-" + entry.index(), PartitionEntry::partition));
   }
 
-  private List<MetadataImage> createHistory() {
+  private List<MetadataImage> createHistory(MetadataImage empty) {
     List<MetadataImage> history = new ArrayList<>();
-    MetadataImageBuilder builder = TestRecords.createImage(MetadataVersion.LATEST).toBuilder();
+    MetadataImageBuilder builder =
+        reloadFromSnapshot(TestRecords.createImage(MetadataVersion.LATEST), empty).toBuilder();
     for (int step = 0; step < 4_000; step++) {
       String name = "topic" + random.nextInt(40);
       Topic topic = builder.getTopic(name);

@@ -187,7 +187,7 @@ final class ReplicaRoles {
     }
     // A changed partition gets its state and its policy in one call. Either would be unsafe with
     // the other's previous value: the leader could commit without a replica that is electable.
-    changes.visitPartitions(this::applyPartition);
+    changes.visitReplicas(broker.getId(), this::applyPartition);
     if (!changed.isEmpty()) {
       reviewRefusedLogs();
     }

@@ -7,9 +7,7 @@ import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Partition;
 import io.towline.metadata.QuotaEntity;
 import io.towline.metadata.Topic;
-import io.towline.metadata.collection.IntTrie;
 import io.towline.metadata.feature.Feature;
-import io.towline.protocol.Uuid;
 import io.towline.protocol.metadata.ClientQuotaRecord;
 import io.towline.protocol.metadata.ConfigRecord;
 import io.towline.protocol.metadata.FeatureLevelRecord;
@@ -22,14 +20,16 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The records that recreate an image, in the order of a snapshot. */
 public final class ImageRecords {
   /** Each topic's record, followed by those of its partitions. */
   private static final class TopicRecords implements Iterator<MetadataRecord> {
     private final Iterator<Topic> topics;
-    private IntTrie.Cursor<Partition> partitions = IntTrie.<Partition>createEmpty().iterator();
-    private Uuid topicId = Uuid.ZERO;
+    private @Nullable Topic topic;
+    private int nextIndex;
+    private int remainingCount;
 
     TopicRecords(Iterator<Topic> topics) {
       this.topics = topics;
@@ -37,19 +37,22 @@ public final class ImageRecords {
 
     @Override
     public boolean hasNext() {
-      return partitions.hasNext() || topics.hasNext();
+      return remainingCount > 0 || topics.hasNext();
     }
 
     @Override
     public MetadataRecord next() {
-      if (partitions.hasNext()) {
-        Partition partition = partitions.next();
-        return partition.toRecord(topicId, partitions.getKey());
+      while (topic != null && remainingCount > 0) {
+        Partition partition = topic.getPartition(nextIndex++);
+        if (partition != null) {
+          remainingCount--;
+          return partition.toRecord(topic.id(), nextIndex - 1);
+        }
       }
-      Topic topic = topics.next();
-      topicId = topic.id();
-      partitions = topic.partitions().iterator();
-      return new TopicRecord(topic.name(), topicId);
+      topic = topics.next();
+      nextIndex = 0;
+      remainingCount = topic.partitionCount();
+      return new TopicRecord(topic.name(), topic.id());
     }
   }
 

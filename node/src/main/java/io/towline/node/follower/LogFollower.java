@@ -1,5 +1,7 @@
 package io.towline.node.follower;
 
+import io.towline.config.Config;
+import io.towline.config.NodeSettings;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.MetadataImageBuilder;
 import io.towline.metadata.ReplayException;
@@ -34,14 +36,21 @@ public final class LogFollower implements RaftListener {
   private final SnapshotScheduler snapshots;
   private final Queue<PendingImage> pendingImages = new ConcurrentLinkedQueue<>();
   private final Set<Integer> lostEpochs = new TreeSet<>();
-  private MetadataImage image = MetadataImage.EMPTY;
+  private final MetadataImage emptyImage;
+  private MetadataImage image;
   private @Nullable MetadataImageBuilder loadingSnapshot;
   private @Nullable RecordBatch lastBatch;
   private long snapshotTimestampMs;
   private int loadedSnapshotEpoch = -1;
   private boolean isCaughtUp;
 
-  public LogFollower(MetadataListener listener, SnapshotScheduler snapshots) {
+  /** Takes the roles from {@code config}, since only a controller needs all indexes. */
+  public LogFollower(Config config, MetadataListener listener, SnapshotScheduler snapshots) {
+    emptyImage =
+        config.get(NodeSettings.PROCESS_ROLES).contains(NodeSettings.Role.CONTROLLER)
+            ? MetadataImage.EMPTY
+            : MetadataImage.createForBroker(config.get(NodeSettings.NODE_ID));
+    image = emptyImage;
     this.listener = listener;
     this.snapshots = snapshots;
   }
@@ -112,7 +121,7 @@ public final class LogFollower implements RaftListener {
       return;
     }
     if (isFirst) {
-      loadingSnapshot = MetadataImage.EMPTY.toBuilder();
+      loadingSnapshot = emptyImage.toBuilder();
       snapshotTimestampMs = readLastLogTimestamp(batches);
     }
     MetadataImageBuilder builder =

@@ -58,7 +58,7 @@ public final class MetadataPublisher implements RaftListener, AutoCloseable {
 
   public MetadataPublisher(Config config, ReplicatedLog log) {
     snapshots = new SnapshotScheduler(config, log, snapshotThread);
-    follower = new LogFollower(new Broadcaster(), snapshots);
+    follower = new LogFollower(config, new Broadcaster(), snapshots);
     enqueue(0, MetadataPriority::applyToCurrentThread);
     replayThread.start();
   }

@@ -34,6 +34,17 @@ public final class SnapshotScheduler {
 
   private static final long MAX_STAGGER_MS = 60_000;
 
+  /** So many bytes within {@link #BURST_WINDOW_MS} are a burst, such as 1,000 moves. */
+  private static final long MIN_BURST_BYTES = 128 << 10;
+
+  private static final long BURST_WINDOW_MS = 1_000;
+
+  /** Bursts come in series, so the stagger starts only this long after one. */
+  private static final long QUIET_PERIOD_MS = 10_000;
+
+  /** Bursts defer a snapshot until the uncovered log has this multiple of {@link #maxBytes}. */
+  private static final int MAX_DEFERRAL_FACTOR = 8;
+
   /** Multiples of this fraction are evenly spread modulo 1. */
   private static final double GOLDEN_RATIO_FRACTION = 0.6180339887;
 
@@ -49,6 +60,9 @@ public final class SnapshotScheduler {
   private long uncoveredBytes;
   private long dueTimestampMs = NOT_DUE;
   private long firstUncoveredTimestampMs;
+  private long windowStartMs;
+  private long windowBytes;
+  private long burstTimestampMs = Long.MIN_VALUE / 2;
 
   public SnapshotScheduler(Config config, ReplicatedLog log, Executor executor) {
     this.config = config;
@@ -70,6 +84,14 @@ public final class SnapshotScheduler {
     }
     // maxBytes bounds the work of a replay, which compression does not reduce.
     uncoveredBytes += uncompressedBytes;
+    if (Math.abs(firstBatch.maxTimestamp() - windowStartMs) >= BURST_WINDOW_MS) {
+      windowStartMs = firstBatch.maxTimestamp();
+      windowBytes = 0;
+    }
+    windowBytes += uncompressedBytes;
+    if (windowBytes >= MIN_BURST_BYTES) {
+      burstTimestampMs = firstBatch.maxTimestamp();
+    }
   }
 
   void handleSnapshotLoad() {
@@ -81,6 +103,10 @@ public final class SnapshotScheduler {
     if (uncoveredBytes >= maxBytes
         || (maxIntervalMs > 0
             && lastBatch.maxTimestamp() - firstUncoveredTimestampMs >= maxIntervalMs)) {
+      if (isDeferred(image, lastBatch.maxTimestamp())) {
+        dueTimestampMs = NOT_DUE;
+        return;
+      }
       if (dueTimestampMs == NOT_DUE) {
         dueTimestampMs = lastBatch.maxTimestamp();
       }
@@ -89,6 +115,13 @@ public final class SnapshotScheduler {
         startSnapshot(image, lastBatch);
       }
     }
+  }
+
+  /** A large snapshot would take processor time and memory bandwidth from the burst. */
+  private boolean isDeferred(MetadataImage image, long timestampMs) {
+    return image.partitionCount() >= MIN_STAGGERED_PARTITION_COUNT
+        && uncoveredBytes / MAX_DEFERRAL_FACTOR < maxBytes
+        && Math.abs(timestampMs - burstTimestampMs) < QUIET_PERIOD_MS;
   }
 
   /**

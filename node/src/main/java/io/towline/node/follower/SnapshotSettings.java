@@ -9,7 +9,7 @@ public final class SnapshotSettings {
           "metadata.log.max.record.bytes.between.snapshots",
           20L << 20,
           1,
-          "A snapshot is written after this many bytes of metadata log, counted without compression. From 50,000 partitions, each node waits up to 60 s more.");
+          "A snapshot is written after this many bytes of metadata log, counted without compression. From 50,000 partitions, each node waits for 10 s without a burst or for eight times these bytes, and then up to 60 s more.");
   public static final Setting<Long> MAX_SNAPSHOT_INTERVAL_MS =
       Setting.defineLong(
           "metadata.log.max.snapshot.interval.ms",

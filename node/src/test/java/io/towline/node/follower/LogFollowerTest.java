@@ -35,6 +35,8 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class LogFollowerTest {
+  private static final Config BROKER_CONFIG =
+      new Config("test", Map.of("process.roles", "broker", "node.id", "1"));
   private static final FeatureLevelRecord VERSION =
       new FeatureLevelRecord("metadata.version", MetadataVersion.LATEST.level());
 
@@ -61,8 +63,7 @@ class LogFollowerTest {
     }
   }
 
-  @Test
-  void nodesWriteALargeSnapshotAtDifferentTimes() {
+  private static MetadataRecord[] createLargeTopic() {
     TopicRecord topic = createTopic("large");
     var records = new ArrayList<MetadataRecord>(List.of(VERSION, topic));
     int[] replicas = {1};
@@ -77,6 +78,28 @@ class LogFollowerTest {
               .setDirectories(List.of(Uuid.ZERO))
               .build());
     }
+    return records.toArray(MetadataRecord[]::new);
+  }
+
+  @Test
+  void burstsDeferALargeSnapshotUntilTheLogHasEightTimesTheThreshold() {
+    follower =
+        createFollower(
+            Map.of("node.id", "0", "metadata.log.max.record.bytes.between.snapshots", "2500000"));
+    commit(1, createLargeTopic());
+    var burst = new MetadataRecord[10_000];
+    Arrays.fill(burst, VERSION);
+    for (int count = 0; count < 100; count++) {
+      timestampMs += 5_000;
+      commit(1, burst);
+      // The topic has 3.7 MB, and a burst 0.3 MB.
+      assertThat(count > 40 || snapshots.isEmpty()).isTrue();
+    }
+    assertThat(snapshots).hasSize(1);
+  }
+
+  @Test
+  void nodesWriteALargeSnapshotAtDifferentTimes() {
     for (int nodeId = 0; nodeId < 3; nodeId++) {
       endOffset = 0;
       follower =
@@ -86,8 +109,8 @@ class LogFollowerTest {
                   "" + nodeId,
                   "metadata.log.max.record.bytes.between.snapshots",
                   "1000000"));
-      commit(1, records.toArray(MetadataRecord[]::new));
-      for (int second = 0; second < 60; second++) {
+      commit(1, createLargeTopic());
+      for (int second = 0; second < 70; second++) {
         timestampMs += 1_000;
         commit(1, VERSION);
       }
@@ -277,7 +300,7 @@ class LogFollowerTest {
   }
 
   private MetadataPublisher createPublisher(Runnable updateAction) {
-    var publisher = new MetadataPublisher(new Config("test", Map.of()), new SnapshotRecorder());
+    var publisher = new MetadataPublisher(BROKER_CONFIG, new SnapshotRecorder());
     publisher.addListener(
         new MetadataListener() {
           @Override
@@ -329,6 +352,7 @@ class LogFollowerTest {
           }
         };
     return new LogFollower(
+        BROKER_CONFIG,
         listener,
         new SnapshotScheduler(new Config("test", settings), new SnapshotRecorder(), Runnable::run));
   }

@@ -1,5 +1,7 @@
 package io.towline.simulator.cluster;
 
+import io.towline.config.Config;
+import io.towline.config.NodeSettings;
 import io.towline.node.follower.LogFollower;
 import io.towline.node.follower.MetadataListener;
 import io.towline.node.follower.SnapshotScheduler;
@@ -7,6 +9,7 @@ import io.towline.raft.LogPosition;
 import io.towline.raft.RaftListener;
 import io.towline.simulator.quorum.ReplicaHost;
 import java.nio.ByteBuffer;
+import java.util.Map;
 
 /** The counterpart of the metadata publisher: a log follower on a thread of its own. */
 final class MetadataReplay implements RaftListener {
@@ -17,9 +20,14 @@ final class MetadataReplay implements RaftListener {
   MetadataReplay(ReplicaHost host, SimulatedCluster cluster, MetadataListener listener) {
     history = cluster.getHistory();
     thread = new ProcessThread(host, cluster.getFailures(), () -> {});
-    follower =
-        new LogFollower(
-            listener, new SnapshotScheduler(cluster.createConfig(host.getNode()), host, thread));
+    Config config =
+        cluster
+            .createConfig(host.getNode())
+            .withOverrides(
+                Map.of(
+                    NodeSettings.PROCESS_ROLES.name(),
+                    host.getNode().isController() ? "controller" : "broker"));
+    follower = new LogFollower(config, listener, new SnapshotScheduler(config, host, thread));
   }
 
   LogFollower getFollower() {
