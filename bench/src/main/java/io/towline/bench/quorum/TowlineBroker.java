@@ -1,6 +1,8 @@
 package io.towline.bench.quorum;
 
+import io.towline.broker.replication.IsrProposals;
 import io.towline.protocol.ErrorCode;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -14,6 +16,7 @@ final class TowlineBroker extends Broker {
   private final TowlineObserver observer;
   private final Consumer<HostCommand> host;
   private final Map<Long, Change> unansweredChanges = new HashMap<>();
+  private final ArrayDeque<Change> waitingRejoins = new ArrayDeque<>();
   private long nextProposalId;
 
   TowlineBroker(int id, Simulation simulation, Consumer<HostCommand> host) {
@@ -55,6 +58,22 @@ final class TowlineBroker extends Broker {
 
   @Override
   void submitChange(Change change) {
+    if (change.isExpansion && !change.getPartition().reassigning) {
+      waitingRejoins.add(change);
+      sendRejoins();
+    } else {
+      sendChange(change);
+    }
+  }
+
+  private void sendRejoins() {
+    while (!waitingRejoins.isEmpty()
+        && IsrProposals.hasRejoinCapacity(unansweredChanges.size(), simulation.brokers.size())) {
+      sendChange(waitingRejoins.remove());
+    }
+  }
+
+  private void sendChange(Change change) {
     change.attemptCount = 1;
     long proposalId = nextProposalId++;
     unansweredChanges.put(proposalId, change);
@@ -121,6 +140,7 @@ final class TowlineBroker extends Broker {
     Change change = unansweredChanges.remove(proposalId);
     if (change != null) {
       simulation.tracker.recordResponse(change, normalizeErrorCode(errorCode), responseNanos);
+      sendRejoins();
     }
   }
 }

@@ -36,8 +36,13 @@ public final class IsrProposals {
     broker
         .getLatencies()
         .setRejoinCapacityCheck(() ->
-            (long) expansionSender.getBacklogCount() * broker.getImage().cluster().brokers().size()
-                < MAX_CLUSTER_BACKLOG_COUNT);
+            hasRejoinCapacity(
+                expansionSender.getBacklogCount(), broker.getImage().cluster().brokers().size()));
+  }
+
+  /** Returns whether a leader with {@code backlogCount} pending expansions may propose a rejoin. */
+  public static boolean hasRejoinCapacity(int backlogCount, int brokerCount) {
+    return (long) backlogCount * brokerCount < MAX_CLUSTER_BACKLOG_COUNT;
   }
 
   /** Queues a proposal. It may be called from any thread, and under the replica's lock. */

@@ -59,6 +59,33 @@ final class TrafficClassTest {
     }
   }
 
+  @Test
+  void refusesALargeClusterRequestBeforeWaitingOnesLeaveNoMemoryForResponses() throws Exception {
+    try (var node = new TestNode(Map.of())) {
+      var exchanges = node.collectExchanges(BrokerHeartbeatRequest.class);
+      byte[] largeRequest =
+          RawClient.encode(
+              new BrokerHeartbeatRequestBuilder()
+                  .setOfflineLogDirs(Collections.nCopies(1_000, Uuid.ZERO))
+                  .build(),
+              1,
+              0);
+      try (var waiting = new RawClient(node.start().port);
+          var large = new RawClient(node.port);
+          var small = new RawClient(node.port)) {
+        waiting.write(largeRequest);
+        var memory = exchanges.take().memory();
+        memory.reserve(memory.getLimitBytes() / 5 * 4);
+
+        large.write(largeRequest);
+        small.write(RawClient.encode(HEARTBEAT, 1, 0));
+
+        assertThat(exchanges.take().request().offlineLogDirs()).isEmpty();
+        assertThat(large.isClosedByServer()).isTrue();
+      }
+    }
+  }
+
   @ParameterizedTest
   @EnumSource
   void sendsAndReleasesPooledRecords(PooledTransfer.CloseTime closeTime) throws Exception {

@@ -19,6 +19,9 @@ public final class ConnectionMemory implements MemoryMeter {
   /** Holdings are rounded down to this, so that a small request touches no shared counter. */
   private static final long GRANULE_BYTES = 2048;
 
+  /** Above a decoded vote, heartbeat, quorum Fetch or single ISR change. */
+  private static final long MAX_CONTROL_REQUEST_BYTES = 8 << 10;
+
   private final Consumer<MemoryLimitException> evictionHandler;
   private volatile TrafficMemory traffic;
 
@@ -118,6 +121,18 @@ public final class ConnectionMemory implements MemoryMeter {
           update(sizeBytes, -sizeBytes);
         }
         cancellation = action;
+      }
+    }
+
+    /**
+     * Throws {@link MemoryLimitException} if this decoded request would take memory that responses
+     * need. A controller answers its waiting requests only once the voters have fetched.
+     */
+    public void requireResponseHeadroom() {
+      synchronized (ConnectionMemory.this) {
+        if (sizeBytes > MAX_CONTROL_REQUEST_BYTES) {
+          traffic.requireResponseHeadroom(chargedHandlerBytes);
+        }
       }
     }
 

@@ -87,6 +87,20 @@ public final class TrafficMemory {
     return handlerBytes.get() > pool.getLimitBytes() / 2;
   }
 
+  /**
+   * Throws if the unanswered requests of other connections hold over three quarters of the pool.
+   *
+   * @param ownBytes what those of the requester hold
+   */
+  void requireResponseHeadroom(long ownBytes) {
+    long otherBytes = handlerBytes.get() - ownBytes;
+    if (otherBytes > pool.getLimitBytes() / 4 * 3) {
+      throw new MemoryLimitException(
+          "unanswered requests hold %d bytes of %s=%d"
+              .formatted(otherBytes, limitName, pool.getLimitBytes()));
+    }
+  }
+
   /** Responses shrink while the first half fills, which leaves the second half for requests. */
   int getResponseAllowanceBytes() {
     long limitBytes = pool.getLimitBytes();

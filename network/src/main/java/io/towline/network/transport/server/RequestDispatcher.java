@@ -105,6 +105,9 @@ final class RequestDispatcher {
             new CodecMeter(reservation, loops, CodecMeter.MAX_INLINE_REQUEST_BYTES));
     setClusterTraffic(
         isClusterApi && ClusterRequests.isFromNode(request, listener, connection.getCaller()));
+    if (listener.role() == Role.CONTROLLER && loops.isClusterTraffic()) {
+      reservation.requireResponseHeadroom();
+    }
     if (listener.role() == Role.BROKER && Envelopes.isForwardable(api.key())) {
       reservation.reserve((long) FORWARDING_COPY_COUNT * frame.limit());
     }
