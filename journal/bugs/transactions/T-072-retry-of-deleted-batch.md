@@ -41,12 +41,11 @@ That was a regression against 0.3.0, and a loss, so it is undone below.
 
 ## A later timestamp for an unreadable batch
 
-- **Rule:** a batch with a later timestamp than all of its producer's is not confirmed as the retry of that producer's last batch, once that is deleted or compacted. This holds without recognition,
-  because unrecognized kafka-python and franz-go reuse that sequence too. A recognized client only widens the rule to earlier batches, or, for Sarama, lifts it, both as in 0.3.0.
+- **Rule:** a batch of kafkajs, franz-go or kafka-python with a later timestamp than all of its producer's is not confirmed as the retry of a deleted or compacted batch, as in 0.3.0.
 - **Tests:** `RestartedSequenceTest.refusesEqualRecordsOfKafkajsWithTheSequenceOfADeletedBatch`, and `RetryComparisonTest` for every client profile and replica.
-- **Why no rule serves both:** the renewed retry of a deleted last batch and a new send of equal records are the same bytes, sent to the same state. Storing them again would duplicate the retry silently.
-  So the retry gets the error again, as in 0.3.0. Expected to fail: `RetryComparisonTest.confirmsTheRenewedRetryOfADeletedBatchOfAnUnrecognizedClient`.
-  An unchanged retry, and a renewed one of a readable or an earlier batch, are still confirmed.
+- **Tried (9043c4e3), and undone:** the same refusal for every client's last batch, since kafka-python and franz-go are not always recognized. The renewed retry of a conforming client is the same bytes,
+  sent to the same state, so it got error 45 for a stored batch. No workaround for a faulty client may give a conforming one a wrong answer.
+  An unrecognized client's resend of equal records is therefore confirmed at the deleted offset, as on stock. Those records were stored once, and then deleted.
 - **Limit:** equal records without a later timestamp count as the retry, as on stock. That takes an application that sets the same timestamps, or LogAppendTime and a client whose clock is behind
   by more than the time between the two sends. 0.3.0 refused those from kafkajs, and with them Sarama's unchanged retries.
 

@@ -15,7 +15,7 @@ Timestamps remain where no records can be compared:
 
 - **Outside the cache,** stock refuses every batch. Towline confirms one only if it can be an unchanged copy. Dropping that condition would lose a restarted producer's records
   where stock does not. Refusing all of sequence 0 there would duplicate a conforming producer's late retry (`LateRetryTest`). So `BatchFingerprints` stays.
-- **Once the stored batch is unreadable,** a later timestamp marks a new send at any client's last sequence, and at any sequence of franz-go and kafka-python, whose retries keep theirs.
+- **Once the stored batch is unreadable,** a later timestamp marks a new send of franz-go and kafka-python, whose retries keep theirs, and makes a batch of kafkajs undecidable.
   The first version of this rule confirmed equal records there, and so lost a new send ([T-72](../../bugs/transactions/T-072-retry-of-deleted-batch.md)).
 - **kafkajs** cannot recover from a sequence error, so its other records are stored. Their timestamp tells them from a delayed request.
 

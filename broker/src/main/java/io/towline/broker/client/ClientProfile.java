@@ -28,11 +28,6 @@ public enum ClientProfile {
     return this == FRANZ_GO || this == KAFKA_PYTHON;
   }
 
-  /** It raises its epoch after a failed send, so a later timestamp is that of a renewed retry. */
-  public boolean raisesEpochAfterFailure() {
-    return this == SARAMA;
-  }
-
   /** It runs its interceptors again for a retry, and those usually change headers. */
   public boolean rewritesRetryHeaders() {
     return this == SARAMA;

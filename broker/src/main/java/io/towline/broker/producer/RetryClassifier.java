@@ -91,15 +91,13 @@ public record RetryClassifier(
   /**
    * Whether the batch may be a new send with the sequence of a failed one that is no longer
    * readable. Equal records do not exclude that, so only a copy without a later timestamp is
-   * confirmed. Any client may reuse its last sequence, and some also reuse earlier ones.
+   * confirmed. A conforming client sends the same bytes as a retry, so this holds only for those
+   * that are known to reuse sequences.
    */
   private boolean mayReplaceUnreadableBatch(ProducerEntry entry) {
     return !comparison.isReadable()
         && batch.baseTimestamp() > entry.getMaxTimestamp()
-        && !client.raisesEpochAfterFailure()
-        && (entry.findLastBatchOffset(batch) == comparison.offset()
-            || client.keepsRetryTimestamps()
-            || client.reusesSequencesWithoutRecovery());
+        && (client.keepsRetryTimestamps() || client.reusesSequencesWithoutRecovery());
   }
 
   /**

@@ -78,9 +78,8 @@ class RetryComparisonTest {
     electCopyOfCompactedLog();
     assertThat(cluster.writeAndCommit(createBatch(0, 1, "old"))).isZero();
     assertThat(cluster.writeAndCommit(createBatch(1, 1, "old"))).isOne();
-    assertThat(cluster.writeAndCommit(createBatch(2, 0, "old"))).isEqualTo(2);
-    assertThat(produce(createBatch(2, 1, "new"))).isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
-    ErrorCode error = produce(createBatch(1, 1, "new"));
+    assertThat(cluster.writeAndCommit(createBatch(2, 1, "old"))).isEqualTo(2);
+    ErrorCode error = produce(createBatch(2, 1, "new"));
 
     // Expected to fail: journal/bugs/transactions/T-048-reused-cached-sequence.md
     assertThatThrownBy(() -> assertThat(error).isNotEqualTo(ErrorCode.NONE))
@@ -145,6 +144,7 @@ class RetryComparisonTest {
 
   @Test
   void storesEqualRecordsInANewEpochAfterRefusingTheSequenceOfADeletedBatch() throws IOException {
+    first.client = ClientProfile.KAFKA_PYTHON;
     cluster.writeAndCommit(createBatch(0, 0, "same"));
     first.getReplica(0).deleteRecords(1);
     cluster.runFor(ScriptedCluster.EXCHANGE_MS);
@@ -165,9 +165,7 @@ class RetryComparisonTest {
     ErrorCode error = cluster.awaitError(first.produce(-1, retry));
     assertThat(first.getReplica(0).getLog().getEndOffset()).isEqualTo(2);
 
-    // Expected to fail: journal/bugs/transactions/T-072-retry-of-deleted-batch.md
-    assertThatThrownBy(() -> assertThat(error).isEqualTo(ErrorCode.NONE))
-        .isInstanceOf(AssertionError.class);
+    assertThat(error).isEqualTo(ErrorCode.NONE);
   }
 
   @Test
@@ -223,7 +221,7 @@ class RetryComparisonTest {
             .as("the unchanged retry of %s", client)
             .isEqualTo(sequence);
         ByteBuffer renewed = createBatch(sequence, 1_000, "old");
-        ErrorCode expected = isReadable ? ErrorCode.NONE : getRenewedRetryError(client, sequence);
+        ErrorCode expected = isReadable ? ErrorCode.NONE : getRenewedRetryError(client);
         if (expected == ErrorCode.NONE) {
           assertThat(cluster.writeAndCommit(renewed))
               .as("the renewed retry of %s", client)
@@ -241,13 +239,11 @@ class RetryComparisonTest {
   }
 
   /** Returns the answer to equal records with a later timestamp, if the batch is unreadable. */
-  private static ErrorCode getRenewedRetryError(ClientProfile client, int sequence) {
+  private static ErrorCode getRenewedRetryError(ClientProfile client) {
     return switch (client) {
-      case SARAMA -> ErrorCode.NONE;
+      case DEFAULT, LIBRDKAFKA, SARAMA -> ErrorCode.NONE;
       case KAFKAJS -> ErrorCode.UNKNOWN_SERVER_ERROR;
       case FRANZ_GO, KAFKA_PYTHON -> ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER;
-      case DEFAULT, LIBRDKAFKA ->
-          sequence == BATCH_COUNT - 1 ? ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER : ErrorCode.NONE;
     };
   }
 
