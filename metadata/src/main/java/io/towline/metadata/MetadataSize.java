@@ -26,7 +26,7 @@ public record MetadataSize(
 
   private static final int TOPIC_BYTES = 260;
   private static final int PARTITION_BYTES = 96;
-  private static final int REPLICA_BYTES = 22;
+  static final long REPLICA_BYTES = 22;
   private static final int ACL_BYTES = 320;
   private static final int ENTRY_BYTES = 160;
   private static final int STRING_BYTES = 48;
@@ -38,7 +38,7 @@ public record MetadataSize(
   static long estimatePartition(@Nullable Partition partition) {
     return partition == null
         ? 0
-        : PARTITION_BYTES + (long) REPLICA_BYTES * partition.replicas().length;
+        : PARTITION_BYTES + REPLICA_BYTES * partition.replicas().length;
   }
 
   /** Returns the size after {@code metadataRecord}, which is not yet applied to {@code state}. */

@@ -15,10 +15,19 @@ public enum PartitionCondition {
     if (partition == null) {
       return 0;
     }
-    return (partition.hasLeader() ? 0 : 1 << LEADERLESS.getCode())
-        | (partition.hasPreferredLeader() ? 0 : 1 << NOT_ON_PREFERRED_LEADER.getCode())
-        | (partition.isReassigning() ? 1 << REASSIGNING.getCode() : 0)
-        | (partition.hasElr() ? 1 << HAS_ELR.getCode() : 0);
+    return computeBits(
+        partition.hasLeader(),
+        partition.hasPreferredLeader(),
+        partition.isReassigning(),
+        partition.hasElr());
+  }
+
+  static int computeBits(
+      boolean hasLeader, boolean hasPreferredLeader, boolean isReassigning, boolean hasElr) {
+    return (hasLeader ? 0 : 1 << LEADERLESS.getCode())
+        | (hasPreferredLeader ? 0 : 1 << NOT_ON_PREFERRED_LEADER.getCode())
+        | (isReassigning ? 1 << REASSIGNING.getCode() : 0)
+        | (hasElr ? 1 << HAS_ELR.getCode() : 0);
   }
 
   public boolean matches(Partition partition) {

@@ -46,6 +46,10 @@ final class PartitionIndexes {
     localChangesBySlot = source.localChangesBySlot;
   }
 
+  int getLocalBrokerId() {
+    return localBrokerId;
+  }
+
   int countPartitions(PartitionCondition condition) {
     return conditionCounts[condition.getCode()];
   }
@@ -102,8 +106,15 @@ final class PartitionIndexes {
       updateBrokers(owner, key, previousReplicas, currentReplicas, false);
       updateBrokers(owner, key, currentReplicas, previousReplicas, true);
     }
-    int currentBits = PartitionCondition.getMatchingBits(current);
-    int changedBits = currentBits ^ PartitionCondition.getMatchingBits(previous);
+    updateConditions(
+        owner,
+        key,
+        PartitionCondition.getMatchingBits(previous),
+        PartitionCondition.getMatchingBits(current));
+  }
+
+  void updateConditions(Owner owner, long key, int previousBits, int currentBits) {
+    int changedBits = previousBits ^ currentBits;
     for (; changedBits != 0; changedBits &= changedBits - 1) {
       int code = Integer.numberOfTrailingZeros(changedBits);
       boolean isMember = (currentBits & 1 << code) != 0;

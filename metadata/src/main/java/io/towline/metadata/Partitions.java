@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The partitions of one topic, packed into about 25 bytes each. It is immutable, and every read
+ * The partitions of one topic, packed into about 30 bytes each. It is immutable, and every read
  * decodes a new {@link Partition}. See journal/decisions/delivery/packed-image.md.
  */
 public final class Partitions implements Iterable<Partition> {
@@ -24,12 +24,6 @@ public final class Partitions implements Iterable<Partition> {
 
   /** A snapshot may list partitions out of order, but a damaged index must not exhaust the heap. */
   private static final int MAX_INDEX_GAP = 1 << 20;
-
-  private static final int IS_RECOVERING = 1;
-  private static final int HAS_OWN_ISR = 1 << 1;
-  private static final int IS_REASSIGNING = 1 << 2;
-  private static final int HAS_ELR = 1 << 3;
-  private static final int FLAG_COUNT = 4;
 
   private final PackedArray entries;
   private final DirectoryCodes directories;
@@ -54,20 +48,27 @@ public final class Partitions implements Iterable<Partition> {
 
   public @Nullable Partition get(int index) {
     Varints entry = entries.find(index);
-    return entry == null ? null : decode(entry);
+    return entry == null ? null : PartitionEncoding.decode(entry, directories);
   }
 
   /** Returns whether a partition has a replica on {@code brokerId}, without decoding the rest. */
   boolean hasReplica(int index, int brokerId) {
     Varints entry = entries.find(index);
-    if (entry != null) {
-      for (int count = entry.read() >>> FLAG_COUNT; count > 0; count--) {
-        if (entry.read() == brokerId) {
-          return true;
-        }
-      }
-    }
-    return false;
+    return entry != null && PartitionEncoding.hasReplica(entry, brokerId);
+  }
+
+  /** Loads a partition into the processor's cache, and returns a meaningless number. */
+  int touch(int index) {
+    return entries.touch(index);
+  }
+
+  /** See {@link PartitionEncoding#tryMerge}, whose result {@link #with(int, Varints)} stores. */
+  PartitionEncoding.@Nullable Merge tryMerge(EncodedChange change, int localId, Varints buffer) {
+    Varints entry = entries.find(change.getIndex());
+    buffer.clear();
+    return entry == null
+        ? null
+        : PartitionEncoding.tryMerge(entry, change, localId, directories, buffer);
   }
 
   /** Returns the partitions in order of index. */
@@ -87,8 +88,12 @@ public final class Partitions implements Iterable<Partition> {
           "Invalid partition index %d in a topic of %d partitions".formatted(index, size()));
     }
     buffer.clear();
-    encode(partition, buffer);
-    return new Partitions(entries.with(index, buffer), directories);
+    PartitionEncoding.encode(partition, directories, buffer);
+    return with(index, buffer);
+  }
+
+  Partitions with(int index, Varints encodedPartition) {
+    return new Partitions(entries.with(index, encodedPartition), directories);
   }
 
   Partitions clear() {
@@ -107,74 +112,5 @@ public final class Partitions implements Iterable<Partition> {
             visitor.visit(index, before, after);
           }
         });
-  }
-
-  private void encode(Partition partition, Varints entry) {
-    int[] replicas = partition.replicas();
-    int flags =
-        (partition.leaderRecoveryState() == Partition.RECOVERING ? IS_RECOVERING : 0)
-            | (Arrays.equals(partition.isr(), replicas) ? 0 : HAS_OWN_ISR)
-            | (partition.isReassigning() ? IS_REASSIGNING : 0)
-            | (partition.hasElr() ? HAS_ELR : 0);
-    entry.append(replicas.length << FLAG_COUNT | flags);
-    for (int brokerId : replicas) {
-      entry.append(brokerId);
-    }
-    for (int index = 0; index < replicas.length; index++) {
-      entry.append(directories.getCode(replicas[index], partition.directories().get(index)));
-    }
-    encodeIds(partition.isr(), flags & HAS_OWN_ISR, entry);
-    encodeIds(partition.removingReplicas(), flags & IS_REASSIGNING, entry);
-    encodeIds(partition.addingReplicas(), flags & IS_REASSIGNING, entry);
-    encodeIds(partition.elr(), flags & HAS_ELR, entry);
-    encodeIds(partition.lastKnownElr(), flags & HAS_ELR, entry);
-    entry.append(partition.leader() - Partition.NO_LEADER);
-    entry.append(partition.leaderEpoch());
-    entry.append(partition.partitionEpoch());
-  }
-
-  private static void encodeIds(int[] brokerIds, int presenceFlag, Varints entry) {
-    if (presenceFlag != 0) {
-      entry.append(brokerIds.length);
-      for (int brokerId : brokerIds) {
-        entry.append(brokerId);
-      }
-    }
-  }
-
-  private Partition decode(Varints entry) {
-    int flags = entry.read();
-    int[] replicas = decodeIds(flags >>> FLAG_COUNT, entry);
-    return new Partition(
-        replicas,
-        decodeDirectories(replicas.length, entry),
-        (flags & HAS_OWN_ISR) == 0 ? replicas : decodeIds(entry.read(), entry),
-        decodeIds((flags & IS_REASSIGNING) == 0 ? 0 : entry.read(), entry),
-        decodeIds((flags & IS_REASSIGNING) == 0 ? 0 : entry.read(), entry),
-        decodeIds((flags & HAS_ELR) == 0 ? 0 : entry.read(), entry),
-        decodeIds((flags & HAS_ELR) == 0 ? 0 : entry.read(), entry),
-        entry.read() + Partition.NO_LEADER,
-        (flags & IS_RECOVERING) == 0 ? Partition.RECOVERED : Partition.RECOVERING,
-        entry.read(),
-        entry.read());
-  }
-
-  private static int[] decodeIds(int count, Varints entry) {
-    if (count == 0) {
-      return BrokerIds.NONE;
-    }
-    int[] brokerIds = new int[count];
-    for (int index = 0; index < count; index++) {
-      brokerIds[index] = entry.read();
-    }
-    return brokerIds;
-  }
-
-  private List<Uuid> decodeDirectories(int count, Varints entry) {
-    var ids = new Uuid[count];
-    for (int index = 0; index < count; index++) {
-      ids[index] = directories.getId(entry.read());
-    }
-    return Arrays.asList(ids);
   }
 }

@@ -291,6 +291,31 @@ final class TopicTable {
     return setPartition(topic, record.partitionId(), previous, previous.merge(record));
   }
 
+  boolean hasAllIndexes() {
+    return indexes.getLocalBrokerId() == PartitionIndexes.ALL_BROKERS;
+  }
+
+  /** See {@link ForeignChanges}. Returns false if it has changed nothing. */
+  boolean tryReplayForeign(EncodedChange change) {
+    Topic topic = findTopic(change.getTopicId());
+    if (topic == null) {
+      return false;
+    }
+    Varints buffer = getEncodingBuffer();
+    PartitionEncoding.Merge merge = topic.partitions().tryMerge(change, indexes.getLocalBrokerId(), buffer);
+    if (merge == null) {
+      return false;
+    }
+    setPartitions(topic, topic.partitions().with(change.getIndex(), buffer));
+    sizeBytes += MetadataSize.REPLICA_BYTES * merge.addedReplicaCount();
+    indexes.updateConditions(
+        owner,
+        createKey(topic.slot(), change.getIndex()),
+        merge.previousConditions(),
+        merge.conditions());
+    return true;
+  }
+
   void replay(ClearElrRecord record) {
     if (record.topicName().isEmpty()) {
       for (PartitionEntry entry : listPartitions(PartitionCondition.HAS_ELR)) {
@@ -310,8 +335,12 @@ final class TopicTable {
     }
   }
 
+  private @Nullable Topic findTopic(Uuid id) {
+    return lastTopic != null && lastTopic.id().equals(id) ? lastTopic : getTopic(id);
+  }
+
   private Topic requireTopic(Uuid id) {
-    Topic topic = lastTopic != null && lastTopic.id().equals(id) ? lastTopic : getTopic(id);
+    Topic topic = findTopic(id);
     if (topic == null) {
       throw new ReplayException("Topic id %s does not exist".formatted(id));
     }
@@ -320,14 +349,21 @@ final class TopicTable {
 
   private Partition setPartition(
       Topic topic, int index, @Nullable Partition previous, Partition partition) {
-    if (encodingBuffer == null) {
-      encodingBuffer = new Varints();
-    }
-    Partitions partitions = topic.partitions().with(index, partition, encodingBuffer);
-    setTopic(topic.slot(), new Topic(topic.name(), topic.id(), topic.slot(), partitions));
+    setPartitions(topic, topic.partitions().with(index, partition, getEncodingBuffer()));
     partitionCount += previous == null ? 1 : 0;
     updateIndexes(topic, index, previous, partition);
     return partition;
+  }
+
+  private Varints getEncodingBuffer() {
+    if (encodingBuffer == null) {
+      encodingBuffer = new Varints();
+    }
+    return encodingBuffer;
+  }
+
+  private void setPartitions(Topic topic, Partitions partitions) {
+    setTopic(topic.slot(), new Topic(topic.name(), topic.id(), topic.slot(), partitions));
   }
 
   private void setTopic(int slot, @Nullable Topic topic) {

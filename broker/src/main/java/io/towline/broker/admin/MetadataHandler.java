@@ -32,7 +32,7 @@ final class MetadataHandler {
   static final int MAX_INLINE_ENTRY_COUNT = 2_000;
 
   /** The heap for one partition of a response, and for its topic if it is the only one. */
-  private static final int PARTITION_BYTES = 136;
+  private static final int PARTITION_BYTES = 160;
 
   /** Responses of this size share a quarter of the memory, and wait for it. */
   private static final long MIN_QUEUED_BYTES = 2 << 20;

@@ -64,6 +64,14 @@ public final class PackedArray {
     return seekValue(index, entry) < 0 ? null : entry;
   }
 
+  /** Reads the memory that an update of {@code index} needs, and returns a meaningless number. */
+  public int touch(int index) {
+    byte[] bytes = storage.bytes;
+    return index < 0 || index >= getIndexLimit()
+        ? 0
+        : bytes[storage.positions[index]] + bytes[Math.min(endPosition, bytes.length - 1)];
+  }
+
   /** Returns an array whose element {@code index} is what has been written to {@code value}. */
   public PackedArray with(int index, Varints value) {
     int length = value.getPosition();

@@ -1,5 +1,6 @@
 package io.towline.node.follower;
 
+import io.towline.metadata.ForeignChanges;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
 import io.towline.metadata.MetadataImage;
@@ -36,6 +37,7 @@ public final class LogFollower implements RaftListener {
   private final SnapshotScheduler snapshots;
   private final Queue<PendingImage> pendingImages = new ConcurrentLinkedQueue<>();
   private final Set<Integer> lostEpochs = new TreeSet<>();
+  private final ForeignChanges foreignChanges = new ForeignChanges();
   private final MetadataImage emptyImage;
   private MetadataImage image;
   private @Nullable MetadataImageBuilder loadingSnapshot;
@@ -86,7 +88,7 @@ public final class LogFollower implements RaftListener {
       }
       MetadataImage pendingImage = pending == null ? null : pending.image();
       if (pendingImage == null) {
-        uncompressedBytes += BatchReplay.replayLogBatch(builder, batch);
+        uncompressedBytes += BatchReplay.replayLogBatch(builder, batch, foreignChanges);
       } else {
         adoptedBatches.add(batch);
         builder = pendingImage.toBuilder();
