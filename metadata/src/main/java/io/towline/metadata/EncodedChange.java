@@ -1,7 +1,7 @@
 package io.towline.metadata;
 
-import io.towline.protocol.metadata.PartitionChangeRecord;
 import io.towline.protocol.Uuid;
+import io.towline.protocol.metadata.PartitionChangeRecord;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 

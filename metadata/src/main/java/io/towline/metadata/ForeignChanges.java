@@ -1,13 +1,13 @@
 package io.towline.metadata;
 
-import java.util.Arrays;
 import java.nio.ByteBuffer;
 import java.util.List;
 
 /**
  * Replays the changes of partitions that a broker does not store, which are nearly all records of a
  * large cluster, without decoding them. Its result equals that of {@link
- * MetadataImageBuilder#replay}. See journal/decisions/delivery/packed-image.md. One thread reuses an instance.
+ * MetadataImageBuilder#replay}. See journal/decisions/delivery/packed-image.md. One thread reuses
+ * an instance.
  */
 public final class ForeignChanges {
   /** Their cache lines fit in the first-level cache. */

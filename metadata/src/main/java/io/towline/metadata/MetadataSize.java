@@ -36,9 +36,7 @@ public record MetadataSize(
   }
 
   static long estimatePartition(@Nullable Partition partition) {
-    return partition == null
-        ? 0
-        : PARTITION_BYTES + REPLICA_BYTES * partition.replicas().length;
+    return partition == null ? 0 : PARTITION_BYTES + REPLICA_BYTES * partition.replicas().length;
   }
 
   /** Returns the size after {@code metadataRecord}, which is not yet applied to {@code state}. */

@@ -1,17 +1,19 @@
 package io.towline.metadata;
 
-import org.jspecify.annotations.Nullable;
 import io.towline.metadata.collection.Varints;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.metadata.PartitionChangeRecord;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A partition as varints: its replicas, their directories, five more lists of brokers and four
  * numbers. Each list of brokers starts with its length. Only this process's memory holds it.
  */
 final class PartitionEncoding {
-  /** What a change means for a table's counts. The conditions are {@link PartitionCondition} bits. */
+  /**
+   * What a change means for a table's counts. The conditions are {@link PartitionCondition} bits.
+   */
   record Merge(int addedReplicaCount, int previousConditions, int conditions) {}
 
   private static final int WAS_NONEMPTY = 1;
@@ -66,8 +68,8 @@ final class PartitionEncoding {
   }
 
   /**
-   * Does what {@link Partition#merge} does, or returns null if {@code change} is unusual or concerns
-   * broker {@code localId}.
+   * Does what {@link Partition#merge} does, or returns null if {@code change} is unusual or
+   * concerns broker {@code localId}.
    */
   static @Nullable Merge tryMerge(
       Varints source,
@@ -121,8 +123,10 @@ final class PartitionEncoding {
     target.append(source.read() + 1);
 
     int nextPreferredId = hasReplicas ? change.getBrokerId(EncodedChange.REPLICAS, 0) : preferredId;
-    return new Merge(nextCount - count, computeBits(leader, preferredId, reassignment, elr, WAS_NONEMPTY),
- computeBits(nextLeader, nextPreferredId, reassignment, elr, IS_NONEMPTY));
+    return new Merge(
+        nextCount - count,
+        computeBits(leader, preferredId, reassignment, elr, WAS_NONEMPTY),
+        computeBits(nextLeader, nextPreferredId, reassignment, elr, IS_NONEMPTY));
   }
 
   private static int computeBits(int leader, int preferredId, int reassignment, int elr, int mask) {

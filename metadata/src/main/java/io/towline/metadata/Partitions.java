@@ -2,10 +2,7 @@ package io.towline.metadata;
 
 import io.towline.metadata.collection.PackedArray;
 import io.towline.metadata.collection.Varints;
-import io.towline.protocol.Uuid;
-import java.util.Arrays;
 import java.util.Iterator;
-import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;

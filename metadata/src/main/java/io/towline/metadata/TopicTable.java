@@ -302,7 +302,8 @@ final class TopicTable {
       return false;
     }
     Varints buffer = getEncodingBuffer();
-    PartitionEncoding.Merge merge = topic.partitions().tryMerge(change, indexes.getLocalBrokerId(), buffer);
+    PartitionEncoding.Merge merge =
+        topic.partitions().tryMerge(change, indexes.getLocalBrokerId(), buffer);
     if (merge == null) {
       return false;
     }

@@ -36,6 +36,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /** Places replicas in log directories, and tracks which directories are online. Thread-safe. */
 public final class LogDirectories {
@@ -332,7 +333,9 @@ public final class LogDirectories {
     DataDirectory directory = getDirectory(log.getStore());
     log.getStrays().releaseStrays(isRedundant);
     if (isRedundant || log.get().getSizeBytes() == 0) {
-      LOG.info("Deleting {}: {}", log.get().getDirectory(), reason);
+      // A rebalance deletes thousands of redundant logs.
+      LOG.atLevel(isRedundant ? Level.DEBUG : Level.INFO)
+          .log("Deleting {}: {}", log.get().getDirectory(), reason);
       log.getStore().delete(log.get());
     } else if (isOnline(directory)) {
       try {

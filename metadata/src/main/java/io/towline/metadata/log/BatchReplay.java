@@ -1,14 +1,14 @@
 package io.towline.metadata.log;
 
 import io.towline.metadata.ForeignChanges;
-import java.util.List;
-import java.util.ArrayList;
 import io.towline.metadata.MetadataImageBuilder;
 import io.towline.metadata.ReplayException;
 import io.towline.protocol.MalformedInputException;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordCursor;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Replays record batches into a builder. Its methods throw {@link MalformedInputException} or

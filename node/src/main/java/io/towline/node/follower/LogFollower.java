@@ -1,8 +1,8 @@
 package io.towline.node.follower;
 
-import io.towline.metadata.ForeignChanges;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
+import io.towline.metadata.ForeignChanges;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.MetadataImageBuilder;
 import io.towline.metadata.ReplayException;

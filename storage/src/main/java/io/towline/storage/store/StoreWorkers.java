@@ -1,5 +1,6 @@
 package io.towline.storage.store;
 
+import io.towline.storage.space.SpaceStatus;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +23,7 @@ final class StoreWorkers {
   private final Worker spaceCheck;
   private final Worker strayWriter;
   private final Worker truncationReader;
+  private final RemovalDelay removalDelay = new RemovalDelay(System.nanoTime());
   private volatile boolean isStopping;
 
   /** When the committer began its last commit. */
@@ -34,7 +36,7 @@ final class StoreWorkers {
     cacheWriter = addWorker("write", Worker.NO_INTERVAL, this::writeBehindIfDue);
     checkpointer =
         addWorker("checkpoint", MAINTENANCE_INTERVAL_MS, () -> store.checkpointer.runMaintenance());
-    remover = addWorker("remove", MAINTENANCE_INTERVAL_MS, store::removeDeletedFiles);
+    remover = addWorker("remove", MAINTENANCE_INTERVAL_MS, this::removeDeletedFiles);
     truncationReader = addWorker("truncate", Worker.NO_INTERVAL, store.writes::prepareTruncations);
     strayWriter = addWorker("stray", Worker.NO_INTERVAL, store::writeStrayCopies);
     repairer = addWorker("repair", MAINTENANCE_INTERVAL_MS, store::repairSegments);
@@ -94,6 +96,7 @@ final class StoreWorkers {
   }
 
   void signalRemover() {
+    removalDelay.recordDeletion(System.nanoTime());
     remover.signal();
   }
 
@@ -118,6 +121,15 @@ final class StoreWorkers {
       }
     }
     flushers.getFirst().signal();
+  }
+
+  private void removeDeletedFiles() throws IOException {
+    if (removalDelay.isActive(System.nanoTime())
+        && store.space.getStatus().level() == SpaceStatus.Level.NORMAL) {
+      store.registry.releaseDeletedLogs(store.remover);
+    } else {
+      store.removeDeletedFiles();
+    }
   }
 
   private void writeBehindIfDue() throws IOException {
