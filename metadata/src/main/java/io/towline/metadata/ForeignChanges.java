@@ -2,6 +2,7 @@ package io.towline.metadata;
 
 import java.nio.ByteBuffer;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replays the changes of partitions that a broker does not store, which are nearly all records of a
@@ -15,7 +16,7 @@ public final class ForeignChanges {
 
   private final EncodedChange[] changes = new EncodedChange[MAX_RECORD_COUNT];
   private final boolean[] isParsed = new boolean[MAX_RECORD_COUNT];
-  private final Topic[] topics = new Topic[MAX_RECORD_COUNT];
+  private final @Nullable Topic[] topics = new Topic[MAX_RECORD_COUNT];
 
   /** Keeps the compiler from removing the reads of {@link #prepareRecords}. */
   @SuppressWarnings("UnusedVariable")
@@ -38,8 +39,9 @@ public final class ForeignChanges {
       topics[index] = isParsed[index] ? table.getTopic(changes[index].getTopicId()) : null;
     }
     for (int index = 0; index < values.size(); index++) {
-      if (topics[index] != null) {
-        readSum += topics[index].partitions().touch(changes[index].getIndex());
+      Topic topic = topics[index];
+      if (topic != null) {
+        readSum += topic.partitions().touch(changes[index].getIndex());
       }
     }
   }
