@@ -15,4 +15,17 @@
 The temporary file is unlinked as soon as it is open, so neither a crash nor a rollback to stock meets it. Its chunks have checksums, since a damaged offset would
 remove a live record. It takes at most a quarter of the free space. Beyond that, or if the bitmap outgrows the buffer, the pass covers one table's keys as before.
 
-The figures are in [the data path's measurements](../../open/targets.md#the-data-path).
+## The cost of a record
+
+`bench/compaction` writes each key once and then as many skewed updates, in records of 40 bytes. These are the thread's CPU times in ns for each record, in two or three runs after a warm-up, on a busy machine.
+
+| Change, each on top of the previous | 500,000 keys | 5 million, with the temporary file |
+|---|---|---|
+| SHA-256, which took 26% of the profile | 371, 380 | 432, 437, 460 |
+| SipHash-2-4 with 128 bits and a new secret for each pass | 356, 367 | 351, 392 |
+| Loading the table's slots for 64 keys before their lookups | 194 to 251 | 334, 339 |
+
+The guess that the hash limited the smaller case was wrong: its time had overlapped the table's cache misses. The buckets of the temporary file are small enough for the cache, so only the hash helps there.
+The secret keeps a producer from computing a collision. A chance collision among 50 million keys has a probability of 4e-24, as before.
+
+The figures beside stock are in [the data path's measurements](../../open/targets.md#the-data-path).

@@ -107,18 +107,11 @@ public final class StorageBenchmark {
 
   private static void measureStore(Path directory, Shape shape, int bypassBytes)
       throws IOException {
-    var config =
-        StoreConfig.from(
-            new Config(
-                "benchmark",
-                Map.of(StorageSettings.WAL_BYPASS_BYTES.name(), Integer.toString(bypassBytes))));
     var latencies = new ConcurrentHistogram(3);
     try (LogStore store =
-        LogStore.open(
-            LocalDisk.INSTANCE,
-            new WitnessLocation.Memory(directory, directory.resolve("witness"), directory),
-            Uuid.ZERO,
-            config)) {
+        openStore(
+            directory,
+            Map.of(StorageSettings.WAL_BYPASS_BYTES.name(), Integer.toString(bypassBytes)))) {
       for (int partition = 0; partition < shape.partitionCount; partition++) {
         store
             .create(new Uuid(1, 1), "events", partition)
@@ -136,6 +129,18 @@ public final class StorageBenchmark {
           "%s bypassBytes=%d batches/s=%.0f MB/s=%.0f %s%n",
           shape, bypassBytes, rate, rate * shape.valueBytes / 1e6, formatLatencies(latencies));
     }
+    deleteStore(directory);
+  }
+
+  static LogStore openStore(Path directory, Map<String, String> settings) throws IOException {
+    return LogStore.open(
+        LocalDisk.INSTANCE,
+        new WitnessLocation.Memory(directory, directory.resolve("witness"), directory),
+        Uuid.ZERO,
+        StoreConfig.from(new Config("benchmark", settings)));
+  }
+
+  static void deleteStore(Path directory) throws IOException {
     for (Path path : LocalDisk.INSTANCE.list(directory)) {
       if (Files.isDirectory(path)) {
         LocalDisk.INSTANCE.deleteDirectory(path);

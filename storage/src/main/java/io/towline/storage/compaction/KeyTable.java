@@ -25,6 +25,9 @@ final class KeyTable {
   private int capacity;
   private int keyCount;
 
+  @SuppressWarnings("UnusedVariable") // It keeps the compiler from removing the loads.
+  private long prefetchSum;
+
   /** The table grows beyond {@code expectedMaxKeyCount} only in small steps. */
   KeyTable(int expectedMaxKeyCount) {
     this.expectedMaxKeyCount = expectedMaxKeyCount;
@@ -38,6 +41,14 @@ final class KeyTable {
   /** Returns {@link #ABSENT} for an unknown key. */
   long getOffset(long high, long low) {
     return slots[findSlot(high, low) + 2] - 1;
+  }
+
+  /**
+   * Loads the first slot of {@code low} into the processor's cache. The cache misses of consecutive
+   * calls overlap, since no branch depends on them.
+   */
+  void prefetchSlot(long low) {
+    prefetchSum += slots[getFirstSlot(low) + 2];
   }
 
   void putOffset(long high, long low, long offset) {
@@ -73,8 +84,12 @@ final class KeyTable {
     }
   }
 
+  private int getFirstSlot(long low) {
+    return (int) Math.unsignedMultiplyHigh(low, slots.length / SLOT_LONGS) * SLOT_LONGS;
+  }
+
   private int findSlot(long high, long low) {
-    int index = (int) Math.unsignedMultiplyHigh(low, slots.length / SLOT_LONGS) * SLOT_LONGS;
+    int index = getFirstSlot(low);
     while (slots[index + 2] != 0 && (slots[index] != high || slots[index + 1] != low)) {
       index = index + SLOT_LONGS == slots.length ? 0 : index + SLOT_LONGS;
     }

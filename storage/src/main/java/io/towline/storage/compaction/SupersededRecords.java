@@ -6,23 +6,26 @@ import io.towline.storage.batch.AbortedTransactions;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.security.DigestException;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
+import java.nio.LongBuffer;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
- * Learns which records have a later committed record with the same key. Keys are compared by the
- * first 128 bits of their SHA-256 digests.
+ * Learns which records have a later committed record with the same key. Keys are compared by their
+ * digests from {@link KeyHasher}.
  *
  * <p>A record that was added is marked by its offset, so its key is hashed only once. An earlier
  * record is looked up by its key. See journal/decisions/storage/compaction-keys.md.
  */
 public final class SupersededRecords {
+  private static final int PENDING_KEY_COUNT = 64;
+  private static final int PENDING_KEY_LONGS = 3;
+
   private final AbortedTransactions aborted;
   private final int maxKeyCount;
-  private final MessageDigest digest = createDigest();
-  private final ByteBuffer hash = ByteBuffer.allocate(digest.getDigestLength());
+  private final KeyHasher hasher = new KeyHasher();
+
+  /** Both words of the digest and the offset of each key whose slot is yet to be loaded. */
+  private final LongBuffer pendingKeys = LongBuffer.allocate(PENDING_KEY_COUNT * PENDING_KEY_LONGS);
 
   /** The low 32 bits of the marked offsets, by their high bits. */
   private final Long2ObjectOpenHashMap<RoaringBitmap> marks = new Long2ObjectOpenHashMap<>();
@@ -53,7 +56,7 @@ public final class SupersededRecords {
   boolean contains(RecordCursor record) {
     long offset = record.offset();
     if (offset < firstMarkedOffset) {
-      return hashKey(record) && table.getOffset(hash.getLong(0), hash.getLong(Long.BYTES)) > offset;
+      return hashKey(record) && table.getOffset(hasher.getHigh(), hasher.getLow()) > offset;
     }
     RoaringBitmap bitmap = marks.get(offset >>> Integer.SIZE);
     return bitmap != null && bitmap.contains((int) offset);
@@ -85,7 +88,7 @@ public final class SupersededRecords {
     if (hasCommittedRecords(batch)) {
       for (RecordCursor record = batch.openCursor(); record.next(); ) {
         if (hashKey(record)) {
-          spill.addEntry(hash.getLong(0), hash.getLong(Long.BYTES), record.offset());
+          spill.addEntry(hasher.getHigh(), hasher.getLow(), record.offset());
         }
       }
     }
@@ -109,9 +112,23 @@ public final class SupersededRecords {
     }
     for (RecordCursor record = batch.openCursor(); record.next(); ) {
       if (hashKey(record)) {
-        recordKey(table, hash.getLong(0), hash.getLong(Long.BYTES), record.offset(), addsKeys);
+        pendingKeys.put(hasher.getHigh()).put(hasher.getLow()).put(record.offset());
+        if (!pendingKeys.hasRemaining()) {
+          recordPendingKeys(addsKeys);
+        }
       }
     }
+    recordPendingKeys(addsKeys);
+  }
+
+  private void recordPendingKeys(boolean addsKeys) {
+    for (int index = 0; index < pendingKeys.position(); index += PENDING_KEY_LONGS) {
+      table.prefetchSlot(pendingKeys.get(index + 1));
+    }
+    for (pendingKeys.flip(); pendingKeys.hasRemaining(); ) {
+      recordKey(table, pendingKeys.get(), pendingKeys.get(), pendingKeys.get(), addsKeys);
+    }
+    pendingKeys.clear();
   }
 
   /** Marks the earlier of two records with one key, and keeps the later one in {@code keys}. */
@@ -130,26 +147,13 @@ public final class SupersededRecords {
     return !batch.isControl() && !aborted.contains(batch);
   }
 
-  /** Writes the digest of the current key to {@link #hash}, or returns false if it is null. */
+  /** Computes the digest of the current key, or returns false if it is null. */
   private boolean hashKey(RecordCursor record) {
     ByteBuffer key = record.key();
     if (key == null) {
       return false;
     }
-    digest.update(key);
-    try {
-      digest.digest(hash.array(), 0, hash.capacity());
-    } catch (DigestException e) {
-      throw new IllegalStateException(e);
-    }
+    hasher.hashKey(key);
     return true;
-  }
-
-  private static MessageDigest createDigest() {
-    try {
-      return MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException(e);
-    }
   }
 }
