@@ -32,6 +32,7 @@ class BalanceCommandsTest {
             new ClusterBuilder(directory)
                 .addControllers(1, Distribution.TOWLINE)
                 .addBrokers(3, Distribution.TOWLINE)
+                .disableBrokerTimeouts()
                 .start();
         var producer = startProducer(cluster, 1)) {
       assertThat(runCommand(cluster, 0, "balance", "disable", "--json"))
@@ -42,6 +43,7 @@ class BalanceCommandsTest {
               runCommand(
                   cluster, 0, "topic", "set-replication-factor", "shipments", "2", "--dry-run"))
           .contains("copy 6 replicas", "changed nothing");
+      cluster.waitUntilBrokersCaughtUp();
       assertThat(describePartitions(cluster.getAdmin(), TOPIC))
           .allMatch(partition -> partition.replicas().size() == 1);
 
@@ -49,6 +51,7 @@ class BalanceCommandsTest {
       assertThat(runCommand(cluster, 1, "broker", "remove", "103")).contains("Stop broker 103");
       cluster.getNode(103).terminate();
       assertThat(runCommand(cluster, 0, "broker", "remove", "103")).contains("Removed broker 103.");
+      cluster.waitUntilBrokersCaughtUp();
 
       assertThat(describePartitions(cluster.getAdmin(), TOPIC))
           .allMatch(partition ->

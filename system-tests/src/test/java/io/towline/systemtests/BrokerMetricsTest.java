@@ -99,7 +99,7 @@ class BrokerMetricsTest {
         waitForMetric(cluster, "groups{protocol=\"" + protocol + "\",state=\"Empty\"}", 1);
       }
 
-      cluster.getAdmin().deleteTopics(List.of(TOPIC)).all().get();
+      cluster.deleteTopic(TOPIC);
       cluster.waitUntil(
           "the topic's MBeans are gone",
           () -> towline.queryNames(new ObjectName("*:topic=" + TOPIC + ",*"), null).isEmpty());
@@ -153,6 +153,7 @@ class BrokerMetricsTest {
     return new ClusterBuilder(Files.createDirectory(directory.resolve(name)))
         .addControllers(1, Distribution.TOWLINE)
         .addBrokers(brokerCount, brokers)
+        .disableBrokerTimeouts()
         .setProperty("offsets.topic.replication.factor", "1")
         .setProperty("offsets.topic.num.partitions", "1")
         .setProperty("group.initial.rebalance.delay.ms", "0")
@@ -200,7 +201,7 @@ class BrokerMetricsTest {
     var topic =
         new NewTopic(TOPIC, Map.of(0, cluster.getBrokers().stream().map(Node::getId).toList()))
             .configs(Map.of("max.message.bytes", "1000", "flush.messages", "1"));
-    cluster.getAdmin().createTopics(List.of(topic)).all().get();
+    cluster.createTopics(topic);
     var properties = new HashMap<String, Object>(cluster.buildClientProperties(Security.NODE_USER));
     properties.put("client.id", CLIENT_ID);
     try (var producer =

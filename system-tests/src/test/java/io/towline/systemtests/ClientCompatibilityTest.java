@@ -75,6 +75,11 @@ class ClientCompatibilityTest {
 
   @Test
   void describesClusterAndQuorum() throws Exception {
+    // A broker may lag, and a new leader lists only the observers that have fetched in its epoch.
+    Waits.waitUntilAsserted("every node", ClientCompatibilityTest::assertEveryNodeIsListed);
+  }
+
+  private static void assertEveryNodeIsListed() throws Exception {
     assertThat(admin.describeCluster().nodes().get())
         .map(node -> node.id())
         .containsExactlyInAnyOrder(101, 102, 103);
@@ -95,9 +100,12 @@ class ClientCompatibilityTest {
         .hasCauseInstanceOf(TopicExistsException.class);
 
     admin.createPartitions(Map.of(topic.name(), NewPartitions.increaseTo(4))).all().get();
-    Waits.waitUntil("4 partitions", () -> describePartitions(topic.name()).size() == 4);
-    assertThat(describePartitions(topic.name()))
-        .allSatisfy(partition -> assertThat(partition.isr()).hasSize(3));
+    Waits.waitUntilAsserted(
+        "4 partitions with full ISRs",
+        () ->
+            assertThat(describePartitions(topic.name()))
+                .hasSize(4)
+                .allSatisfy(partition -> assertThat(partition.isr()).hasSize(3)));
 
     var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic.name());
     AdminOperations.setConfig(admin, resource, "retention.ms", "60000");
@@ -113,10 +121,8 @@ class ClientCompatibilityTest {
   @Test
   void keepsRecordsWhenPartitionMovesToOtherBrokers() throws Exception {
     var partition = new TopicPartition("moved", 0);
-    admin
-        .createTopics(List.of(new NewTopic(partition.topic(), Map.of(0, List.of(101)))))
-        .all()
-        .get();
+    AdminOperations.createTopics(
+        admin, List.of(new NewTopic(partition.topic(), Map.of(0, List.of(101)))));
     produceValues(partition, Map.of());
     var target = Optional.of(new NewPartitionReassignment(List.of(102, 103)));
     admin.alterPartitionReassignments(Map.of(partition, target)).all().get();
@@ -183,7 +189,7 @@ class ClientCompatibilityTest {
 
   /** Returns once the leader serves the partition, as a send with acks=0 requires. */
   private static TopicPartition createTopic(String name) throws Exception {
-    admin.createTopics(List.of(new NewTopic(name, 1, (short) 3))).all().get();
+    AdminOperations.createTopics(admin, List.of(new NewTopic(name, 1, (short) 3)));
     var partition = new TopicPartition(name, 0);
     Waits.waitUntil("a leader of " + name, () -> listOffset(partition, OffsetSpec.latest()) == 0);
     return partition;

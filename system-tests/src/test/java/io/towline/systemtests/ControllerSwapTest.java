@@ -98,7 +98,6 @@ class ControllerSwapTest {
     if (isSecured) {
       allowTopics(TOPIC.name());
       allowTopics("change-");
-      cluster.waitUntilCaughtUp();
     }
     producer = ProducerWorkload.start(client, TOPIC);
     changes = AdminWorkload.start(cluster, Security.APPLICATION_USER);
@@ -201,6 +200,6 @@ class ControllerSwapTest {
     var entry =
         new AccessControlEntry(
             "User:" + Security.APPLICATION_USER, "*", AclOperation.ALL, AclPermissionType.ALLOW);
-    cluster.getAdmin().createAcls(List.of(new AclBinding(pattern, entry))).all().get();
+    cluster.createAcls(List.of(new AclBinding(pattern, entry)));
   }
 }

@@ -10,7 +10,6 @@ import io.towline.testkit.Node;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -79,7 +78,7 @@ class DynamicQuorumTest {
           .findFirst()
           .orElseThrow()
           .kill();
-      cluster.getAdmin().createTopics(List.of(new NewTopic("after", 1, (short) 1))).all().get();
+      cluster.createTopics(new NewTopic("after", 1, (short) 1));
       cluster.requireNoCrash();
     }
   }

@@ -1,7 +1,5 @@
 package io.towline.systemtests;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import io.towline.testkit.Cluster;
 import io.towline.testkit.ClusterBuilder;
 import io.towline.testkit.Distribution;
@@ -53,7 +51,7 @@ class FastFencingTest {
       cluster.getNodes().forEach(Node::kill);
       cluster.getNodes().forEach(Node::start);
       cluster.waitUntilServing();
-      assertThat(cluster.getNode(101).readLog()).contains("Registered broker 101");
+      cluster.waitForLogText(cluster.getNode(101), "Registered broker 101");
     }
   }
 

@@ -43,11 +43,10 @@ class MetadataCompressionTest {
 
       // One record that is much longer than its compressed form must stay uncompressed.
       String replicas = String.join(",", Collections.nCopies(5000, "0:101"));
-      createTopic(
-          cluster,
+      cluster.createTopics(
           new NewTopic("long-record", 1, (short) 1)
               .configs(Map.of("leader.replication.throttled.replicas", replicas)));
-      createTopic(cluster, new NewTopic("many-records", 100, (short) 1));
+      cluster.createTopics(new NewTopic("many-records", 100, (short) 1));
       cluster.waitUntil(
           "the broker has stored a zstd batch",
           () -> listCodecs(broker).contains(Compression.ZSTD));
@@ -56,7 +55,7 @@ class MetadataCompressionTest {
       broker.terminate();
       broker.start();
       cluster.waitUntilServing();
-      createTopic(cluster, new NewTopic("after-rollback", 1, (short) 1));
+      cluster.createTopics(new NewTopic("after-rollback", 1, (short) 1));
       assertThat(listCodecs(controller)).contains(Compression.ZSTD);
       assertThat(
               cluster
@@ -69,13 +68,6 @@ class MetadataCompressionTest {
           .satisfies(topic -> assertThat(topic.partitions()).hasSize(100));
       assertThat(cluster.findStockFaults()).isEmpty();
     }
-  }
-
-  private static void createTopic(Cluster cluster, NewTopic topic) throws Exception {
-    cluster.getAdmin().createTopics(List.of(topic)).all().get();
-    cluster.waitUntil(
-        "the broker lists " + topic.name(),
-        () -> cluster.getAdmin().listTopics().names().get().contains(topic.name()));
   }
 
   private static Set<Compression> listCodecs(Node node) throws IOException {

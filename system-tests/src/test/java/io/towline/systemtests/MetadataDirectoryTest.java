@@ -35,11 +35,7 @@ class MetadataDirectoryTest {
               Distribution.STOCK_4_4,
               Distribution.TOWLINE)) {
         topics.add("topic-" + topics.size());
-        cluster
-            .getAdmin()
-            .createTopics(List.of(new NewTopic(topics.getLast(), 1, (short) 1)))
-            .all()
-            .get();
+        cluster.createTopics(new NewTopic(topics.getLast(), 1, (short) 1));
         controller.kill();
         String segments =
             controller.listMetadataFiles(".log").stream()

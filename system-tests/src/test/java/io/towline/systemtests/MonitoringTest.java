@@ -177,7 +177,7 @@ class MonitoringTest {
     try (Cluster cluster = startMixedCluster();
         JMXConnector stockConnector = connect(cluster.getNode(1));
         JMXConnector towlineConnector = connect(cluster.getNode(2))) {
-      cluster.getAdmin().createTopics(List.of(new NewTopic("shipments", 5, (short) 1))).all().get();
+      cluster.createTopics(new NewTopic("shipments", 5, (short) 1));
       cluster.getNode(101).terminate();
       MBeanServerConnection stock = stockConnector.getMBeanServerConnection();
       MBeanServerConnection towline = towlineConnector.getMBeanServerConnection();

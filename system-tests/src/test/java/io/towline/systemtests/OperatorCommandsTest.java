@@ -37,6 +37,7 @@ class OperatorCommandsTest {
             .addControllers(2, Distribution.STOCK_4_4)
             .addControllers(1, Distribution.TOWLINE)
             .addBrokers(3, Distribution.TOWLINE)
+            .disableBrokerTimeouts()
             .enableSecurity()
             .addFormatArguments("--add-scram", "SCRAM-SHA-256=[name=auditor,password=secret]")
             .start()) {
@@ -44,7 +45,7 @@ class OperatorCommandsTest {
       // The cluster's default is 1 if a stock controller happens to be the first leader.
       var topic =
           new NewTopic("shipments", 4, (short) 3).configs(Map.of("min.insync.replicas", "2"));
-      cluster.getAdmin().createTopics(List.of(topic)).all().get();
+      cluster.createTopics(topic);
       checkStatus();
       checkLogDump();
       checkPreflight();

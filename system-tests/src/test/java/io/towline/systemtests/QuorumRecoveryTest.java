@@ -191,13 +191,8 @@ class QuorumRecoveryTest {
     cluster.getControllers().stream().filter(Node::isStarted).forEach(Node::kill);
   }
 
-  private static void createTopic(Cluster cluster, String name) {
-    cluster.waitUntil(
-        "topic " + name + " exists",
-        () -> {
-          var _ = cluster.getAdmin().createTopics(List.of(new NewTopic(name, 1, (short) 1)));
-          return cluster.getAdmin().listTopics().names().get().contains(name);
-        });
+  private static void createTopic(Cluster cluster, String name) throws Exception {
+    cluster.createTopics(new NewTopic(name, 1, (short) 1));
   }
 
   private static void assertKeepsTopics(Cluster cluster) throws Exception {

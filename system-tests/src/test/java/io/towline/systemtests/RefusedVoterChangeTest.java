@@ -8,7 +8,6 @@ import io.towline.testkit.ClusterBuilder;
 import io.towline.testkit.Distribution;
 import io.towline.testkit.Node;
 import java.nio.file.Path;
-import java.util.List;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
@@ -42,9 +41,6 @@ class RefusedVoterChangeTest {
 
   private static void waitForNewTopic(Cluster cluster, String name) throws Exception {
     cluster.waitUntilServing();
-    cluster.getAdmin().createTopics(List.of(new NewTopic(name, 1, (short) 1))).all().get();
-    cluster.waitUntil(
-        "the broker lists " + name,
-        () -> cluster.getAdmin().listTopics().names().get().contains(name));
+    cluster.createTopics(new NewTopic(name, 1, (short) 1));
   }
 }

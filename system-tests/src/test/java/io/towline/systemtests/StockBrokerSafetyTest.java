@@ -177,7 +177,8 @@ class StockBrokerSafetyTest {
   }
 
   private static void createTopic(Admin admin, List<Integer> replicaIds) throws Exception {
-    admin.createTopics(List.of(new NewTopic(PARTITION.topic(), Map.of(0, replicaIds)))).all().get();
+    AdminOperations.createTopics(
+        admin, List.of(new NewTopic(PARTITION.topic(), Map.of(0, replicaIds))));
   }
 
   private static void writeQuotaRecords(WireConnection controller, int requestCount)

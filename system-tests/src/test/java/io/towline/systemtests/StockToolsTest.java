@@ -170,11 +170,7 @@ class StockToolsTest {
 
   @Test
   void movesReplicaAndLeaderWithReassignPartitionsAndLeaderElection() throws Exception {
-    cluster
-        .getAdmin()
-        .createTopics(List.of(new NewTopic("routes", Map.of(0, List.of(101)))))
-        .all()
-        .get();
+    cluster.createTopics(new NewTopic("routes", Map.of(0, List.of(101))));
     String plan =
         "{\"version\":1,\"partitions\":[{\"topic\":\"routes\",\"partition\":0,\"replicas\":[102,101]}]}";
     String planFile = Files.writeString(directory.resolve("plan.json"), plan).toString();
@@ -200,7 +196,7 @@ class StockToolsTest {
 
   @Test
   void readsLogAndSnapshotWithDumpLogAndMetadataShell() throws Exception {
-    cluster.getAdmin().createTopics(List.of(new NewTopic("archive", 30, (short) 1))).all().get();
+    cluster.createTopics(new NewTopic("archive", 30, (short) 1));
     Node leader = cluster.findLeader();
     long endOffset = cluster.describeQuorum().highWatermark();
     Node follower =
@@ -253,6 +249,7 @@ class StockToolsTest {
   }
 
   private static String runOnBrokers(String tool, String words) {
+    cluster.waitUntilBrokersCaughtUp();
     return runTool(
         tool,
         words,

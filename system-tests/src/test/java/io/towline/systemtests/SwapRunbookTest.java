@@ -3,6 +3,7 @@ package io.towline.systemtests;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.towline.testkit.AdminOperations;
 import io.towline.testkit.ChildProcess;
 import io.towline.testkit.Cluster;
 import io.towline.testkit.ClusterBuilder;
@@ -15,9 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
@@ -86,15 +85,9 @@ class SwapRunbookTest {
       Admin admin = cluster.getAdmin();
       cluster.waitUntil("2 brokers", () -> admin.describeCluster().nodes().get().size() == 2);
       var partition = new TopicPartition("shipments", 0);
-      admin
-          .createTopics(List.of(new NewTopic(partition.topic(), Map.of(0, List.of(1)))))
-          .all()
-          .get();
-      admin
-          .alterPartitionReassignments(
-              Map.of(partition, Optional.of(new NewPartitionReassignment(List.of(101)))))
-          .all()
-          .get();
+      AdminOperations.createTopics(
+          admin, List.of(new NewTopic(partition.topic(), Map.of(0, List.of(1)))));
+      AdminOperations.reassignPartition(admin, partition.topic(), 0, List.of(101));
       cluster.waitUntil(
           "reassignment", () -> admin.listPartitionReassignments().reassignments().get().isEmpty());
       node.terminate();
@@ -102,7 +95,7 @@ class SwapRunbookTest {
       Files.writeString(node.getConfigFile(), controllerConfig);
       node.start();
       cluster.waitUntilServing();
-      admin.unregisterBroker(node.getId()).all().get();
+      AdminOperations.unregisterBroker(admin, node.getId());
       // Stock reports a fatal fault if SIGTERM closes its log during its start-up.
       cluster.waitUntil(
           "the end of the start-up", () -> node.readLog().contains("Kafka Server started"));

@@ -20,7 +20,6 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.ApiException;
-import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
@@ -163,29 +162,15 @@ public final class AdminWorkload extends Workload {
     return cluster.getControllers().stream().anyMatch(node -> node.getDistribution().isStock());
   }
 
-  /**
-   * Repeats a change while it times out. Clients and brokers also retry by themselves, so {@code
-   * duplicateErrors}, which mean that an earlier attempt took effect, count as success.
-   *
-   * @return false if the change ended with one of {@code duplicateErrors}
-   */
+  /** Returns false if the change ended with one of {@code duplicateErrors}. */
   private boolean applyChange(
       Supplier<KafkaFuture<Void>> change, Set<Class<? extends ApiException>> duplicateErrors)
       throws ExecutionException, InterruptedException {
-    while (true) {
-      try {
-        change.get().get();
-        acknowledgedCount.incrementAndGet();
-        return true;
-      } catch (ExecutionException e) {
-        if (duplicateErrors.stream().anyMatch(type -> type.isInstance(e.getCause()))) {
-          return false;
-        }
-        if (!(e.getCause() instanceof TimeoutException)) {
-          throw e;
-        }
-      }
+    boolean isConfirmed = AdminOperations.applyChange(change, duplicateErrors);
+    if (isConfirmed) {
+      acknowledgedCount.incrementAndGet();
     }
+    return isConfirmed;
   }
 
   private Map<String, String> readConfigValues() throws ExecutionException, InterruptedException {

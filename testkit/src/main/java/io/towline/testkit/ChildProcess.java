@@ -68,6 +68,24 @@ public final class ChildProcess implements AutoCloseable {
     return process.isAlive();
   }
 
+  /**
+   * Returns whether no thread runs. After SIGSTOP, the threads continue until the one that receives
+   * the signal is scheduled, and each then completes its uninterruptible system call.
+   */
+  boolean isStopped() {
+    try (Stream<Path> threads = Files.list(Path.of("/proc/" + process.pid(), "task"))) {
+      for (Path thread : threads.toList()) {
+        if (!Files.readString(thread.resolve("status")).contains("State:\tT")) {
+          return false;
+        }
+      }
+      return true;
+    } catch (IOException | UncheckedIOException _) {
+      // A thread has exited since the listing, or the process has.
+      return !process.isAlive();
+    }
+  }
+
   public long getPid() {
     return process.pid();
   }

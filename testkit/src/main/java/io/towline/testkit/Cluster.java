@@ -1,5 +1,6 @@
 package io.towline.testkit;
 
+import io.towline.protocol.message.common.ApiVersionsRequest;
 import io.towline.storage.witness.MemoryWitnesses;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -15,7 +16,9 @@ import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeClusterOptions;
 import org.apache.kafka.clients.admin.DescribeMetadataQuorumOptions;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.QuorumInfo;
+import org.apache.kafka.common.acl.AclBinding;
 import org.jspecify.annotations.Nullable;
 
 /** Controller and broker processes on loopback, in any mix of distributions. */
@@ -129,7 +132,7 @@ public final class Cluster implements AutoCloseable, ClientAccess {
         });
   }
 
-  /** Waits until every started broker is unfenced and every started controller is caught up. */
+  /** Waits until every started broker is unfenced and every started node is caught up. */
   public void waitUntilServing() {
     Set<Integer> expectedIds =
         brokers.stream().filter(Node::isStarted).map(Node::getId).collect(Collectors.toSet());
@@ -137,6 +140,50 @@ public final class Cluster implements AutoCloseable, ClientAccess {
       waitUntil("live brokers " + expectedIds, () -> listLiveBrokerIds().equals(expectedIds));
     }
     waitUntilCaughtUp();
+    waitUntilBrokersCaughtUp();
+  }
+
+  /**
+   * Waits until every started broker that is not paused has applied what is committed now. Until
+   * then, a read may reach a broker that lacks an acknowledged change.
+   */
+  public void waitUntilBrokersCaughtUp() {
+    List<Node> running =
+        brokers.stream().filter(node -> node.isStarted() && !node.isPaused()).toList();
+    if (running.isEmpty()) {
+      return;
+    }
+    long highWatermark = describeQuorum().highWatermark();
+    for (Node broker : running) {
+      waitUntil(
+          broker + " to apply the metadata below highWatermark=" + highWatermark,
+          () -> fetchMetadataEndOffset(broker) >= highWatermark);
+    }
+  }
+
+  /** Applies {@link AdminOperations#createTopics}, and waits until the brokers have the topics. */
+  public void createTopics(NewTopic... topics) throws ExecutionException, InterruptedException {
+    AdminOperations.createTopics(admin, List.of(topics));
+    waitUntilBrokersCaughtUp();
+  }
+
+  /** Applies {@link AdminOperations#deleteTopic}, and waits until no broker has the topic. */
+  public void deleteTopic(String name) throws ExecutionException, InterruptedException {
+    AdminOperations.deleteTopic(admin, name);
+    waitUntilBrokersCaughtUp();
+  }
+
+  /** Creates {@code bindings}, and waits until the brokers have them. */
+  public void createAcls(List<AclBinding> bindings)
+      throws ExecutionException, InterruptedException {
+    AdminOperations.applyChange(() -> admin.createAcls(bindings).all(), Set.of());
+    waitUntilCaughtUp();
+    waitUntilBrokersCaughtUp();
+  }
+
+  /** Waits for {@code text} in the running process's log, which a background thread writes. */
+  public void waitForLogText(Node node, String text) {
+    waitUntil("\"%s\" in the log of %s".formatted(text, node), () -> node.readLog().contains(text));
   }
 
   /**
@@ -205,6 +252,18 @@ public final class Cluster implements AutoCloseable, ClientAccess {
     // expires.
     settings.put("metadata.max.age.ms", "1000");
     return Admin.create(settings);
+  }
+
+  private long fetchMetadataEndOffset(Node broker) throws IOException {
+    var credentials = WireCredentials.load(buildSecurityProperties(Security.NODE_USER));
+    try (var connection =
+        new WireConnection(
+            broker.getSocketAddress(), Duration.ofMillis(QUERY_TIMEOUT_MS), credentials)) {
+      // Brokers keep state for a client id, so this one differs from that of a test's connections.
+      connection.setClientId("metadata-offset-reader");
+      // This field is the last offset of a broker's image, also on stock.
+      return connection.send(ApiVersionsRequest.DEFAULT, 3).finalizedFeaturesEpoch() + 1;
+    }
   }
 
   private Set<Integer> listLiveBrokerIds() throws ExecutionException, InterruptedException {

@@ -59,6 +59,15 @@ public final class ClusterBuilder {
     return this;
   }
 
+  /**
+   * Keeps a broker that a busy machine delays in its leaderships and ISRs. An exit and a controlled
+   * shutdown still remove it.
+   */
+  public ClusterBuilder disableBrokerTimeouts() {
+    return setProperty("towline.controller.suspicion.timeout.ms", "0")
+        .setProperty("broker.session.timeout.ms", "600000");
+  }
+
   /** Sets a key in every node's properties file. */
   public ClusterBuilder setProperty(String key, String value) {
     overrides.put(key, value);

@@ -205,8 +205,15 @@ public final class Node {
     }
   }
 
+  /** Sends SIGSTOP, and waits until no thread of the process runs. */
   public void pause() {
-    getProcess().sendSignal("STOP");
+    ChildProcess current = getProcess();
+    current.sendSignal("STOP");
+    Waits.waitUntil("the pause of " + this, current::isStopped);
+  }
+
+  boolean isPaused() {
+    return getProcess().isStopped();
   }
 
   public void resume() {

@@ -50,7 +50,7 @@ public final class ProducerWorkload extends Workload {
   public static ProducerWorkload start(Map<String, String> clientProperties, NewTopic topic)
       throws ExecutionException, InterruptedException {
     try (Admin admin = Admin.create(Map.copyOf(clientProperties))) {
-      admin.createTopics(List.of(topic)).all().get();
+      AdminOperations.createTopics(admin, List.of(topic));
       // A stock broker that refuses a first batch, because it does not lead yet, may accept the
       // second.
       Map<TopicPartition, OffsetSpec> queries =

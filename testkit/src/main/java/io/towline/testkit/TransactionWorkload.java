@@ -45,15 +45,12 @@ public final class TransactionWorkload extends Workload {
   /** Creates the topics and starts the transactions. */
   public static TransactionWorkload start(ClientAccess cluster, int partitionCount)
       throws ExecutionException, InterruptedException {
-    cluster
-        .getAdmin()
-        .createTopics(
-            List.of(
-                new NewTopic(LEDGER_TOPIC, partitionCount, (short) 3),
-                new NewTopic(COMPACTED_TOPIC, partitionCount, (short) 3)
-                    .configs(TopicAccess.FREQUENT_COMPACTION)))
-        .all()
-        .get();
+    AdminOperations.createTopics(
+        cluster.getAdmin(),
+        List.of(
+            new NewTopic(LEDGER_TOPIC, partitionCount, (short) 3),
+            new NewTopic(COMPACTED_TOPIC, partitionCount, (short) 3)
+                .configs(TopicAccess.FREQUENT_COMPACTION)));
     TopicAccess.readCommitted(cluster, LEDGER_TOPIC);
     TopicAccess.readCommitted(cluster, COMPACTED_TOPIC);
     var workload = new TransactionWorkload(cluster, partitionCount);

@@ -14,6 +14,11 @@ public final class Waits {
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
+  /** Code that throws {@link AssertionError} unless a condition holds. */
+  public interface Assertion {
+    void verify() throws Exception;
+  }
+
   private Waits() {}
 
   /** Polls until {@code condition} is true. An exception counts as false. */
@@ -24,6 +29,20 @@ public final class Waits {
   /** Repeats {@code action} until it throws no exception, and returns its result. */
   public static <T> T retryUntilSuccess(String description, Callable<T> action) {
     return waitForValue(description, () -> Optional.of(action.call()));
+  }
+
+  /** Repeats {@code assertion} until it passes, for a state that a delayed node leaves briefly. */
+  public static void waitUntilAsserted(String description, Assertion assertion) {
+    waitUntil(
+        description,
+        () -> {
+          try {
+            assertion.verify();
+            return true;
+          } catch (AssertionError e) {
+            throw new IllegalStateException(e);
+          }
+        });
   }
 
   public static void sleep(Duration duration) {

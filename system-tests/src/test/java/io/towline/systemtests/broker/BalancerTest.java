@@ -85,8 +85,11 @@ class BalancerTest {
         producer.stop();
         producer.verifyRecords();
       }
-      assertThat(describePartitions(cluster.getAdmin(), TOPIC))
-          .allMatch(partition -> partition.isr().size() == 2);
+      Waits.waitUntilAsserted(
+          "full ISRs",
+          () ->
+              assertThat(describePartitions(cluster.getAdmin(), TOPIC))
+                  .allMatch(partition -> partition.isr().size() == 2));
       assertThat(cluster.findStockFaults()).isEmpty();
     }
   }
@@ -97,6 +100,8 @@ class BalancerTest {
             new ClusterBuilder(directory)
                 .addControllers(1, Distribution.TOWLINE)
                 .addBrokers(3, Distribution.TOWLINE)
+                // The failover from a suspected leader may lose records with acks=1.
+                .disableBrokerTimeouts()
                 // Short delays for the balancer, and followers that are always somewhat behind.
                 .setProperty("towline.balance.absence.timeout.ms", "4000")
                 .setProperty("replica.fetch.response.max.bytes", "1")
@@ -107,7 +112,7 @@ class BalancerTest {
           IntStream.range(0, partitionCount)
               .boxed()
               .collect(Collectors.toMap(index -> index, _ -> List.of(101, 102, 103)));
-      cluster.getAdmin().createTopics(List.of(new NewTopic(TOPIC, assignments))).all().get();
+      cluster.createTopics(new NewTopic(TOPIC, assignments));
       var properties =
           new HashMap<String, Object>(cluster.buildClientProperties(Security.NODE_USER));
       var balancer = new BalanceClient(quorum, Waits.TIMEOUT);
@@ -139,6 +144,7 @@ class BalancerTest {
           Waits.sleep(Duration.ofMillis(5));
         }
       }
+      cluster.waitUntilBrokersCaughtUp();
       List<TopicPartitionInfo> partitions = describePartitions(cluster.getAdmin(), TOPIC);
       assertThat(partitions).allMatch(partition -> partition.replicas().size() == 3);
       assertThat(partitions)
@@ -151,13 +157,17 @@ class BalancerTest {
           new KafkaConsumer<>(properties, new StringDeserializer(), new StringDeserializer())) {
         consumer.assign(
             assignments.keySet().stream().map(index -> new TopicPartition(TOPIC, index)).toList());
-        for (int emptyCount = 0; emptyCount < 10 && !missingValues.isEmpty(); ) {
-          var records = consumer.poll(Duration.ofSeconds(1));
-          records.forEach(record -> missingValues.remove(record.value()));
-          emptyCount = records.isEmpty() ? emptyCount + 1 : 0;
-        }
+        Waits.waitUntilAsserted(
+            "every acknowledged record",
+            () -> {
+              consumer
+                  .poll(Duration.ofSeconds(1))
+                  .forEach(record -> missingValues.remove(record.value()));
+              assertThat(missingValues.stream().count())
+                  .as("acknowledged records that are lost")
+                  .isZero();
+            });
       }
-      assertThat(missingValues.stream().count()).as("acknowledged records that are lost").isZero();
     }
   }
 
@@ -170,7 +180,7 @@ class BalancerTest {
                 .start();
         QuorumClient quorum = openQuorum(cluster)) {
       Admin admin = cluster.getAdmin();
-      admin.createTopics(List.of(new NewTopic(TOPIC, 4, (short) 1))).all().get();
+      cluster.createTopics(new NewTopic(TOPIC, 4, (short) 1));
       try (var producer =
           new KafkaProducer<>(
               Map.<String, Object>copyOf(cluster.buildClientProperties(Security.NODE_USER)),

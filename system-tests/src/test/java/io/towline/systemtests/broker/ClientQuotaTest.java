@@ -46,11 +46,7 @@ final class ClientQuotaTest {
             .addBrokers(1, Distribution.TOWLINE)
             .setProperty("quota.window.num", "2")
             .start()) {
-      cluster
-          .getAdmin()
-          .createTopics(List.of(new NewTopic(PARTITION.topic(), 1, (short) 1)))
-          .all()
-          .get();
+      cluster.createTopics(new NewTopic(PARTITION.topic(), 1, (short) 1));
       setQuota(cluster, ClientQuotaEntity.CLIENT_ID, "limited", "producer_byte_rate", 400_000);
       setQuota(cluster, ClientQuotaEntity.CLIENT_ID, "limited", "consumer_byte_rate", 400_000);
       assertThat(produceAndGetThrottleMs(cluster, "limited")).isPositive();
@@ -87,11 +83,7 @@ final class ClientQuotaTest {
             .addControllers(1, Distribution.TOWLINE)
             .addBrokers(1, Distribution.TOWLINE)
             .start()) {
-      cluster
-          .getAdmin()
-          .createTopics(List.of(new NewTopic(PARTITION.topic(), 1, (short) 1)))
-          .all()
-          .get();
+      cluster.createTopics(new NewTopic(PARTITION.topic(), 1, (short) 1));
       assertThat(produceAndGetThrottleMs(cluster, "first")).isZero();
       assertThat(produceAndGetThrottleMs(cluster, "second")).isZero();
       setQuota(cluster, ClientQuotaEntity.CLIENT_ID, "testkit", "consumer_byte_rate", 1);

@@ -85,7 +85,7 @@ final class ControlPlaneTest {
             .setProperty("broker.session.timeout.ms", "3600000")
             .setProperty("towline.controller.fast.fencing.enable", "false");
     try (Cluster cluster = builder.start()) {
-      cluster.getAdmin().createTopics(List.of(new NewTopic("orders", 6, (short) 2))).all().get();
+      cluster.createTopics(new NewTopic("orders", 6, (short) 2));
       cluster.getBrokers().getFirst().terminate();
       cluster.waitUntil(
           "leaders on the other broker",
@@ -124,7 +124,7 @@ final class ControlPlaneTest {
           var producer =
               new KafkaProducer<>(client, new StringSerializer(), new StringSerializer())) {
         cluster.waitUntil("three brokers", () -> admin.describeCluster().nodes().get().size() == 3);
-        admin.createTopics(List.of(new NewTopic("orders", 1, (short) 3))).all().get();
+        AdminOperations.createTopics(admin, List.of(new NewTopic("orders", 1, (short) 3)));
         long expectedOffset = 0;
         for (Consumer<Node> fault : List.<Consumer<Node>>of(Node::kill, Node::terminate)) {
           assertThat(producer.send(new ProducerRecord<>("orders", "before")).get().offset())

@@ -45,11 +45,7 @@ class DataDirectoryTest {
           command.command().addAll(0, List.of("prlimit", "--nofile=" + DESCRIPTOR_LIMIT)));
       cluster.getNodes().forEach(Node::start);
       cluster.waitUntilServing();
-      cluster
-          .getAdmin()
-          .createTopics(List.of(new NewTopic(TOPIC, PARTITION_COUNT, (short) 1)))
-          .all()
-          .get();
+      cluster.createTopics(new NewTopic(TOPIC, PARTITION_COUNT, (short) 1));
       writeToEachPartition(cluster, 0);
       broker.terminate();
 
@@ -100,7 +96,7 @@ class DataDirectoryTest {
                       "100",
                       "min.insync.replicas",
                       "1"));
-      cluster.getAdmin().createTopics(List.of(topic)).all().get();
+      cluster.createTopics(topic);
       producer.send(new ProducerRecord<>(TOPIC, "deleted", "value")).get();
       follower.terminate();
       producer.send(new ProducerRecord<>(TOPIC, "deleted", null)).get();

@@ -29,7 +29,7 @@ class DirectoryUpgradeTest {
             .addBrokers(1, Distribution.TOWLINE)
             .addFormatArguments("--release-version", "3.6")
             .start()) {
-      cluster.getAdmin().createTopics(List.of(new NewTopic("events", 1, (short) 1))).all().get();
+      cluster.createTopics(new NewTopic("events", 1, (short) 1));
       var identity = new Properties();
       try (Reader reader =
           Files.newBufferedReader(

@@ -38,6 +38,7 @@ class RackAwareConsumerTest {
         new ClusterBuilder(directory)
             .addControllers(1, Distribution.TOWLINE)
             .addBrokers(3, Distribution.TOWLINE)
+            .disableBrokerTimeouts()
             .setProperty("replica.selector.class", RackAwareReplicaSelector.class.getName())
             .format()) {
       for (Node node : cluster.getNodes()) {
@@ -46,10 +47,7 @@ class RackAwareConsumerTest {
       }
       cluster.waitUntilServing();
       Admin admin = cluster.getAdmin();
-      admin
-          .createTopics(List.of(new NewTopic(PARTITION.topic(), Map.of(0, List.of(101, 102, 103)))))
-          .all()
-          .get();
+      cluster.createTopics(new NewTopic(PARTITION.topic(), Map.of(0, List.of(101, 102, 103))));
       String address = cluster.getNode(101).getAddress();
       try (var producer =
               new KafkaProducer<>(

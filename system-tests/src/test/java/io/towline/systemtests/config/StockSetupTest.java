@@ -130,10 +130,8 @@ class StockSetupTest {
   }
 
   private static void createTopic(Admin admin, Map<String, String> configs) throws Exception {
-    admin
-        .createTopics(List.of(new NewTopic(TOPIC.name(), 1, (short) 1).configs(configs)))
-        .all()
-        .get();
+    AdminOperations.createTopics(
+        admin, List.of(new NewTopic(TOPIC.name(), 1, (short) 1).configs(configs)));
   }
 
   private static long sendRecord(Cluster cluster, String codec, long timestampMs) throws Exception {

@@ -57,7 +57,7 @@ class DeposedLeaderTest {
               TOPIC,
               Map.of(
                   0, List.of(101, 102, 103), 1, List.of(101, 102, 103), 2, List.of(102, 103, 101)));
-      cluster.getAdmin().createTopics(List.of(topic)).all().get();
+      cluster.createTopics(topic);
       Node former = cluster.getNode(101);
       Node successor = cluster.getNode(102);
       // Opens connections to both, so that the producer has an idle one for metadata.
@@ -102,7 +102,7 @@ class DeposedLeaderTest {
       var topic =
           new NewTopic(TOPIC, Map.of(0, List.of(101, 102)))
               .configs(Map.of("min.insync.replicas", "2"));
-      cluster.getAdmin().createTopics(List.of(topic)).all().get();
+      cluster.createTopics(topic);
       cluster.getNode(102).pause();
       cluster.waitUntil(
           "an end offset", () -> listEndOffset(cluster.getNode(101)) == ErrorCode.NONE);

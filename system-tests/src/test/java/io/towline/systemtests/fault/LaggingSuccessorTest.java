@@ -44,8 +44,7 @@ class LaggingSuccessorTest {
                 .setProperty("offsets.topic.num.partitions", "1")
                 .setProperty("transaction.state.log.num.partitions", "1")
                 .setProperty("transaction.state.log.min.isr", "1")
-                .setProperty("broker.session.timeout.ms", "600000")
-                .setProperty("towline.controller.suspicion.timeout.ms", "0")
+                .disableBrokerTimeouts()
                 .setProperty("auto.leader.rebalance.enable", "false")
                 .format();
         var network = new ProxyNetwork(cluster)) {
@@ -53,13 +52,9 @@ class LaggingSuccessorTest {
       cluster.waitUntilServing();
       Admin admin = cluster.getAdmin();
       Map<Integer, List<Integer>> assignment = Map.of(0, List.of(FORMER_ID, SUCCESSOR_ID));
-      admin
-          .createTopics(
-              List.of(
-                  new NewTopic(GroupCoordinator.TOPIC, assignment),
-                  new NewTopic(TransactionCoordinator.TOPIC, assignment)))
-          .all()
-          .get();
+      cluster.createTopics(
+          new NewTopic(GroupCoordinator.TOPIC, assignment),
+          new NewTopic(TransactionCoordinator.TOPIC, assignment));
       Node former = cluster.getNode(FORMER_ID);
       cluster.waitUntil("the coordinators", () -> hasCoordinators(former, FORMER_ID));
       for (String topic : List.of(GroupCoordinator.TOPIC, TransactionCoordinator.TOPIC)) {

@@ -57,7 +57,7 @@ class LateRetryTest {
             .addBrokers(1, Distribution.TOWLINE)
             .start()) {
       Admin admin = cluster.getAdmin();
-      admin.createTopics(List.of(new NewTopic(PARTITION.topic(), 1, (short) 1))).all().get();
+      cluster.createTopics(new NewTopic(PARTITION.topic(), 1, (short) 1));
       Node broker = cluster.getBrokers().getFirst();
       for (int sequence = 0; sequence < BATCH_COUNT; sequence++) {
         assertThat(produce(broker, sequence)).isEqualTo(ErrorCode.NONE);
@@ -85,11 +85,7 @@ class LateRetryTest {
             .addControllers(1, Distribution.STOCK_4_4)
             .addBrokers(1, Distribution.STOCK_4_4)
             .start()) {
-      cluster
-          .getAdmin()
-          .createTopics(List.of(new NewTopic(PARTITION.topic(), 1, (short) 1)))
-          .all()
-          .get();
+      cluster.createTopics(new NewTopic(PARTITION.topic(), 1, (short) 1));
       Node broker = cluster.getBrokers().getFirst();
       for (int sequence : List.of(0, 1, 2, 1)) {
         assertThat(produce(broker, sequence)).isEqualTo(ErrorCode.NONE);
@@ -118,7 +114,7 @@ class LateRetryTest {
             .start()) {
       Admin admin = cluster.getAdmin();
       var topic = new NewTopic(PARTITION.topic(), Map.of(0, List.of(101)));
-      admin.createTopics(List.of(topic)).all().get();
+      cluster.createTopics(topic);
       assertThat(produce(cluster.getNode(101), 0)).isEqualTo(ErrorCode.NONE);
       admin.deleteRecords(Map.of(PARTITION, RecordsToDelete.beforeOffset(1))).all().get();
       var move = Optional.of(new NewPartitionReassignment(List.of(102)));
@@ -144,7 +140,7 @@ class LateRetryTest {
             .start()) {
       Admin admin = cluster.getAdmin();
       var topic = new NewTopic(PARTITION.topic(), Map.of(0, List.of(101, 102)));
-      admin.createTopics(List.of(topic)).all().get();
+      cluster.createTopics(topic);
       Node stock = cluster.getNode(101);
       for (int sequence = 0; sequence < 4; sequence++) {
         // Stock expires a producer by the timestamp of its last batch.
@@ -185,7 +181,7 @@ class LateRetryTest {
               "min.cleanable.dirty.ratio",
               "0.01");
       var topic = new NewTopic(PARTITION.topic(), Map.of(0, List.of(101))).configs(configs);
-      admin.createTopics(List.of(topic)).all().get();
+      cluster.createTopics(topic);
       Node first = cluster.getNode(101);
       for (int sequence = 0; sequence < BATCH_COUNT; sequence++) {
         assertThat(produce(first, sequence)).isEqualTo(ErrorCode.NONE);
@@ -217,8 +213,7 @@ class LateRetryTest {
                 Map.<String, Object>of("bootstrap.servers", cluster.getBootstrapServers()),
                 new StringSerializer(),
                 new StringSerializer())) {
-      Admin admin = cluster.getAdmin();
-      admin.createTopics(List.of(new NewTopic(PARTITION.topic(), 1, (short) 1))).all().get();
+      cluster.createTopics(new NewTopic(PARTITION.topic(), 1, (short) 1));
       var record = new ProducerRecord<String, String>(PARTITION.topic(), "x".repeat(20_000));
       producer.send(record).get();
       waitUntilProducersExpire(cluster);
@@ -239,8 +234,7 @@ class LateRetryTest {
             .addControllers(1, Distribution.TOWLINE)
             .addBrokers(1, Distribution.TOWLINE)
             .start()) {
-      Admin admin = cluster.getAdmin();
-      admin.createTopics(List.of(new NewTopic(PARTITION.topic(), 1, (short) 1))).all().get();
+      cluster.createTopics(new NewTopic(PARTITION.topic(), 1, (short) 1));
       Node broker = cluster.getBrokers().getFirst();
       assertThat(produce(broker, 0)).isEqualTo(ErrorCode.NONE);
       timestampsBySequence.merge(0, 1L, Long::sum);

@@ -5,11 +5,10 @@ import io.towline.testkit.Cluster;
 import io.towline.testkit.Node;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.FeatureUpdate;
-import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.ScramCredentialInfo;
@@ -19,12 +18,13 @@ import org.apache.kafka.clients.admin.UserScramCredentialDeletion;
 import org.apache.kafka.clients.admin.UserScramCredentialUpsertion;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AccessControlEntry;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.acl.AclPermissionType;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.InvalidPartitionsException;
+import org.apache.kafka.common.errors.ResourceNotFoundException;
 import org.apache.kafka.common.quota.ClientQuotaAlteration;
 import org.apache.kafka.common.quota.ClientQuotaEntity;
 import org.apache.kafka.common.resource.PatternType;
@@ -66,12 +66,10 @@ final class MetadataChanges {
     createEntries("recreated", 1);
     createEntries("added", 1);
 
-    var moved = new NewPartitionReassignment(List.of(102));
-    admin
-        .alterPartitionReassignments(Map.of(new TopicPartition("updated", 0), Optional.of(moved)))
-        .all()
-        .get();
-    admin.createPartitions(Map.of("added", NewPartitions.increaseTo(30))).all().get();
+    AdminOperations.reassignPartition(admin, "updated", 0, List.of(102));
+    AdminOperations.applyChange(
+        () -> admin.createPartitions(Map.of("added", NewPartitions.increaseTo(30))).all(),
+        Set.of(InvalidPartitionsException.class));
     var updated = new ConfigResource(ConfigResource.Type.TOPIC, "updated");
     AdminOperations.setConfig(admin, updated, "retention.bytes", null);
     AdminOperations.setConfig(admin, updated, "cleanup.policy", "compact");
@@ -81,28 +79,33 @@ final class MetadataChanges {
         "log.retention.bytes",
         "2000000");
     configureUser("updated", "second-password", 2000.0);
-    admin.unregisterBroker(103).all().get();
+    AdminOperations.unregisterBroker(admin, 103);
     var downgrade = new FeatureUpdate((short) 0, FeatureUpdate.UpgradeType.SAFE_DOWNGRADE);
-    admin
-        .updateFeatures(Map.of("group.version", downgrade), new UpdateFeaturesOptions())
-        .all()
-        .get();
+    AdminOperations.applyChange(
+        () ->
+            admin
+                .updateFeatures(Map.of("group.version", downgrade), new UpdateFeaturesOptions())
+                .all(),
+        Set.of());
     allocateProducerIds(cluster.getNode(102));
   }
 
   private void createEntries(String name, int replicationFactor)
       throws ExecutionException, InterruptedException {
     var topic = new NewTopic(name, PARTITION_COUNT, (short) replicationFactor);
-    admin.createTopics(List.of(topic.configs(Map.of("retention.bytes", "1000")))).all().get();
-    admin.createAcls(List.of(buildAcl(name))).all().get();
+    cluster.createTopics(topic.configs(Map.of("retention.bytes", "1000")));
+    cluster.createAcls(List.of(buildAcl(name)));
     configureUser(name, "first-password", 1000.0);
   }
 
   private void deleteEntries(String name) throws ExecutionException, InterruptedException {
-    admin.deleteTopics(List.of(name)).all().get();
-    admin.deleteAcls(List.of(buildAcl(name).toFilter())).all().get();
+    cluster.deleteTopic(name);
+    AdminOperations.applyChange(
+        () -> admin.deleteAcls(List.of(buildAcl(name).toFilter())).all(), Set.of());
     var deletion = new UserScramCredentialDeletion(name, ScramMechanism.SCRAM_SHA_256);
-    admin.alterUserScramCredentials(List.of(deletion)).all().get();
+    AdminOperations.applyChange(
+        () -> admin.alterUserScramCredentials(List.of(deletion)).all(),
+        Set.of(ResourceNotFoundException.class));
     setQuota(name, null);
   }
 
@@ -110,7 +113,8 @@ final class MetadataChanges {
       throws ExecutionException, InterruptedException {
     var mechanism = new ScramCredentialInfo(ScramMechanism.SCRAM_SHA_256, 4096);
     var upsertion = new UserScramCredentialUpsertion(user, mechanism, password);
-    admin.alterUserScramCredentials(List.of(upsertion)).all().get();
+    AdminOperations.applyChange(
+        () -> admin.alterUserScramCredentials(List.of(upsertion)).all(), Set.of());
     setQuota(user, byteRate);
   }
 
@@ -120,7 +124,7 @@ final class MetadataChanges {
         new ClientQuotaAlteration(
             new ClientQuotaEntity(Map.of(ClientQuotaEntity.USER, user)),
             List.of(new ClientQuotaAlteration.Op("consumer_byte_rate", byteRate)));
-    admin.alterClientQuotas(List.of(alteration)).all().get();
+    AdminOperations.applyChange(() -> admin.alterClientQuotas(List.of(alteration)).all(), Set.of());
   }
 
   private static void allocateProducerIds(Node broker)

@@ -57,8 +57,7 @@ class OutdatedLookupTest {
                 .setProperty("offsets.topic.replication.factor", "2")
                 .setProperty("transaction.state.log.replication.factor", "2")
                 // A busy machine must not move a coordinator.
-                .setProperty("towline.controller.suspicion.timeout.ms", "0")
-                .setProperty("broker.session.timeout.ms", "600000")
+                .disableBrokerTimeouts()
                 .setProperty("broker.heartbeat.interval.ms", "300")
                 .setProperty("auto.leader.rebalance.enable", "false")
                 .setProperty(
@@ -78,12 +77,12 @@ class OutdatedLookupTest {
           var pattern = new ResourcePattern(type, PROBE_KEY, PatternType.LITERAL);
           var entry =
               new AccessControlEntry("User:*", "*", AclOperation.ALL, AclPermissionType.DENY);
-          admin.createAcls(List.of(new AclBinding(pattern, entry))).all().get();
+          cluster.createAcls(List.of(new AclBinding(pattern, entry)));
         }
       }
       Map<Integer, List<Integer>> assignment = Map.of(0, List.of(FORMER_ID, SUCCESSOR_ID));
       for (String topic : List.of(GroupCoordinator.TOPIC, TransactionCoordinator.TOPIC)) {
-        admin.createTopics(List.of(new NewTopic(topic, assignment))).all().get();
+        cluster.createTopics(new NewTopic(topic, assignment));
       }
       cluster.waitUntil("both topics", () -> findCoordinatorId(outdated, TRANSACTION) == FORMER_ID);
       AdminOperations.reassignPartition(

@@ -69,7 +69,7 @@ class PausedVoterTest {
         leader.pause();
         cluster.waitUntil(
             "a new leader", () -> cluster.describeQuorum().leaderId() != leader.getId());
-        cluster.getAdmin().createTopics(List.of(new NewTopic("current", 1, (short) 1))).all().get();
+        cluster.createTopics(new NewTopic("current", 1, (short) 1));
         // These wait in the former leader's sockets. In its old state, both would succeed.
         Future<ErrorCode> change =
             executor.submit(() -> createTopic(changeConnection, "stale", false));

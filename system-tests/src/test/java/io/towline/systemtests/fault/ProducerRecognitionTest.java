@@ -18,7 +18,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
-import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,8 +36,7 @@ class ProducerRecognitionTest {
             .addControllers(1, Distribution.TOWLINE)
             .addBrokers(1, Distribution.TOWLINE)
             .start()) {
-      Admin admin = cluster.getAdmin();
-      admin.createTopics(List.of(new NewTopic(TOPIC, 1, (short) 1))).all().get();
+      cluster.createTopics(new NewTopic(TOPIC, 1, (short) 1));
       Node broker = cluster.getBrokers().getFirst();
       for (int sequence = 0; sequence < BATCH_COUNT; sequence++) {
         ProduceRequest request = createRequest(sequence, /* leaderEpoch= */ -1);

@@ -7,6 +7,7 @@ import io.towline.protocol.Uuid;
 import io.towline.protocol.extension.FetchKind;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchRequestBuilder;
+import io.towline.testkit.AdminOperations;
 import io.towline.testkit.Cluster;
 import io.towline.testkit.ClusterBuilder;
 import io.towline.testkit.Distribution;
@@ -125,14 +126,9 @@ class RelayFetchTest {
   }
 
   /** Commits a change, and waits until the leader lists {@code brokers} as having it. */
-  private void waitForDelivery(Cluster cluster, List<Node> brokers) {
-    cluster.waitUntil(
-        "a new topic",
-        () -> {
-          var topic = new NewTopic("topic-" + topicCount++, 1, (short) 1);
-          cluster.getAdmin().createTopics(List.of(topic)).all().get();
-          return true;
-        });
+  private void waitForDelivery(Cluster cluster, List<Node> brokers) throws Exception {
+    AdminOperations.createTopics(
+        cluster.getAdmin(), List.of(new NewTopic("topic-" + topicCount++, 1, (short) 1)));
     long highWatermark = cluster.describeQuorum().highWatermark();
     List<Integer> brokerIds = brokers.stream().map(Node::getId).toList();
     cluster.waitUntil(

@@ -57,13 +57,13 @@ class RelayTreeTest {
 
       double proposalCount = countProposals(relays);
       relays.getFirst().pause();
-      waitForLogLine(cluster, controller, "Suspecting broker " + relays.getFirst().getId());
+      cluster.waitForLogText(controller, "Suspecting broker " + relays.getFirst().getId());
       relays.getFirst().resume();
       waitUntilInSync(cluster);
       assertThat(countProposals(relays)).isGreaterThan(proposalCount);
 
       relays.getLast().kill();
-      waitForLogLine(cluster, controller, "Fencing broker " + relays.getLast().getId());
+      cluster.waitForLogText(controller, "Fencing broker " + relays.getLast().getId());
       relays.getLast().start();
       waitUntilInSync(cluster);
       for (Node child : children) {
@@ -71,7 +71,7 @@ class RelayTreeTest {
       }
 
       children.getFirst().kill();
-      waitForLogLine(cluster, controller, "Fencing broker " + children.getFirst().getId());
+      cluster.waitForLogText(controller, "Fencing broker " + children.getFirst().getId());
       producer.stop();
       producer.verifyRecords();
     }
@@ -131,10 +131,6 @@ class RelayTreeTest {
   private static double countRequests(Node node, ApiKey api) throws Exception {
     String series = "requests_total{api=\"%s\"}".formatted(api);
     return node.fetchHttp("/metrics").body().contains(series) ? node.readMetric(series) : 0;
-  }
-
-  private static void waitForLogLine(Cluster cluster, Node node, String line) {
-    cluster.waitUntil(line, () -> node.readLog().contains(line));
   }
 
   private static void waitUntilInSync(Cluster cluster) {

@@ -53,7 +53,7 @@ class SilentBrokerTest {
         var _ = new ProxyNetwork(cluster)) {
       cluster.getNodes().forEach(Node::start);
       cluster.waitUntilServing();
-      cluster.getAdmin().createTopics(List.of(new NewTopic(TOPIC, ASSIGNMENTS))).all().get();
+      cluster.createTopics(new NewTopic(TOPIC, ASSIGNMENTS));
       Map<String, Object> settings =
           Map.of("bootstrap.servers", cluster.getBootstrapServers(), "request.timeout.ms", 1000);
       Node broker = cluster.getNode(101);
@@ -98,7 +98,7 @@ class SilentBrokerTest {
             "status", "--bootstrap-controller", controller.getAddress());
     assertThat(ChildProcess.run(command, cluster.getDirectory()).requireSuccess())
         .containsPattern("101 +suspected +no heartbeat for 600 ms");
-    assertThat(controller.readLog()).contains("Suspecting broker 101");
+    cluster.waitForLogText(controller, "Suspecting broker 101");
     assertThat(controller.fetchHttp("/status.json").body())
         .contains("\"suspicion\":\"no heartbeat for");
     cluster.waitUntil(

@@ -15,7 +15,6 @@ import io.towline.testkit.fault.ProxyNetwork;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -35,7 +34,7 @@ class StalledDiskTest {
         var _ = new ProxyNetwork(cluster)) {
       cluster.getNodes().forEach(Node::start);
       cluster.waitUntilServing();
-      cluster.getAdmin().createTopics(List.of(new NewTopic("led", 1, (short) 1))).all().get();
+      cluster.createTopics(new NewTopic("led", 1, (short) 1));
       Node stalled = cluster.findLeader();
 
       try (var changes = AdminWorkload.start(cluster, Security.NODE_USER)) {

@@ -90,7 +90,7 @@ class SuccessorLookupTest {
     cluster.getNodes().forEach(Node::start);
     cluster.waitUntilServing();
     var topic = new NewTopic(TOPIC, Map.of(0, List.of(101, 102, 103)));
-    cluster.getAdmin().createTopics(List.of(topic)).all().get();
+    cluster.createTopics(topic);
   }
 
   private static int fetchLeaderId(Node broker) throws IOException {

@@ -60,14 +60,14 @@ class VoterVolumeTest {
         new ClusterBuilder(directory).addControllers(3, TOWLINE).enableDynamicQuorum().start()) {
       waitUntilReady(cluster);
       List<Node> survivors = cluster.getControllers().subList(0, 2);
-      assertThat(survivors.getFirst().readLog()).contains("once all voters run");
+      cluster.waitForLogText(survivors.getFirst(), "once all voters run");
       cluster.getControllers().forEach(Node::kill);
       survivors.forEach(Node::start);
       writeValue(cluster, "1000002");
 
       rebootNodes(survivors);
       assertNoElection(cluster, survivors);
-      assertThat(survivors.getFirst().readLog()).contains("towline quorum trust");
+      cluster.waitForLogText(survivors.getFirst(), "towline quorum trust");
 
       for (Node node : survivors) {
         node.terminate();

@@ -23,7 +23,8 @@ class DamagedSegmentTest {
 
   @Test
   void servesEveryRecordAndRepairsARunningLeaderWhoseIndexedSegmentIsDamaged() throws Exception {
-    try (Cluster cluster = GroupFixture.describeCluster(directory).start()) {
+    try (Cluster cluster =
+        GroupFixture.describeCluster(directory).disableBrokerTimeouts().start()) {
       var group = GroupFixture.create(cluster, "damaged");
       // Only a segment of some size gets an index file, which replaces the scan at start-up.
       List<String> expected = group.sendValues("v".repeat(100_000));
@@ -52,6 +53,7 @@ class DamagedSegmentTest {
         assertThat(expected.containsAll(consumer.values)).isTrue();
       }
       assertThat(segment).hasBinaryContent(original);
+      cluster.waitUntilBrokersCaughtUp();
       assertThat(describePartition(group).leader().id()).isEqualTo(leader.getId());
       waitUntilInSync(group);
     }

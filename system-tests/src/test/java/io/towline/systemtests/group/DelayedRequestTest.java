@@ -96,6 +96,7 @@ class DelayedRequestTest {
   static void startCluster() throws Exception {
     cluster =
         GroupFixture.describeCluster(directory)
+            .disableBrokerTimeouts()
             .setProperty("offsets.topic.replication.factor", "1")
             .setProperty("group.consumer.assignment.interval.ms", "0")
             .setProperty("group.consumer.session.timeout.ms", "60000")
@@ -662,11 +663,7 @@ class DelayedRequestTest {
   }
 
   private static void createTopic(String topic) throws Exception {
-    cluster
-        .getAdmin()
-        .createTopics(List.of(new NewTopic(topic, Map.of(0, List.of(BROKER_ID)))))
-        .all()
-        .get();
+    cluster.createTopics(new NewTopic(topic, Map.of(0, List.of(BROKER_ID))));
   }
 
   /** Opens the producer's next connection. The broker orders connections by their millisecond. */

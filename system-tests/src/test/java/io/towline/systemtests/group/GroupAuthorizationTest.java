@@ -122,13 +122,7 @@ class GroupAuthorizationTest {
     var entry =
         new AccessControlEntry(
             "User:" + Security.APPLICATION_USER, "*", operation, AclPermissionType.ALLOW);
-    cluster
-        .getAdmin()
-        .createAcls(
-            List.of(
-                new AclBinding(new ResourcePattern(type, "orders", PatternType.LITERAL), entry)))
-        .all()
-        .get();
-    cluster.waitUntilCaughtUp();
+    cluster.createAcls(
+        List.of(new AclBinding(new ResourcePattern(type, "orders", PatternType.LITERAL), entry)));
   }
 }

@@ -103,13 +103,8 @@ class GroupFeaturesTest {
     consumer.subscribe(new SubscriptionPattern("regex-\\d"));
     try (var _ = new PollingConsumer(consumer)) {
       group.waitUntilBalanced(1);
-      cluster
-          .getAdmin()
-          .createTopics(
-              List.of(
-                  new NewTopic("regex-2", 1, (short) 3), new NewTopic("regex-other", 5, (short) 3)))
-          .all()
-          .get();
+      cluster.createTopics(
+          new NewTopic("regex-2", 1, (short) 3), new NewTopic("regex-other", 5, (short) 3));
       cluster
           .getAdmin()
           .createPartitions(Map.of("regex-1", NewPartitions.increaseTo(8)))

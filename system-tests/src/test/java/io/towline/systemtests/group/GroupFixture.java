@@ -45,11 +45,7 @@ record GroupFixture(Cluster cluster, String name) {
   }
 
   static GroupFixture create(Cluster cluster, String name) throws Exception {
-    cluster
-        .getAdmin()
-        .createTopics(List.of(new NewTopic(name, PARTITION_COUNT, (short) 3)))
-        .all()
-        .get();
+    cluster.createTopics(new NewTopic(name, PARTITION_COUNT, (short) 3));
     var fixture = new GroupFixture(cluster, name);
     Waits.retryUntilSuccess("leaders of " + name, fixture::readEndOffsets);
     return fixture;
@@ -81,6 +77,7 @@ record GroupFixture(Cluster cluster, String name) {
     cluster.waitUntil(
         topic + " on broker " + brokerId,
         () -> describePartitions(topic).getFirst().leader().id() == brokerId);
+    cluster.waitUntilBrokersCaughtUp();
   }
 
   /** Returns an initialized producer whose transactional id is {@code name}. */

@@ -30,7 +30,7 @@ class GrowingClusterTest {
       cluster.getControllers().forEach(Node::start);
       first.start();
       cluster.waitUntilServing();
-      cluster.getAdmin().createTopics(List.of(new NewTopic("single", 1, (short) 1))).all().get();
+      cluster.createTopics(new NewTopic("single", 1, (short) 1));
       var group = new GroupFixture(cluster, "early");
       group.sendValues("value");
       try (var _ = PollingConsumer.start(group)) {
@@ -65,11 +65,7 @@ class GrowingClusterTest {
       first.start();
       cluster.waitUntilServing();
       var group = new GroupFixture(cluster, "early");
-      cluster
-          .getAdmin()
-          .createTopics(List.of(new NewTopic(TransactionCoordinator.TOPIC, 1, (short) 1)))
-          .all()
-          .get();
+      cluster.createTopics(new NewTopic(TransactionCoordinator.TOPIC, 1, (short) 1));
       try (var connection = new WireConnection(first)) {
         connection.send(new FindCoordinatorRequestBuilder().setKey(group.name()).build(), 0);
       }

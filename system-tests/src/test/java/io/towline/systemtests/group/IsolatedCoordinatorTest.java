@@ -27,8 +27,7 @@ class IsolatedCoordinatorTest {
             .addBrokers(3, Distribution.TOWLINE)
             .setProperty("offsets.topic.num.partitions", "1")
             // A busy machine must not move the coordinator.
-            .setProperty("towline.controller.suspicion.timeout.ms", "0")
-            .setProperty("broker.session.timeout.ms", "600000")
+            .disableBrokerTimeouts()
             .start()) {
       Node first = cluster.getBrokers().getFirst();
       cluster.waitUntil("a coordinator", () -> findCoordinatorId(first) >= 0);

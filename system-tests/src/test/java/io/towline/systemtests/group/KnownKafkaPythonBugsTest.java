@@ -80,16 +80,17 @@ class KnownKafkaPythonBugsTest {
   private ClusterBuilder describeCluster() {
     return GroupFixture.describeCluster(directory)
         .setProperty("auto.leader.rebalance.enable", "false")
-        .setProperty("towline.controller.suspicion.timeout.ms", "0");
+        .disableBrokerTimeouts();
   }
 
   private static GroupFixture createGroupAwayFromPreferredCoordinator(Cluster cluster)
       throws Exception {
     var offsetsTopic = new NewTopic(GroupCoordinator.TOPIC, Map.of(0, List.of(COORDINATOR_ID)));
-    cluster.getAdmin().createTopics(List.of(offsetsTopic)).all().get();
+    cluster.createTopics(offsetsTopic);
     GroupFixture group = GroupFixture.create(cluster, NAME);
     AdminOperations.reassignPartition(
         cluster.getAdmin(), GroupCoordinator.TOPIC, 0, List.of(PREFERRED_ID, COORDINATOR_ID));
+    cluster.waitUntilBrokersCaughtUp();
     return group;
   }
 

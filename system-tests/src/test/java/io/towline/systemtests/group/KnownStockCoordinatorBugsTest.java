@@ -54,7 +54,7 @@ class KnownStockCoordinatorBugsTest {
                   IntStream.range(0, GroupFixture.PARTITION_COUNT)
                       .boxed()
                       .collect(Collectors.toMap(index -> index, _ -> List.of(LEADER_ID)))));
-      cluster.getAdmin().createTopics(topics).all().get();
+      cluster.createTopics(topics.toArray(NewTopic[]::new));
       try (var producer = group.createTransactionalProducer("transaction.timeout.ms=600000")) {
         producer.beginTransaction();
         producer.send(new ProducerRecord<>(NAME, 0, null, "committed")).get();
@@ -101,7 +101,7 @@ class KnownStockCoordinatorBugsTest {
       Admin admin = cluster.getAdmin();
       var topic = new NewTopic(NAME, Map.of(0, List.of(LEADER_ID)));
       var offsetsTopic = new NewTopic(GroupCoordinator.TOPIC, Map.of(0, List.of(STOCK_BROKER_ID)));
-      admin.createTopics(List.of(topic, offsetsTopic)).all().get();
+      cluster.createTopics(topic, offsetsTopic);
       var offsets = Map.of(new TopicPartition(NAME, 0), new OffsetAndMetadata(7));
       Waits.retryUntilSuccess(
           "the commit",
@@ -110,8 +110,8 @@ class KnownStockCoordinatorBugsTest {
             return true;
           });
       cluster.getNode(STOCK_BROKER_ID).terminate();
-      admin.deleteTopics(List.of(NAME)).all().get();
-      admin.createTopics(List.of(topic)).all().get();
+      cluster.deleteTopic(NAME);
+      cluster.createTopics(topic);
       cluster.getNode(STOCK_BROKER_ID).start(Distribution.STOCK_4_4);
       Map<TopicPartition, OffsetAndMetadata> inherited =
           Waits.retryUntilSuccess(

@@ -54,9 +54,9 @@ class KnownStockListingBugsTest {
       var entry =
           new AccessControlEntry(
               "User:" + Security.APPLICATION_USER, "*", AclOperation.ALL, AclPermissionType.ALLOW);
-      admin.createAcls(List.of(new AclBinding(pattern, entry))).all().get();
+      cluster.createAcls(List.of(new AclBinding(pattern, entry)));
       var topic = new NewTopic(TransactionCoordinator.TOPIC, Map.of(0, List.of(FORMER_ID)));
-      admin.createTopics(List.of(topic)).all().get();
+      cluster.createTopics(topic);
       admin.fenceProducers(List.of("private", "public")).all().get();
       assertThat(listShare(admin, FORMER_ID)).contains("private", "public");
 

@@ -34,17 +34,12 @@ class KnownUncleanElectionBugsTest {
             .setProperty("unclean.leader.election.enable", "true")
             .setProperty("transaction.state.log.replication.factor", "1")
             // A busy machine must not remove the follower from the ISR.
-            .setProperty("towline.controller.suspicion.timeout.ms", "0")
-            .setProperty("broker.session.timeout.ms", "600000")
+            .disableBrokerTimeouts()
             .start()) {
       Admin admin = cluster.getAdmin();
-      admin
-          .createTopics(
-              List.of(
-                  new NewTopic(TransactionCoordinator.TOPIC, Map.of(0, List.of(COORDINATOR_ID))),
-                  new NewTopic(PARTITION.topic(), Map.of(0, List.of(LEADER_ID, FOLLOWER_ID)))))
-          .all()
-          .get();
+      cluster.createTopics(
+          new NewTopic(TransactionCoordinator.TOPIC, Map.of(0, List.of(COORDINATOR_ID))),
+          new NewTopic(PARTITION.topic(), Map.of(0, List.of(LEADER_ID, FOLLOWER_ID))));
       var group = new GroupFixture(cluster, PARTITION.topic());
       try (var producer = group.createTransactionalProducer("transaction.timeout.ms=600000")) {
         producer.beginTransaction();

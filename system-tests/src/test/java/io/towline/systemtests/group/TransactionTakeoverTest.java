@@ -58,15 +58,10 @@ class TransactionTakeoverTest {
         cluster.waitUntilServing();
       }
       var group = new GroupFixture(cluster, "ledger");
-      cluster
-          .getAdmin()
-          .createTopics(
-              List.of(
-                  new NewTopic(group.name(), GroupFixture.PARTITION_COUNT, (short) 1),
-                  new NewTopic(TransactionCoordinator.TOPIC, Map.of(0, List.of(STOCK_ID))),
-                  new NewTopic(GroupCoordinator.TOPIC, Map.of(0, List.of(STOCK_ID)))))
-          .all()
-          .get();
+      cluster.createTopics(
+          new NewTopic(group.name(), GroupFixture.PARTITION_COUNT, (short) 1),
+          new NewTopic(TransactionCoordinator.TOPIC, Map.of(0, List.of(STOCK_ID))),
+          new NewTopic(GroupCoordinator.TOPIC, Map.of(0, List.of(STOCK_ID))));
       Waits.retryUntilSuccess("leaders", group::readEndOffsets);
       assertThat(group.describePartitions(group.name()))
           .map(partition -> partition.leader().id())

@@ -56,7 +56,7 @@ class TransactionTest {
 
   @BeforeAll
   static void startCluster() throws IOException {
-    cluster = GroupFixture.describeCluster(directory).start();
+    cluster = GroupFixture.describeCluster(directory).disableBrokerTimeouts().start();
   }
 
   @AfterAll

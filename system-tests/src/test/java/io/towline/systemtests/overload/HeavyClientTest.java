@@ -50,13 +50,8 @@ class HeavyClientTest {
     cluster.getNodes().forEach(Node::start);
     cluster.waitUntilServing();
     broker = cluster.getBrokers().getFirst();
-    cluster
-        .getAdmin()
-        .createTopics(
-            List.of(
-                new NewTopic(TOPIC, 1, (short) 1).configs(Map.of("max.message.bytes", "50000000"))))
-        .all()
-        .get();
+    cluster.createTopics(
+        new NewTopic(TOPIC, 1, (short) 1).configs(Map.of("max.message.bytes", "50000000")));
     for (int index = 0; index < 60; index++) {
       cluster.waitUntil(
           "an append", () -> produceBatches(List.of(LARGE_BATCH)).contains(ErrorCode.NONE));
@@ -72,7 +67,7 @@ class HeavyClientTest {
   void servesOthersWhileFetchResponsesAreUnread() throws Throwable {
     // A new batch is in the tail cache, so each response holds a copy instead of a file region.
     String topic = "cached";
-    cluster.getAdmin().createTopics(List.of(new NewTopic(topic, 1, (short) 1))).all().get();
+    cluster.createTopics(new NewTopic(topic, 1, (short) 1));
     cluster.waitUntil(
         "an append",
         () ->
@@ -101,7 +96,7 @@ class HeavyClientTest {
   @Test
   void freesDeletedSegmentsWhileFileRegionsAreUnread() throws Throwable {
     String topic = "deleted";
-    cluster.getAdmin().createTopics(List.of(new NewTopic(topic, 1, (short) 1))).all().get();
+    cluster.createTopics(new NewTopic(topic, 1, (short) 1));
     for (int index = 0; index < 60; index++) {
       cluster.waitUntil(
           "an append",
@@ -115,7 +110,7 @@ class HeavyClientTest {
       stalled.waitUntilAnswered();
       assertThat(hasOpenSegment(topic)).isTrue();
 
-      cluster.getAdmin().deleteTopics(List.of(topic)).all().get();
+      cluster.deleteTopic(topic);
 
       cluster.waitUntil("the broker to close the deleted segments", () -> !hasOpenSegment(topic));
     }

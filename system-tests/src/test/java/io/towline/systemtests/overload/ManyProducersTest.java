@@ -23,7 +23,7 @@ class ManyProducersTest {
     try (Cluster cluster = SmallCluster.format(directory)) {
       cluster.getNodes().forEach(Node::start);
       cluster.waitUntilServing();
-      cluster.getAdmin().createTopics(List.of(new NewTopic(TOPIC, 1, (short) 1))).all().get();
+      cluster.createTopics(new NewTopic(TOPIC, 1, (short) 1));
       for (int firstId = 0; firstId < PRODUCER_COUNT; firstId += PRODUCERS_PER_REQUEST) {
         writeFirstBatches(cluster, firstId);
       }

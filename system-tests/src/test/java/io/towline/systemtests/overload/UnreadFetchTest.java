@@ -44,7 +44,7 @@ class UnreadFetchTest {
       NewTopic topic =
           new NewTopic(TOPIC, Map.of(0, List.of(leader.getId(), follower.getId())))
               .configs(Map.of("min.insync.replicas", "1"));
-      cluster.getAdmin().createTopics(List.of(topic)).all().get();
+      cluster.createTopics(topic);
       // The test then fetches with this follower's replica id.
       follower.terminate();
       List<ByteBuffer> batches = List.of(createBatch(Compression.NONE, BATCH_VALUE_BYTES));

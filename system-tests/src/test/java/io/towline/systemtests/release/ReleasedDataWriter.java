@@ -5,6 +5,7 @@ import static io.towline.systemtests.release.ReleasedData.LEDGER;
 import static io.towline.systemtests.release.ReleasedData.RECENT;
 import static io.towline.systemtests.release.ReleasedData.TABLE;
 
+import io.towline.testkit.AdminOperations;
 import io.towline.testkit.Cluster;
 import io.towline.testkit.Node;
 import java.io.IOException;
@@ -113,7 +114,7 @@ final class ReleasedDataWriter {
                 EVENTS_PARTITION, RecordsToDelete.beforeOffset(ReleasedData.EVENTS_START_OFFSET)))
         .all()
         .get();
-    admin.deleteTopics(List.of("deleted")).all().get();
+    AdminOperations.deleteTopic(admin, "deleted");
     createTopic(RECENT, Map.of());
     sendRecords(RECENT, "a=1", "b=2");
     for (String protocol : ReleasedData.GROUP_PROTOCOLS) {
@@ -158,7 +159,7 @@ final class ReleasedDataWriter {
   }
 
   private void createTopic(String name, Map<String, String> configs) throws Exception {
-    admin.createTopics(List.of(new NewTopic(name, 1, (short) 1).configs(configs))).all().get();
+    AdminOperations.createTopics(admin, List.of(new NewTopic(name, 1, (short) 1).configs(configs)));
   }
 
   private void sendEvents(int firstOffset, int endOffset) {

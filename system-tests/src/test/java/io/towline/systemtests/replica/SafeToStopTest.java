@@ -31,8 +31,7 @@ class SafeToStopTest {
             .addControllers(1, Distribution.TOWLINE)
             .addBrokers(2, Distribution.TOWLINE)
             .setProperty("towline.controller.fast.fencing.enable", "false")
-            .setProperty("towline.controller.suspicion.timeout.ms", "0")
-            .setProperty("broker.session.timeout.ms", "600000")
+            .disableBrokerTimeouts()
             .start()) {
       var topic =
           new TopicFixture(
@@ -77,7 +76,7 @@ class SafeToStopTest {
       Node peer = cluster.getNode(102);
       Files.createDirectory(peer.getDataDirectory().resolve("towline-probe"));
       cluster.waitUntil("exit status 1", () -> runSafeToStop(cluster).exitStatus() == 1);
-      assertThat(peer.readLog()).contains("The disk probe for safe-to-stop failed");
+      cluster.waitForLogText(peer, "The disk probe for safe-to-stop failed");
 
       // The login follows an ApiVersions request, at which a probe would close the connection.
       var properties = new HashMap<String, Object>(cluster.buildClientProperties("unknown"));

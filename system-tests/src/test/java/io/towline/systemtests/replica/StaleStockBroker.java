@@ -8,7 +8,6 @@ import io.towline.testkit.Node;
 import io.towline.testkit.Waits;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -45,7 +44,7 @@ final class StaleStockBroker {
       VolumeSnapshot backup = VolumeSnapshot.create(restored);
       restored.resume();
       long backupOffset = cluster.describeQuorum().highWatermark();
-      createTopic(cluster, "lost", LOST_PARTITION_COUNT);
+      cluster.createTopics(new NewTopic("lost", LOST_PARTITION_COUNT, (short) 1));
       cluster.waitUntil(
           "a snapshot with the lost topic",
           () ->
@@ -67,7 +66,7 @@ final class StaleStockBroker {
       cluster.getControllers().forEach(Node::start);
       broker.start();
       // The new history passes the offset of the stock broker's snapshot.
-      createTopic(cluster, "acknowledged", 10 * LOST_PARTITION_COUNT);
+      cluster.createTopics(new NewTopic("acknowledged", 10 * LOST_PARTITION_COUNT, (short) 1));
       cluster.waitUntilCaughtUp();
       electStockLeader.accept(cluster);
       cluster.waitUntilCaughtUp();
@@ -82,17 +81,5 @@ final class StaleStockBroker {
     ChildProcess.run(
             Distribution.TOWLINE.createCommand("quorum", arguments), cluster.getDirectory())
         .requireSuccess();
-  }
-
-  private static void createTopic(Cluster cluster, String name, int partitionCount) {
-    cluster.waitUntil(
-        "topic " + name + " exists",
-        () -> {
-          var _ =
-              cluster
-                  .getAdmin()
-                  .createTopics(List.of(new NewTopic(name, partitionCount, (short) 1)));
-          return cluster.getAdmin().listTopics().names().get().contains(name);
-        });
   }
 }

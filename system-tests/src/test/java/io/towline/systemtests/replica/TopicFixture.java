@@ -30,7 +30,7 @@ final class TopicFixture {
   TopicFixture(Cluster cluster, NewTopic topic) throws Exception {
     this.cluster = cluster;
     partition = new TopicPartition(topic.name(), 0);
-    cluster.getAdmin().createTopics(List.of(topic)).all().get();
+    cluster.createTopics(topic);
   }
 
   /** Creates a topic on every broker, which the first one leads. */

@@ -12,7 +12,6 @@ import io.towline.testkit.Security;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -59,10 +58,9 @@ class ExpiredCertificateTest {
   void conversionComparesItsTopicConfigsWithTheQuorum() throws Exception {
     try (Cluster cluster = startCluster(1, Distribution.STOCK_4_4)) {
       Node broker = cluster.getBrokers().getFirst();
-      Admin admin = cluster.getAdmin();
       var topic = new NewTopic("events", 1, (short) 1).configs(Map.of("retention.ms", "123456789"));
-      admin.createTopics(List.of(topic)).all().get();
-      admin.deleteTopics(List.of("events")).all().get();
+      cluster.createTopics(topic);
+      cluster.deleteTopic("events");
       rotateCertificate(cluster, broker);
       // A replay of the creation and the deletion together leaves the config in stock's snapshot.
       broker.terminate();

@@ -222,9 +222,8 @@ final class SecuredClusterTest {
       assertThatThrownBy(() -> admin.createTopics(topic).all().get())
           .hasCauseInstanceOf(TopicAuthorizationException.class);
       allow(cluster, AclOperation.CREATE, AclOperation.READ);
-      cluster.waitUntil(
-          "the permitted creation",
-          () -> catchThrowable(() -> admin.createTopics(topic).all().get()) == null);
+      AdminOperations.createTopics(admin, topic);
+      cluster.waitUntilBrokersCaughtUp();
     }
     // The denial of the producer id may arrive before the send, which then wraps it.
     assertThatThrownBy(() -> produce(application))
@@ -362,21 +361,17 @@ final class SecuredClusterTest {
 
   private static void allow(Cluster cluster, AclOperation... operations) throws Exception {
     var resource = new ResourcePattern(ResourceType.TOPIC, "ship", PatternType.PREFIXED);
-    cluster
-        .getAdmin()
-        .createAcls(
-            Arrays.stream(operations)
-                .map(operation ->
-                    new AclBinding(
-                        resource,
-                        new AccessControlEntry(
-                            "User:" + Security.APPLICATION_USER,
-                            PortBlock.HOST,
-                            operation,
-                            AclPermissionType.ALLOW)))
-                .toList())
-        .all()
-        .get();
+    cluster.createAcls(
+        Arrays.stream(operations)
+            .map(operation ->
+                new AclBinding(
+                    resource,
+                    new AccessControlEntry(
+                        "User:" + Security.APPLICATION_USER,
+                        PortBlock.HOST,
+                        operation,
+                        AclPermissionType.ALLOW)))
+            .toList());
   }
 
   private static long produce(Map<String, String> properties) throws Exception {

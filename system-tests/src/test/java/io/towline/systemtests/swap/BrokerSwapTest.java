@@ -52,11 +52,7 @@ class BrokerSwapTest {
       cluster.getNode(1).start(stock == Distribution.STOCK_4_0 ? stock : Distribution.TOWLINE);
       cluster.getBrokers().forEach(Node::start);
       cluster.waitUntilServing();
-      cluster
-          .getAdmin()
-          .createTopics(List.of(new NewTopic(TRIMMED_TOPIC, BROKER_COUNT, (short) BROKER_COUNT)))
-          .all()
-          .get();
+      cluster.createTopics(new NewTopic(TRIMMED_TOPIC, BROKER_COUNT, (short) BROKER_COUNT));
       List<String> protocols =
           stock == Distribution.STOCK_3_9 ? List.of("classic") : List.of("classic", "consumer");
       try (var load = new SwapLoad(cluster, PARTITION_COUNT, protocols)) {

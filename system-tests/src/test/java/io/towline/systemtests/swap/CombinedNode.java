@@ -55,14 +55,7 @@ final class CombinedNode {
   static void createTopic(Cluster cluster, String name) throws Exception {
     cluster.waitUntil(
         "the broker", () -> !cluster.getAdmin().describeCluster().nodes().get().isEmpty());
-    cluster.waitUntil(
-        "topic " + name,
-        () -> {
-          if (!cluster.getAdmin().listTopics().names().get().contains(name)) {
-            cluster.getAdmin().createTopics(List.of(new NewTopic(name, 1, (short) 1))).all().get();
-          }
-          return true;
-        });
+    cluster.createTopics(new NewTopic(name, 1, (short) 1));
   }
 
   static KafkaProducer<String, String> createProducer(Cluster cluster) {

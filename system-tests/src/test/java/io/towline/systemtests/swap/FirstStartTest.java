@@ -30,11 +30,7 @@ class FirstStartTest {
             .addBrokers(2, Distribution.STOCK_4_4)
             .start()) {
       Node broker = cluster.getNode(101);
-      cluster
-          .getAdmin()
-          .createTopics(List.of(new NewTopic(TOPIC, Map.of(0, List.of(102, 101)))))
-          .all()
-          .get();
+      cluster.createTopics(new NewTopic(TOPIC, Map.of(0, List.of(102, 101))));
       cluster.waitUntil(
           "the replica", () -> Files.exists(broker.getDataDirectory().resolve(TOPIC + "-0")));
       broker.terminate();
@@ -44,7 +40,7 @@ class FirstStartTest {
       broker.start(Distribution.TOWLINE);
       assertThat(broker.waitForExit()).contains("the share groups' topic " + TOPIC);
 
-      cluster.getAdmin().deleteTopics(List.of(TOPIC)).all().get();
+      cluster.deleteTopic(TOPIC);
       broker.start(Distribution.TOWLINE);
       cluster.waitUntilServing();
     }

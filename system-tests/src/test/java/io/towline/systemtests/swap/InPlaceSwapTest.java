@@ -51,17 +51,11 @@ class InPlaceSwapTest {
       node.start();
       cluster.waitUntil(
           "the broker", () -> !cluster.getAdmin().describeCluster().nodes().get().isEmpty());
-      cluster
-          .getAdmin()
-          .createTopics(
-              List.of(
-                  new NewTopic(LEDGER_TOPIC, 1, (short) 1),
-                  new NewTopic(PENDING_TOPIC, 1, (short) 1),
-                  new NewTopic(EMPTIED_TOPIC, 1, (short) 1),
-                  new NewTopic(COMPACTED_TOPIC, 1, (short) 1)
-                      .configs(TopicAccess.FREQUENT_COMPACTION)))
-          .all()
-          .get();
+      cluster.createTopics(
+          new NewTopic(LEDGER_TOPIC, 1, (short) 1),
+          new NewTopic(PENDING_TOPIC, 1, (short) 1),
+          new NewTopic(EMPTIED_TOPIC, 1, (short) 1),
+          new NewTopic(COMPACTED_TOPIC, 1, (short) 1).configs(TopicAccess.FREQUENT_COMPACTION));
       try (var producer = TopicAccess.createTransactionalProducer(cluster, "ledger");
           var committing = TopicAccess.createTransactionalProducer(cluster, "committing");
           var aborting = TopicAccess.createTransactionalProducer(cluster, "aborting")) {

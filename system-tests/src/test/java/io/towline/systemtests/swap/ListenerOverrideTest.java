@@ -29,6 +29,7 @@ class ListenerOverrideTest {
       Node broker = cluster.getBrokers().getFirst();
       var resource = new ConfigResource(ConfigResource.Type.BROKER, String.valueOf(broker.getId()));
       AdminOperations.setConfig(cluster.getAdmin(), resource, KEY, "required");
+      cluster.waitUntilBrokersCaughtUp();
       broker.terminate();
 
       ChildProcess.Result preflight = runPreflight(broker);

@@ -29,7 +29,7 @@ class MissingSegmentSwapTest {
       node.start();
       CombinedNode.createTopic(cluster, "before");
       var topic = new NewTopic("events", 1, (short) 1).configs(Map.of("segment.bytes", "1048576"));
-      cluster.getAdmin().createTopics(List.of(topic)).all().get();
+      cluster.createTopics(topic);
       try (var producer = CombinedNode.createProducer(cluster)) {
         for (int index = 0; index < 5; index++) {
           producer.send(new ProducerRecord<>("events", "v".repeat(400_000))).get();

@@ -39,8 +39,8 @@ class OrphanedConfigSwapTest {
             .start()) {
       Admin admin = cluster.getAdmin();
       var topic = new NewTopic("events", 1, (short) 1);
-      admin.createTopics(List.of(topic.configs(Map.of("retention.ms", RETENTION_MS)))).all().get();
-      admin.deleteTopics(List.of("events")).all().get();
+      cluster.createTopics(topic.configs(Map.of("retention.ms", RETENTION_MS)));
+      cluster.deleteTopic("events");
       Node broker = cluster.getBrokers().getFirst();
       broker.terminate();
       broker.setProperty("metadata.log.max.record.bytes.between.snapshots", "1");
@@ -49,7 +49,7 @@ class OrphanedConfigSwapTest {
       cluster.waitUntil("a snapshot", () -> !broker.listMetadataFiles(".checkpoint").isEmpty());
       NewTopic recreated = topic.configs(Map.of());
       if (isRecreatedBeforeSwap) {
-        admin.createTopics(List.of(recreated)).all().get();
+        cluster.createTopics(recreated);
         cluster.waitUntil("a snapshot with the topic", () -> hasTopicInSnapshot(broker));
       }
       broker.terminate();
@@ -67,7 +67,7 @@ class OrphanedConfigSwapTest {
       cluster.waitUntilServing();
 
       if (!isRecreatedBeforeSwap) {
-        admin.createTopics(List.of(recreated)).all().get();
+        cluster.createTopics(recreated);
       }
 
       cluster.waitUntil("the topic", () -> admin.listTopics().names().get().contains("events"));
@@ -106,8 +106,8 @@ class OrphanedConfigSwapTest {
       CombinedNode.createTopic(cluster, "first");
       Admin admin = cluster.getAdmin();
       var topic = new NewTopic("events", 1, (short) 1);
-      admin.createTopics(List.of(topic.configs(Map.of("retention.ms", RETENTION_MS)))).all().get();
-      admin.deleteTopics(List.of("events")).all().get();
+      cluster.createTopics(topic.configs(Map.of("retention.ms", RETENTION_MS)));
+      cluster.deleteTopic("events");
       node.terminate();
       node.setProperty("metadata.log.max.record.bytes.between.snapshots", "1");
       node.start();
@@ -126,6 +126,7 @@ class OrphanedConfigSwapTest {
         var change = new AlterConfigOp(new ConfigEntry("retention.ms", "-1"), type);
         admin.incrementalAlterConfigs(Map.of(resource, List.of(change))).all().get();
       }
+      cluster.waitUntilCaughtUp();
       node.swap(Distribution.TOWLINE);
       CombinedNode.createTopic(cluster, "third");
 

@@ -8,7 +8,6 @@ import io.towline.testkit.Distribution;
 import io.towline.testkit.Node;
 import io.towline.testkit.Waits;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -54,7 +53,7 @@ class RollbackTimestampTest {
                       "cleanup.policy", "compact",
                       "segment.bytes", "1048576",
                       "min.cleanable.dirty.ratio", "0"));
-      cluster.getAdmin().createTopics(List.of(topic)).all().get();
+      cluster.createTopics(topic);
       // The header of an idempotent producer's cached batch keeps its timestamp.
       Map<String, Object> settings =
           Map.of(

@@ -57,7 +57,7 @@ class StockFeatureTest {
       cluster.getNode(1).start();
       broker.start();
       cluster.waitUntilServing();
-      admin.createTopics(List.of(new NewTopic(TOPIC, 1, (short) 1))).all().get();
+      cluster.createTopics(new NewTopic(TOPIC, 1, (short) 1));
       createGroups(cluster);
 
       List<String> groups = List.of("the share group 'workers'", "the streams group 'counts'");
@@ -99,7 +99,7 @@ class StockFeatureTest {
 
       broker.start(Distribution.STOCK_4_4);
       cluster.waitUntilServing();
-      admin.deleteTopics(List.of("__share_group_state")).all().get();
+      cluster.deleteTopic("__share_group_state");
       runPreflight(broker).requireSuccess();
       runFeatureTool(cluster, DISABLE_ARGUMENTS);
       newBroker.start();
@@ -128,11 +128,7 @@ class StockFeatureTest {
       Node newBroker = cluster.getNode(103);
       List.of(1, 101, 102).forEach(id -> cluster.getNode(id).start());
       cluster.waitUntilServing();
-      cluster
-          .getAdmin()
-          .createTopics(List.of(new NewTopic(TOPIC, Map.of(0, List.of(101)))))
-          .all()
-          .get();
+      cluster.createTopics(new NewTopic(TOPIC, Map.of(0, List.of(101))));
       assertThat(produceRecord(cluster)).isZero();
       assertThat(readStatus(cluster)).doesNotContain(DISABLE_ARGUMENTS);
 

@@ -53,11 +53,7 @@ class StockIndexTest {
       cluster.waitUntil(
           "the broker", () -> !cluster.getAdmin().describeCluster().nodes().get().isEmpty());
       var topic = new NewTopic(PARTITION.topic(), 1, (short) 1);
-      cluster
-          .getAdmin()
-          .createTopics(List.of(topic.configs(Map.of("segment.bytes", "1048576"))))
-          .all()
-          .get();
+      cluster.createTopics(topic.configs(Map.of("segment.bytes", "1048576")));
       try (var first = TopicAccess.createTransactionalProducer(cluster, "first");
           var second = TopicAccess.createTransactionalProducer(cluster, "second")) {
         writeTransactions(first, second);

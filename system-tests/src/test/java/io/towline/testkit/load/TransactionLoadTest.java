@@ -42,7 +42,7 @@ class TransactionLoadTest {
       Target target = Target.describeCluster(cluster);
       TransactionLoad.createTopics(cluster.getAdmin());
       var offsetsTopic = new NewTopic(Recorder.OFFSETS_TOPIC, 1, (short) 3);
-      cluster.getAdmin().createTopics(List.of(offsetsTopic)).all().get();
+      cluster.createTopics(offsetsTopic);
       if (isHanging) {
         abandonTransaction(target);
       }

@@ -2,6 +2,7 @@ package io.towline.testkit.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.towline.testkit.AdminOperations;
 import io.towline.testkit.history.DataTopic;
 import io.towline.testkit.history.Event.Consumed;
 import io.towline.testkit.history.HistoryWriter;
@@ -52,7 +53,7 @@ final class DataTopics {
                 new NewTopic(topic.getTopicName(), PARTITION_COUNT, (short) REPLICATION_FACTOR)
                     .configs(buildConfigs(topic)))
             .toList();
-    admin.createTopics(topics).all().get();
+    AdminOperations.createTopics(admin, topics);
   }
 
   /** Returns the header that identifies a record, a tombstone too, and holds its value's hash. */

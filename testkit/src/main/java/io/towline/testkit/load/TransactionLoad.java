@@ -2,6 +2,7 @@ package io.towline.testkit.load;
 
 import static java.util.Objects.requireNonNull;
 
+import io.towline.testkit.AdminOperations;
 import io.towline.testkit.Waits;
 import io.towline.testkit.history.Event.FinalOffsets;
 import io.towline.testkit.history.Event.TransactionalWrite;
@@ -73,15 +74,13 @@ final class TransactionLoad implements AutoCloseable {
             "0.01",
             "delete.retention.ms",
             "60000");
-    admin
-        .createTopics(
-            TOPICS.stream()
-                .map(name ->
-                    new NewTopic(name, PARTITION_COUNT, (short) DataTopics.REPLICATION_FACTOR)
-                        .configs(name.equals(PLAIN_TOPIC) ? Map.of() : compaction))
-                .toList())
-        .all()
-        .get();
+    AdminOperations.createTopics(
+        admin,
+        TOPICS.stream()
+            .map(name ->
+                new NewTopic(name, PARTITION_COUNT, (short) DataTopics.REPLICATION_FACTOR)
+                    .configs(name.equals(PLAIN_TOPIC) ? Map.of() : compaction))
+            .toList());
   }
 
   void startClients(ClientThreads threads) {
