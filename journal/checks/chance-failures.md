@@ -28,8 +28,8 @@ Three tests that need the topic id keep it too. They have one controller and no 
 
 ## Simulator and unit tests
 
-Eight scenarios ran ten seeds in each of two JVMs, with different identity hashes (`-XX:hashCode=0` and `5`) and their own iteration orders of `Set.of`.
-Every counter and the number of events were equal. That comparison did not cover `transactions` and `shared-epochs`.
+All ten scenarios ran five or ten seeds in each of two JVMs, with different identity hashes (`-XX:hashCode=0` and `5`) and their own iteration orders of `Set.of`.
+Every counter and the number of events were equal. So few seeds do not reach the rare paths.
 
 A search of the unit tests for clocks, sleeps and unseeded generators found one such generator, which varies the pauses of `ControllerThreadTest`.
 Their sleeps are polls or lower bounds, and their ports stay reserved. `SaslTest` and `ServerTest` each have one case that a stall of a second can fail.
