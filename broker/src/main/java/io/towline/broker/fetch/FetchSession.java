@@ -438,9 +438,7 @@ final class FetchSession implements FollowerSession {
         // The leader treats the position as if the request had arrived after the metadata.
         recordProgress(entry, current.request);
       } else if (entry.isProgressStale()) {
-        joining.add(entry);
-        // The change may have ended the proposal that kept the follower from joining.
-        isRequestNeeded |= outsideIsr.contains(entry) && !entry.isInIsr(replicas);
+        reviewStaleEntry(entry);
       }
       ReadPlan plan = entry.planRead(replicas, current.fetcher, current.request, canWithhold);
       if (plan == null) {
@@ -450,6 +448,18 @@ final class FetchSession implements FollowerSession {
       }
     }
     return plans;
+  }
+
+  /** A leader keeps a member's progress within an epoch, and a new epoch refuses its position. */
+  @GuardedBy("this")
+  private void reviewStaleEntry(SessionEntry entry) {
+    boolean wasOutsideIsr = outsideIsr.contains(entry);
+    boolean isOutsideIsr = !entry.isInIsr(replicas);
+    if (wasOutsideIsr || isOutsideIsr) {
+      joining.add(entry);
+    }
+    // The change may have ended the proposal that kept the follower from joining.
+    isRequestNeeded |= wasOutsideIsr && isOutsideIsr;
   }
 
   private static boolean isSatisfied(List<ReadPlan> plans, int minBytes) {

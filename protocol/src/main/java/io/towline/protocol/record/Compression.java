@@ -74,7 +74,12 @@ public enum Compression {
     if (this == NONE) {
       return source.slice();
     }
-    try (InputStream input = openInput(source, maxBytes, MemoryMeter.UNLIMITED)) {
+    ByteBuffer heap = toHeapBuffer(source);
+    ByteBuffer small = this == ZSTD ? SmallZstdFrames.tryDecompress(heap, maxBytes) : null;
+    if (small != null) {
+      return small;
+    }
+    try (InputStream input = openInput(heap, maxBytes, MemoryMeter.UNLIMITED)) {
       return readFully(input, (long) EXPECTED_RATIO * source.remaining(), maxBytes);
     } catch (IOException e) {
       throw createDataError(e);

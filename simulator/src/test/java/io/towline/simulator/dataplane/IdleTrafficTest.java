@@ -64,6 +64,14 @@ final class IdleTrafficTest {
   }
 
   @Test
+  void changeThatKeepsTheEpochAndTheMembersEndsNoPoll() {
+    cluster.applyRecord(cluster.buildChange().setIsr(new int[] {1, 3, 2}).build());
+    cluster.runFor(4 * NORMAL_POLL_MS);
+
+    assertThat(leader.followerFetchCount).isZero();
+  }
+
+  @Test
   void leaderThatAppliesMetadataConfirmsRarely() {
     cluster.fetchAsConsumer(1, 0);
     for (int elapsedMs = 0; elapsedMs < PERIOD_MS; elapsedMs += 500) {
