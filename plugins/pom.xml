@@ -8,6 +8,9 @@
   </parent>
   <artifactId>towline-plugins</artifactId>
   <description>Adapters for operators' plug-ins, and the only module that depends on Kafka's artifacts</description>
+  <properties>
+    <aws.version>2.31.78</aws.version>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>io.towline</groupId>
@@ -26,6 +29,27 @@
       <groupId>org.apache.kafka</groupId>
       <artifactId>kafka-server-common</artifactId>
       <version>${kafka.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.kafka</groupId>
+      <artifactId>kafka-storage-api</artifactId>
+      <version>${kafka.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>software.amazon.awssdk</groupId>
+      <artifactId>s3</artifactId>
+      <version>${aws.version}</version>
+      <exclusions>
+        <exclusion>
+          <groupId>software.amazon.awssdk</groupId>
+          <artifactId>netty-nio-client</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>software.amazon.awssdk</groupId>
+      <artifactId>apache-client</artifactId>
+      <version>${aws.version}</version>
     </dependency>
     <dependency>
       <groupId>com.yammer.metrics</groupId>

@@ -28,6 +28,7 @@ import io.towline.broker.partition.SafetyChecks;
 import io.towline.broker.produce.DeletedTopicCheck;
 import io.towline.broker.produce.ProducerIdAllocator;
 import io.towline.broker.replication.ProposalChannels;
+import io.towline.broker.tiered.TieredStorage;
 import io.towline.broker.transaction.BrokerClusterAccess;
 import io.towline.broker.transaction.TransactionApis;
 import io.towline.config.Config;
@@ -54,6 +55,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Assembles a broker's replicas, coordinators, forwarder and lifecycle, with their safety checks.
@@ -65,6 +67,7 @@ public final class BrokerCore {
   private final BrokerUpstream upstream;
   private final BrokerLifecycle lifecycle;
   private final DataPlane plane;
+  private final @Nullable TieredStorage tieredStorage;
   private final TopicCreator topicCreator;
   private final ProducerIdAllocator producerIds;
   private final TransactionApis transactions;
@@ -106,6 +109,22 @@ public final class BrokerCore {
                 upstream.createChannel(Lane.EXPANSIONS, environment.expansionChannel())),
             new SafetyChecks(clocks, metadataCheck),
             lifecycle::triggerHeartbeat);
+
+    tieredStorage =
+        environment
+            .host()
+            .createTieredEnvironment()
+            .map(tiered ->
+                new TieredStorage(
+                    config,
+                    plane,
+                    tiered,
+                    environment.dataPlane().random(),
+                    topicCreator::createInternal))
+            .orElse(null);
+    if (tieredStorage != null) {
+      getBroker().setRemoteLogs(tieredStorage);
+    }
 
     ResourceBudget resources = environment.dataPlane().resources();
     CoordinatorThread transactionThread = createCoordinatorThread("transaction-coordinator");
@@ -295,6 +314,9 @@ public final class BrokerCore {
     @Override
     public void start(long brokerEpoch) throws IOException {
       plane.start(brokerEpoch);
+      if (tieredStorage != null) {
+        tieredStorage.start();
+      }
       for (DataDirectory directory : environment.directories().getOnline()) {
         environment.host().startStore(requireNonNull(directory.store()));
       }
@@ -303,6 +325,9 @@ public final class BrokerCore {
     @Override
     public void applyMetadata(MetadataImage image) {
       plane.applyMetadata(image);
+      if (tieredStorage != null) {
+        tieredStorage.applyMetadata(image);
+      }
     }
 
     @Override

@@ -4,6 +4,7 @@ import io.towline.broker.directory.LogDirectories;
 import io.towline.broker.lifecycle.BrokerStartException;
 import io.towline.broker.lifecycle.LifecycleEnvironment;
 import io.towline.broker.manager.Environment;
+import io.towline.broker.tiered.TieredEnvironment;
 import io.towline.config.Config;
 import io.towline.config.concurrent.Scheduler;
 import io.towline.metadata.MetadataImage;
@@ -16,6 +17,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
@@ -61,6 +63,9 @@ public record BrokerEnvironment(
 
     /** Starts the background work of {@code store}. */
     void startStore(LogStore store);
+
+    /** Returns nothing unless this broker has tiered storage. It is called once. */
+    Optional<TieredEnvironment> createTieredEnvironment();
 
     void openListeners();
   }

@@ -13,12 +13,15 @@ import io.towline.broker.manager.Environment;
 import io.towline.broker.manager.ReplicaStatus;
 import io.towline.broker.quota.ClientQuotas;
 import io.towline.broker.quota.QuotaStatus;
+import io.towline.broker.tiered.TieredEnvironment;
 import io.towline.broker.transaction.SuccessorLookup;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
 import io.towline.config.NodeSettings.Role;
+import io.towline.config.plugin.PluginRuntime;
 import io.towline.coordinator.GroupCounts;
 import io.towline.metadata.MetadataImage;
+import io.towline.metadata.config.ConfigValidator;
 import io.towline.network.Authorizer;
 import io.towline.network.EventLoopScheduler;
 import io.towline.network.MetadataPriority;
@@ -36,6 +39,7 @@ import io.towline.raft.MonotonicClock;
 import io.towline.raft.RaftNode;
 import io.towline.storage.MetaProperties;
 import io.towline.storage.disk.LocalDisk;
+import io.towline.storage.remote.RemoteStore;
 import io.towline.storage.store.LogStore;
 import io.towline.storage.witness.WitnessLocation;
 import java.io.Closeable;
@@ -43,6 +47,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -51,6 +56,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a {@link BrokerCore} on real threads, disks and listeners, with the admin APIs and quotas.
@@ -70,6 +76,7 @@ public final class BrokerServer implements Closeable {
   private final AdminApis admin;
   private final ClientQuotas quotas;
   private final ActivityMeter activityMeter;
+  private final @Nullable RemoteStore remoteStore;
   private final ExecutorService diskExecutor = createDiskExecutor("disk-read-");
   private final ExecutorService clientDiskExecutor = createDiskExecutor("client-disk-read-");
 
@@ -99,6 +106,10 @@ public final class BrokerServer implements Closeable {
     var dataPlaneLink = new NetworkQuorumLink(network, raft, network.clusterEventLoops().next());
     dataPlaneChannel = new ActiveControllerChannel(dataPlaneLink, Integer.toString(brokerId));
     expansionChannel = new ActiveControllerChannel(dataPlaneLink, Integer.toString(brokerId));
+    remoteStore =
+        ConfigValidator.supportsTieredTopics(config)
+            ? PluginRuntime.loadAdapter(RemoteStore.Factory.class).createStore(config)
+            : null;
     directories = LocalDirectories.openAll(config, identities, network.resources());
     server = network.createServer(Role.BROKER, authorizer);
     Function<String, EventLoop> eventLoops = name -> network.createEventLoops(name, 1).next();
@@ -144,7 +155,7 @@ public final class BrokerServer implements Closeable {
                 dataPlaneLink::getVoterAddresses,
                 new MetadataRelay(
                     config, relayLevel, network.listeners().getOutboundName(Role.BROKER), raft),
-                new Host(config, network, server)));
+                new Host(config, network, server, Optional.ofNullable(remoteStore))));
     admin =
         new AdminApis(
             config,
@@ -211,6 +222,9 @@ public final class BrokerServer implements Closeable {
     dataPlaneChannel.close();
     expansionChannel.close();
     core.getDataPlane().close();
+    if (remoteStore != null) {
+      remoteStore.close();
+    }
     diskExecutor.shutdown();
     clientDiskExecutor.shutdown();
     LocalDirectories.closeAll(directories, core.getBroker().getEpoch());
@@ -237,11 +251,12 @@ public final class BrokerServer implements Closeable {
         new ThreadPoolExecutor.DiscardPolicy());
   }
 
-  private record Host(Config config, Network network, Server server)
+  private record Host(
+      Config config, Network network, Server server, Optional<RemoteStore> remoteStore)
       implements BrokerEnvironment.Host {
     @Override
     public void requireAdmission(MetadataImage image) throws BrokerStartException {
-      StockFeatureCheck.requireAdmission(image, config.get(NodeSettings.NODE_ID), network);
+      StockFeatureCheck.requireAdmission(image, config, network);
     }
 
     @Override
@@ -252,6 +267,17 @@ public final class BrokerServer implements Closeable {
     @Override
     public void startStore(LogStore store) {
       store.start();
+    }
+
+    @Override
+    public Optional<TieredEnvironment> createTieredEnvironment() {
+      // Its threads end with the process, since the shutdown must not wait for the store.
+      return remoteStore.map(store ->
+          new TieredEnvironment(
+              store,
+              new EventLoopScheduler(network.createEventLoops("tiered", 1).next()),
+              createDiskExecutor("tiered-scan-"),
+              LocalDisk.INSTANCE));
     }
 
     @Override

@@ -31,6 +31,16 @@ public final class NodeSettings {
               "The directory of the metadata log. Default: the first of log.dirs.")
           .map(Path::of);
 
+  /**
+   * Off until share groups have been tested independently: see
+   * journal/decisions/coordinators/share-groups.md.
+   */
+  public static final Setting<Boolean> UNSTABLE_API_VERSIONS_ENABLE =
+      Setting.defineBoolean(
+          "unstable.api.versions.enable",
+          false,
+          "Whether a broker serves unfinished features, for tests. Set it on all brokers or none.");
+
   private NodeSettings() {}
 
   public static List<Path> getLogDirectories(Config config) {

@@ -8,6 +8,7 @@ import java.util.Set;
 public final class TopicNames {
   public static final String CONSUMER_OFFSETS = "__consumer_offsets";
   public static final String TRANSACTION_STATE = "__transaction_state";
+  public static final String REMOTE_LOG_METADATA = "__remote_log_metadata";
   public static final String SHARE_GROUP_STATE = "__share_group_state";
 
   private static final int MAX_LENGTH = 249;

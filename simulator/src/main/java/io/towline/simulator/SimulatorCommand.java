@@ -24,33 +24,24 @@ import picocli.CommandLine.Option;
 public final class SimulatorCommand implements Callable<Integer> {
   private static final Map<String, Scenario> SCENARIOS =
       new TreeMap<>(
-          Map.of(
-              "quorum",
-              new QuorumScenario(),
-              "disk-loss",
-              new DiskLossScenario(),
-              "cluster",
-              new ClusterScenario(),
-              "relays",
-              ClusterScenario.createWithRelays(),
-              "racks",
-              ClusterScenario.createWithRacks(),
-              "balancer",
-              ClusterScenario.createWithBalancer(),
-              "quorum-relays",
-              QuorumScenario.createWithRelays(),
-              "compaction",
-              ClusterScenario.createWithCompaction(),
-              "shared-epochs",
-              ClusterScenario.createWithSharedEpochs(),
-              "transactions",
-              ClusterScenario.createWithTransactions()));
+          Map.ofEntries(
+              Map.entry("tiered", ClusterScenario.createWithTieredStorage()),
+              Map.entry("quorum", new QuorumScenario()),
+              Map.entry("disk-loss", new DiskLossScenario()),
+              Map.entry("cluster", new ClusterScenario()),
+              Map.entry("relays", ClusterScenario.createWithRelays()),
+              Map.entry("racks", ClusterScenario.createWithRacks()),
+              Map.entry("balancer", ClusterScenario.createWithBalancer()),
+              Map.entry("quorum-relays", QuorumScenario.createWithRelays()),
+              Map.entry("compaction", ClusterScenario.createWithCompaction()),
+              Map.entry("shared-epochs", ClusterScenario.createWithSharedEpochs()),
+              Map.entry("transactions", ClusterScenario.createWithTransactions())));
   private static final double MS_PER_HOUR = 3_600_000;
 
   @Option(
       names = "--scenario",
       description =
-          "What to simulate: quorum, quorum-relays, disk-loss, cluster, balancer, relays,  compaction, transactions or shared-epochs.")
+          "What to simulate: quorum, quorum-relays, disk-loss, cluster, balancer, relays, compaction, tiered, transactions or shared-epochs.")
   private String scenarioName = "quorum";
 
   @Option(names = "--first-seed", description = "The first seed.")

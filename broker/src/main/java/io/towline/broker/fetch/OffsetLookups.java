@@ -1,12 +1,19 @@
 package io.towline.broker.fetch;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.PartitionReplica;
+import io.towline.broker.partition.RemoteLogs;
 import io.towline.broker.partition.Replicas;
 import io.towline.broker.partition.leader.ConfirmedLeaders;
 import io.towline.broker.partition.leader.LeaderView;
+import io.towline.metadata.Topic;
 import io.towline.network.Caller;
+import io.towline.network.Futures;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Uuid;
 import io.towline.protocol.acl.AclOperation;
 import io.towline.protocol.acl.ResourceType;
 import io.towline.protocol.message.data.ListOffsetsRequest;
@@ -18,10 +25,12 @@ import io.towline.storage.log.PartitionLog;
 import io.towline.storage.log.TimestampedOffset;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -49,8 +58,7 @@ public final class OffsetLookups {
   public static boolean needsDisk(ListOffsetsRequest request) {
     return request.topics().stream()
         .flatMap(topic -> topic.partitions().stream())
-        .anyMatch(lookup ->
-            lookup.timestamp() >= 0 || lookup.timestamp() == ListOffsetsRequest.MAX_TIMESTAMP);
+        .anyMatch(lookup -> RemoteLookup.isSearch(lookup.timestamp()));
   }
 
   /** Searches the logs and calls {@code responder} on {@code executor}. */
@@ -69,12 +77,41 @@ public final class OffsetLookups {
                     .filter(lookup -> needsConfirmation(request, lookup, caller))
                     .mapToInt(ListOffsetsRequest.Partition::partitionIndex),
             name -> caller.isAllowed(AclOperation.DESCRIBE, ResourceType.TOPIC, name));
-    replicas
-        .getConfirmer()
-        .confirm(
-            requested,
-            executor,
-            confirmed -> responder.accept(readOffsets(request, version, caller, confirmed)));
+    Map<PartitionReplica, CompletableFuture<RemoteLookup>> remote =
+        startRemoteLookups(request, caller);
+    Futures.handleResult(
+        CompletableFuture.allOf(remote.values().toArray(CompletableFuture<?>[]::new)),
+        (_, _) ->
+            replicas
+                .getConfirmer()
+                .confirm(
+                    requested,
+                    executor,
+                    confirmed ->
+                        responder.accept(
+                            readOffsets(request, version, caller, confirmed, remote))));
+  }
+
+  private Map<PartitionReplica, CompletableFuture<RemoteLookup>> startRemoteLookups(
+      ListOffsetsRequest request, Caller caller) {
+    var lookups = new LinkedHashMap<PartitionReplica, CompletableFuture<RemoteLookup>>();
+    RemoteLogs remoteLogs = replicas.getBroker().findRemoteLogs();
+    for (ListOffsetsRequest.Topic requested : request.topics()) {
+      Topic topic = replicas.findTopic(requested.name(), Uuid.ZERO);
+      if (remoteLogs != null
+          && topic != null
+          && caller.isAllowed(AclOperation.DESCRIBE, ResourceType.TOPIC, topic.name())) {
+        for (ListOffsetsRequest.Partition lookup : requested.partitions()) {
+          PartitionReplica replica =
+              replicas.find(new PartitionId(topic.id(), lookup.partitionIndex()));
+          if (replica != null) {
+            lookups.computeIfAbsent(
+                replica, _ -> RemoteLookup.start(replica, lookup.timestamp(), remoteLogs));
+          }
+        }
+      }
+    }
+    return lookups;
   }
 
   /** Calls {@code responder} on {@code executor}. */
@@ -101,7 +138,11 @@ public final class OffsetLookups {
   }
 
   private ListOffsetsResponse readOffsets(
-      ListOffsetsRequest request, short version, Caller caller, ConfirmedLeaders confirmed) {
+      ListOffsetsRequest request,
+      short version,
+      Caller caller,
+      ConfirmedLeaders confirmed,
+      Map<PartitionReplica, CompletableFuture<RemoteLookup>> remoteLookups) {
     Map<List<Object>, Long> lookupCounts =
         request.topics().stream()
             .flatMap(topic ->
@@ -126,7 +167,19 @@ public final class OffsetLookups {
           if (needsConfirmation(request, lookup, caller)) {
             confirmed.requireLeader(replica, leader.leaderEpoch());
           }
-          TimestampedOffset candidate = findOffset(leader, lookup.timestamp(), version, request);
+          CompletableFuture<RemoteLookup> remote =
+              remoteLookups.getOrDefault(replica, completedFuture(RemoteLookup.NONE));
+          if (remote.isCompletedExceptionally()) {
+            throw new IOException(remote.exceptionNow());
+          }
+          if (remote.join().endOffset() < 0
+              && replica.getPolicy().tiered().isEnabled()
+              && lookup.timestamp() <= ListOffsetsRequest.LATEST_TIERED) {
+            // This replica did not lead when the request arrived.
+            throw new ApiException(ErrorCode.KAFKA_STORAGE_ERROR);
+          }
+          TimestampedOffset candidate =
+              findOffset(leader, lookup.timestamp(), version, request, remote.join());
           replica.getReads().confirmRead(leader.log(), leader.leaderEpoch());
           found = candidate;
 
@@ -197,27 +250,39 @@ public final class OffsetLookups {
   }
 
   private static TimestampedOffset findOffset(
-      LeaderView leader, long timestamp, short version, ListOffsetsRequest request)
+      LeaderView leader,
+      long timestamp,
+      short version,
+      ListOffsetsRequest request,
+      RemoteLookup remote)
       throws IOException {
 
     PartitionLog log = leader.log();
-    if (timestamp == ListOffsetsRequest.EARLIEST
-        || timestamp == ListOffsetsRequest.EARLIEST_LOCAL) {
-      long offset = log.getStartOffset();
-      int epoch =
-          offset == log.getEndOffset() ? leader.leaderEpoch() : log.getEpochs().getEpochAt(offset);
-      return new TimestampedOffset(-1, offset, epoch);
+    if (timestamp == ListOffsetsRequest.EARLIEST) {
+      return describeOffset(leader, log.getLogStartOffset());
     }
-    if (timestamp == ListOffsetsRequest.LATEST_TIERED
-        || timestamp == ListOffsetsRequest.EARLIEST_PENDING_UPLOAD) {
-      return NOT_FOUND;
+    if (timestamp == ListOffsetsRequest.EARLIEST_LOCAL) {
+      return describeOffset(leader, log.getStartOffset());
+    }
+    if (timestamp == ListOffsetsRequest.LATEST_TIERED) {
+      return remote.endOffset() > log.getLogStartOffset()
+          ? describeOffset(leader, remote.endOffset() - 1)
+          : NOT_FOUND;
+    }
+    if (timestamp == ListOffsetsRequest.EARLIEST_PENDING_UPLOAD) {
+      return remote.endOffset() < 0
+          ? NOT_FOUND
+          : describeOffset(leader, Math.max(remote.endOffset(), log.getLogStartOffset()));
     }
     boolean isFollower = request.replicaId() >= 0;
     long visibleOffset =
         request.isolationLevel() == 0 ? leader.highWatermark() : leader.lastStableOffset();
     long maxOffset = isFollower ? log.getEndOffset() : visibleOffset;
     Optional<TimestampedOffset> match =
-        timestamp >= 0 ? log.findByTimestamp(timestamp, maxOffset) : Optional.empty();
+        timestamp >= 0
+            ? remote.mergeSearches(
+                log, timestamp, maxOffset, log.findByTimestamp(timestamp, maxOffset))
+            : Optional.empty();
     if (match.isPresent()) {
       return match.get();
     }
@@ -235,8 +300,20 @@ public final class OffsetLookups {
       return new TimestampedOffset(-1, maxOffset, leader.leaderEpoch());
     }
     return timestamp == ListOffsetsRequest.MAX_TIMESTAMP
-        ? log.findMaxTimestamp(maxOffset).orElse(NOT_FOUND)
+        ? remote
+            .mergeSearches(log, timestamp, maxOffset, log.findMaxTimestamp(maxOffset))
+            .orElse(NOT_FOUND)
         : NOT_FOUND;
+  }
+
+  private static TimestampedOffset describeOffset(LeaderView leader, long offset) {
+    PartitionLog log = leader.log();
+    return new TimestampedOffset(
+        -1,
+        offset,
+        offset == log.getEndOffset()
+            ? leader.leaderEpoch()
+            : log.getEpochHistory().getEpochAt(offset));
   }
 
   private static void checkTimestamp(long timestamp, short version) {

@@ -2,6 +2,7 @@ package io.towline.broker.fetch;
 
 import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.ReadBounds;
+import io.towline.broker.partition.RemoteLogs;
 import io.towline.broker.partition.Throttle;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.fetch.FetchRequest;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param mustReport whether an incremental response lists the partition even without records
  * @param isUrgent whether it ends a long poll even without records
  * @param preferredReplicaId the follower from which the consumer is to read instead, or -1
+ * @param remoteRange the records, if they are below the local start offset
  */
 record ReadPlan(
     SessionEntry.Key key,
@@ -22,7 +24,8 @@ record ReadPlan(
     boolean mustReport,
     boolean isUrgent,
     @Nullable Throttle throttle,
-    int preferredReplicaId) {
+    int preferredReplicaId,
+    RemoteLogs.@Nullable Range remoteRange) {
   ReadPlan(
       SessionEntry.Key key,
       @Nullable PartitionReplica replica,
@@ -31,7 +34,7 @@ record ReadPlan(
       boolean mustReport,
       boolean isUrgent,
       @Nullable Throttle throttle) {
-    this(key, replica, position, bounds, mustReport, isUrgent, throttle, -1);
+    this(key, replica, position, bounds, mustReport, isUrgent, throttle, -1, null);
   }
 
   static ReadPlan ofRefusal(
@@ -46,10 +49,17 @@ record ReadPlan(
     return bounds.error() == ErrorCode.OFFSET_OUT_OF_RANGE && bounds.startOffset() > 0;
   }
 
+  /** Returns this plan for a consumer's records in the remote store. */
+  ReadPlan withRemoteRange(RemoteLogs.Range range, Throttle fetchThrottle) {
+    return new ReadPlan(
+        key, replica, position, bounds, mustReport, isUrgent, fetchThrottle, -1, range);
+  }
+
   boolean hasRecords() {
     return bounds.maxOffset() > position.fetchOffset()
         && !bounds.isRefusal()
         && preferredReplicaId < 0
+        && (remoteRange == null || !remoteRange.isEmpty())
         && (throttle == null || throttle.getDelayMs() == 0);
   }
 }

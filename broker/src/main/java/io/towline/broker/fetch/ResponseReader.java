@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.towline.broker.partition.LeaderHint;
 import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.ReadBounds;
+import io.towline.broker.partition.RemoteLogs;
 import io.towline.broker.partition.Replicas;
 import io.towline.broker.partition.TrafficCounters;
 import io.towline.metadata.Topic;
@@ -78,6 +79,9 @@ public final class ResponseReader {
    */
   static int estimateBytes(ReadPlan plan, int limit) {
     if (limit <= RecordBatch.HEADER_BYTES) {
+      return limit;
+    }
+    if (plan.remoteRange() != null) {
       return limit;
     }
     FetchRequest.Partition position = plan.position();
@@ -247,6 +251,9 @@ public final class ResponseReader {
         throw new ApiException(ErrorCode.UNSUPPORTED_COMPRESSION_TYPE);
       }
       PartitionLog log = replica.getLog();
+      if (plan.remoteRange() != null) {
+        return mayBlock ? readRemoteRecords(plan, plan.remoteRange(), maxBytes) : null;
+      }
       if (isStockFollower) {
         // Stock stops replicating after an append above segment.bytes, and a segment that was
         // replayed from the write-ahead log can be larger.
@@ -298,6 +305,11 @@ public final class ResponseReader {
       }
       long startOffset = log.getStartOffset();
       replica.getReads().confirmRead(log, plan.bounds().leaderEpoch());
+      if (offset < startOffset && offset >= log.getLogStartOffset() && senderId >= -1) {
+        // The records have moved to the remote store since the plan was made.
+        abortedTransactions = List.of();
+        return Records.EMPTY;
+      }
       if (offset < startOffset) {
         // Only a leader may make a consumer reset its position.
         throw new ApiException(
@@ -305,6 +317,20 @@ public final class ResponseReader {
                 ? ErrorCode.NOT_LEADER_OR_FOLLOWER
                 : ErrorCode.OFFSET_OUT_OF_RANGE);
       }
+      return finishRead(plan, records, omitsEmptyBatches);
+    }
+
+    private Records readRemoteRecords(ReadPlan plan, RemoteLogs.Range range, int maxBytes)
+        throws IOException {
+      var records =
+          new Records.Memory(
+              range.copyBatches(maxBytes, !hasRecords, fetcher.memory()::allocateResponseBuffer));
+      abortedTransactions = AbortedRanges.findRanges(range.getAborted(), records);
+      return finishRead(plan, records, /* omitsEmptyBatches= */ true);
+    }
+
+    /** Counts {@code records}, and returns those that the fetcher gets. */
+    private Records finishRead(ReadPlan plan, Records records, boolean omitsEmptyBatches) {
       remainingBytes = Math.max(0, remainingBytes - records.sizeBytes());
       hasRecords |= records.sizeBytes() > 0;
       if (plan.throttle() != null) {

@@ -1,11 +1,16 @@
 package io.towline.broker.fetch;
 
+import static java.util.Objects.requireNonNull;
+
 import io.towline.broker.partition.LocalBroker;
 import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.ReadBounds;
+import io.towline.broker.partition.RemoteLogs;
 import io.towline.broker.partition.ReplicaWatcher;
 import io.towline.broker.partition.Replicas;
+import io.towline.broker.partition.Throttle;
 import io.towline.metadata.Topic;
+import io.towline.network.Futures;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
@@ -14,6 +19,7 @@ import io.towline.protocol.acl.ResourceType;
 import io.towline.protocol.message.fetch.FetchRequest;
 import java.util.EnumSet;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** One partition of a fetch session. The session's lock guards it, except where noted. */
@@ -48,6 +54,8 @@ final class SessionEntry implements ReplicaWatcher {
   private boolean isErrorWithheld;
   private boolean isRemoved;
   private volatile boolean isProgressStale;
+  private volatile boolean isAwaitingStore;
+  private volatile boolean hasStoreFailed;
 
   /** Whether the entry is in its {@link ChangeQueue}, whose lock guards this field. */
   boolean isQueued;
@@ -179,7 +187,11 @@ final class SessionEntry implements ReplicaWatcher {
         }
         bounds = ReadBounds.ofError(ErrorCode.NOT_LEADER_OR_FOLLOWER);
       }
-      if (acceptsFollower && !bounds.isRefusal()) {
+      boolean isRemote =
+          followerId < 0
+              && position.fetchOffset()
+                  < Math.min(bounds.maxOffset(), current.getLog().getStartOffset());
+      if (acceptsFollower && !bounds.isRefusal() && !isRemote) {
         int preferredId =
             current
                 .getReads()
@@ -190,7 +202,7 @@ final class SessionEntry implements ReplicaWatcher {
                 .confirmations()
                 .getRedirects()
                 .allowsRedirect(current.getId(), position.fetchOffset())) {
-          return new ReadPlan(key, current, position, bounds, true, true, null, preferredId);
+          return new ReadPlan(key, current, position, bounds, true, true, null, preferredId, null);
         }
       }
       if (bounds.error() != ErrorCode.NONE) {
@@ -210,6 +222,12 @@ final class SessionEntry implements ReplicaWatcher {
         return null;
       }
       LocalBroker broker = replicas.getBroker();
+      if (isRemote) {
+        return loadRemoteRange(
+            new ReadPlan(key, current, position, bounds, mustReport, isUrgent, null),
+            broker.requireRemoteLogs(),
+            request);
+      }
       boolean isThrottled =
           followerId >= 0
               && current.getPolicy().leaderThrottled().test(key.index)
@@ -229,6 +247,42 @@ final class SessionEntry implements ReplicaWatcher {
     } catch (ApiException e) {
       return ReadPlan.ofRefusal(key, position, ReadBounds.ofError(e.error()));
     }
+  }
+
+  /**
+   * Adds the records to {@code plan} if they are cached. Otherwise their arrival resumes the poll.
+   */
+  private ReadPlan loadRemoteRange(ReadPlan plan, RemoteLogs remoteLogs, FetchRequest request) {
+    if (hasStoreFailed) {
+      hasStoreFailed = false;
+      throw new ApiException(ErrorCode.KAFKA_STORAGE_ERROR);
+    }
+    Throttle throttle = remoteLogs.getFetchThrottle();
+    if (isAwaitingStore || throttle.getDelayMs() > 0) {
+      return plan.withRemoteRange(RemoteLogs.Range.EMPTY, throttle);
+    }
+    CompletableFuture<RemoteLogs.Range> range =
+        remoteLogs.loadRange(
+            requireNonNull(plan.replica()).getLog(),
+            position.fetchOffset(),
+            plan.bounds().maxOffset(),
+            position.partitionMaxBytes(),
+            request.isolationLevel() != 0);
+    if (!range.isDone()) {
+      isAwaitingStore = true;
+      Futures.handleResult(
+          range,
+          (_, failure) -> {
+            hasStoreFailed = failure != null;
+            isAwaitingStore = false;
+            changes.add(this, true);
+          });
+      return plan.withRemoteRange(RemoteLogs.Range.EMPTY, throttle);
+    }
+    if (range.isCompletedExceptionally()) {
+      throw new ApiException(ErrorCode.KAFKA_STORAGE_ERROR);
+    }
+    return plan.withRemoteRange(range.join(), throttle);
   }
 
   void markReported(ReadBounds bounds) {

@@ -2,12 +2,13 @@ package io.towline.broker.lifecycle;
 
 import static java.util.Objects.requireNonNull;
 
+import io.towline.config.Config;
 import io.towline.config.NodeSettings;
 import io.towline.metadata.Broker;
-import io.towline.metadata.ConfigResource;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Topic;
 import io.towline.metadata.TopicNames;
+import io.towline.metadata.config.ConfigValidator;
 import io.towline.metadata.config.TopicConfigs;
 import io.towline.metadata.feature.Feature;
 import io.towline.network.Client;
@@ -42,19 +43,20 @@ public final class StockFeatureCheck {
   private StockFeatureCheck() {}
 
   /**
-   * Throws unless {@code brokerId} may run Towline, and blocks while it asks the stock brokers for
-   * their groups. A registered Towline broker may always restart, because it can hold the only copy
-   * of a partition.
+   * Throws unless the broker of {@code config} may run Towline, and blocks while it asks the stock
+   * brokers for their groups. A registered Towline broker may always restart, because it can hold
+   * the only copy of a partition.
    *
    * @return the unfenced stock brokers that did not list their groups
    */
-  public static List<Integer> requireAdmission(MetadataImage image, int brokerId, Network network)
+  public static List<Integer> requireAdmission(MetadataImage image, Config config, Network network)
       throws BrokerStartException {
+    int brokerId = config.get(NodeSettings.NODE_ID);
     List<Integer> stockIds = PeerCapabilities.listStockBrokerIds(image);
     if (stockIds.isEmpty() || (image.getBroker(brokerId) != null && !stockIds.contains(brokerId))) {
       return List.of();
     }
-    List<String> uses = listTopicUses(image);
+    List<String> uses = listTopicUses(image, ConfigValidator.supportsTieredTopics(config));
     var silentIds = new ArrayList<Integer>();
     requestGroups(image, stockIds, network)
         .forEach((id, future) -> {
@@ -109,13 +111,13 @@ public final class StockFeatureCheck {
         .formatted(featureNames, String.join(" --feature ", featureNames));
   }
 
-  private static List<String> listTopicUses(MetadataImage image) {
+  private static List<String> listTopicUses(MetadataImage image, boolean supportsTieredTopics) {
     var uses = new ArrayList<String>();
     if (image.getTopic(TopicNames.SHARE_GROUP_STATE) != null) {
       uses.add("the share groups' topic " + TopicNames.SHARE_GROUP_STATE);
     }
     for (Topic topic : image.getTopics()) {
-      if (TopicConfigs.isTiered(image.configs().get(ConfigResource.ofTopic(topic.name())))) {
+      if (!supportsTieredTopics && TopicConfigs.isTiered(image, topic.name())) {
         uses.add("the tiered topic " + topic.name());
       }
     }

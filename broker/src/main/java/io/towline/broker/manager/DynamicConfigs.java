@@ -11,13 +11,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Resolves the settings that can change while the broker runs. */
-final class DynamicConfigs {
+public final class DynamicConfigs {
   private static final Logger LOG = LoggerFactory.getLogger(DynamicConfigs.class);
 
   private final Config config;
   private final EffectiveConfigs configs;
 
-  DynamicConfigs(Config config) {
+  public DynamicConfigs(Config config) {
     this.config = config;
     configs = new EffectiveConfigs(config);
   }
@@ -27,7 +27,7 @@ final class DynamicConfigs {
   }
 
   /** Returns the dynamic value of a broker key, or the file's if that is absent or invalid. */
-  <T> T get(MetadataImage image, Setting<T> setting) {
+  public <T> T get(MetadataImage image, Setting<T> setting) {
     try {
       return setting.parser().apply(configs.getNodeText(image, setting).strip());
     } catch (IllegalArgumentException e) {

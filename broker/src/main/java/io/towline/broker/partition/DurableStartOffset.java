@@ -6,11 +6,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The start offset that a log keeps after a power loss. Its replica's lock guards it. */
 final class DurableStartOffset {
+  /** A state of the log with a higher start offset, whose sync is awaited. */
+  private record Pending(long startOffset, Revision revision, long prefixChangeCount) {}
+
   private final PartitionLog log;
   private long offset;
-
-  /** A state of the log with a higher start offset, whose sync is awaited. */
-  private @Nullable Revision pending;
+  private @Nullable Pending pending;
 
   DurableStartOffset(PartitionLog log, long offset) {
     this.log = log;
@@ -19,13 +20,17 @@ final class DurableStartOffset {
 
   /** Returns a lower bound, which reaches the log's start offset as the caller polls. */
   long getOffset() {
-    if (pending == null && log.getStartOffset() != offset) {
-      pending = log.getRevision();
+    if (pending == null && log.getLogStartOffset() != offset) {
+      pending =
+          new Pending(
+              log.getLogStartOffset(), log.getRevision(), log.getRemotePrefix().getChangeCount());
     }
-    if (pending != null && log.isDurable(pending)) {
-      offset = pending.startOffset();
+    if (pending != null
+        && log.isDurable(pending.revision)
+        && log.getRemotePrefix().getDurableChangeCount() >= pending.prefixChangeCount) {
+      offset = pending.startOffset;
       pending = null;
     }
-    return Math.min(offset, log.getStartOffset());
+    return Math.min(offset, log.getLogStartOffset());
   }
 }

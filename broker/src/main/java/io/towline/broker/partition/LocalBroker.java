@@ -11,6 +11,8 @@ import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Partition;
 import io.towline.node.LeadershipLease;
 import io.towline.node.RackDiversity;
+import io.towline.protocol.ApiException;
+import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.extension.IncarnationIds;
 import java.util.List;
@@ -18,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** What all replicas of a broker share: its identity, its clock and the latest metadata. */
 public final class LocalBroker {
@@ -35,6 +38,7 @@ public final class LocalBroker {
   private final DeferredBatches deferredBatches = new DeferredBatches();
   private final TrafficCounters traffic = new TrafficCounters();
   private final AtomicLong electionCount = new AtomicLong();
+  private volatile @Nullable RemoteLogs remoteLogs;
   private volatile long epoch = -1;
   private volatile boolean isStopping;
   private volatile long maxTransactionBytes = Long.MAX_VALUE;
@@ -82,8 +86,26 @@ public final class LocalBroker {
   }
 
   /** Returns whether the replicas have applied all metadata that was committed at this call. */
-  CompletableFuture<Boolean> confirmMetadata() {
+  public CompletableFuture<Boolean> confirmMetadata() {
     return checks.metadataCheck().get();
+  }
+
+  /** Returns null on a broker without tiered storage. */
+  public @Nullable RemoteLogs findRemoteLogs() {
+    return remoteLogs;
+  }
+
+  /** Returns the remote logs, or throws KAFKA_STORAGE_ERROR on a broker without tiered storage. */
+  public RemoteLogs requireRemoteLogs() {
+    RemoteLogs current = remoteLogs;
+    if (current == null) {
+      throw new ApiException(ErrorCode.KAFKA_STORAGE_ERROR);
+    }
+    return current;
+  }
+
+  public void setRemoteLogs(RemoteLogs logs) {
+    remoteLogs = logs;
   }
 
   public long getMaxLagMs() {

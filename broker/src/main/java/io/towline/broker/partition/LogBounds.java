@@ -30,7 +30,7 @@ public final class LogBounds {
     return Optional.of(
         epoch == leaderEpoch
             ? atLogEnd
-            : log.getEpochs().findEnd(epoch, atLogEnd.endOffset()).orElse(atLogEnd));
+            : log.getEpochHistory().findEnd(epoch, atLogEnd.endOffset()).orElse(atLogEnd));
   }
 
   /**
@@ -40,7 +40,7 @@ public final class LogBounds {
    */
   private static long findLostPrefixEnd(PartitionLog log, int epoch) {
     synchronized (log) {
-      List<EpochCache.Entry> epochs = log.getEpochs().entries();
+      List<EpochCache.Entry> epochs = log.getEpochHistory().entries();
       if (epochs.isEmpty() || epochs.getFirst().epoch() <= epoch) {
         return -1;
       }
@@ -59,7 +59,7 @@ public final class LogBounds {
   public static ReadBounds computeReadBounds(
       ReplicaLog replicaLog, FetchRequest.Partition position, int leaderEpoch, boolean isFollower) {
     PartitionLog log = replicaLog.get();
-    long startOffset = log.getStartOffset();
+    long startOffset = log.getLogStartOffset();
     long endOffset = log.getEndOffset();
     long fetchOffset = position.fetchOffset();
     int lastEpoch = position.lastFetchedEpoch();
@@ -77,6 +77,16 @@ public final class LogBounds {
           ErrorCode.OFFSET_OUT_OF_RANGE,
           isFollower ? startOffset : -1,
           -1,
+          -1,
+          -1,
+          leaderEpoch,
+          DivergingEpoch.NONE);
+    }
+    if (isFollower && fetchOffset < log.getStartOffset()) {
+      return new ReadBounds(
+          ErrorCode.OFFSET_MOVED_TO_TIERED_STORAGE,
+          startOffset,
+          log.getHighWatermark(),
           -1,
           -1,
           leaderEpoch,
@@ -105,7 +115,7 @@ public final class LogBounds {
         var bounds =
             new ReadBounds(
                 ErrorCode.NONE,
-                extent.startOffset(),
+                Math.min(log.getLogStartOffset(), extent.startOffset()),
                 Math.min(log.getHighWatermark(), extent.endOffset()),
                 Math.min(replicaLog.getLastStableOffset(), extent.endOffset()),
                 -1,
@@ -135,7 +145,7 @@ public final class LogBounds {
       ReplicaLog replicaLog, long maxOffset, int leaderEpoch, DivergingEpoch divergence) {
     return new ReadBounds(
         ErrorCode.NONE,
-        replicaLog.get().getStartOffset(),
+        replicaLog.get().getLogStartOffset(),
         replicaLog.get().getHighWatermark(),
         replicaLog.getLastStableOffset(),
         maxOffset,

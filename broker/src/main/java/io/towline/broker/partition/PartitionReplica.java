@@ -301,6 +301,12 @@ public final class PartitionReplica {
     return requireLeadership(ANY_EPOCH).deleteRecords(offset);
   }
 
+  /** Deletes the committed records before {@code offset}, whatever {@code cleanup.policy} is. */
+  synchronized void expireRecords(long offset) {
+    getReplicaLog().advanceStartOffset(offset, broker.getDiskExecutor());
+    state.notifyWatchers(ReplicaWatcher.Change.STATE);
+  }
+
   /** Returns the lowest durable start offset among the live and the electable replicas. */
   public synchronized long getLowWatermark() {
     return requireLeadership(ANY_EPOCH)

@@ -93,14 +93,14 @@ public final class ReplicaCleanupGuard implements CleanupGuard {
       if (replica.isLeader()
           && confirmed.contains(replica, replica.getLeaderEpoch())
           && log.getPolicy().equals(policy)
-          && startOffset > log.getStartOffset()
+          && startOffset > log.getLogStartOffset()
           && startOffset <= log.getHighWatermark()) {
         LOG.info(
             "Retention deletes offsets {} to {} of {}",
-            log.getStartOffset(),
+            log.getLogStartOffset(),
             startOffset,
             log.getDirectory());
-        replica.deleteRecords(startOffset);
+        replica.expireRecords(startOffset);
       }
     }
   }

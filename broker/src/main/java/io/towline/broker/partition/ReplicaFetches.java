@@ -69,7 +69,8 @@ public final class ReplicaFetches {
         waiters.addFetchRetry(current.getEndOffset(), executor, retry);
         return null;
       }
-      if (replica.isFollowing(epoch) && state.getDurableStartOffset() < current.getStartOffset()) {
+      if (replica.isFollowing(epoch)
+          && state.getDurableStartOffset() < current.getLogStartOffset()) {
         // The leader acknowledges DeleteRecords once the position has the new start offset.
         broker
             .getScheduler()

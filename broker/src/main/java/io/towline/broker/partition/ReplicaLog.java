@@ -13,6 +13,7 @@ import io.towline.protocol.Records;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.log.LogOrigin;
 import io.towline.storage.log.PartitionLog;
+import io.towline.storage.log.RemotePrefix;
 import io.towline.storage.space.FreeSpace;
 import io.towline.storage.space.SpaceUse;
 import io.towline.storage.store.LogStore;
@@ -159,6 +160,7 @@ public final class ReplicaLog {
     }
     // The tail or the high watermark can make a recovery choose this log, so they come last.
     long startOffset = source.log.getStartOffset();
+    log.getRemotePrefix().savePrefix(source.log.getRemotePrefix().getPrefix());
     deletePrefix(startOffset, source.encodeStateBefore(startOffset));
     appendCopy(startOffset, tail);
     // The first batch of the tail can start below startOffset.
@@ -186,7 +188,7 @@ public final class ReplicaLog {
 
   public long getLastStableOffset() {
     return Math.max(
-        log.getStartOffset(),
+        log.getLogStartOffset(),
         producers.getTransactions().advanceFirstUnstableOffset(log.getHighWatermark()));
   }
 
@@ -207,6 +209,7 @@ public final class ReplicaLog {
       byte[] state = encodeStateBefore(startOffset);
       synchronized (log) {
         log.getStartState().saveState(startOffset, state);
+        log.getRemotePrefix().savePrefix(log.getRemotePrefix().getPrefix());
         log.append(batch.toBuffer());
       }
     } else {
@@ -248,7 +251,17 @@ public final class ReplicaLog {
     }
   }
 
+  /** Deletes the records below {@code offset}, both remote and local ones. */
   public void advanceStartOffset(long offset, Executor diskExecutor) {
+    if (offset > log.getLogStartOffset()) {
+      deleteLocalRecords(
+          offset, log.getRemotePrefix().getPrefix().deleteBelow(offset), diskExecutor);
+    }
+  }
+
+  /** Deletes the local records below {@code offset}, and keeps {@code prefix} in their place. */
+  public void deleteLocalRecords(long offset, RemotePrefix prefix, Executor diskExecutor) {
+    log.getRemotePrefix().savePrefix(prefix);
     if (offset > log.getStartOffset()) {
       getChecksummer().prepareDeletion(offset, diskExecutor);
       deletePrefix(offset, encodeStateBefore(offset));
@@ -287,10 +300,14 @@ public final class ReplicaLog {
     producers = factory.apply(producerPool);
   }
 
-  /** Discards all records. The producer state must be that at {@code offset}. */
-  public void restartAt(long offset) {
+  /**
+   * Discards all local records, and continues after {@code prefix}. The producer state must be that
+   * at {@code offset}.
+   */
+  public void restartAt(long offset, RemotePrefix prefix) {
     byte[] state = encodeStateBefore(offset);
     synchronized (log) {
+      log.getRemotePrefix().savePrefix(prefix);
       log.getStartState().saveState(offset, state);
       log.restartAt(offset);
     }

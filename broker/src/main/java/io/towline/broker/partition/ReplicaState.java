@@ -32,7 +32,7 @@ public final class ReplicaState {
     this.policy = policy;
     id = new PartitionId(getLog().getTopicId(), getLog().getPartition());
     backlogEndOffset = getLog().getEndOffset();
-    durableStart = new DurableStartOffset(getLog(), getLog().getStartOffset());
+    durableStart = new DurableStartOffset(getLog(), getLog().getLogStartOffset());
   }
 
   public PartitionId getId() {

@@ -24,7 +24,7 @@ public final class Throttle {
   private final AtomicLong bytesPerSecond;
   private final @Nullable Throttle lowPriority;
 
-  Throttle(Scheduler scheduler) {
+  public Throttle(Scheduler scheduler) {
     this.scheduler = scheduler;
     bytesPerSecond = new AtomicLong(Long.MAX_VALUE);
     bucket = new TokenBucket((double) Long.MAX_VALUE, BURST_SECONDS, getNowNanos());

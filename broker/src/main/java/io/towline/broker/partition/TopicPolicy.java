@@ -36,7 +36,8 @@ public record TopicPolicy(
     long timestampBeforeMaxMs,
     long timestampAfterMaxMs,
     IntPredicate leaderThrottled,
-    IntPredicate followerThrottled) {
+    IntPredicate followerThrottled,
+    TieredPolicy tiered) {
 
   /** Resolves the policy of a topic that has {@code overrides}, on broker {@code brokerId}. */
   public static TopicPolicy resolve(
@@ -73,7 +74,27 @@ public record TopicPolicy(
         values.get(TopicConfigs.MESSAGE_TIMESTAMP_BEFORE_MAX_MS),
         values.get(TopicConfigs.MESSAGE_TIMESTAMP_AFTER_MAX_MS),
         parseThrottledReplicas(values.get(TopicConfigs.LEADER_THROTTLED_REPLICAS), brokerId),
-        parseThrottledReplicas(values.get(TopicConfigs.FOLLOWER_THROTTLED_REPLICAS), brokerId));
+        parseThrottledReplicas(values.get(TopicConfigs.FOLLOWER_THROTTLED_REPLICAS), brokerId),
+        resolveTieredPolicy(values, isPaused));
+  }
+
+  private static TieredPolicy resolveTieredPolicy(Values values, boolean isPaused) {
+    boolean isEnabled = values.get(TopicConfigs.REMOTE_STORAGE_ENABLE);
+    // A local limit of -2 stands for the total one, and a lag of -1 for the local limit.
+    long localMs =
+        values.getUnless(
+            TopicConfigs.LOCAL_RETENTION_MS, -2, values.get(TopicConfigs.RETENTION_MS));
+    long localBytes =
+        values.getUnless(
+            TopicConfigs.LOCAL_RETENTION_BYTES, -2, values.get(TopicConfigs.RETENTION_BYTES));
+    return new TieredPolicy(
+        isEnabled,
+        isEnabled && !values.get(TopicConfigs.REMOTE_LOG_COPY_DISABLE),
+        !isEnabled && !isPaused && values.get(TopicConfigs.REMOTE_LOG_DELETE_ON_DISABLE),
+        localMs,
+        localBytes,
+        values.getUnless(TopicConfigs.REMOTE_COPY_LAG_MS, -1, localMs),
+        values.getUnless(TopicConfigs.REMOTE_COPY_LAG_BYTES, -1, localBytes));
   }
 
   private static int getSegmentBytes(Values values) {
@@ -115,6 +136,11 @@ public record TopicPolicy(
       EffectiveConfigs configs, MetadataImage image, Map<String, String> overrides) {
     <T> T get(ConfigKey<T> key) {
       return configs.getValue(image, overrides, key);
+    }
+
+    long getUnless(ConfigKey<Long> key, long placeholder, long replacement) {
+      long value = get(key);
+      return value == placeholder ? replacement : value;
     }
   }
 }

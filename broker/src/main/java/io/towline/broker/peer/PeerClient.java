@@ -68,11 +68,20 @@ public final class PeerClient<E, R extends Response> {
 
   /** Sends an entry that needs no key. The future fails unless its request is answered. */
   public CompletableFuture<R> sendEntry(int brokerId, E entry) {
+    return sendKeyedEntry(brokerId, new Object(), entry);
+  }
+
+  /** The same, in a request that has no other entry. */
+  public CompletableFuture<R> sendAlone(int brokerId, E entry) {
+    return sendKeyedEntry(brokerId, this, entry);
+  }
+
+  private CompletableFuture<R> sendKeyedEntry(int brokerId, Object key, E entry) {
     var result = new CompletableFuture<R>();
     sendCall(
         brokerId,
         new Call<>(
-            result,
+            key,
             entry,
             result::isDone,
             response -> {

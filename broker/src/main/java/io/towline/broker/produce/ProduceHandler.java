@@ -278,7 +278,7 @@ public final class ProduceHandler {
           }
           TopicPolicy policy = target.getPolicy();
           usesLogAppendTime = policy.usesLogAppendTime();
-          logStartOffset = target.getLog().getStartOffset();
+          logStartOffset = target.getLog().getLogStartOffset();
           validBatch = BatchValidator.validate(received, policy, clock.getWallClockMs(), budget);
         } catch (ApiException e) {
           validationFailure = e;

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Optional;
 
 /** Reads the state of a partition's producers and transactions from its files. */
@@ -37,6 +38,40 @@ public final class ProducerRecovery {
           states.getTransactions().trimEnding(log.getHighWatermark(), MAX_ENDING_COUNT);
         });
     return states;
+  }
+
+  /**
+   * Returns the state at {@code offset} that the {@code producers} of a remote segment's snapshot
+   * describe.
+   */
+  public static ProducerStates convertSnapshot(
+      List<StockProducers.Producer> producers, long offset, long wallClockMs, MemoryPool pool) {
+    var states = new ProducerStates(pool);
+    states
+        .getTransactions()
+        .addOpen(
+            StockProducers.listOpenTransactions(producers).stream()
+                .map(open ->
+                    new PartitionTransactions.Open(
+                        open.producerId(), open.epoch(), open.firstOffset()))
+                .toList());
+    states.recountTransactionBytes();
+    addProducers(producers, offset, wallClockMs, states);
+    // A snapshot has only the last batch of each producer.
+    states.setMissing(new MissingBatches(offset, wallClockMs));
+    return states;
+  }
+
+  private static void addProducers(
+      List<StockProducers.Producer> producers,
+      long endOffset,
+      long wallClockMs,
+      ProducerStates states) {
+    producers.stream()
+        .sorted(Comparator.comparingLong(StockProducers.Producer::timestamp))
+        .forEachOrdered(producer ->
+            states.putEntry(
+                producer.id(), ProducerEntry.convert(producer, endOffset, wallClockMs)));
   }
 
   static long getSavedOffset(PartitionLog log) {
@@ -101,11 +136,7 @@ public final class ProducerRecovery {
     long committedOffset = Math.min(log.getHighWatermark(), endOffset);
     // This keeps the producers with an open transaction from being evicted.
     states.setTransactions(PartitionTransactions.convert(stock, endOffset));
-    stock.listProducers().stream()
-        .sorted(Comparator.comparingLong(StockProducers.Producer::timestamp))
-        .forEachOrdered(producer ->
-            states.putEntry(
-                producer.id(), ProducerEntry.convert(producer, committedOffset, wallClockMs)));
+    addProducers(stock.listProducers(), committedOffset, wallClockMs, states);
     states.markIncompleteBelow(committedOffset);
     long minTruncationOffset = committedOffset;
     var batches = new BatchCursor(log, committedOffset, endOffset);

@@ -385,8 +385,8 @@ final class LeaderFetcher implements ResponseApplier.Listener {
     entry.isLagKnown = entry.replica.getFetches().matchesLeader();
     PartitionLog log = entry.replica.getLog();
     if (log.getEndOffset() != position.fetchOffset()
-        || log.getStartOffset() != position.logStartOffset()
-        || log.getEpochs().getLastEpoch() != position.lastFetchedEpoch()
+        || log.getLogStartOffset() != position.logStartOffset()
+        || log.getEpochHistory().getLastEpoch() != position.lastFetchedEpoch()
         || (!wasLagKnown && getMaxBytes(entry) > position.partitionMaxBytes())) {
       changed.add(entry);
     }

@@ -42,15 +42,36 @@ public final class PluginRuntime extends URLClassLoader {
     static final PluginRuntime INSTANCE = new PluginRuntime(listEntries());
   }
 
+  private final List<String> sharedPrefixes;
+
   PluginRuntime(List<String> entries) {
+    this(entries, PluginRuntime.class.getClassLoader(), SHARED_PREFIXES);
+  }
+
+  private PluginRuntime(List<String> entries, ClassLoader parent, List<String> sharedPrefixes) {
     super(
         "plugins",
         entries.stream().flatMap(PluginRuntime::expandEntry).toArray(URL[]::new),
-        PluginRuntime.class.getClassLoader());
+        parent);
+    this.sharedPrefixes = sharedPrefixes;
   }
 
   public static ClassLoader getClassLoader() {
     return Holder.INSTANCE;
+  }
+
+  /**
+   * Returns a loader for a plug-in with its own {@code classPath}, whose libraries replace the
+   * runtime's, apart from Kafka's.
+   */
+  public static ClassLoader createChildLoader(String classPath) {
+    return new PluginRuntime(
+        Stream.of(classPath.split(":", -1)).filter(entry -> !entry.isEmpty()).toList(),
+        getClassLoader(),
+        Stream.concat(
+                SHARED_PREFIXES.stream(),
+                Stream.of("org.apache.kafka.common.", "org.apache.kafka.server."))
+            .toList());
   }
 
   /**
@@ -68,7 +89,7 @@ public final class PluginRuntime extends URLClassLoader {
 
   @Override
   protected Class<?> loadClass(String name, boolean resolves) throws ClassNotFoundException {
-    if (SHARED_PREFIXES.stream().noneMatch(name::startsWith)) {
+    if (sharedPrefixes.stream().noneMatch(name::startsWith)) {
       synchronized (getClassLoadingLock(name)) {
         try {
           Class<?> loaded = findLoadedClass(name);

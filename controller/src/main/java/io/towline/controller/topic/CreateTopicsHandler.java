@@ -171,7 +171,7 @@ public final class CreateTopicsHandler
     checkNameAvailable(image, name);
     Map<String, String> overrides = readOverrides(topic);
     validator.validateTopic(image, Map.of(), overrides);
-    TieredTopics.validateChange(image, Map.of(), overrides);
+    TieredTopics.validateChange(image, Map.of(), overrides, validator.supportsTieredTopics());
     List<int[]> assignments =
         topic.assignments().isEmpty()
             ? placeReplicas(topic, partitions)

@@ -8,6 +8,8 @@ import static io.towline.metadata.config.ValueRules.defineIntRange;
 import static io.towline.metadata.config.ValueRules.require;
 
 import io.towline.config.Setting;
+import io.towline.metadata.ConfigResource;
+import io.towline.metadata.MetadataView;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -171,11 +173,9 @@ public final class TopicConfigs {
   public static final ConfigKey<Boolean> REMOTE_STORAGE_ENABLE =
       KEYS.add(
           defineBoolean(
-              "remote.storage.enable",
-              false,
-              "Whether stock brokers copy segments to tiered storage."));
+              "remote.storage.enable", false, "Whether leaders copy segments to tiered storage."));
 
-  static final ConfigKey<Long> LOCAL_RETENTION_MS =
+  public static final ConfigKey<Long> LOCAL_RETENTION_MS =
       KEYS.add(
           defineLong(
               "local.retention.ms",
@@ -183,7 +183,7 @@ public final class TopicConfigs {
               -2,
               "With tiered storage, the local retention time; -2 for retention.ms."),
           "log.local.retention.ms");
-  static final ConfigKey<Long> LOCAL_RETENTION_BYTES =
+  public static final ConfigKey<Long> LOCAL_RETENTION_BYTES =
       KEYS.add(
           defineLong(
               "local.retention.bytes",
@@ -191,7 +191,7 @@ public final class TopicConfigs {
               -2,
               "With tiered storage, the local retention size; -2 for retention.bytes."),
           "log.local.retention.bytes");
-  static final ConfigKey<Long> REMOTE_COPY_LAG_MS =
+  public static final ConfigKey<Long> REMOTE_COPY_LAG_MS =
       KEYS.add(
           defineLong(
               "remote.copy.lag.ms",
@@ -199,7 +199,7 @@ public final class TopicConfigs {
               -1,
               "With tiered storage, the age at which a segment is copied."),
           "log.remote.copy.lag.ms");
-  static final ConfigKey<Long> REMOTE_COPY_LAG_BYTES =
+  public static final ConfigKey<Long> REMOTE_COPY_LAG_BYTES =
       KEYS.add(
           defineLong(
               "remote.copy.lag.bytes",
@@ -207,10 +207,10 @@ public final class TopicConfigs {
               -1,
               "With tiered storage, the newer bytes after which a segment is copied."),
           "log.remote.copy.lag.bytes");
-  static final ConfigKey<Boolean> REMOTE_LOG_COPY_DISABLE =
+  public static final ConfigKey<Boolean> REMOTE_LOG_COPY_DISABLE =
       KEYS.add(
           defineBoolean("remote.log.copy.disable", false, "Whether tiered storage is read-only."));
-  static final ConfigKey<Boolean> REMOTE_LOG_DELETE_ON_DISABLE =
+  public static final ConfigKey<Boolean> REMOTE_LOG_DELETE_ON_DISABLE =
       KEYS.add(
           defineBoolean(
               "remote.log.delete.on.disable",
@@ -310,6 +310,10 @@ public final class TopicConfigs {
   }
 
   private TopicConfigs() {}
+
+  public static boolean isTiered(MetadataView metadata, String topicName) {
+    return isTiered(metadata.configs().get(ConfigResource.ofTopic(topicName)));
+  }
 
   /**
    * Returns whether a topic with {@code overrides} uses tiered storage, which has no broker

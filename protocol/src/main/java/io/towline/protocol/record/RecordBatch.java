@@ -173,6 +173,11 @@ public final class RecordBatch {
     return (attributes() & TRANSACTIONAL_FLAG) != 0;
   }
 
+  /** The same, from a buffer that starts with a batch's header. */
+  public static boolean isTransactional(ByteBuffer header) {
+    return (header.getShort(ATTRIBUTES_INDEX) & TRANSACTIONAL_FLAG) != 0;
+  }
+
   public boolean isControl() {
     return (attributes() & CONTROL_FLAG) != 0;
   }

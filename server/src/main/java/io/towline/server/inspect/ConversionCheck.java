@@ -7,6 +7,7 @@ import io.towline.config.Config;
 import io.towline.config.NodeSettings;
 import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataImage;
+import io.towline.metadata.TopicNames;
 import io.towline.metadata.config.EffectiveConfigs;
 import io.towline.metadata.config.TopicConfigs;
 import io.towline.network.Network;
@@ -49,12 +50,15 @@ public final class ConversionCheck {
       throws IOException {
     MetadataImage stored =
         new StoredMetadata(NodeSettings.getMetadataDirectory(config)).replayUntilDamage();
+    MetadataImage checked = stored;
     try {
       checkImage(config, stored, network);
     } catch (BrokerStartException refusal) {
       // The stored copy lacks what the operator has deleted since the broker stopped.
-      checkImage(config, readQuorumImage(config, clusterId).orElseThrow(() -> refusal), network);
+      checked = readQuorumImage(config, clusterId).orElseThrow(() -> refusal);
+      checkImage(config, checked, network);
     }
+    saveRemotePrefixes(config, checked);
     if (config.get(NodeSettings.PROCESS_ROLES).contains(NodeSettings.Role.CONTROLLER)) {
       requireNoFailure(config, findControllerFailures(config, clusterId, stored));
     } else {
@@ -113,10 +117,26 @@ public final class ConversionCheck {
 
   private static void checkImage(Config config, MetadataImage image, Network network)
       throws IOException {
-    StockFeatureCheck.requireAdmission(image, config.get(NodeSettings.NODE_ID), network);
+    StockFeatureCheck.requireAdmission(image, config, network);
     checkTimestamps(config, image);
     ListenerOverrideCheck.requireFileValues(config, image);
     requireNoFailure(config, findUnexplainedGaps(config, image));
+  }
+
+  /** Only the metadata tells the remote records of a stock log from lost ones. */
+  private static void saveRemotePrefixes(Config config, MetadataImage image) throws IOException {
+    for (Path directory : NodeDirectories.listStockDirectories(config)) {
+      try {
+        new StockDirectory(LocalDisk.INSTANCE, directory)
+            .saveRemotePrefixes(topic -> TopicConfigs.isTiered(image, topic));
+      } catch (IOException e) {
+        if (image.getTopic(TopicNames.REMOTE_LOG_METADATA) != null) {
+          throw e;
+        }
+        // The conversion takes the directory offline.
+        LOG.warn("Cannot check the logs in {}: {}", directory, e.toString());
+      }
+    }
   }
 
   /** Describes each of the broker's stock logs that may have lost records, and its remedy. */
@@ -130,7 +150,10 @@ public final class ConversionCheck {
       try {
         findings.addAll(
             new StockDirectory(LocalDisk.INSTANCE, directory)
-                .findUnexplainedGaps(isCompacted, Runtime.getRuntime().availableProcessors()));
+                .findUnexplainedGaps(
+                    isCompacted,
+                    topic -> TopicConfigs.isTiered(image, topic),
+                    Runtime.getRuntime().availableProcessors()));
       } catch (IOException e) {
         // The conversion reads the same listing and checkpoint files, and takes the directory
         // offline.

@@ -235,8 +235,7 @@ public final class PreflightCommand implements Callable<Integer> {
     try (QuorumClient quorum = ConversionCheck.openQuorum(config, clusterId);
         var network = new NettyNetwork(config)) {
       MetadataImage current = ImageReader.readRemote(quorum);
-      List<Integer> silentIds =
-          StockFeatureCheck.requireAdmission(current, config.get(NodeSettings.NODE_ID), network);
+      List<Integer> silentIds = StockFeatureCheck.requireAdmission(current, config, network);
       if (silentIds.isEmpty()) {
         findings.reportSuccess(
             "no share group, streams group or tiered topic keeps this broker out");

@@ -4,6 +4,7 @@ import io.towline.broker.admin.AdminSettings;
 import io.towline.broker.lifecycle.LifecycleSettings;
 import io.towline.broker.manager.ReplicaSettings;
 import io.towline.broker.quota.QuotaSettings;
+import io.towline.broker.tiered.TieredSettings;
 import io.towline.config.Config;
 import io.towline.config.ConfigException;
 import io.towline.config.ConfigProviders;
@@ -31,6 +32,7 @@ import io.towline.node.security.SecuritySettings;
 import io.towline.raft.QuorumSettings;
 import io.towline.server.http.HttpSettings;
 import io.towline.storage.StorageSettings;
+import io.towline.storage.remote.RemoteStoreSettings;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
@@ -80,7 +82,8 @@ public final class SettingCatalog {
                   StorageSettings.class,
                   GroupSettings.class,
                   TransactionSettings.class,
-                  QuotaSettings.class)));
+                  QuotaSettings.class)),
+          Map.entry("Tiered storage", List.of(RemoteStoreSettings.class, TieredSettings.class)));
 
   /**
    * Stock keys that change what is allowed or stored. Ignoring one would make behavior depend on
@@ -141,6 +144,10 @@ public final class SettingCatalog {
     new TreeMap<>(config.values())
         .forEach((key, value) -> {
           if (knownKeys.contains(LISTENER_PREFIX.matcher(key).replaceFirst(""))
+              || (ConfigValidator.supportsTieredTopics(config)
+                  && key.startsWith(config.get(RemoteStoreSettings.CONFIG_PREFIX)))
+              || key.startsWith(
+                  config.get(TieredSettings.METADATA_MANAGER_PREFIX) + "remote.log.metadata.topic.")
               || key.startsWith(ConfigProviders.PROVIDERS.name() + ".")) {
             return;
           }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataImage;
+import io.towline.metadata.TopicNames;
 import io.towline.simulator.disk.MemoryDisk;
 import io.towline.simulator.engine.Scheduler;
 import io.towline.simulator.engine.SimulatedNetwork;
@@ -148,7 +149,11 @@ final class BrokerFaults {
     return broker != null
         && broker.getBrokerEpoch() > damagedBroker.epoch()
         && Stream.concat(
-                Stream.of(SimulatedCluster.DATA_TOPIC_NAME),
+                Stream.of(
+                    SimulatedCluster.DATA_TOPIC_NAME,
+                    TieredWorkload.TOPIC_NAME,
+                    TieredWorkload.RECREATED_TOPIC_NAME,
+                    TopicNames.REMOTE_LOG_METADATA),
                 TransactionClients.TOPIC_NAMES.stream())
             .flatMap(name -> Stream.ofNullable(image.getTopic(name)))
             .flatMap(topic -> topic.partitions().streamValues())

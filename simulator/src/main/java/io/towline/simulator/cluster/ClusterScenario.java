@@ -9,6 +9,7 @@ import io.towline.controller.balance.BalanceSettings;
 import io.towline.controller.cluster.ClusterSettings;
 import io.towline.metadata.Broker;
 import io.towline.metadata.Partition;
+import io.towline.metadata.TopicNames;
 import io.towline.metadata.config.TopicConfigs;
 import io.towline.metadata.feature.MetadataVersion;
 import io.towline.node.follower.SnapshotSettings;
@@ -30,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /**
  * Controllers and brokers under producers, consumers, admin requests and a random subset of the
@@ -56,6 +58,7 @@ public final class ClusterScenario implements Scenario {
     COMPACTION,
     BALANCER,
     RACKS,
+    TIERED,
     RELAYS
   }
 
@@ -64,6 +67,7 @@ public final class ClusterScenario implements Scenario {
   private final boolean hasCompaction;
   private final boolean hasRelays;
   private final boolean hasRacks;
+  private final boolean isTiered;
   private final boolean hasBalancer;
 
   public ClusterScenario() {
@@ -76,7 +80,8 @@ public final class ClusterScenario implements Scenario {
     hasRacks = variant == Variant.RACKS;
     hasBalancer = variant == Variant.BALANCER;
     sharesEpochs = variant == Variant.SHARED_EPOCHS;
-    hasTransactions = sharesEpochs || variant == Variant.TRANSACTIONS;
+    isTiered = variant == Variant.TIERED;
+    hasTransactions = isTiered || sharesEpochs || variant == Variant.TRANSACTIONS;
   }
 
   /**
@@ -111,6 +116,14 @@ public final class ClusterScenario implements Scenario {
   /** Has four to six brokers, which get their metadata through relays or from followers. */
   public static ClusterScenario createWithRelays() {
     return new ClusterScenario(Variant.RELAYS);
+  }
+
+  /**
+   * Adds tiered topics, transactions on one of them, and a store that fails. Every record must stay
+   * readable, and no object may outlive its topic.
+   */
+  public static ClusterScenario createWithTieredStorage() {
+    return new ClusterScenario(Variant.TIERED);
   }
 
   /** Has six brokers in three racks, and adds failures of a whole rack. */
@@ -149,6 +162,9 @@ public final class ClusterScenario implements Scenario {
       if (hasRelays) {
         settings.put(RelaySettings.DELIVERY.name(), random.nextInt(5) == 0 ? "followers" : "tree");
       }
+      if (isTiered) {
+        settings.putAll(TieredWorkload.drawSettings(scheduler));
+      }
       var cluster = new SimulatedCluster(scheduler, failures, spec, version, settings);
       if (hasCompaction) {
         cluster.addSecondDirectories();
@@ -165,12 +181,16 @@ public final class ClusterScenario implements Scenario {
       clients.forEach(DataClients::start);
       TransactionClients transactions = hasTransactions ? startTransactions(cluster) : null;
       CompactedTable table = hasCompaction ? startTable(cluster) : null;
+      TieredWorkload tiered = isTiered ? startTiered(cluster) : null;
       BalanceOperator operator = hasBalancer ? new BalanceOperator(cluster) : null;
       if (operator != null) {
         operator.start();
       }
       runFaults(cluster, losesDisks, hasBalancer ? BALANCER_DURATION_FACTOR : 1);
       DivergenceOperator.start(cluster);
+      if (tiered != null) {
+        tiered.stop();
+      }
       if (operator != null) {
         operator.stop();
         waitUntil(cluster, "the balancer completes its work", operator::isComplete);
@@ -182,7 +202,28 @@ public final class ClusterScenario implements Scenario {
       if (table != null) {
         checkTable(cluster, table);
       }
+      if (tiered != null) {
+        waitUntil(cluster, "every tiered record is read", tiered.expectWholePass());
+        tiered.deleteTopics();
+        waitUntil(
+            cluster,
+            "no object outlives its topic",
+            () -> cluster.getStore().getObjects().isEmpty());
+      }
     }
+  }
+
+  private static TieredWorkload startTiered(SimulatedCluster cluster) {
+    var tiered = new TieredWorkload(cluster);
+    tiered.createTopic(TieredWorkload.TOPIC_NAME);
+    waitUntil(
+        cluster,
+        "the tiered topics exist",
+        () ->
+            Stream.of(TieredWorkload.TOPIC_NAME, TopicNames.REMOTE_LOG_METADATA)
+                .allMatch(name -> cluster.getHistory().getLatestImage().getTopic(name) != null));
+    tiered.start();
+    return tiered;
   }
 
   private static CompactedTable startTable(SimulatedCluster cluster) {
@@ -214,7 +255,13 @@ public final class ClusterScenario implements Scenario {
         TransactionClients.TOPIC_NAMES.stream()
             .map(name ->
                 new CreateTopicsRequest.Topic(
-                    name, TransactionClients.PARTITION_COUNT, (short) 3, List.of(), List.of()))
+                    name,
+                    TransactionClients.PARTITION_COUNT,
+                    (short) 3,
+                    List.of(),
+                    isTiered && name.equals(TransactionClients.TOPIC_NAME)
+                        ? TieredWorkload.drawTopicConfigs(cluster.getScheduler())
+                        : List.of()))
             .toList();
     cluster.sendRequest(
         requireNonNull(cluster.getQuorum().findLeader()),
@@ -252,7 +299,9 @@ public final class ClusterScenario implements Scenario {
                     scheduler.pickRandom(
                         hasRacks
                             ? List.of(6)
-                            : hasRelays || hasBalancer ? List.of(4, 5, 6) : List.of(3, 3, 4)),
+                            : hasRelays || hasBalancer || isTiered
+                                ? List.of(4, 5, 6)
+                                : List.of(3, 3, 4)),
                     Implementation.TOWLINE));
     return scheduler.getRandom().nextInt(5) == 0 ? spec.withDynamicVoters(1, false) : spec;
   }

@@ -12,12 +12,14 @@ import io.towline.broker.manager.Environment;
 import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.replication.Peers;
+import io.towline.broker.tiered.TieredEnvironment;
 import io.towline.config.Config;
 import io.towline.config.concurrent.Scheduler;
 import io.towline.config.resource.MemoryPool;
 import io.towline.config.resource.ResourceBudget;
 import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataImage;
+import io.towline.metadata.config.ConfigValidator;
 import io.towline.network.Endpoint;
 import io.towline.network.Futures;
 import io.towline.network.RequestSender;
@@ -61,7 +63,9 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -441,6 +445,20 @@ final class SimulatedBroker implements MetadataListener, Peers {
     @Override
     public void startStore(LogStore store) {
       // The process's thread has done the stores' work since their recovery.
+    }
+
+    @Override
+    public Optional<TieredEnvironment> createTieredEnvironment() {
+      if (!ConfigValidator.supportsTieredTopics(cluster.createConfig(host.getNode()))) {
+        return Optional.empty();
+      }
+      MemoryDisk disk = host.getNode().getMachine().getDisk();
+      Supplier<ProcessThread> threads =
+          () ->
+              new ProcessThread(host, cluster.getFailures(), SimulatedBroker.this::scheduleCommit);
+      return Optional.of(
+          new TieredEnvironment(
+              cluster.getStore().connect(threads.get(), disk), threads.get(), threads.get(), disk));
     }
 
     @Override

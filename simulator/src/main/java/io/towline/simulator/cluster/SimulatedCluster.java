@@ -62,6 +62,7 @@ final class SimulatedCluster {
   private final Map<Integer, Boolean> fenceSupport = new HashMap<>();
   private final List<QuorumNode> brokerNodes;
   private final List<RecordTracker> trackers = new ArrayList<>();
+  private final SimulatedStore store;
   private boolean hasTwoDirectories;
   private boolean hasRacks;
 
@@ -75,6 +76,7 @@ final class SimulatedCluster {
     this.failures = failures;
     this.metadataVersion = metadataVersion;
     this.settings = settings;
+    store = new SimulatedStore(scheduler);
     history = new MetadataHistory(scheduler);
     quorum = new QuorumCluster(scheduler, spec, this::createApplication);
     quorum.setWitnessInMemory(scheduler.getRandom().nextBoolean());
@@ -88,6 +90,10 @@ final class SimulatedCluster {
 
   UncaughtFailures getFailures() {
     return failures;
+  }
+
+  SimulatedStore getStore() {
+    return store;
   }
 
   MetadataHistory getHistory() {

@@ -52,7 +52,9 @@ import io.towline.simulator.quorum.ReplicaHost;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
@@ -121,20 +123,27 @@ final class SimulatedController implements MetadataListener, BrokerChannel {
 
   /** Sets the data topic's minimum ISR, as a config request does, if this controller is active. */
   void setMinIsr(int value) {
-    var record =
-        new ConfigRecord(
-            ConfigResource.TOPIC,
-            SimulatedCluster.DATA_TOPIC_NAME,
-            TopicConfigs.MIN_INSYNC_REPLICAS.name(),
-            Integer.toString(value));
+    setTopicConfigs(
+        SimulatedCluster.DATA_TOPIC_NAME,
+        Map.of(TopicConfigs.MIN_INSYNC_REPLICAS.name(), Integer.toString(value)));
+  }
+
+  /** Commits {@code configs} without their validation, if this controller is active. */
+  void setTopicConfigs(String topicName, Map<String, String> configs) {
+    List<ConfigRecord> records =
+        new TreeMap<>(configs)
+            .entrySet().stream()
+                .map(entry ->
+                    new ConfigRecord(
+                        ConfigResource.TOPIC, topicName, entry.getKey(), entry.getValue()))
+                .toList();
     thread.execute(() ->
         core.getEngine()
             .submit(
                 Task.ofSingleStep(
-                    "set minimum ISR",
+                    "set topic configs",
                     Priority.NORMAL,
-                    changes ->
-                        core.getMinIsrChanges().appendConfigRecords(changes, List.of(record)))));
+                    changes -> core.getMinIsrChanges().appendConfigRecords(changes, records))));
   }
 
   /** Gives the balancer {@code command}, if this controller is active. */

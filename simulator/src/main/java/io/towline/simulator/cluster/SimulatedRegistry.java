@@ -8,9 +8,11 @@ import io.towline.protocol.Request;
 import io.towline.protocol.Response;
 import io.towline.protocol.message.cluster.AlterPartitionRequest;
 import io.towline.protocol.message.cluster.BrokerHeartbeatRequest;
+import io.towline.protocol.message.data.DeleteRecordsRequest;
 import io.towline.protocol.message.data.DescribeLogDirsRequest;
 import io.towline.protocol.message.data.InitProducerIdRequest;
 import io.towline.protocol.message.data.ListOffsetsRequest;
+import io.towline.protocol.message.data.OffsetForLeaderEpochRequest;
 import io.towline.protocol.message.data.ProduceRequest;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.group.ListGroupsRequest;
@@ -42,6 +44,8 @@ final class SimulatedRegistry implements ApiRegistry {
             ProduceRequest.class,
             FetchRequest.class,
             ListOffsetsRequest.class,
+            OffsetForLeaderEpochRequest.class,
+            DeleteRecordsRequest.class,
             DescribeLogDirsRequest.class,
             ListGroupsRequest.class,
             ListTransactionsRequest.class,

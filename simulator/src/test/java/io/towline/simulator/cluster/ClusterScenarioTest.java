@@ -84,6 +84,20 @@ class ClusterScenarioTest {
   }
 
   @Test
+  void keepsTieredRecordsAndLeavesNoObjectUnderRandomFaults() {
+    SeedSuite.assertSeedsPass("tiered", ClusterScenario.createWithTieredStorage(), 60)
+        .assertReached(
+            "remote range read",
+            "remote index read: LEADER_EPOCH",
+            "remote index read: TRANSACTION",
+            "timestamp search checked",
+            "tiered records deleted",
+            "store error",
+            "object written after its timeout",
+            "unfinished upload deleted");
+  }
+
+  @Test
   void seedDeterminesTheWholeRun() {
     SeedRunner.Report first = SeedRunner.run(new ClusterScenario(), 0, 30, 2, 1);
     assertThat(SeedRunner.run(new ClusterScenario(), 0, 30, 2, 1)).isEqualTo(first);

@@ -85,7 +85,7 @@ final class StockFiles {
 
   static List<String> findGaps(ScriptedBroker broker, boolean isCompacted) throws IOException {
     return new StockDirectory(broker.disk, broker.paths.getFirst())
-        .findUnexplainedGaps(_ -> isCompacted, 1);
+        .findUnexplainedGaps(_ -> isCompacted, _ -> false, 1);
   }
 
   static void convertDirectory(ScriptedBroker broker) throws IOException {

@@ -657,7 +657,7 @@ class StockConversionTest {
 
   private List<String> findGaps() throws IOException {
     return new StockDirectory(disk, DATA)
-        .findUnexplainedGaps(topic -> isCompacted && topic.equals("events"), 1);
+        .findUnexplainedGaps(topic -> isCompacted && topic.equals("events"), _ -> false, 1);
   }
 
   private void assertRefusedUntilAccepted(String message, Long... expectedOffsets)

@@ -14,6 +14,11 @@ public final class OpenTransactions {
 
   private final SequencedMap<Long, Transaction> transactions = new LinkedHashMap<>();
 
+  /** Adds one that was open before the scan. The oldest must come first. */
+  public void addTransaction(Transaction transaction) {
+    transactions.put(transaction.producerId, transaction);
+  }
+
   /** Returns the transaction that {@code batch} aborts, or null. */
   public @Nullable Transaction addBatch(RecordBatch batch) {
     long producerId = batch.producerId();

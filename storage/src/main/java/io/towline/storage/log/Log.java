@@ -113,6 +113,7 @@ public sealed class Log implements Closeable permits PartitionLog {
     return Optional.ofNullable(damage);
   }
 
+  /** Returns the offset of the first local record. */
   public final long getStartOffset() {
     return segments.getStartOffset();
   }

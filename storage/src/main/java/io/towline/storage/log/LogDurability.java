@@ -24,6 +24,11 @@ final class LogDurability {
     return durableVersion;
   }
 
+  /** Notes that a recovery has made the log's current state durable. */
+  void markRecovered() {
+    durableVersion = log.version;
+  }
+
   /** Starts to bypass if enough bytes await a sync once {@code expectedBytes} are appended. */
   void updateBypassing(LogOwner owner, long expectedBytes) {
     isBypassing |= log.appendedBytes + expectedBytes - durableBytes >= owner.getBypassBytes();

@@ -1,7 +1,9 @@
 package io.towline.storage.log;
 
 import io.towline.protocol.Uuid;
+import io.towline.storage.EpochCache;
 import io.towline.storage.cache.FileCache;
+import io.towline.storage.disk.ChecksummedFile;
 import io.towline.storage.segment.IndexFile;
 import io.towline.storage.segment.LogLoader;
 import io.towline.storage.segment.Segment;
@@ -38,6 +40,7 @@ public final class PartitionLog extends Log {
   private final StartState startState = new StartState(this);
   private final LogDurability durability = new LogDurability(this);
   private final DirectoryRemoval removal;
+  private final RemotePrefixState remotePrefix = new RemotePrefixState(this);
   private volatile LogPolicy policy = LogPolicy.RETAIN_ALL;
   private volatile WriteMode writeMode = WriteMode.CACHED;
   private volatile long highWatermark;
@@ -97,6 +100,23 @@ public final class PartitionLog extends Log {
 
   public DirectoryRemoval getRemoval() {
     return removal;
+  }
+
+  public RemotePrefixState getRemotePrefix() {
+    return remotePrefix;
+  }
+
+  /**
+   * Returns the start offset that clients see. Only in a tiered log is it below {@link
+   * #getStartOffset}.
+   */
+  public long getLogStartOffset() {
+    return remotePrefix.getLogStartOffset();
+  }
+
+  /** Returns the leader epochs from {@link #getLogStartOffset} on. */
+  public EpochCache getEpochHistory() {
+    return remotePrefix.getEpochHistory();
   }
 
   public Uuid getTopicId() {
@@ -222,12 +242,14 @@ public final class PartitionLog extends Log {
       throws IOException {
     isCreationDurable = true;
     recoveryFiles.loadState(maxStateOffset);
+    remotePrefix.loadFile();
     recoveredEndOffset = getEndOffset();
     highWatermark = Math.clamp(savedHighWatermark, getStartOffset(), getEndOffset());
     synchronized (this) {
       segments.evict(0);
       compaction = savedCompaction.truncate(getEndOffset());
       durableEndOffset = getEndOffset();
+      durability.markRecovered();
     }
   }
 
@@ -253,11 +275,22 @@ public final class PartitionLog extends Log {
     restartAt(getEndOffset());
   }
 
-  void addWalEntry(WalEntry entry) {
+  void addWalEntry(WalEntry entry, @Nullable Runnable completion) {
     LogOwner owner = store;
     if (owner != null) {
-      owner.getWriteAheadLog().add(entry, null);
+      owner.getWriteAheadLog().add(entry, completion);
     }
+  }
+
+  /**
+   * Overwrites a file, without a sync, whose content the write-ahead log holds. Requires the write
+   * lock.
+   */
+  void writeLoggedFile(Path path, byte[] content) throws IOException {
+    // A crash can tear the file, so the write-ahead log must durably hold the content first.
+    beforeWrite(/* removes= */ true);
+    writer.prepareDirectory(false);
+    ChecksummedFile.writeUnsynced(files.getDisk(), path, content);
   }
 
   boolean isDetached() {

@@ -27,9 +27,9 @@ public final class RecoveryFiles {
       LogFlusher.@Nullable Changes changes,
       @Nullable StateSnapshot state,
       long removalVersion,
-      boolean hasStartState) {
+      boolean hasLoggedFile) {
     public boolean hasWrites() {
-      return hasStartState || (changes != null && !changes.writes().isEmpty());
+      return hasLoggedFile || (changes != null && !changes.writes().isEmpty());
     }
   }
 
@@ -144,7 +144,8 @@ public final class RecoveryFiles {
         log.writer.prepareDirectory(false);
       }
       boolean hasStartState = changes != null && log.getStartState().writeFile();
-      return new PendingCheckpoint(log, changes, state, removalVersion, hasStartState);
+      boolean hasPrefix = changes != null && log.getRemotePrefix().writeFile();
+      return new PendingCheckpoint(log, changes, state, removalVersion, hasStartState || hasPrefix);
     } finally {
       isCheckpointing = false;
       log.writeLock.unlock();

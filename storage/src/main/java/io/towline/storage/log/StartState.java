@@ -34,7 +34,7 @@ public final class StartState {
           ByteBuffer.allocate(Long.BYTES + state.length).putLong(startOffset).put(state).flip();
       unwrittenContent = content.duplicate();
       log.addWalEntry(
-          new WalEntry.Append(log.identity.logId(), WalEntry.START_STATE_VERSION, content));
+          new WalEntry.Append(log.identity.logId(), WalEntry.START_STATE_VERSION, content), null);
     }
   }
 
@@ -57,11 +57,7 @@ public final class StartState {
       content = unwrittenContent;
       unwrittenContent = null;
     }
-    // A crash can tear the file, so the write-ahead log must durably hold the content first.
-    log.beforeWrite(/* removes= */ true);
-    log.writer.prepareDirectory(false);
-    ChecksummedFile.writeUnsynced(
-        log.files.getDisk(),
+    log.writeLoggedFile(
         log.directory.resolve(FILE_NAME),
         ChecksummedFile.encode(writer -> writer.writeRaw(content)));
     return true;

@@ -43,6 +43,7 @@ final class LogReplay {
   private LogOrigin origin;
   private final List<Change> changes = new ArrayList<>();
   private final List<WalRegion> startStates = new ArrayList<>();
+  private @Nullable WalRegion remotePrefix;
   private CompactionProgress compaction;
 
   /** The epochs at {@code savedVersion} or later, without those that a removal has outdated. */
@@ -91,6 +92,8 @@ final class LogReplay {
   void addAppend(long version, WalRegion region) {
     if (version == WalEntry.START_STATE_VERSION) {
       startStates.add(region);
+    } else if (version == WalEntry.REMOTE_PREFIX_VERSION) {
+      remotePrefix = region;
     } else {
       changes.add(new Append(version, region));
     }
@@ -135,6 +138,7 @@ final class LogReplay {
       savedEpochs = EpochCache.EMPTY;
       startOffset = strayStartOffset.getAsLong();
       startStates.clear();
+      remotePrefix = null;
     }
     var missingSegments = new MissingSegments(files.getDisk(), directory);
     LogLoader loader = loadSegments(missingSegments);
@@ -176,6 +180,9 @@ final class LogReplay {
     }
     for (WalRegion region : startStates) {
       log.getStartState().restoreContent(region.readBytes(files));
+    }
+    if (remotePrefix != null) {
+      log.getRemotePrefix().restoreContent(remotePrefix.readBytes(files));
     }
     // The pending checkpoint would retain the batches that it writes.
     log.shrinkCache(0);

@@ -37,7 +37,7 @@ public final class DirectoryNames {
               "|",
               "\\d{20}\\.log(\\.cleaned|\\.deleted)?",
               "partition\\.metadata(\\.tmp)?",
-              "towline-(gap|accept-gaps)",
+              "towline-(gap|accept-gaps|remote-prefix)",
               StrayMarker.FILE_NAME,
               TOWLINE_FILE_NAME.pattern(),
               STOCK_FILE_NAME.pattern()));
@@ -84,6 +84,13 @@ public final class DirectoryNames {
     Path deleted = findUnusedSibling(disk, directory, DELETED_SUFFIX);
     disk.rename(directory, deleted);
     return deleted;
+  }
+
+  /**
+   * Returns a path for temporary files that are named like a log's, which the next start removes.
+   */
+  public static Path getScratchPath(Path dataDirectory, String uniqueName) {
+    return dataDirectory.resolve("scratch." + uniqueName + DELETED_SUFFIX);
   }
 
   /** Removes a deleted log's files, and keeps the directory as a stray if it has any others. */

@@ -21,8 +21,11 @@ final class CheckpointText {
   /** Returns nothing if the file is malformed. A missing or empty file has no entries. */
   static Optional<List<MatchResult>> readEntries(Disk disk, Path path, Pattern entryPattern)
       throws IOException {
-    List<String> lines =
-        disk.exists(path) ? new String(disk.readAll(path), UTF_8).lines().toList() : List.of();
+    return parseEntries(disk.exists(path) ? disk.readAll(path) : new byte[0], entryPattern);
+  }
+
+  static Optional<List<MatchResult>> parseEntries(byte[] content, Pattern entryPattern) {
+    List<String> lines = new String(content, UTF_8).lines().toList();
     List<MatchResult> entries =
         lines.stream()
             .map(entryPattern::matcher)

@@ -76,6 +76,9 @@ public final class DirectoryHandover {
     // After a kill, the end of a conversion may be visible but not durable.
     disk.syncDirectory(directory);
     disk.createDirectories(directory.resolve(GUARD_NAME));
+    for (Path path : StoreRecovery.listLogDirectories(disk, directory)) {
+      TieredHandover.deleteExportedFiles(new StockPartition(disk, path));
+    }
     // Stock also creates these files in a start that the guard ends.
     for (OffsetFile file : OffsetFile.values()) {
       disk.delete(file.getPath(directory));
@@ -98,11 +101,12 @@ public final class DirectoryHandover {
       if (log.getSizeBytes() == 0 && log.getEndOffset() > 0) {
         createEmptySegment(disk, log);
       }
+      TieredHandover.exportPrefix(disk, log);
     }
     try (Volume volume = disk.openVolume(directory)) {
       volume.sync();
     }
-    OffsetFile.START_OFFSETS.writeOffsets(disk, directory, logs, PartitionLog::getStartOffset);
+    OffsetFile.START_OFFSETS.writeOffsets(disk, directory, logs, PartitionLog::getLogStartOffset);
     OffsetFile.HIGH_WATERMARKS.writeOffsets(disk, directory, logs, PartitionLog::getHighWatermark);
     disk.deleteDirectory(directory.resolve(GUARD_NAME));
   }

@@ -70,13 +70,14 @@ final class GapCheck {
   /**
    * Describes the first gap that prevents a conversion, and its remedy.
    *
-   * @param hasEpochFile whether the log must have stock's {@code leader-epoch-checkpoint}
+   * @param checksStart whether the first segment must start where {@code leader-epoch-checkpoint}
+   *     does
    */
-  Optional<String> findGap(boolean hasEpochFile) throws IOException {
+  Optional<String> findGap(boolean checksStart) throws IOException {
     if (segments.isEmpty()) {
       return Optional.empty();
     }
-    Optional<String> finding = hasEpochFile && !isAccepted ? checkStart() : Optional.empty();
+    Optional<String> finding = checksStart && !isAccepted ? checkStart() : Optional.empty();
     long endOffset = 0;
     for (var segment : segments.headMap(segments.lastKey()).entrySet()) {
       long nextOffset = segments.tailMap(segment.getKey(), false).firstKey();

@@ -10,6 +10,7 @@ import io.towline.storage.log.ConvertedStartState;
 import io.towline.storage.log.LogCheckpoint;
 import io.towline.storage.log.LogOrigin;
 import io.towline.storage.log.PartitionLog;
+import io.towline.storage.log.RemotePrefix;
 import io.towline.storage.recovery.Checkpoint;
 import io.towline.storage.recovery.Parallel;
 import io.towline.storage.recovery.StoreRecovery;
@@ -94,8 +95,10 @@ public final class StockDirectory {
    * not be converted. Stock may be running.
    *
    * @param isCompacted whether the {@code cleanup.policy} of a topic name includes {@code compact}
+   * @param isTiered whether the logs of a topic name may start in the remote store
    */
-  public List<String> findUnexplainedGaps(Predicate<String> isCompacted, int threadCount)
+  public List<String> findUnexplainedGaps(
+      Predicate<String> isCompacted, Predicate<String> isTiered, int threadCount)
       throws IOException {
     var findings = new ConcurrentSkipListSet<String>();
     Parallel.forEach(
@@ -105,7 +108,7 @@ public final class StockDirectory {
           try {
             // A directory without a topic id becomes a stray.
             if (PartitionMetadataFile.read(disk, path).isPresent()) {
-              findUnexplainedGap(path, isCompacted).ifPresent(findings::add);
+              findUnexplainedGap(path, isCompacted, isTiered).ifPresent(findings::add);
             }
           } catch (NoSuchFileException _) {
             // A running stock broker has deleted the file.
@@ -117,18 +120,40 @@ public final class StockDirectory {
     return List.copyOf(findings);
   }
 
-  private Optional<String> findUnexplainedGap(Path path, Predicate<String> isCompacted)
-      throws IOException {
+  private Optional<String> findUnexplainedGap(
+      Path path, Predicate<String> isCompacted, Predicate<String> isTiered) throws IOException {
     String name = path.getFileName().toString();
     var check =
         new GapCheck(
             new StockPartition(disk, path),
-            isCompacted.test(name.substring(0, name.lastIndexOf('-'))),
+            isCompacted.test(parseTopic(path)),
             startOffsets.getOrDefault(name, 0L),
             compactedOffsets.getOrDefault(name, 0L),
             getRecoveryPoint(name));
     // A conversion clears both of these before it deletes the leader epochs.
-    return check.findGap(/* hasEpochFile= */ wasShutDown || recoveryPoints.containsKey(name));
+    boolean hasEpochFile = wasShutDown || recoveryPoints.containsKey(name);
+    return check.findGap(/* checksStart= */ hasEpochFile && !isTiered.test(parseTopic(path)));
+  }
+
+  /**
+   * Saves where the tiered logs start, which must precede their conversion. Stock ignores the
+   * files.
+   */
+  public void saveRemotePrefixes(Predicate<String> isTiered) throws IOException {
+    for (Path path : StoreRecovery.listLogDirectories(disk, directory)) {
+      if (isTiered.test(parseTopic(path))) {
+        TieredHandover.importPrefix(
+            new StockPartition(disk, path),
+            startOffsets.getOrDefault(path.getFileName().toString(), 0L));
+      } else {
+        disk.delete(RemotePrefix.getPath(path));
+      }
+    }
+  }
+
+  private static String parseTopic(Path path) {
+    String name = path.getFileName().toString();
+    return name.substring(0, name.lastIndexOf('-'));
   }
 
   private long getRecoveryPoint(String name) {

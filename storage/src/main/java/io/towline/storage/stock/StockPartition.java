@@ -32,7 +32,6 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongToIntFunction;
 import java.util.function.Supplier;
-import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
@@ -46,8 +45,6 @@ record StockPartition(Disk disk, Path directory) {
   private static final Logger LOG = LoggerFactory.getLogger(StockPartition.class);
 
   private static final Pattern OFFSET_FILE_NAME = Pattern.compile("(0\\d{19})(\\..+)");
-
-  private static final Pattern EPOCH_ENTRY = Pattern.compile("(\\d{1,9}) (\\d{1,18})");
 
   /** The length of the smallest message in format 0. */
   private static final int MIN_LEGACY_LENGTH = 14;
@@ -255,22 +252,10 @@ record StockPartition(Disk disk, Path directory) {
     deleteFiles(DirectoryNames.STOCK_FILE_NAME);
   }
 
-  /**
-   * Reads entries of the form {@code EPOCH START_OFFSET}. Returns no epochs if the file is missing
-   * or malformed.
-   */
+  /** Returns no epochs if the file is missing or malformed. */
   EpochCache readEpochs() throws IOException {
-    Path path = directory.resolve("leader-epoch-checkpoint");
-    List<MatchResult> entries =
-        CheckpointText.readEntries(disk, path, EPOCH_ENTRY).orElse(List.of());
-    EpochCache epochs = EpochCache.EMPTY;
-    for (MatchResult entry : entries) {
-      if (Integer.parseInt(entry.group(1)) <= epochs.getLastEpoch()) {
-        return EpochCache.EMPTY;
-      }
-      epochs = epochs.assign(Integer.parseInt(entry.group(1)), Long.parseLong(entry.group(2)));
-    }
-    return epochs.entries().size() == entries.size() ? epochs : EpochCache.EMPTY;
+    Path path = directory.resolve(LeaderEpochFile.NAME);
+    return disk.exists(path) ? LeaderEpochFile.parseEpochs(disk.readAll(path)) : EpochCache.EMPTY;
   }
 
   private static boolean isLegacyHeader(ByteBuffer header, long baseOffset) {

@@ -1,8 +1,10 @@
 package io.towline.storage.stock;
 
 import io.towline.storage.batch.AbortedTransactions;
+import io.towline.storage.batch.OpenTransactions;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.zip.CRC32C;
@@ -63,6 +65,55 @@ public final class StockProducers {
         : Optional.empty();
   }
 
+  /** Returns the content of two of stock's files, or nothing if one is malformed. */
+  public static Optional<StockProducers> parseFiles(byte[] snapshot, byte[] transactionIndex) {
+    return encode(snapshot, transactionIndex).flatMap(StockProducers::decode);
+  }
+
+  /** Returns a {@code .snapshot} file. */
+  public static byte[] encodeSnapshot(List<Producer> producers) {
+    var bytes = ByteBuffer.allocate(PRODUCERS_INDEX + PRODUCER_BYTES * producers.size());
+    bytes.putShort(SNAPSHOT_VERSION).putInt(0).putInt(producers.size());
+    for (Producer producer : producers) {
+      bytes
+          .putLong(producer.id)
+          .putShort(producer.epoch)
+          .putInt(producer.lastSequence)
+          .putLong(producer.lastOffset)
+          .putInt(producer.lastOffsetDelta)
+          .putLong(producer.timestamp)
+          .putInt(producer.coordinatorEpoch)
+          .putLong(producer.transactionStartOffset);
+    }
+    return bytes.putInt(Short.BYTES, computeChecksum(bytes)).array();
+  }
+
+  /**
+   * Returns an entry of a {@code .txnindex} file. No transaction below {@code lastStableOffset} is
+   * open after the marker.
+   */
+  public static byte[] encodeAbort(
+      long producerId, long firstOffset, long markerOffset, long lastStableOffset) {
+    return ByteBuffer.allocate(ABORTED_BYTES)
+        .putShort((short) 0)
+        .putLong(producerId)
+        .putLong(firstOffset)
+        .putLong(markerOffset)
+        .putLong(lastStableOffset)
+        .array();
+  }
+
+  /** Returns the open transactions of {@code producers}, the oldest first. */
+  public static List<OpenTransactions.Transaction> listOpenTransactions(List<Producer> producers) {
+    return producers.stream()
+        .filter(producer -> producer.transactionStartOffset >= 0)
+        .sorted(Comparator.comparingLong(Producer::transactionStartOffset))
+        .map(producer ->
+            new OpenTransactions.Transaction(
+                producer.id, producer.epoch, producer.transactionStartOffset))
+        .toList();
+  }
+
   /** Returns nothing unless a conversion has saved {@code state}. */
   public static Optional<StockProducers> decode(byte[] state) {
     var bytes = ByteBuffer.wrap(state);
@@ -101,12 +152,16 @@ public final class StockProducers {
     if (snapshot.limit() < PRODUCERS_INDEX) {
       return false;
     }
-    var checksum = new CRC32C();
-    checksum.update(snapshot.duplicate().position(COUNT_INDEX));
     return snapshot.getShort(0) == SNAPSHOT_VERSION
-        && snapshot.getInt(Short.BYTES) == (int) checksum.getValue()
+        && snapshot.getInt(Short.BYTES) == computeChecksum(snapshot)
         && snapshot.limit() - PRODUCERS_INDEX
             == (long) PRODUCER_BYTES * snapshot.getInt(COUNT_INDEX);
+  }
+
+  private static int computeChecksum(ByteBuffer snapshot) {
+    var checksum = new CRC32C();
+    checksum.update(snapshot.duplicate().position(COUNT_INDEX));
+    return (int) checksum.getValue();
   }
 
   private boolean isTransactionIndexValid() {

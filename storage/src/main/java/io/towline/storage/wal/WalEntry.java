@@ -19,6 +19,9 @@ public sealed interface WalEntry {
    */
   long START_STATE_VERSION = -1;
 
+  /** The version of an {@link Append} that holds a log's remote prefix in place of batches. */
+  long REMOTE_PREFIX_VERSION = -2;
+
   record Create(LogIdentity identity) implements WalEntry {}
 
   record Delete(long logId) implements WalEntry {}

@@ -6,6 +6,7 @@ import io.towline.broker.partition.LocalBroker;
 import io.towline.broker.partition.LogBounds;
 import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.ReadBounds;
+import io.towline.broker.partition.RemoteLogs;
 import io.towline.broker.partition.ReplicaFetches;
 import io.towline.broker.partition.ReplicaState;
 import io.towline.broker.partition.ReplicaWatcher;
@@ -77,6 +78,11 @@ public final class FollowerRole {
   /** See {@link ReplicaFetches#applyFetch}. */
   public FetchOutcome applyFetch(FetchResponse.Partition response, List<RecordBatch> batches) {
     PartitionLog log = replica.getLog();
+    RemoteLogs remoteLogs = broker.findRemoteLogs();
+    if (response.errorCode() == ErrorCode.OFFSET_MOVED_TO_TIERED_STORAGE.code()
+        && remoteLogs != null) {
+      remoteLogs.rebuildFollower(replica.getId(), leaderId, leaderEpoch);
+    }
     long highWatermark = log.getHighWatermark();
     if (!batches.isEmpty()) {
       log.prepareAppends(

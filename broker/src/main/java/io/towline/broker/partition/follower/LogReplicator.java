@@ -5,6 +5,7 @@ import io.towline.broker.partition.LogCopy;
 import io.towline.broker.partition.ReplicaLog;
 import io.towline.broker.producer.MissingBatches;
 import io.towline.broker.producer.PartitionTransactions;
+import io.towline.broker.producer.ProducerRecovery;
 import io.towline.broker.producer.ProducerSnapshots;
 import io.towline.broker.producer.ProducerStates;
 import io.towline.broker.producer.TransactionRebuild;
@@ -15,7 +16,9 @@ import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.EpochCache;
 import io.towline.storage.log.PartitionLog;
+import io.towline.storage.log.RemotePrefix;
 import io.towline.storage.segment.FillerSegments;
+import io.towline.storage.stock.StockProducers;
 import io.towline.storage.wal.Revision;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -57,8 +60,8 @@ public final class LogReplicator {
         // An epoch that the leader does not know gets OFFSET_OUT_OF_RANGE, with that state.
         replicaLog.lacksStartState() || isLoadingStartState(leaderEpoch)
             ? Integer.MAX_VALUE
-            : log.getEpochs().getLastEpoch(),
-        log.getStartOffset(),
+            : log.getEpochHistory().getLastEpoch(),
+        log.getLogStartOffset(),
         // A full directory fetches only for the leader's start offset, and for markers.
         replicaLog.hasSpaceForRecords() ? maxBytes : 1,
         Uuid.ZERO,
@@ -205,7 +208,7 @@ public final class LogReplicator {
   private boolean mayHaveLostPrefix(FetchResponse.Partition response, int leaderEpoch) {
     return !isReplicating(leaderEpoch)
         && response.divergingEpoch().endOffset() < 0
-        && response.logStartOffset() > log.getStartOffset()
+        && response.logStartOffset() > log.getLogStartOffset()
         && !log.getPolicy().deletes();
   }
 
@@ -277,7 +280,28 @@ public final class LogReplicator {
       getProducers().mergeFrom(committed, startOffset);
     }
     restartAt(startOffset);
+    log.getRemotePrefix().savePrefix(RemotePrefix.NONE);
     return true;
+  }
+
+  /**
+   * Discards the log, which ends inside {@code prefix}, and continues after that with {@code
+   * producers}.
+   */
+  public void restartAfterPrefix(
+      RemotePrefix prefix, List<StockProducers.Producer> producers, long wallClockMs) {
+    LOG.info(
+        "Restarting {} at offset {}: the remote store has the records from offset {} on",
+        replicaLog,
+        prefix.endOffset(),
+        prefix.startOffset());
+    discarded = null;
+    rebuild = null;
+    state = new FollowerState.Verifying(EpochCache.NO_EPOCH);
+    replicaLog.markStartStateResolved();
+    replicaLog.replaceProducers(
+        pool -> ProducerRecovery.convertSnapshot(producers, prefix.endOffset(), wallClockMs, pool));
+    replicaLog.restartAt(prefix.endOffset(), prefix);
   }
 
   /**
@@ -305,7 +329,7 @@ public final class LogReplicator {
   private boolean truncate(FetchResponse.DivergingEpoch leaderEnd, LocalBroker broker) {
     long previousEndOffset = log.getEndOffset();
     long offset =
-        log.getEpochs()
+        log.getEpochHistory()
             .findEnd(leaderEnd.epoch(), previousEndOffset)
             .map(end ->
                 end.epoch() == leaderEnd.epoch()
@@ -383,7 +407,10 @@ public final class LogReplicator {
         offset,
         log.getStartOffset(),
         log.getEndOffset());
-    replicaLog.restartAt(offset);
+    // A truncation keeps the remote records below it.
+    replicaLog.restartAt(
+        offset,
+        offset <= log.getStartOffset() ? log.getRemotePrefix().getPrefix() : RemotePrefix.NONE);
     rebuild = null;
   }
 

@@ -78,7 +78,7 @@ public final class LeaderRole {
 
   public LeaderView getView() {
     long highWatermark = getLog().getHighWatermark();
-    long startOffset = getLog().getStartOffset();
+    long startOffset = getLog().getLogStartOffset();
     return new LeaderView(
         getLog(),
         leaderEpoch,
@@ -185,7 +185,7 @@ public final class LeaderRole {
       effects.sendProposal(
           leadership.proposeExpansion(
               follower,
-              getLog().getStartOffset(),
+              getLog().getLogStartOffset(),
               getLog().getHighWatermark(),
               replica.getMinIsrSize(),
               nowMs));

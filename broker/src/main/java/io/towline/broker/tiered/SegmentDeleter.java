@@ -1,0 +1,182 @@
+package io.towline.broker.tiered;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.towline.broker.partition.LocalBroker;
+import io.towline.broker.partition.PartitionId;
+import io.towline.broker.partition.PartitionReplica;
+import io.towline.config.Config;
+import io.towline.metadata.config.BrokerConfigs;
+import io.towline.storage.log.PartitionLog;
+import io.towline.storage.remote.RemoteSegment;
+import io.towline.storage.remote.RemoteStoreSettings;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Deletes remote segments that no replica can need again. Thread-safe. */
+final class SegmentDeleter {
+  private static final Logger LOG = LoggerFactory.getLogger(SegmentDeleter.class);
+
+  /** Bounds a batch of metadata, and how long one partition occupies a task. */
+  private static final int MAX_SEGMENT_COUNT = 100;
+
+  /** An upload and its retries have ended this many copy timeouts after their start. */
+  private static final int UPLOAD_TIMEOUT_COUNT = 4;
+
+  private final LocalBroker broker;
+  private final TieredEnvironment environment;
+  private final MetadataTopic metadata;
+  private final long maxUploadMs;
+
+  SegmentDeleter(
+      Config config, LocalBroker broker, TieredEnvironment environment, MetadataTopic metadata) {
+    this.broker = broker;
+    this.environment = environment;
+    this.metadata = metadata;
+    maxUploadMs = (long) UPLOAD_TIMEOUT_COUNT * config.get(RemoteStoreSettings.COPY_TIMEOUT_MS);
+  }
+
+  /** Deletes some obsolete segments of a leader's log, and returns whether it found any. */
+  CompletableFuture<Boolean> deleteObsolete(PartitionReplica replica, SegmentCatalog catalog) {
+    long lowWatermark;
+    synchronized (replica) {
+      if (!replica.isLeader()) {
+        return completedFuture(false);
+      }
+      // Every electable replica durably starts there, so no successor serves what is below it.
+      lowWatermark = replica.getLowWatermark();
+    }
+    PartitionLog log = replica.getLog();
+    if (replica.getPolicy().tiered().deletesRemoteRecords()
+        && lowWatermark >= log.getStartOffset()) {
+      return deleteAll(
+          replica.getId(),
+          catalog,
+          () -> replica.isLeader() && replica.getPolicy().tiered().deletesRemoteRecords());
+    }
+    RemoteView view = RemoteView.of(catalog, log);
+    return deleteSegments(
+        replica.getId(),
+        catalog,
+        segment ->
+            segment.endOffset() <= lowWatermark
+                || (segment.state() == RemoteSegment.State.COPY_STARTED
+                    && isCovered(view, segment)));
+  }
+
+  /**
+   * Deletes some segments of a partition whose topic the image lacks, and returns whether it found
+   * any.
+   */
+  CompletableFuture<Boolean> deleteTopicSegments(PartitionId id, SegmentCatalog catalog) {
+    // A recovered quorum may have lost the topic's creation.
+    return deleteAll(
+        id,
+        catalog,
+        () ->
+            broker.getImage().getTopic(id.topicId()) == null
+                && !BrokerConfigs.isRetentionPaused(broker.getImage()));
+  }
+
+  /**
+   * {@code condition} is tested once the metadata is known to be later than the deleted segments.
+   */
+  private CompletableFuture<Boolean> deleteAll(
+      PartitionId id, SegmentCatalog catalog, BooleanSupplier condition) {
+    Set<RemoteSegment.Id> known =
+        catalog.listSegments().stream().map(RemoteSegment::id).collect(Collectors.toSet());
+    return known.isEmpty()
+        ? completedFuture(false)
+        : broker
+            .confirmMetadata()
+            .thenCompose(isCurrent ->
+                isCurrent && condition.getAsBoolean()
+                    ? deleteSegments(id, catalog, segment -> known.contains(segment.id()))
+                    : completedFuture(false));
+  }
+
+  /**
+   * An unfinished upload may be finished, and a replica may rely on it, just before its deletion is
+   * committed. So other segments must have its records.
+   */
+  private static boolean isCovered(RemoteView view, RemoteSegment segment) {
+    List<SegmentCatalog.Span> spans =
+        view.catalog()
+            .listSpans(
+                Math.max(segment.baseOffset(), view.startOffset()),
+                segment.endOffset(),
+                view.history());
+    return !spans.isEmpty() && spans.getLast().endOffset() >= segment.endOffset();
+  }
+
+  private CompletableFuture<Boolean> deleteSegments(
+      PartitionId id, SegmentCatalog catalog, Predicate<RemoteSegment> isObsolete) {
+    long nowMs = broker.getScheduler().getNowMs();
+    List<RemoteSegment> segments =
+        catalog.listSegments().stream()
+            .filter(segment ->
+                switch (segment.state()) {
+                  // An uploader that crashes after the deletion would leave objects that no
+                  // metadata names.
+                  case COPY_STARTED ->
+                      catalog.getUploadAgeMs(segment, nowMs) > maxUploadMs
+                          && isObsolete.test(segment);
+                  case COPY_FINISHED -> isObsolete.test(segment);
+                  case DELETE_STARTED, DELETE_FINISHED -> true;
+                })
+            .limit(MAX_SEGMENT_COUNT)
+            .toList();
+    if (segments.isEmpty()) {
+      return completedFuture(false);
+    }
+    List<RemoteSegment> unmarked =
+        segments.stream()
+            .filter(segment -> segment.state() != RemoteSegment.State.DELETE_STARTED)
+            .toList();
+    CompletableFuture<SegmentCatalog> marked =
+        unmarked.isEmpty()
+            ? completedFuture(catalog)
+            : writeState(id, unmarked, RemoteSegment.State.DELETE_STARTED);
+    var deleted = new ArrayList<RemoteSegment>();
+    return marked
+        .thenCompose(_ ->
+            AsyncLoop.forEach(
+                    segments,
+                    segment ->
+                        environment
+                            .store()
+                            .deleteSegment(segment)
+                            .thenRun(() -> deleted.add(segment)),
+                    environment.scheduler())
+                .handle((_, failure) -> Optional.ofNullable(failure)))
+        .thenCompose(failure -> {
+          CompletableFuture<SegmentCatalog> finished =
+              deleted.isEmpty()
+                  ? completedFuture(catalog)
+                  : writeState(id, deleted, RemoteSegment.State.DELETE_FINISHED);
+          deleted.forEach(segment -> LOG.info("Deleted the {}", segment));
+          return finished.thenCompose(
+              _ -> failure.isPresent() ? failedFuture(failure.get()) : completedFuture(true));
+        });
+  }
+
+  private CompletableFuture<SegmentCatalog> writeState(
+      PartitionId id, List<RemoteSegment> segments, RemoteSegment.State state) {
+    long nowMs = broker.getScheduler().getWallClockMs();
+    return metadata.writeStates(
+        id,
+        segments.stream()
+            .map(segment ->
+                segment.withState(state, broker.getId(), nowMs, segment.customMetadata()))
+            .toList());
+  }
+}

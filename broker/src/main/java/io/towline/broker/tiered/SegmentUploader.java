@@ -1,0 +1,254 @@
+package io.towline.broker.tiered;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.towline.broker.partition.LocalBroker;
+import io.towline.broker.partition.PartitionReplica;
+import io.towline.broker.partition.Throttle;
+import io.towline.broker.partition.TieredPolicy;
+import io.towline.config.Config;
+import io.towline.protocol.ApiException;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Uuid;
+import io.towline.storage.disk.Disk;
+import io.towline.storage.log.LogOrigin;
+import io.towline.storage.log.PartitionLog;
+import io.towline.storage.remote.ProducerReplay;
+import io.towline.storage.remote.RemoteSegment;
+import io.towline.storage.remote.RemoteStoreSettings;
+import io.towline.storage.segment.DirectoryNames;
+import io.towline.storage.segment.Segment;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Uploads a leader's sealed segments below the last stable offset, in order. Each upload starts
+ * exactly where the tiered records end, and extends the previous one's producer snapshot.
+ * Thread-safe.
+ */
+final class SegmentUploader {
+  private static final Logger LOG = LoggerFactory.getLogger(SegmentUploader.class);
+
+  private final LocalBroker broker;
+  private final TieredEnvironment environment;
+  private final MetadataTopic metadata;
+  private final RemoteProducers producers;
+  private final Throttle throttle;
+  private final Supplier<Uuid> segmentIds;
+  private final int copyTimeoutMs;
+  private final int maxCustomMetadataBytes;
+
+  SegmentUploader(
+      Config config,
+      LocalBroker broker,
+      TieredEnvironment environment,
+      MetadataTopic metadata,
+      RemoteProducers producers,
+      Throttle throttle,
+      Supplier<Uuid> segmentIds) {
+    this.broker = broker;
+    this.environment = environment;
+    this.metadata = metadata;
+    this.producers = producers;
+    this.throttle = throttle;
+    this.segmentIds = segmentIds;
+    copyTimeoutMs = config.get(RemoteStoreSettings.COPY_TIMEOUT_MS);
+    maxCustomMetadataBytes = config.get(TieredSettings.CUSTOM_METADATA_MAX_BYTES);
+  }
+
+  /** Uploads the next segment of {@code replica}, and returns whether one was due. */
+  CompletableFuture<Boolean> uploadNext(PartitionReplica replica, SegmentCatalog catalog) {
+    PartitionLog log = replica.getLog();
+    long offset = catalog.findTieredEnd(log);
+    int sizeBytes = findDueBytes(replica, log, offset);
+    if (sizeBytes == 0) {
+      return completedFuture(false);
+    }
+    if (throttle.getDelayMs() > 0) {
+      var delay = new CompletableFuture<Boolean>();
+      environment.scheduler().schedule(() -> delay.complete(true), throttle.getDelayMs());
+      return delay;
+    }
+    throttle.recordBytes(sizeBytes);
+    RemoteSegment earlier = findFailedAttempt(catalog, offset);
+    var id =
+        new RemoteSegment.Id(
+            log.getTopic(), log.getTopicId(), log.getPartition(), segmentIds.get());
+    Path directory =
+        DirectoryNames.getScratchPath(
+            Disk.getParent(log.getDirectory()), id.segmentId().toString());
+    LongPredicate isKnown =
+        producerId ->
+            replica.accessProducers(states -> states.findEntry(producerId) == null ? 0 : 1) == 1;
+    return producers
+        .readProducers(RemoteView.of(catalog, log), offset)
+        .thenCompose(initial ->
+            AsyncLoop.submitCall(
+                () ->
+                    PreparedUpload.create(
+                        environment.disk(),
+                        log,
+                        offset,
+                        id,
+                        broker.getId(),
+                        broker.getScheduler().getWallClockMs(),
+                        new ProducerReplay(initial),
+                        isKnown,
+                        directory),
+                environment.diskExecutor()))
+        .thenCompose(prepared ->
+            startUpload(replica, prepared.segment(), earlier)
+                .thenCompose(segment -> copySegment(replica, log, segment, prepared)))
+        .whenCompleteAsync((_, _) -> deleteDirectory(directory), environment.diskExecutor())
+        .thenApply(_ -> true);
+  }
+
+  /**
+   * Returns the size of the local segment that has {@code offset} if it is to be uploaded, or else
+   * 0.
+   */
+  private int findDueBytes(PartitionReplica replica, PartitionLog log, long offset) {
+    TieredPolicy policy = replica.getPolicy().tiered();
+    if (!replica.isLeader() || !policy.copies() || log.getOrigin() == LogOrigin.MISSING_SEGMENTS) {
+      return 0;
+    }
+    long stableOffset = log.getStateProvider().getTransactionOutcomes().lastStableOffset();
+    long nowMs = broker.getScheduler().getWallClockMs();
+    synchronized (log) {
+      if (offset < log.getStartOffset() || offset >= log.getEndOffset()) {
+        return 0;
+      }
+      Segment segment = log.getSegments().find(offset);
+      if (segment.equals(log.getSegments().getLast()) || segment.getEndOffset() > stableOffset) {
+        return 0;
+      }
+      long ageMs = nowMs - segment.getMaxTimestamp();
+      long laterBytes =
+          log.getSegments().copySegments().stream()
+              .filter(later -> later.getBaseOffset() > offset)
+              .mapToLong(Segment::getSizeBytes)
+              .sum();
+      boolean isDue =
+          policy.copyLagMs() == 0
+              || policy.copyLagBytes() == 0
+              || (policy.copyLagMs() > 0 && (ageMs < 0 || ageMs >= policy.copyLagMs()))
+              || (policy.copyLagBytes() > 0 && laterBytes >= policy.copyLagBytes());
+      return isDue ? segment.getSizeBytes() : 0;
+    }
+  }
+
+  /**
+   * A retry has the id of the failed attempt, so that an outage of the store adds little metadata.
+   */
+  private @Nullable RemoteSegment findFailedAttempt(SegmentCatalog catalog, long offset) {
+    long minTimeMs = broker.getScheduler().getWallClockMs() - copyTimeoutMs;
+    return catalog.listSegments().reversed().stream()
+        .filter(segment ->
+            segment.state() == RemoteSegment.State.COPY_STARTED
+                && segment.brokerId() == broker.getId()
+                && segment.baseOffset() == offset
+                && segment.eventTimeMs() > minTimeMs
+                && catalog.getUploadAgeMs(segment, broker.getScheduler().getNowMs())
+                    < copyTimeoutMs)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /**
+   * Returns the segment under which the objects may be written: the metadata must name them first.
+   */
+  private CompletableFuture<RemoteSegment> startUpload(
+      PartitionReplica replica, RemoteSegment segment, @Nullable RemoteSegment earlier) {
+    boolean isRetry =
+        earlier != null
+            && earlier.endOffset() == segment.endOffset()
+            && earlier.sizeBytes() == segment.sizeBytes()
+            && earlier.epochs().equals(segment.epochs())
+            && earlier.hasAborts() == segment.hasAborts();
+    RemoteSegment started = earlier != null && isRetry ? earlier : segment;
+    return (isRetry
+            ? metadata.readCatalog(replica.getId())
+            : metadata.writeStates(replica.getId(), List.of(started)))
+        .thenApply(catalog -> {
+          if (catalog.getState(started) != RemoteSegment.State.COPY_STARTED) {
+            throw new ApiException(
+                ErrorCode.KAFKA_STORAGE_ERROR,
+                "The metadata does not show the start of the " + started);
+          }
+          return started;
+        });
+  }
+
+  private CompletableFuture<Void> copySegment(
+      PartitionReplica replica, PartitionLog log, RemoteSegment segment, PreparedUpload prepared) {
+    return environment
+        .store()
+        .copySegment(segment, prepared.upload())
+        .thenCompose(customMetadata -> {
+          RemoteSegment finished =
+              segment.withState(
+                  RemoteSegment.State.COPY_FINISHED,
+                  broker.getId(),
+                  broker.getScheduler().getWallClockMs(),
+                  customMetadata.orElse(null));
+          int customBytes = customMetadata.map(ByteBuffer::remaining).orElse(0);
+          if (customBytes > maxCustomMetadataBytes) {
+            return discardCopy(
+                finished,
+                "its custom metadata has %d bytes, above %s=%d"
+                    .formatted(
+                        customBytes,
+                        TieredSettings.CUSTOM_METADATA_MAX_BYTES.name(),
+                        maxCustomMetadataBytes));
+          }
+          if (PreparedUpload.countChanges(log) != prepared.changeCount()) {
+            return discardCopy(finished, "the log was truncated or rewritten during the upload");
+          }
+          // A deposed leader may finish too: its records are committed, and readers compare the
+          // epochs.
+          return metadata
+              .writeStates(replica.getId(), List.of(finished))
+              .thenCompose(catalog ->
+                  switch (catalog.getState(finished)) {
+                    case COPY_FINISHED -> {
+                      LOG.info("Uploaded the {}, {} bytes", finished, finished.sizeBytes());
+                      yield completedFuture(null);
+                    }
+                    case COPY_STARTED ->
+                        failedFuture(
+                            new IOException(
+                                "The metadata does not show the end of the " + finished));
+                    // Its deletion may have preceded the objects.
+                    case DELETE_STARTED, DELETE_FINISHED ->
+                        discardCopy(finished, "it was deleted during the upload");
+                  });
+        });
+  }
+
+  private CompletableFuture<Void> discardCopy(RemoteSegment segment, String reason) {
+    return environment
+        .store()
+        .deleteSegment(segment)
+        .thenCompose(
+            _ -> failedFuture(new IOException("Discarded the %s: %s".formatted(segment, reason))));
+  }
+
+  private void deleteDirectory(Path directory) {
+    try {
+      if (environment.disk().exists(directory)) {
+        DirectoryNames.removeDeleted(environment.disk(), directory);
+      }
+    } catch (IOException e) {
+      LOG.warn("Cannot delete {}, which the next start deletes: {}", directory, e.toString());
+    }
+  }
+}

@@ -1,0 +1,241 @@
+package io.towline.simulator.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.broker.tiered.TieredSettings;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.message.data.ListOffsetsRequest;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TieredStorageTest {
+  private static final int RECORD_COUNT = 18;
+
+  /** The end of the sealed segments. */
+  private static final int TIERED_END = 16;
+
+  private TieredFixture fixture = new TieredFixture(Map.of());
+
+  @AfterEach
+  void closeFixture() {
+    fixture.close();
+  }
+
+  @Test
+  void listsLocalTieredAndTimestampOffsets() {
+    assertThat(fixture.listOffset(ListOffsetsRequest.LATEST_TIERED).offset()).isEqualTo(-1);
+    fixture.produceRecord(0, TieredFixture.getTimestamp(0));
+    fixture.produceRecord(1, TieredFixture.getTimestamp(100));
+    fixture.produceRecord(2, TieredFixture.getTimestamp(99));
+    fixture.produceRecords(RECORD_COUNT - 3);
+    fixture.waitUntilTiered(TIERED_END);
+
+    assertThat(fixture.listOffset(ListOffsetsRequest.EARLIEST).offset()).isZero();
+    assertThat(fixture.listOffset(ListOffsetsRequest.EARLIEST_LOCAL).offset())
+        .isEqualTo(TIERED_END);
+    assertThat(fixture.listOffset(ListOffsetsRequest.LATEST_TIERED).offset())
+        .isEqualTo(TIERED_END - 1);
+    assertThat(fixture.listOffset(ListOffsetsRequest.EARLIEST_PENDING_UPLOAD).offset())
+        .isEqualTo(TIERED_END);
+    assertThat(fixture.listOffset(ListOffsetsRequest.MAX_TIMESTAMP).offset()).isOne();
+    fixture.deleteRecords(2);
+    assertThat(fixture.listOffset(ListOffsetsRequest.MAX_TIMESTAMP).offset()).isEqualTo(2);
+    fixture.deleteRecords(3);
+    assertThat(fixture.listOffset(ListOffsetsRequest.MAX_TIMESTAMP).offset())
+        .isEqualTo(RECORD_COUNT - 1);
+    assertThat(fixture.listOffset(TieredFixture.getTimestamp(6) - 1).offset()).isEqualTo(9);
+  }
+
+  @Test
+  void copiesOnlyTheLocalTailToANewReplica() {
+    tierRecords();
+    int readCount = fixture.cluster.getStore().getReadCount();
+    fixture.reassignPartition(5);
+    assertThat(fixture.cluster.getStore().getReadCount()).isEqualTo(readCount);
+    assertThat(fixture.getLog(5).getSizeBytes())
+        .isEqualTo((RECORD_COUNT - TIERED_END) * TieredFixture.BATCH_BYTES);
+    fixture.restartBrokers();
+    assertValues(0, RECORD_COUNT);
+  }
+
+  @Test
+  void keepsLocalRecordsAndAcceptsWritesWhileTheStoreFails() {
+    fixture.cluster.getStore().setFaults(1, 5);
+    fixture.produceRecords(RECORD_COUNT);
+    fixture.scheduler.runFor(10_000);
+    assertThat(fixture.getLeaderLog().getStartOffset()).isZero();
+    assertValues(0, RECORD_COUNT);
+
+    fixture.cluster.getStore().setFaults(0, 5);
+    fixture.waitUntilTiered(TIERED_END);
+    fixture.waitUntil(
+        () -> fixture.listObjects().size() == TIERED_END / TieredFixture.RECORDS_PER_SEGMENT);
+    assertValues(0, RECORD_COUNT);
+  }
+
+  /** The indexes are those of a base offset, a length, a last offset delta and a value. */
+  @ParameterizedTest
+  @ValueSource(ints = {7, 11, 26, 70})
+  void failsAtADamagedBatchUntilItIsRestored(int byteIndex) {
+    tierRecords();
+    byte[] segment = fixture.listObjects().get(1).get("log");
+    for (int mask : new int[] {1, 2}) {
+      segment[TieredFixture.BATCH_BYTES + byteIndex] ^= (byte) mask;
+      fixture.restartBrokers();
+      assertThat(fixture.readValues(0)).containsExactly(0L, 1L, 2L, 3L, 4L);
+      assertThat(fixture.fetch(5).errorCode()).isEqualTo(ErrorCode.KAFKA_STORAGE_ERROR.code());
+      assertThat(fixture.readValues(6)).isIn(List.of(), listValues(6, RECORD_COUNT));
+      segment[TieredFixture.BATCH_BYTES + byteIndex] ^= (byte) mask;
+    }
+    fixture.scheduler.runFor(1_000);
+    assertValues(0, RECORD_COUNT);
+  }
+
+  @Test
+  void failsAtAMissingObjectAndSkipsNothing() {
+    tierRecords();
+    byte[] segment = fixture.listObjects().getFirst().remove("log");
+    fixture.scheduler.runFor(5_000);
+    assertThat(fixture.fetch(0).errorCode()).isEqualTo(ErrorCode.KAFKA_STORAGE_ERROR.code());
+    assertThat(fixture.listOffset(TieredFixture.getTimestamp(1)).errorCode())
+        .isEqualTo(ErrorCode.KAFKA_STORAGE_ERROR.code());
+    assertThat(fixture.listOffset(ListOffsetsRequest.EARLIEST).offset()).isZero();
+
+    fixture.listObjects().getFirst().put("log", segment);
+    fixture.scheduler.runFor(1_000);
+    assertValues(0, RECORD_COUNT);
+  }
+
+  @Test
+  void deletesRemoteRecordsDurablyRightAfterARestart() {
+    tierRecords();
+    fixture.restartBrokers();
+    assertThat(fixture.deleteRecords(6)).isEqualTo(ErrorCode.NONE);
+    fixture.restartBrokers();
+    assertThat(fixture.fetch(5).errorCode()).isEqualTo(ErrorCode.OFFSET_OUT_OF_RANGE.code());
+    assertValues(6, RECORD_COUNT);
+    assertThat(fixture.listObjects()).hasSize(3);
+  }
+
+  @Test
+  void countsRemoteAndLocalBytesForRetention() {
+    tierRecords();
+    fixture.setConfigs(Map.of("retention.bytes", Integer.toString(9 * TieredFixture.BATCH_BYTES)));
+    fixture.waitUntil(() -> fixture.listObjects().size() == 2);
+    fixture.scheduler.runFor(5_000);
+    assertValues(8, RECORD_COUNT);
+  }
+
+  @Test
+  void keepsRemoteRecordsReadableOnceCopyingIsDisabled() {
+    tierRecords();
+    fixture.setConfigs(Map.of("remote.log.copy.disable", "true", "local.retention.bytes", "-2"));
+    fixture.scheduler.runFor(1_000);
+    fixture.produceRecords(10);
+    fixture.scheduler.runFor(5_000);
+    assertThat(fixture.listObjects()).hasSize(4);
+    assertValues(0, RECORD_COUNT + 10);
+  }
+
+  @Test
+  void deletesRemoteRecordsOnDisableAndTiersAgain() {
+    tierRecords();
+    fixture.setConfigs(
+        Map.of("remote.storage.enable", "false", "remote.log.delete.on.disable", "true"));
+    fixture.waitUntil(() -> fixture.listObjects().isEmpty());
+    assertValues(TIERED_END, RECORD_COUNT);
+
+    fixture.setConfigs(Map.of("remote.storage.enable", "true"));
+    fixture.produceRecords(7);
+    fixture.waitUntilTiered(24);
+    fixture.reassignPartition(5);
+    assertValues(TIERED_END, RECORD_COUNT + 7);
+  }
+
+  @Test
+  void delaysUploadsByTheCopyLag() {
+    fixture.setConfigs(
+        Map.of(
+            "local.retention.bytes",
+            "5000",
+            "remote.copy.lag.ms",
+            "-1",
+            "remote.copy.lag.bytes",
+            Integer.toString(7 * TieredFixture.BATCH_BYTES)));
+    fixture.scheduler.runFor(1_000);
+    fixture.produceRecords(RECORD_COUNT);
+    fixture.scheduler.runFor(5_000);
+    assertThat(fixture.listObjects()).hasSize(2);
+  }
+
+  @Test
+  void limitsUploadsAndReadsToTheirQuotas() {
+    fixture.close();
+    fixture =
+        new TieredFixture(
+            Map.of(
+                TieredSettings.COPY_BYTES_PER_SECOND.name(),
+                "30",
+                TieredSettings.FETCH_BYTES_PER_SECOND.name(),
+                "30"));
+    long startMs = fixture.scheduler.getNowMs();
+    tierRecords();
+    long uploadedMs = fixture.scheduler.getNowMs();
+    assertValues(0, RECORD_COUNT);
+    // The last transfer, and the burst of one second, are not delayed. The time is simulated.
+    long minDurationMs =
+        (TIERED_END - TieredFixture.RECORDS_PER_SEGMENT) * TieredFixture.BATCH_BYTES * 1_000L / 30
+            - 1_000;
+    assertThat(List.of(uploadedMs - startMs, fixture.scheduler.getNowMs() - uploadedMs))
+        .allMatch(durationMs -> durationMs >= minDurationMs);
+  }
+
+  @Test
+  void servesOnlyTheLineageOfAnUncleanLeader() {
+    fixture.setConfigs(
+        Map.of("unclean.leader.election.enable", "true", "min.insync.replicas", "1"));
+    fixture.reassignPartition(2, 3);
+    fixture.produceRecords(6);
+    fixture.waitUntilTiered(4);
+    fixture.cluster.getQuorum().getNode(3).kill();
+    fixture.produceRecords(RECORD_COUNT - 6);
+    fixture.waitUntilTiered(TIERED_END);
+    fixture.cluster.getQuorum().getNode(2).kill();
+    fixture.cluster.getQuorum().getNode(3).start();
+    fixture.waitUntil(() -> fixture.getPartition().leader() == 3);
+    fixture.produceRecords(11);
+    fixture.cluster.getQuorum().getNode(2).start();
+    fixture.waitUntil(() -> fixture.getPartition().isr().length == 2);
+    fixture.waitUntilTiered(TIERED_END);
+
+    List<Long> expected =
+        Stream.concat(
+                listValues(0, 6).stream(), listValues(RECORD_COUNT, RECORD_COUNT + 11).stream())
+            .toList();
+    assertThat(fixture.readValues(0)).isEqualTo(expected);
+    for (int brokerId : new int[] {2, 5}) {
+      fixture.reassignPartition(brokerId);
+      assertThat(fixture.readValues(0)).isEqualTo(expected);
+    }
+  }
+
+  private void tierRecords() {
+    fixture.produceRecords(RECORD_COUNT);
+    fixture.waitUntilTiered(TIERED_END);
+  }
+
+  private void assertValues(long startOffset, long endOffset) {
+    assertThat(fixture.listOffset(ListOffsetsRequest.EARLIEST).offset()).isEqualTo(startOffset);
+    assertThat(fixture.readValues(startOffset)).isEqualTo(listValues(startOffset, endOffset));
+  }
+
+  private static List<Long> listValues(long first, long end) {
+    return LongStream.range(first, end).boxed().toList();
+  }
+}
