@@ -88,10 +88,12 @@ class PlantedClusterBugTest {
                 "keep every former ISR member eligible",
                 "Records:",
                 new Mutation(
-                    PartitionTransition.class, "&& isr.length < getMinIsr(replicas, adding);", ";"),
+                    Class.forName("io.towline.controller.election.PartitionDraft"),
+                    "&& isr.length < getMinIsr(replicas, adding);",
+                    ";"),
                 new Mutation(
-                    PartitionTransition.class,
-                    "getMinIsr(current.replicas(), current.addingReplicas())",
+                    Class.forName("io.towline.controller.election.Eligibility"),
+                    "next.getMinIsr(current.replicas(), current.addingReplicas())",
                     "Integer.MAX_VALUE")),
             new PlantedBug(
                 "elect after the first answer of a log comparison",
@@ -107,7 +109,10 @@ class PlantedClusterBugTest {
             new PlantedBug(
                 "elect outside the ISR",
                 "Records:",
-                new Mutation(PartitionTransition.class, "election == Election.UNCLEAN", "true")),
+                new Mutation(
+                    Class.forName("io.towline.controller.election.LeaderChoice"),
+                    "election == Election.UNCLEAN",
+                    "true")),
             new PlantedBug(
                 "complete a reassignment at once",
                 "Records:|inconsistent",

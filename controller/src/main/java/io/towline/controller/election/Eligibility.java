@@ -1,0 +1,175 @@
+package io.towline.controller.election;
+
+import static io.towline.controller.election.PartitionDraft.NO_BROKER;
+
+import io.towline.controller.election.PartitionTransition.LeaderSource;
+import io.towline.metadata.Broker;
+import io.towline.metadata.BrokerIds;
+import io.towline.metadata.MetadataView;
+import io.towline.metadata.Partition;
+import io.towline.metadata.Topic;
+import io.towline.node.PeerCapabilities;
+import java.util.Arrays;
+
+/**
+ * Decides which replicas outside the ISR of a {@link PartitionDraft} stay electable: the eligible
+ * leader replicas (ELR), and those that need a log comparison.
+ */
+final class Eligibility {
+  private final PartitionDraft next;
+  private final ElectionInputs inputs;
+  private final MetadataView image;
+  private final Topic topic;
+  private final Partition current;
+  private final UnlistedReplicas unlisted;
+  private final boolean isElrEnabled;
+
+  Eligibility(PartitionDraft next) {
+    this.next = next;
+    inputs = next.inputs;
+    image = next.image;
+    topic = next.entry.topic();
+    current = next.entry.partition();
+    unlisted = inputs.getUnlistedReplicas(next.entry);
+    isElrEnabled = image.features().isElrEnabled();
+  }
+
+  /**
+   * Below the minimum ISR the high watermark cannot advance, so a replica that leaves the ISR then
+   * still has every acknowledged record.
+   */
+  void updateElr(int untrustedBrokerId) {
+    if (isElrEnabled && next.isBelowMinIsr()) {
+      int[] untrustedIds =
+          hasUnverifiedIsr(current) && !next.allowsLastLeader()
+              ? current.isr()
+              : new int[] {untrustedBrokerId};
+      next.elr =
+          ReplicaLists.filter(
+              ReplicaLists.subtract(getPreviousMembers(), untrustedIds), next::isOutsideIsr);
+    }
+  }
+
+  /**
+   * Returns whether {@code leader} cannot commit after this change. Only then may a replica outside
+   * the ISR stay electable, through the ELR or a log comparison.
+   */
+  boolean isCommitBlocked(int leader) {
+    if (leader == Partition.NO_LEADER) {
+      return true;
+    }
+    // Without the ELR feature, the brokers' files may have a lower minimum ISR than this node's.
+    if (!isElrEnabled || !next.isBelowMinIsr()) {
+      return false;
+    }
+    return appliesCurrentMinIsr(leader);
+  }
+
+  boolean appliesCurrentMinIsr(int leader) {
+    // A change of the minimum clears both lists, so a member shows that its leader is blocked.
+    return !inputs.mayUseEarlierMinIsr(image, topic, leader)
+        || (leader == current.leader()
+            && (getPreviousMembers().length > current.isr().length
+                || unlisted.brokerIds().length > 0));
+  }
+
+  /**
+   * Returns whether the last ISR member of a leaderless partition may have lost records. Without
+   * the ELR feature it stays in the ISR, because a stock controller never elects for an empty one,
+   * and the recovery state marks it.
+   */
+  static boolean hasUnverifiedIsr(Partition partition) {
+    return !partition.hasLeader()
+        && partition.isr().length > 0
+        && partition.leaderRecoveryState() == Partition.RECOVERING;
+  }
+
+  int[] listUnverifiedReplicas() {
+    if (next.leaderSource == LeaderSource.UNCLEAN) {
+      return BrokerIds.NONE;
+    }
+    int[] completeIds = unlisted.getCompleteReplicas(current, isElrEnabled && !current.hasLeader());
+    return ReplicaLists.filter(
+        ReplicaLists.union(completeIds, getPreviousMembers()),
+        brokerId ->
+            current.hasReplica(brokerId)
+                && next.isOutsideIsr(brokerId)
+                && !BrokerIds.contains(next.elr, brokerId));
+  }
+
+  /**
+   * Returns the ISR and the ELR before this change. A stock controller can leave a broker in the
+   * ELR that is no longer a replica, or without which the leader commits.
+   */
+  private int[] getPreviousMembers() {
+    int[] eligibleIds = unlisted.getEligibleReplicas(current);
+    return eligibleIds.length > 0
+            && current.isr().length < next.getMinIsr(current.replicas(), current.addingReplicas())
+        ? ReplicaLists.union(ReplicaLists.filter(eligibleIds, current::hasReplica), current.isr())
+        : current.isr();
+  }
+
+  /** Returns the last ISR member if it has an {@code acks=1} backlog, or {@link #NO_BROKER}. */
+  int findBacklogBroker(boolean hasBacklog) {
+    if (!isElrEnabled) {
+      return NO_BROKER;
+    }
+    if (hasBacklog && next.isr.length <= 1) {
+      return next.isr.length == 1 ? next.isr[0] : current.leader();
+    }
+    return unlisted.findBacklogBroker(current);
+  }
+
+  /** Whether the leader leaves the ISR without a controlled shutdown, so that it may not return. */
+  boolean hasLeaderFailed() {
+    Broker leader = image.getBroker(current.leader());
+    return leader != null
+        && !BrokerIds.contains(next.isr, leader.id())
+        && !leader.isInControlledShutdown();
+  }
+
+  void updateBacklogMark(int backlogBrokerId, int leader, boolean hasBacklog) {
+    if (backlogBrokerId == NO_BROKER || next.leaderSource == LeaderSource.UNCLEAN) {
+      return;
+    }
+    int[] electableIds = ReplicaLists.union(getPreviousMembers(), unlisted.brokerIds());
+    if (Arrays.stream(electableIds).allMatch(id -> id == backlogBrokerId || current.isInIsr(id))) {
+      // No lagging replica is electable, so RECOVERING is unnecessary or from an unclean election.
+      return;
+    }
+    boolean isRetained =
+        leader == backlogBrokerId
+            || (leader == Partition.NO_LEADER
+                && BrokerIds.contains(next.elr, backlogBrokerId)
+                && !hasLeaderFailed());
+    if (!isRetained) {
+      next.recoveryState = Partition.RECOVERED;
+    } else if (hasBacklog) {
+      next.recoveryState = Partition.RECOVERING;
+    }
+  }
+
+  /**
+   * Returns the new {@code lastKnownElr}, which holds the last leader of a leaderless partition.
+   * Its {@code unverifiedIds} follow unless a stock controller may lead, which would then elect
+   * nobody.
+   */
+  int[] getLastKnownElr(int leader, int[] unverifiedIds) {
+    if (!isElrEnabled || leader != Partition.NO_LEADER) {
+      return BrokerIds.NONE;
+    }
+    int[] lastLeader = current.hasLeader() ? new int[] {current.leader()} : current.lastKnownElr();
+    // A stock leader fails on a last known leader that is not a replica.
+    int[] brokerIds =
+        ReplicaLists.filter(
+            lastLeader,
+            brokerId ->
+                current.hasReplica(brokerId) && BrokerIds.contains(next.replicas, brokerId));
+    if (!next.allowsLastLeader() && PeerCapabilities.hasOnlyTowlineControllers(image.cluster())) {
+      // After a ClearElrRecord, the first eligible replica is the last leader.
+      boolean isCleared = brokerIds.length == 0 && unverifiedIds.length > 0 && next.elr.length > 0;
+      return ReplicaLists.union(isCleared ? new int[] {next.elr[0]} : brokerIds, unverifiedIds);
+    }
+    return brokerIds.length > 1 ? new int[] {brokerIds[0]} : brokerIds;
+  }
+}
