@@ -35,6 +35,21 @@ record Assignment(List<List<Integer>> replicas, List<Integer> leaders) {
                     && replicas.get(index).getFirst().equals(leaders.get(index)));
   }
 
+  /**
+   * Formats how many partitions have other replicas than in {@code previous}, and another leader.
+   */
+  String formatChangeCounts(Assignment previous) {
+    return countDifferences(replicas, previous.replicas)
+        + ","
+        + countDifferences(leaders, previous.leaders);
+  }
+
+  private static long countDifferences(List<?> first, List<?> second) {
+    return IntStream.range(0, first.size())
+        .filter(index -> !first.get(index).equals(second.get(index)))
+        .count();
+  }
+
   double sumBytes(int brokerId, long[] sizesBytes) {
     return (double)
         IntStream.range(0, sizesBytes.length)

@@ -6,11 +6,13 @@ import io.towline.testkit.AdminOperations;
 import io.towline.testkit.ClientAccess;
 import io.towline.testkit.SwapLoad;
 import io.towline.testkit.Waits;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -20,7 +22,11 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.config.ConfigResource;
 
-/** Runs {@code bench/balance}. It measures through stock's clients alone, and never reassigns. */
+/**
+ * Runs {@code bench/balance}. It measures through stock's clients alone, and never reassigns. The
+ * balancer takes leaderships from stock brokers only on command, so with those each step ends with
+ * {@code towline balance start}.
+ */
 public final class BalanceRun implements ClientAccess {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
   private static final Duration DOWNTIME = Duration.ofSeconds(2);
@@ -34,6 +40,8 @@ public final class BalanceRun implements ClientAccess {
   /** The brokers that should have replicas. */
   private final List<Integer> brokerIds = new ArrayList<>();
 
+  private final List<String> timeline =
+      new ArrayList<>(List.of("step,seconds,changed_replicas,changed_leaders,p50_ms,p99_ms"));
   private double nextKillSeconds;
   private int killCount;
 
@@ -60,7 +68,12 @@ public final class BalanceRun implements ClientAccess {
                 workload.getInt("initial.broker.count"));
         Admin admin = Admin.create(Map.of("bootstrap.servers", nodes.getBootstrapServers()));
         var traffic = new SkewedTraffic(workload, nodes.getBootstrapServers())) {
-      new BalanceRun(workload, nodes, admin, traffic).runSteps();
+      var run = new BalanceRun(workload, nodes, admin, traffic);
+      try {
+        run.runSteps();
+      } finally {
+        Files.write(Path.of(arguments[1], "timeline.csv"), run.timeline);
+      }
     }
   }
 
@@ -99,9 +112,16 @@ public final class BalanceRun implements ClientAccess {
       Waits.sleep(steadyTime);
       System.out.printf(
           "steady,,,%s,,,,%.1f,,0%n", formatRatios(Assignment.describe(admin)), takeP99Ms());
-      runStep("grow", this::addBrokers);
-      runStep("drain", this::cordonBrokers);
-      runStep("lose", () -> nodes.killNode(brokerIds.removeLast()));
+      for (String step : workload.getString("steps").split(",", -1)) {
+        runStep(
+            step,
+            switch (step) {
+              case "grow" -> this::addBrokers;
+              case "drain" -> this::cordonBrokers;
+              case "lose" -> () -> nodes.killNode(brokerIds.removeLast());
+              default -> throw new IllegalArgumentException("steps has the unknown value " + step);
+            });
+      }
       System.out.printf("PASS: %d records read back at their offsets%n", traffic.verifyRecords());
       if (checkedLoad != null) {
         checkedLoad.stopProducers();
@@ -150,11 +170,21 @@ public final class BalanceRun implements ClientAccess {
     double firstMoveSeconds = Double.NaN;
     double lastMoveSeconds = startSeconds;
     long copiedBytes = 0;
+    boolean needsCommand = nodes.hasStockBrokers();
     var movingLatencies = traffic.takeLatenciesMicros();
     var quietLatencies = movingLatencies.copy();
     for (Assignment previous = first; ; Waits.sleep(POLL_INTERVAL)) {
       Assignment current = Assignment.describe(admin);
-      quietLatencies.add(traffic.takeLatenciesMicros());
+      var latencies = traffic.takeLatenciesMicros();
+      quietLatencies.add(latencies);
+      timeline.add(
+          "%s,%.1f,%s,%.1f,%.1f"
+              .formatted(
+                  name,
+                  getSeconds() - startSeconds,
+                  current.formatChangeCounts(previous),
+                  latencies.getValueAtPercentile(50) / 1e3,
+                  latencies.getValueAtPercentile(99) / 1e3));
       if (!current.replicas().equals(previous.replicas())) {
         lastMoveSeconds = getSeconds();
         if (Double.isNaN(firstMoveSeconds)) {
@@ -171,8 +201,13 @@ public final class BalanceRun implements ClientAccess {
       }
       previous = current;
       boolean isPlaced = current.usesExactly(brokerIds);
-      if (isPlaced && getSeconds() - lastMoveSeconds > workload.getInt("quiet.seconds")) {
-        break;
+      if (isPlaced
+          && getSeconds() - lastMoveSeconds > workload.getInt("quiet.seconds")
+          && isBalancerIdle()) {
+        if (!needsCommand) {
+          break;
+        }
+        needsCommand = nodes.runTool("balance", "start", "--no-wait").exitStatus() != 0;
       } else if (getSeconds() - startSeconds > workload.getInt("step.timeout.seconds")) {
         throw new IllegalStateException("Step %s has not ended: %s".formatted(name, current));
       } else if (getSeconds() - lastMoveSeconds < 5 && lastMoveSeconds > startSeconds) {
@@ -196,6 +231,14 @@ public final class BalanceRun implements ClientAccess {
         movingLatencies.getValueAtPercentile(99) / 1e3,
         quietLatencies.getValueAtPercentile(99) / 1e3,
         killCount);
+  }
+
+  private boolean isBalancerIdle() {
+    return nodes
+        .runTool("balance", "status", "--json")
+        .output()
+        .toUpperCase(Locale.ROOT)
+        .contains("\"IDLE\"");
   }
 
   private void killNodeIfDue() {

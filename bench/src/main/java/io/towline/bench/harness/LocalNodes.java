@@ -47,6 +47,24 @@ public final class LocalNodes implements AutoCloseable {
     return getBrokerIds().mapToObj(this::getAddress).collect(Collectors.joining(","));
   }
 
+  public boolean hasStockBrokers() {
+    return kinds.getLast().equals("stock");
+  }
+
+  /** Runs a {@code towline} command against the controllers. */
+  public ChildProcess.Result runTool(String... arguments) {
+    var command = new ProcessBuilder(getLauncher(kinds.getFirst()));
+    command.command().addAll(List.of(arguments));
+    command
+        .command()
+        .add(
+            "--bootstrap-controller="
+                + IntStream.rangeClosed(1, workload.getInt("controller.count"))
+                    .mapToObj(this::getAddress)
+                    .collect(Collectors.joining(",")));
+    return ChildProcess.run(command, directory);
+  }
+
   public void restartNode(int nodeId) {
     try (ChildProcess process = Objects.requireNonNull(processesById.get(nodeId))) {
       process.sendSignal("TERM");
@@ -69,6 +87,14 @@ public final class LocalNodes implements AutoCloseable {
     return "127.0.0.1:" + (workload.getInt("first.port") + nodeId);
   }
 
+  private String getLauncher(String kind) {
+    return switch (kind) {
+      case "stock" -> kind;
+      case "towline" -> Distribution.getRepositoryRoot().resolve("towline").toString();
+      default -> workload.getString(kind + ".launcher");
+    };
+  }
+
   public void startNode(int nodeId) {
     boolean isBroker = nodeId >= FIRST_BROKER_ID;
     String kind = isBroker ? kinds.getLast() : kinds.getFirst();
@@ -77,11 +103,7 @@ public final class LocalNodes implements AutoCloseable {
     var command =
         new ProcessBuilder(
             root.resolve("bench/fleet-node").toString(),
-            switch (kind) {
-              case "stock" -> kind;
-              case "towline" -> root.resolve("towline").toString();
-              default -> workload.getString(kind + ".launcher");
-            },
+            getLauncher(kind),
             role,
             Integer.toString(nodeId),
             getAddress(nodeId),
