@@ -19,8 +19,11 @@ Stock and 0.3.0 have no balancer, and share none of these.
 
 - librdkafka ran an idempotent producer, transactions and a group during a join, a cancelled drain, a drain, a factor change of `__consumer_offsets`, two controller kills and a broker's loss.
   With Towline brokers, before and after the leader handover was added, no record was lost, duplicated or partly committed.
-- **Unexplained:** with two stock brokers among five, one of three such runs stored 2 of 85,040 idempotent records twice. That fits [T-57](../bugs/transactions/T-057-librdkafka-sequence-gap.md) with a stock leader,
+- With two stock brokers among five, one of three such runs stored 2 of 85,040 idempotent records twice. That fits [T-57](../bugs/transactions/T-057-librdkafka-sequence-gap.md) with a stock leader,
   but the run kept no client log. Six drains without kills stored none of 175,764 twice.
+  A later control had the balancer off, eight producers, and four rounds of a reassignment, a kill and a preferred election. **An all-stock cluster stored 2 of 1,082,000 records twice**, and its client log has the sequence of T-57:
+  NOT_LEADER_OR_FOLLOWER, a sequence error for the next batch, and a new epoch with 12 partitions in flight. With two stock brokers among four, one run stored 2 of 1,130,900 twice, and another none of 746,700.
+  Only the second logged its sequence errors: all three came from a stock broker. No record was lost.
 - A controller that was rolled back to stock during a drain, and returned, lost no record. Stock 3.9.1's tools described the configs under both controllers.
 - After an upgrade from 0.3.0 nothing moved until `towline balance enable`, and 0.3.0 ran again afterwards.
 - Without `ALTER`, each of five commands was refused, and reports still worked. Unknown brokers and invalid factors were refused, except that `undrain` accepts any id.

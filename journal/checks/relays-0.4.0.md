@@ -25,7 +25,20 @@ That is a delay within the guarantees, and [the design](../../docs/design/relay-
 
 In the last run, nine rules failed. Each recorded example that was examined came after all controllers and three of four brokers ran stock.
 One was traced in the segments: a stock leader compacted an abort marker while a follower was down for longer than `delete.retention.ms`, so that follower served aborted records. It explains three rules.
-The others concerned listings, a re-created topic's offset, duplicates under a stock leader in a topic with DeleteRecords, and reassignments that the stock controller did not end. They were not repeated on a cluster that had only ever run stock.
+The others concerned listings, a re-created topic's offset, duplicates under a stock leader in a topic with DeleteRecords, and reassignments that the stock controller did not end.
+A later control ran the same workload on a cluster that had only ever run stock 4.4.0, through a rolling restart. Four of those six rules failed there too:
+
+| Rule | After the rollback | All stock |
+|---|---|---|
+| A listing has every group | 1 of 359 | 9 of 1,135 |
+| A listing has every transaction | 2 of 349 | 26 of 1,130 |
+| A re-created topic has no offset | 2 of 78 | 5 of 122 |
+| A record has one offset, in the topic with DeleteRecords | 10 of 17,777 | 26 of 14,634 |
+| A reassignment ends on its target, and all reassignments end (two rules) | 4 of 22 | 0 of 15 |
+
+The three recorded examples of the last row got all of their last three targets after every controller was stock, during broker restarts. Stock can leave a reassignment open after a new target, which a Towline controller
+completes when it becomes active. That is the likely cause, but the run's metadata log was not kept.
+
 In two of the three history runs, a thread of the librdkafka workload did not end and was killed. Its cause is unknown.
 
 ## Changed tests

@@ -19,8 +19,7 @@ The `leads-*.md` files have the verdicts on the other suspicions, and [changed-t
 - `RandomFaultTest` with stock brokers failed once under load: an outage outlasted `delivery.timeout.ms`, and later batches got sequence errors.
 - `RandomFaultTest` failed twice at 07002760, at a load of over 300. One run timed out before each transactional id had been fenced. In the other, all brokers were stopped over 6 s, and a partition
   stayed offline with diverged logs, which matches R-8. The test is unchanged, and [can still fail that way](../checks/chance-failures.md#what-can-still-fail).
-- One of three runs with mixed brokers, the balancer and kills stored 2 of 85,040 idempotent librdkafka records twice ([check](../checks/balancer-0.4.0.md)). It resembles T-57, and was not traced.
-- After a rollback to nearly all stock nodes, six rules of the history checker failed without an all-stock control ([check](../checks/relays-0.4.0.md)). No acknowledged record was lost.
+- After a rollback, a stock controller did not end four reassignments. One all-stock control did not show that, although stock is known to do so after a new target ([check](../checks/relays-0.4.0.md)).
 - A suspected broker delays the moves to it by 4 to 5 s ([last-broker.md](../decisions/delivery/last-broker.md)).
 - With 300 Towline brokers at d6672ad4, one rebalance of four stayed listed for 9 s after the leader's traffic had ended, without a suspicion or a warning. Seven rebalances at 87a3e374 did not show that.
   It is not traced. A leader that keeps a slow follower out of its ISR would have that effect.

@@ -10,4 +10,21 @@
 - **Cost:** `acks=1` has the latency of replication during a handover. If a controller is rolled back and becomes active during one, that partition loses a replica, but no record.
 - **Stock leaders:** automatic balancing takes no leadership from them ([R-150](R-150-balancer-moves-kafkajs-leader-on-stock.md)).
 - **Open, for `towline balance start`, drains and repairs:** a stock leader acknowledges `acks=1` until it is deposed, and no request makes it stop earlier or tells which `acks` its producers use.
-  `KnownBalancerBugsTest.changesStockLeaderOnlyAfterItsApproval` is expected to fail.
+  The attempt below keeps those records, but was rejected. `KnownBalancerBugsTest.changesStockLeaderOnlyAfterItsApproval` is expected to fail.
+
+## Attempt: a leaderless pause
+
+The commit "Try a leaderless pause and a log comparison to hand over a stock leader" deposed a stock leader without a successor, so that no log changed, and read both log ends with ListOffsets.
+It elected the successor if that had every record. Otherwise it elected the same leader, and tried again 300 ms later, up to 20 times.
+Three stock 4.4.0 brokers had 16 of 24 leaderships moved under librdkafka with `acks=1` and two kafkajs producers. Each row is one run on an overloaded machine.
+
+| Followers | Election | Lost `acks=1` records | kafkajs duplicates | Pauses | Completed handovers | Median pause |
+|---|---|---|---|---|---|---|
+| Default | Direct | 10 of 101,076 | 3 | | | |
+| Default | After a pause | 0 of 93,120 | 14 | 31 | 16 | 798 ms |
+| Fetching every 500 ms | Direct | 34 of 105,696 | 2 | | | |
+| Fetching every 500 ms | After a pause | 0 of 101,076 | 14 | 97 | 11 | 124 ms |
+
+- It does not end reliably where it matters. With slow followers, one handover failed 20 times, and another election overtook four. A drain would have to stall, or lose the records after all.
+- Each pause is two more leader changes for every client of the partition, also those with `acks=all`. Each can cost kafkajs records ([R-150](R-150-balancer-moves-kafkajs-leader-on-stock.md)), and its duplicates rose about sixfold.
+- By reading, a stock controller that takes over during a pause leaves the partition offline until its next periodic election.

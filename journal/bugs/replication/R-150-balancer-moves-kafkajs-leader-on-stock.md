@@ -8,3 +8,5 @@
   A drain, a repair or `towline balance start` may still take its leaderships, with the risk of T-33.
 - **Cost:** the leader traffic of stock brokers is balanced only on command.
 - **Test:** `StockLeaderTest`. The kafkajs runs were not repeated.
+- **Why no fix exists for drains, repairs and commands:** their purpose is to change the leader. The stock broker then answers kafkajs with a retriable error, upon which the client itself discards or reuses records.
+  A controller neither sees that request nor can change its answer, and no API names a broker's clients. A [leaderless pause](R-130-balancer-election-with-acks-one.md#attempt-a-leaderless-pause) was tried, and made kafkajs store more duplicates.

@@ -45,8 +45,21 @@ partition refused producers. A move now measures its target first, and pauses a 
 
 A wrong guess: a paused follower would stall its leader for `replica.lag.time.max.ms`, and needed a new signal.
 
+## The leaderships of a full directory
+
+The reserve at first left them in place ([D-150](../../bugs/storage/D-150-full-broker-keeps-leaderships.md)), whereas the exit of 0.3.0 had moved them.
+
+| Option | Result |
+|---|---|
+| The leader resigns by itself | Rejected by reading. It does not know its followers' space, so equally full replicas would pass the leadership around |
+| A repair of the balancer, from its samples | Rejected by reading. It is off in upgraded clusters, a sampling round takes minutes at 1,000 brokers, and its handover changes the preferred leader for good |
+| A suspicion, as for a slow disk | Rejected by reading. That also removes the broker from ISRs, and covers all of its directories |
+| **Heartbeats name the full directories, and elections rank by them** | Chosen. A leadership moves only from a full replica to one with space, so it cannot oscillate |
+
+A lower retention frees all replicas at nearly the same time. The controller can then act on an outdated report while the leader accepts producers again, so `acks=1` waits for the ISR until 9 s after the last report.
+
 ## Limits
 
-- A full broker keeps its leaderships, so those partitions refuse producers although other replicas may have space. An exit had moved them. A handover needs the followers' free space, or equally full replicas would pass the leadership around.
+- A full broker that serves kafkajs keeps its leaderships, since that client loses records when a leader moves. A stock or 0.3.0 controller ignores the report.
 - A paused follower still fetches one batch for each partition and second, to learn its leader's start offset, and discards it.
 - A stray that does not fit stops the replication of its partition. Discarding the log instead could lose the only copy of a segment that the leader has lost.

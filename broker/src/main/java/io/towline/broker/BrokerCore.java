@@ -44,6 +44,7 @@ import io.towline.node.LeadershipLease;
 import io.towline.node.follower.MetadataListener;
 import io.towline.node.upstream.BrokerUpstream;
 import io.towline.protocol.Uuid;
+import io.towline.protocol.extension.FullDirectories;
 import io.towline.protocol.extension.RelayClientId.Lane;
 import io.towline.protocol.message.group.FindCoordinatorRequest;
 import io.towline.storage.witness.WitnessLocation;
@@ -68,6 +69,7 @@ public final class BrokerCore {
   private final BrokerLifecycle lifecycle;
   private final DataPlane plane;
   private final @Nullable TieredStorage tieredStorage;
+  private final FullDirectoryReporter fullDirectories;
   private final TopicCreator topicCreator;
   private final ProducerIdAllocator producerIds;
   private final TransactionApis transactions;
@@ -109,6 +111,7 @@ public final class BrokerCore {
                 upstream.createChannel(Lane.EXPANSIONS, environment.expansionChannel())),
             new SafetyChecks(clocks, metadataCheck),
             lifecycle::triggerHeartbeat);
+    fullDirectories = new FullDirectoryReporter(environment.directories(), plane.getReplicas());
 
     tieredStorage =
         environment
@@ -289,6 +292,11 @@ public final class BrokerCore {
           .filter(directory -> !directories.isOnline(directory))
           .map(DataDirectory::id)
           .toList();
+    }
+
+    @Override
+    public FullDirectories getFullDirectories() {
+      return fullDirectories.createReport();
     }
 
     @Override

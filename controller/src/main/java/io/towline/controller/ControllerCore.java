@@ -26,6 +26,7 @@ import io.towline.controller.partition.AssignReplicasToDirsHandler;
 import io.towline.controller.partition.AutomaticMinIsr;
 import io.towline.controller.partition.ElectLeadersHandler;
 import io.towline.controller.partition.ElectionRules;
+import io.towline.controller.partition.FullLeaders;
 import io.towline.controller.partition.LeaderElections;
 import io.towline.controller.partition.ListReassignmentsHandler;
 import io.towline.controller.partition.MinIsrChanges;
@@ -150,6 +151,11 @@ public final class ControllerCore {
             Task.ofSingleStep(
                 "check leaderless partitions", Priority.FAILOVER, comparisons::checkPartitions),
         LogComparisons.CHECK_INTERVAL_MS);
+    engine.scheduleTask(
+        () ->
+            Task.ofSingleStep(
+                "check full disks", Priority.NORMAL, electionRules.getFullLeaders()::checkBrokers),
+        FullLeaders.CHECK_INTERVAL_MS);
     engine.scheduleTask(nameReuseBarrier::createCleanupTask, NameReuseBarrier.CLEANUP_INTERVAL_MS);
     if (config.get(PartitionSettings.AUTO_LEADER_REBALANCE)) {
       engine.scheduleTask(
@@ -218,6 +224,7 @@ public final class ControllerCore {
       engine.deactivate();
       sessions.deactivate();
       elections.deactivate();
+      electionRules.getFullLeaders().clear();
       comparisons.deactivate();
       balancer.deactivate();
       failureDetector.resetState(time.monotonicMs());

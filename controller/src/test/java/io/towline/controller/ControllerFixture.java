@@ -36,6 +36,7 @@ import io.towline.protocol.Request;
 import io.towline.protocol.Response;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.extension.BrokerCondition;
+import io.towline.protocol.extension.FullDirectories;
 import io.towline.protocol.extension.SuspicionExemption;
 import io.towline.protocol.message.cluster.AlterPartitionRequest;
 import io.towline.protocol.message.cluster.BrokerHeartbeatRequestBuilder;
@@ -89,6 +90,9 @@ public final class ControllerFixture {
 
   /** What each broker's heartbeats report besides its condition. */
   public final Map<Integer, SuspicionExemption> exemptions = new HashMap<>();
+
+  /** What each broker's heartbeats report as full. */
+  public final Map<Integer, FullDirectories> fullDirectories = new HashMap<>();
 
   public ControllerFixture() {
     this(MetadataVersion.LATEST, Map.of());
@@ -296,7 +300,10 @@ public final class ControllerFixture {
     SuspicionExemption exemption = exemptions.get(brokerId);
     List<Uuid> directoryIds = exemption == null ? List.of() : exemption.appendTo(List.of());
     return new BrokerHeartbeatRequestBuilder()
-        .setOfflineLogDirs(condition == null ? directoryIds : condition.appendTo(directoryIds))
+        .setOfflineLogDirs(
+            fullDirectories
+                .getOrDefault(brokerId, FullDirectories.NONE)
+                .appendTo(condition == null ? directoryIds : condition.appendTo(directoryIds)))
         .setBrokerId(brokerId)
         .setBrokerEpoch(getBroker(brokerId).epoch())
         .setCurrentMetadataOffset(image.endOffset() - 1);

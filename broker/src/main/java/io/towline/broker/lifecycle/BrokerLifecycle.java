@@ -16,6 +16,7 @@ import io.towline.node.LeadershipLease;
 import io.towline.node.QuorumLink;
 import io.towline.node.upstream.BrokerUpstream;
 import io.towline.protocol.Uuid;
+import io.towline.protocol.extension.FullDirectories;
 import io.towline.protocol.extension.RegistrationOrder;
 import io.towline.protocol.extension.RelayClientId.Lane;
 import io.towline.storage.witness.WitnessLocation;
@@ -67,6 +68,11 @@ public final class BrokerLifecycle {
     Map<Path, Uuid> getDirectoryIds();
 
     List<Uuid> getOfflineDirectoryIds();
+
+    /** Called from one thread, for each heartbeat. */
+    default FullDirectories getFullDirectories() {
+      return FullDirectories.NONE;
+    }
 
     /** The epoch up to which the directories hold every acknowledged record, or -1. */
     long getPreviousEpoch();
@@ -394,6 +400,11 @@ public final class BrokerLifecycle {
     @Override
     public List<Uuid> getOfflineDirectoryIds() {
       return member.getOfflineDirectoryIds();
+    }
+
+    @Override
+    public FullDirectories getFullDirectories() {
+      return member.getFullDirectories();
     }
 
     @Override

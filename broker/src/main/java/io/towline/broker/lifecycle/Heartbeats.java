@@ -9,6 +9,7 @@ import io.towline.node.QuorumLink;
 import io.towline.protocol.ControllerResponse;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
+import io.towline.protocol.extension.FullDirectories;
 import io.towline.protocol.extension.HeartbeatPhase;
 import io.towline.protocol.message.cluster.BrokerHeartbeatRequest;
 import io.towline.protocol.message.cluster.BrokerHeartbeatResponse;
@@ -48,6 +49,8 @@ public final class Heartbeats implements AutoCloseable {
     long getMetadataOffset();
 
     List<Uuid> getOfflineDirectoryIds();
+
+    FullDirectories getFullDirectories();
 
     /** Null while the set is unknown or the cluster cannot store it. */
     @Nullable List<Uuid> findCordonedDirectoryIds();
@@ -159,12 +162,16 @@ public final class Heartbeats implements AutoCloseable {
             report.getMetadataOffset(),
             requested == Goal.FENCED,
             requested == Goal.SHUT_DOWN,
-            lease.appendExemption(
-                lease.appendCondition(
-                    Stream.concat(
-                            report.getOfflineDirectoryIds().stream(), backlogTopicIds.stream())
-                        .toList()),
-                link.getNowMs()),
+            report
+                .getFullDirectories()
+                .appendTo(
+                    lease.appendExemption(
+                        lease.appendCondition(
+                            Stream.concat(
+                                    report.getOfflineDirectoryIds().stream(),
+                                    backlogTopicIds.stream())
+                                .toList()),
+                        link.getNowMs())),
             report.findCordonedDirectoryIds());
     long sentMs = link.getNowMs();
     Futures.handleResult(

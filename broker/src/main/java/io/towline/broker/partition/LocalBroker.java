@@ -41,6 +41,7 @@ public final class LocalBroker {
   private volatile @Nullable RemoteLogs remoteLogs;
   private volatile long epoch = -1;
   private volatile boolean isStopping;
+  private volatile long electionsEndMs = Long.MIN_VALUE;
   private volatile long maxTransactionBytes = Long.MAX_VALUE;
   private volatile MetadataImage image = MetadataImage.EMPTY;
 
@@ -214,6 +215,15 @@ public final class LocalBroker {
 
   void markStopping() {
     isStopping = true;
+  }
+
+  /** Notes that the controller may replace this broker as a leader, although it has a lease. */
+  public void expectElectionsUntil(long endMs) {
+    electionsEndMs = endMs;
+  }
+
+  public boolean expectsElections() {
+    return electionsEndMs != Long.MIN_VALUE && scheduler.getNowMs() < electionsEndMs;
   }
 
   public long getEpoch() {

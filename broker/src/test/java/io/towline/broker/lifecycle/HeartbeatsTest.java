@@ -9,6 +9,7 @@ import io.towline.node.ActiveControllerChannel;
 import io.towline.node.LeadershipLease;
 import io.towline.node.follower.MetadataUpdate;
 import io.towline.protocol.Uuid;
+import io.towline.protocol.extension.FullDirectories;
 import io.towline.protocol.extension.LeaseGrant;
 import io.towline.protocol.message.cluster.BrokerHeartbeatRequest;
 import io.towline.protocol.message.cluster.BrokerHeartbeatResponse;
@@ -105,6 +106,11 @@ final class HeartbeatsTest {
               @Override
               public List<Uuid> getOfflineDirectoryIds() {
                 return List.of();
+              }
+
+              @Override
+              public FullDirectories getFullDirectories() {
+                return FullDirectories.NONE;
               }
 
               @Override

@@ -100,7 +100,7 @@ public final class BrokerHeartbeatHandler
     if (!RelayClientId.isRelayed(context.clientId())) {
       session.directHeartbeat = request;
     }
-    elections.recordHeartbeat(changes, broker);
+    elections.recordHeartbeat(changes, broker, request);
     if (!broker.isFenced()) {
       engine.recordAppliedOffset(broker, request.currentMetadataOffset() + 1);
     }

@@ -1,6 +1,7 @@
 package io.towline.controller.election;
 
 import io.towline.metadata.MetadataView;
+import io.towline.metadata.Partition;
 import io.towline.metadata.PartitionEntry;
 import io.towline.metadata.Topic;
 
@@ -21,6 +22,9 @@ public interface ElectionInputs {
 
   /** Returns whether a suspicion would move the leadership back from {@code candidateId}. */
   boolean isLessResponsive(int candidateId, int leaderId);
+
+  /** Returns whether the replica of {@code brokerId} refuses producers for lack of space. */
+  boolean isFull(MetadataView image, Partition partition, int brokerId);
 
   /** Returns whether no clean election chooses {@code brokerId} before its next heartbeat. */
   boolean isSilent(int brokerId);

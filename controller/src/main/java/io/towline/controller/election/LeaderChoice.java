@@ -53,7 +53,7 @@ final class LeaderChoice {
     int preferredId = preferredLeaderId == NO_BROKER ? next.replicas[0] : preferredLeaderId;
     if (election == Election.PREFERRED
         && next.isElectable(preferredId, candidates)
-        && !(current.hasLeader() && inputs.isLessResponsive(preferredId, current.leader()))) {
+        && !(current.hasLeader() && isWorseLeader(preferredId, current.leader()))) {
       leader = preferredId;
     } else {
       leader =
@@ -138,11 +138,19 @@ final class LeaderChoice {
     return leader;
   }
 
-  /** Returns the electable member of {@code candidates} that responds best, in assignment order. */
+  /** Compares the responsiveness, and then the free space. */
+  private boolean isWorseLeader(int brokerId, int otherId) {
+    return inputs.isLessResponsive(brokerId, otherId)
+        || (inputs.isFull(image, current, brokerId)
+            && !inputs.isFull(image, current, otherId)
+            && !inputs.isLessResponsive(otherId, brokerId));
+  }
+
+  /** Returns the best electable member of {@code candidates}, the first of equal ones. */
   private int findElectable(int[] candidates) {
     int leader = Partition.NO_LEADER;
     for (int brokerId : next.replicas) {
-      if ((leader == Partition.NO_LEADER || inputs.isLessResponsive(leader, brokerId))
+      if ((leader == Partition.NO_LEADER || isWorseLeader(leader, brokerId))
           && next.isElectable(brokerId, candidates)) {
         leader = brokerId;
       }

@@ -29,6 +29,7 @@ public final class ElectionRules implements ElectionInputs {
   private final LongAdder elrElectionCount = new LongAdder();
   private final UnverifiedReplicas unverifiedReplicas = new UnverifiedReplicas();
   private final LastIsrEpochs departures = new LastIsrEpochs();
+  private final FullLeaders fullLeaders = new FullLeaders(this);
   private final Set<Integer> silentBrokerIds = new HashSet<>();
   private final Set<Integer> deferredLeaderIds = new HashSet<>();
   private ToIntBiFunction<PartitionKey, MetadataView> latestLogFinder =
@@ -79,6 +80,15 @@ public final class ElectionRules implements ElectionInputs {
   @Override
   public boolean isLessResponsive(int candidateId, int leaderId) {
     return responsiveness.apply(leaderId).isBetterThan(responsiveness.apply(candidateId));
+  }
+
+  @Override
+  public boolean isFull(MetadataView image, Partition partition, int brokerId) {
+    return fullLeaders.isFull(image, partition, brokerId);
+  }
+
+  public FullLeaders getFullLeaders() {
+    return fullLeaders;
   }
 
   @Override

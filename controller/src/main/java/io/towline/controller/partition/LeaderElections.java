@@ -19,6 +19,7 @@ import io.towline.metadata.PartitionCondition;
 import io.towline.metadata.PartitionEntry;
 import io.towline.metadata.Topic;
 import io.towline.protocol.Uuid;
+import io.towline.protocol.message.cluster.BrokerHeartbeatRequest;
 import it.unimi.dsi.fastutil.longs.LongIterator;
 import it.unimi.dsi.fastutil.longs.LongIterators;
 import java.util.Arrays;
@@ -162,8 +163,11 @@ public final class LeaderElections {
     }
   }
 
-  /** Runs the elections that have waited for a heartbeat of {@code broker}. */
-  public void recordHeartbeat(ChangeSet changes, Broker broker) {
+  /**
+   * Notes the full directories of {@code broker}, and runs the elections that have waited for it.
+   */
+  public void recordHeartbeat(ChangeSet changes, Broker broker, BrokerHeartbeatRequest request) {
+    rules.getFullLeaders().recordHeartbeat(request, changes.getMonotonicMs());
     boolean isDeferred = rules.getDeferredLeaderIds().remove(broker.id());
     if ((rules.getSilentBrokerIds().remove(broker.id()) || isDeferred) && !broker.isFenced()) {
       electAfterUnfencing(changes, broker.id());

@@ -154,7 +154,7 @@ public final class SuspectPartitions {
     return leaderId;
   }
 
-  private static boolean isElectable(MetadataView image, Partition partition, int brokerId) {
+  static boolean isElectable(MetadataView image, Partition partition, int brokerId) {
     Broker broker = image.getBroker(brokerId);
     return partition.isInIsr(brokerId)
         && broker != null

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchIOException;
 
-import io.towline.protocol.ErrorCode;
 import io.towline.storage.space.SpaceUse;
 import java.io.IOException;
 import java.time.Duration;
@@ -20,22 +19,6 @@ class KnownFullDiskBugsTest {
   private final ScriptedBroker third = cluster.getBroker(3);
 
   KnownFullDiskBugsTest() throws IOException {}
-
-  // journal/bugs/storage/D-150-full-broker-keeps-leaderships.md
-  @Test
-  void partitionAcceptsRecordsIfOnlyItsLeaderIsFull() throws IOException {
-    cluster.writeAndCommit("earlier");
-    limitCapacity(first);
-    writeForeignFile(first, 300_000);
-    getStore(first).checkSpace();
-    cluster.runFor(2 * ScriptedCluster.MAX_LAG_MS);
-    ScriptedBroker leader = cluster.getBroker(cluster.getPartition().leader());
-    ErrorCode error = cluster.awaitError(leader.produce(-1, Batches.createBatch("later")));
-    assertThat(error).isIn(ErrorCode.NONE, ErrorCode.NOT_ENOUGH_REPLICAS);
-
-    assertThatThrownBy(() -> assertThat(error).isEqualTo(ErrorCode.NONE))
-        .isInstanceOf(AssertionError.class);
-  }
 
   // journal/bugs/storage/D-151-stray-without-space.md
   @Test

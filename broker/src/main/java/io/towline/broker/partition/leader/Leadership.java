@@ -58,9 +58,13 @@ public final class Leadership {
 
   /** Whether the controller may have elected another leader, as far as this one can tell. */
   boolean mayBeReplaced(int minIsrSize) {
-    // A suspicion moves no leadership below the minimum ISR, but a proposal may have committed.
-    return (isr.size() >= minIsrSize || isr.mayHaveChanged())
+    return mayHaveMinIsr(minIsrSize)
         && (isUnconfirmed || !broker.getLease().isValid(broker.getScheduler().getNowMs()));
+  }
+
+  /** No live leader is replaced below the minimum ISR, but a proposal may have committed. */
+  private boolean mayHaveMinIsr(int minIsrSize) {
+    return isr.size() >= minIsrSize || isr.mayHaveChanged();
   }
 
   void applyMetadata(Partition state) {
@@ -141,7 +145,9 @@ public final class Leadership {
 
   /** Returns the offset up to which records with {@code acks=1} may be acknowledged. */
   long getLeaderAcknowledgeableOffset(long durableOffset, long highWatermark, int minIsrSize) {
-    if (mayBeReplaced(minIsrSize) || broker.isStopping()) {
+    if (mayBeReplaced(minIsrSize)
+        || broker.isStopping()
+        || (broker.expectsElections() && mayHaveMinIsr(minIsrSize))) {
       // A successor would discard uncommitted records.
       return Math.min(durableOffset, highWatermark);
     }
