@@ -52,7 +52,9 @@ public final class Balancer {
     this.config = config;
     this.channel = channel;
     this.background = background;
-    executor = new MoveExecutor(reassignments, signals);
+    var stockHandovers = new StockHandovers(channel);
+    engine.scheduleTask(() -> Task.ofSingleStep("hand over", Priority.NORMAL, stockHandovers::runStep), StockHandovers.STEP_INTERVAL_MS);
+    executor = new MoveExecutor(reassignments, signals, stockHandovers);
     commandRecords = new CommandRecords(rules);
     engine.scheduleTask(
         () ->

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * Carries out one move as an ordinary reassignment, which removes a replica only once its
  * replacement is in sync. A record beside it tells a successor that the balancer owns it.
  */
-record MoveExecutor(Reassignments reassignments, BrokerSignals signals) {
+record MoveExecutor(Reassignments reassignments, BrokerSignals signals, StockHandovers stockHandovers) {
 
   /** The state of a move that has started. */
   enum State {
@@ -99,8 +99,7 @@ record MoveExecutor(Reassignments reassignments, BrokerSignals signals) {
       }
       Partition next = reassignments.startMove(changes, entry, move.target());
       if (!next.hasPreferredLeader()) {
-        reassignments.electPreferredLeader(
-            changes, new PartitionEntry(entry.topic(), entry.index(), next));
+        stockHandovers.addMove(move, next.leader());
       }
       return null;
     }
