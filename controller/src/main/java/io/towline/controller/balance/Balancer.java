@@ -52,9 +52,7 @@ public final class Balancer {
     this.config = config;
     this.channel = channel;
     this.background = background;
-    var stockHandovers = new StockHandovers(channel);
-    engine.scheduleTask(() -> Task.ofSingleStep("hand over", Priority.NORMAL, stockHandovers::runStep), StockHandovers.STEP_INTERVAL_MS);
-    executor = new MoveExecutor(reassignments, signals, stockHandovers);
+    executor = new MoveExecutor(reassignments, signals);
     commandRecords = new CommandRecords(rules);
     engine.scheduleTask(
         () ->

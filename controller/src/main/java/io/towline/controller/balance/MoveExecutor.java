@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * Carries out one move as an ordinary reassignment, which removes a replica only once its
  * replacement is in sync. A record beside it tells a successor that the balancer owns it.
  */
-record MoveExecutor(Reassignments reassignments, BrokerSignals signals, StockHandovers stockHandovers) {
+record MoveExecutor(Reassignments reassignments, BrokerSignals signals) {
 
   /** The state of a move that has started. */
   enum State {
@@ -99,7 +99,8 @@ record MoveExecutor(Reassignments reassignments, BrokerSignals signals, StockHan
       }
       Partition next = reassignments.startMove(changes, entry, move.target());
       if (!next.hasPreferredLeader()) {
-        stockHandovers.addMove(move, next.leader());
+        reassignments.electPreferredLeader(
+            changes, new PartitionEntry(entry.topic(), entry.index(), next));
       }
       return null;
     }
