@@ -135,6 +135,11 @@ public abstract sealed class MetadataView permits MetadataImage, MetadataImageBu
     return freezeTopics().topicsBySlot();
   }
 
+  /** Returns the {@link Topic#slot} that the next new topic gets. */
+  public final int getNextTopicSlot() {
+    return topicTable.getNextSlot();
+  }
+
   public final int topicCount() {
     return topicTable.topicsBySlot().size();
   }

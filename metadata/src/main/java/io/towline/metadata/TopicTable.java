@@ -97,6 +97,10 @@ final class TopicTable {
     return copy();
   }
 
+  int getNextSlot() {
+    return nextSlot;
+  }
+
   IntTrie<Topic> topicsBySlot() {
     return topicsBySlot;
   }

@@ -68,6 +68,8 @@ class BalanceCommandTest {
     for (int index = 0; index < 20; index++) {
       cluster.controller.createTopic("manual-" + index, 0, 1, 2);
     }
+    // The initial size of a new topic counts as traffic at first.
+    cluster.runFor(20 * MINUTE_MS);
     runCommand(new BalanceCommand.Start(false));
     assertThat(cluster.countReplicas(0)).isEqualTo(20);
     runCommand(new BalanceCommand.Start(true));

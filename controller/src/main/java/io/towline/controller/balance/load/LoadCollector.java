@@ -60,6 +60,7 @@ public final class LoadCollector {
     /** When the latest request that has ended was sent. */
     long attemptMs = Long.MIN_VALUE;
 
+    int firstNewTopicSlot;
     int attemptCount;
     int failureCount;
     int listenerIndex;
@@ -203,16 +204,17 @@ public final class LoadCollector {
 
   private void computeLoad(
       MetadataImage image, Broker broker, Source source, DescribeLogDirsResponse response) {
-    BrokerLoad previous = loads.get(broker.id());
+    var history = new LoadSampler.History(Map.copyOf(loads), startMs, source.firstNewTopicSlot);
     long timeMs = source.sentMs;
     Futures.handleResult(
         background.submit(
-            () -> LoadSampler.computeLoad(image, broker.id(), response, timeMs, previous)),
+            () -> LoadSampler.computeLoad(image, broker.id(), response, timeMs, history)),
         (load, failure) -> {
           if (load == null) {
             recordFailure(broker, source, String.valueOf(failure));
           } else if (source.equals(sources.get(broker.id()))) {
             loads.put(broker.id(), load);
+            source.firstNewTopicSlot = image.getNextTopicSlot();
             source.failureCount = 0;
             endAttempt(source, null);
           }

@@ -14,15 +14,44 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Turns a DescribeLogDirs response into a {@link BrokerLoad}. A replica's write rate is its growth
  * between two samples in which it was in sync. An interval in which it shrank tells nothing.
+ *
+ * <p>Rates are comparable after a burst only if they cover the same time. So the replica of a new
+ * topic starts with the rate 0 for all earlier time, and another new replica with the history of a
+ * peer.
  */
 final class LoadSampler {
   /** A rate is the mean of all intervals until they cover this time, and then decays over it. */
   private static final float SMOOTHING_SECONDS = 120;
+
+  /**
+   * What is known before a broker's response.
+   *
+   * @param loads the latest samples, by broker id
+   * @param startMs when the sampling began
+   * @param firstNewTopicSlot topics from this slot on are newer than that broker's latest sample
+   */
+  record History(Map<Integer, BrokerLoad> loads, long startMs, int firstNewTopicSlot) {}
+
+  private record Rate(float bytesPerSecond, float observedSeconds) {
+    /** A replica outside the ISR grows by copying. */
+    static final Rate OUT_OF_SYNC = new Rate(UNKNOWN, UNKNOWN);
+
+    static final Rate UNOBSERVED = new Rate(UNKNOWN, 0);
+
+    Rate addInterval(long growthBytes, float seconds) {
+      return growthBytes < 0 || seconds <= 0
+          ? this
+          : new Rate(
+              (bytesPerSecond * observedSeconds + growthBytes) / (observedSeconds + seconds),
+              Math.min(SMOOTHING_SECONDS, observedSeconds + seconds));
+    }
+  }
 
   private record Replica(long key, Partition partition, long sizeBytes) {}
 
@@ -33,32 +62,16 @@ final class LoadSampler {
       int brokerId,
       DescribeLogDirsResponse response,
       long timeMs,
-      @Nullable BrokerLoad previous) {
+      History history) {
     List<Replica> replicas = listReplicas(image, brokerId, response);
     long[] keys = replicas.stream().mapToLong(Replica::key).toArray();
     long[] sizesBytes = replicas.stream().mapToLong(Replica::sizeBytes).toArray();
     float[] rates = new float[keys.length];
     float[] observedSeconds = new float[keys.length];
     for (int index = 0; index < keys.length; index++) {
-      boolean isInSync = replicas.get(index).partition().isInIsr(brokerId);
-      rates[index] = UNKNOWN;
-      observedSeconds[index] = isInSync ? 0 : UNKNOWN;
-      int previousIndex = previous == null ? -1 : Arrays.binarySearch(previous.keys(), keys[index]);
-      if (!isInSync
-          || previous == null
-          || previousIndex < 0
-          || previous.observedSeconds()[previousIndex] < 0) {
-        continue;
-      }
-      rates[index] = previous.byteRates()[previousIndex];
-      observedSeconds[index] = previous.observedSeconds()[previousIndex];
-      long growthBytes = sizesBytes[index] - previous.sizesBytes()[previousIndex];
-      float seconds = (timeMs - previous.timeMs()) / 1000f;
-      if (growthBytes >= 0 && seconds > 0) {
-        float historySeconds = observedSeconds[index];
-        rates[index] = (rates[index] * historySeconds + growthBytes) / (historySeconds + seconds);
-        observedSeconds[index] = Math.min(SMOOTHING_SECONDS, historySeconds + seconds);
-      }
+      Rate rate = computeRate(replicas.get(index), brokerId, timeMs, history);
+      rates[index] = rate.bytesPerSecond();
+      observedSeconds[index] = rate.observedSeconds();
     }
     List<Directory> usable =
         response.results().stream()
@@ -74,6 +87,38 @@ final class LoadSampler {
         sizesBytes,
         rates,
         observedSeconds);
+  }
+
+  private static Rate computeRate(Replica replica, int brokerId, long timeMs, History history) {
+    if (!replica.partition().isInIsr(brokerId)) {
+      return Rate.OUT_OF_SYNC;
+    }
+    BrokerLoad previous = history.loads().get(brokerId);
+    if (previous != null) {
+      float seconds = (timeMs - previous.timeMs()) / 1000f;
+      Rate rate = findRate(previous, replica.key());
+      if (rate.observedSeconds() >= 0) {
+        return rate.addInterval(
+            replica.sizeBytes() - previous.getSizeBytes(replica.key()), seconds);
+      } else if (BrokerLoad.getTopicSlot(replica.key()) >= history.firstNewTopicSlot()) {
+        float earlierSeconds = (previous.timeMs() - history.startMs()) / 1000f;
+        return new Rate(0, Math.min(SMOOTHING_SECONDS, earlierSeconds))
+            .addInterval(replica.sizeBytes(), seconds);
+      }
+    }
+    Rate longest = Rate.UNOBSERVED;
+    for (int peerId : replica.partition().replicas()) {
+      Rate rate = findRate(history.loads().get(peerId), replica.key());
+      longest = rate.observedSeconds() > longest.observedSeconds() ? rate : longest;
+    }
+    return longest;
+  }
+
+  private static Rate findRate(@Nullable BrokerLoad load, long key) {
+    int index = load == null ? -1 : Arrays.binarySearch(load.keys(), key);
+    return load == null || index < 0
+        ? Rate.OUT_OF_SYNC
+        : new Rate(load.byteRates()[index], load.observedSeconds()[index]);
   }
 
   private static List<Replica> listReplicas(
