@@ -109,7 +109,10 @@ final class Eligibility {
         : current.isr();
   }
 
-  /** Returns the last ISR member if it has an {@code acks=1} backlog, or {@link #NO_BROKER}. */
+  /**
+   * Returns the last ISR member if it has an {@code acks=1} backlog, or {@link
+   * PartitionDraft#NO_BROKER}.
+   */
   int findBacklogBroker(boolean hasBacklog) {
     if (!isElrEnabled) {
       return NO_BROKER;
