@@ -21,5 +21,3 @@ The `leads-*.md` files have the verdicts on the other suspicions, and [changed-t
   stayed offline with diverged logs, which matches R-8. The test is unchanged, and [can still fail that way](../checks/chance-failures.md#what-can-still-fail).
 - After a rollback, a stock controller did not end four reassignments. One all-stock control did not show that, although stock is known to do so after a new target ([check](../checks/relays-0.4.0.md)).
 - A suspected broker delays the moves to it by 4 to 5 s ([last-broker.md](../decisions/delivery/last-broker.md)).
-- With 300 Towline brokers at d6672ad4, one rebalance of four stayed listed for 9 s after the leader's traffic had ended, without a suspicion or a warning. Seven rebalances at 87a3e374 did not show that.
-  It is not traced. A leader that keeps a slow follower out of its ISR would have that effect.

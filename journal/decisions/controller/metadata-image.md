@@ -10,7 +10,7 @@ changes, and a heap that leaves a controller under 600 MiB.
 
 ## Design
 
-- Partitions are immutable records in a 32-way trie per topic. Topics are in the same kind of trie, keyed by a
+- Partitions were immutable records in a 32-way trie per topic, until they were [packed](../delivery/packed-image.md). Topics are in such a trie, keyed by a
   local slot number, so a partition change leaves the hash tries by name and id untouched.
 - A builder owns the nodes that it has copied and changes them in place. `build()` only replaces its owner token.
   The controller therefore builds an image after every operation, and a failed operation needs no undo.

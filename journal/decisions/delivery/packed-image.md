@@ -1,4 +1,84 @@
 # Partitions are packed, and a broker indexes only its own
 
+## Problem
+
 Every broker replays every record, although under 1% concern it. On 1,020 real brokers with 1.2 million partitions, replay's time was cache misses in the tries,
-a second walk found the broker's own changes, and nearly every last broker had a young collection of 30 to 184 ms.
+and a second walk over all changed partitions found the broker's own. On 306 brokers, nearly every last broker had a young collection of 30 to 184 ms in the rebalance.
+A partition was four objects, and a change copied a trie path, all of which survived a collection.
+
+## Floor
+
+A record of a move has about 130 bytes. Decompressing it takes about 130 ns, and parsing and merging it about 100 ns. It touches three cache lines that no layout can share with
+its neighbors: the topic's entry, the partition and the new version. With overlapped misses those add about 100 ns. So the floor is about 0.33 µs, or 17 ms for 25,000 moves.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Packed leaves of 32 partitions, copied on write | Not built: 1.5 KB for each change, all of which survives |
+| One packed array for each partition, in the same trie | Not built: the path copy and its misses remain |
+| Undecoded changes, merged when a partition is read | Not built: clients' Metadata requests and every snapshot pay the same work later, and a zone's return needs a bound |
+| One mutable store for the cluster, with versions | Not built: the controller's discarded batches and aborted transactions would each copy 40 MB |
+| **One append-only buffer for each topic, of which an image owns a prefix** | Chosen. A branch copies one topic. Images stay immutable values, so no reader changed |
+
+## Measured
+
+`ImageBenchmark` has no broker's view, so a separate loop replayed 250,000 random changes of 1.2 million partitions, in uncompressed batches of 250, after 150,000 for warm-up.
+The figures are CPU time for each record in ns, for changes that replace a replica / change an ISR. The machine was shared. Each is the median of three alternating runs, which differed by up to 30%.
+
+| Build | Replay | Finding the broker's changes | Collection pauses | Bytes allocated | Image, MB |
+|---|---|---|---|---|---|
+| Objects | 2,974 / 2,097 | 1,250 / 1,047 | 472 / 244 | 967 / 657 | 180 |
+| Packed, with the broker's own index (1401b9f8) | 2,648 / 1,995 | 58 / 40 | 164 / 48 | 884 / 618 | 33 |
+| That, merged without decoding | 1,452 / 1,112 | 49 / 26 | 80 / 76 | 617 / 355 | 54 |
+
+Packing alone was expected to halve replay's time, and did not: decoding the previous state and encoding the next cost what the tries and indexes had.
+
+Six real brokers with 3,600 replicas each ran beside 999 registered ones, with 1.2 million partitions, producers and 40 config changes a second. Three ran each build, side by side on four cores.
+The figures are CPU time in ms over the 4 s that contain 25,000 moves, for the second and third rebalance. Each comparison is one cluster.
+
+| Comparison | Replay thread (30 without moves) | Applying thread (25 without) | Young pauses | Live heap; resident size, MB |
+|---|---|---|---|---|
+| Objects → packed, with the broker's own index | 194, 174 → 144, 142 | 127, 106 → 45, 38 | 41 to 103 → 16 to 42 | 228; 759 → 81; 523 |
+| Packed → merged without decoding | 140, 138 → 124, 114 | Unchanged | 13 to 19 | 84; 508 → 101; 559 |
+
+The second step dropped the flags that omitted empty lists, which simplifies the merge and costs 20 MB. With `-Xmx256m` such a broker had no full collection and a resident size of 423 MB.
+
+**The result is over four times the floor.** Half of it is still in the two loops that look up the topic and touch the partition: a topic is five objects deep, and the loops overlap fewer misses than expected.
+A flat table of topics would remove about four misses of eight. It was not built, since replay is now a tenth of a broker's CPU time in a rebalance, behind the fetches and the compilers.
+
+## Costs
+
+Every read decodes a `Partition`, which allocates about 150 bytes. A Metadata response no longer shares the image's arrays, so it reserves 160 bytes for a partition instead of 112.
+A broker scans all partitions to list those of another broker or of a condition. It does so only for a record that clears all ELRs. The limit on the metadata's size still uses the former, larger estimate.
+
+## Other work that left the rebalance
+
+None of these was timed by itself. The sizes are from profiles of 306 and 1,020 real brokers.
+
+| Change | What it removes from each broker |
+|---|---|
+| A large snapshot waits for 10 s without a burst, up to eight times its threshold | 211 of 306 brokers wrote 15 MB during or between rebalances. At 1.2 million partitions one takes 150 to 200 ms |
+| Deleted logs' files are removed after 2 s without a deletion, or after 20 s, or at once on a disk that is low on space | 40 ms in 2.5 rebalances. The renames still happen at once, since a crash would otherwise leave strays |
+| A moved replica's deletion is logged at DEBUG | 14 ms, and a wake-up for each line |
+| One reused context decompresses small zstd batches | 20 ms of replay's 290 in a zone's return |
+| A change within a leader epoch ends no poll of an ISR member | Two of a move's 12.7 fetches, by reading; `IdleTrafficTest` counts them |
+
+## JVM options
+
+The compilers take 250 to 650 ms in each of a broker's first rebalances, at a low priority. Six real brokers ran beside 300 registered ones, three with each setting. The figures are a broker's whole CPU time in ms, default → option, in one cluster each.
+
+| Option | First rebalance | Later ones | Why |
+|---|---|---|---|
+| No uncommon traps (`PerMethodTrapLimit=0`, `PerBytecodeTrapLimit=0`) | 1,650 → 1,906 | 1,220 → 1,292; 1,390 → 1,212 | Deoptimization was the wrong guess: C2 only had more to compile |
+| Ten times the C2 thresholds | 1,958 → 1,810 | 1,080 → 1,224; 1,236 → 1,214 | C2's time halved, and the threads that requests wait for took 15 to 35% longer |
+| C1 only | 1,842 → 1,428 | 1,235 → 1,292 | The same exchange of low-priority time for high-priority time |
+
+A pre-touched heap of 320 MB with `UseTransparentHugePages` took 1,966, 1,072 and 890 ms against 2,219, 1,200 and 997, beside 999 registered brokers. It is no default: that is one cluster,
+it needs a heap of fixed size, and with a growing heap it [lengthened the pauses](../platform/jvm-options.md#huge-pages).
+
+## Fetches that remain
+
+A completed move raises the leader epoch, as on stock. Each follower then interrupts its poll, sends its new epoch, and is told the unchanged high watermark 500 ms later.
+Sending the new position as the interrupt would save a round trip, but a session takes each request as proof that the previous response was applied.
+Omitting the high watermark needs the follower to state its own, and that field already has another meaning between Towline brokers.
