@@ -18,6 +18,11 @@ public interface DiskFile extends Closeable {
     read(target, position);
   }
 
+  /** Returns false if a part of the range is not in the page cache, and can be read without it. */
+  default boolean isCached(long position, int sizeBytes) throws IOException {
+    return true;
+  }
+
   /** Returns exactly {@code sizeBytes} bytes in a new heap buffer. */
   default ByteBuffer read(long position, int sizeBytes) throws IOException {
     var buffer = ByteBuffer.allocate(sizeBytes);

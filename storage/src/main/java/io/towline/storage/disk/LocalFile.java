@@ -118,8 +118,9 @@ final class LocalFile implements DiskFile {
     }
   }
 
-  /** Whether the page cache has the whole range. The mapping touches no page. */
-  private boolean isCached(long position, int sizeBytes) throws IOException {
+  /** The mapping touches no page. */
+  @Override
+  public boolean isCached(long position, int sizeBytes) throws IOException {
     if (!supportsDirectIo || position + sizeBytes > channel.size()) {
       return true;
     }

@@ -4,6 +4,7 @@ import io.towline.protocol.Records;
 import io.towline.storage.EpochCache;
 import io.towline.storage.batch.Boundary;
 import io.towline.storage.cache.FileCache;
+import io.towline.storage.disk.DiskFile;
 import io.towline.storage.segment.GapRange;
 import io.towline.storage.segment.Segment;
 import io.towline.storage.segment.SegmentScanner;
@@ -18,6 +19,9 @@ import java.util.function.IntFunction;
  */
 final class SegmentReads {
   private static final int SEEK_WINDOW_BYTES = 16 << 10;
+
+  /** A read of this size uses the device well without the kernel's readahead. */
+  private static final int MIN_BULK_READ_BYTES = 512 << 10;
 
   /** What a read of {@code offset} needs from inside the log's monitor. */
   record Plan(
@@ -95,7 +99,9 @@ final class SegmentReads {
     }
     try (FileCache.Lease lease = log.files.openForRead(plan.segment.getPath())) {
       SegmentScanner scanner = plan.openScanner(log, offset, lease);
-      scanner.setUsesPageCache(usesPageCache);
+      boolean isBuffered =
+          usesPageCache && !isColdBulkRead(lease.getFile(), scanner.getBoundary(), plan, maxBytes);
+      scanner.setUsesPageCache(isBuffered);
       ByteBuffer batches;
       try {
         scanner.seek(offset);
@@ -111,7 +117,7 @@ final class SegmentReads {
           plan.segment.addReadHint(scanner.getBoundary());
         }
       }
-      if (!usesPageCache) {
+      if (!isBuffered) {
         // A transfer from the file would read it again.
         return new VerifiedRead(log, batches, null);
       }
@@ -125,5 +131,15 @@ final class SegmentReads {
               end.offset(),
               plan.truncationCount));
     }
+  }
+
+  /**
+   * The readahead of such a read would queue megabytes before the next sync, and displace recent
+   * records from the page cache. See journal/decisions/storage/reads-from-segments.md.
+   */
+  private static boolean isColdBulkRead(DiskFile file, Boundary start, Plan plan, int maxBytes)
+      throws IOException {
+    int sizeBytes = Math.min(maxBytes, plan.limit - start.position());
+    return sizeBytes >= MIN_BULK_READ_BYTES && !file.isCached(start.position(), sizeBytes);
   }
 }

@@ -1,9 +1,15 @@
 package io.towline.storage.store;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.towline.protocol.FileLease;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordBatchBuilder;
+import io.towline.storage.disk.DiskFile;
+import io.towline.storage.disk.LocalDisk;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.log.TestLogs;
 import io.towline.storage.log.VerifiedRead;
@@ -78,6 +84,32 @@ class LargeAppendTest {
   }
 
   @Test
+  void readsColdBatchesWithoutThePageCacheAndSendsCachedOnesFromTheirFile() throws IOException {
+    try (LogStore store = TestLogs.openStore(root, 1)) {
+      PartitionLog log = store.create(TestLogs.TOPIC_ID, "events", 0);
+      ByteBuffer batch = appendBatch(log, WriteMode.UNCACHED, 0, 4_000_000);
+      store.commit();
+      Path path = log.getSegments().getLast().getPath();
+      try (DiskFile file = LocalDisk.INSTANCE.openForRead(path)) {
+        assumeFalse(file.isCached(0, batch.remaining()), "The file system has no direct I/O");
+        try (VerifiedRead read = openRead(log, 0, /* usesPageCache= */ true)) {
+          assertThat(read.getBatches()).isEqualTo(batch);
+          assertThat(read.leaseRegion(1)).isNull();
+        }
+        assertThat(file.isCached(0, 4096)).isFalse();
+
+        assertThat(file.read(0, batch.remaining())).isEqualTo(batch);
+        try (VerifiedRead read = openRead(log, 0, /* usesPageCache= */ true)) {
+          assumeTrue(file.isCached(0, batch.remaining()), "The kernel has evicted the pages");
+          FileLease lease = requireNonNull(read.leaseRegion(1));
+          assertThat(lease.region().toBuffer()).isEqualTo(batch);
+          lease.release();
+        }
+      }
+    }
+  }
+
+  @Test
   void skipsTheCommitIntervalOnlyForALargeEntry() throws IOException {
     try (LogStore store = TestLogs.openStore(root, 1)) {
       store.wal.add(new WalEntry.Append(0, 0, ByteBuffer.allocate(1_000)), null);
@@ -105,18 +137,16 @@ class LargeAppendTest {
     return log.readCached(0, Long.MAX_VALUE, 1, true) != null;
   }
 
+  private static VerifiedRead openRead(PartitionLog log, long offset, boolean usesPageCache)
+      throws IOException {
+    return VerifiedRead.open(
+        log, offset, Long.MAX_VALUE, 2 << 20, true, usesPageCache, ByteBuffer::allocate);
+  }
+
   private static List<ByteBuffer> readUncached(PartitionLog log) throws IOException {
     var batches = new ArrayList<ByteBuffer>();
     while (batches.size() < log.getEndOffset()) {
-      try (var read =
-          VerifiedRead.open(
-              log,
-              batches.size(),
-              Long.MAX_VALUE,
-              2 << 20,
-              true,
-              /* usesPageCache= */ false,
-              ByteBuffer::allocate)) {
+      try (var read = openRead(log, batches.size(), /* usesPageCache= */ false)) {
         RecordBatch.split(read.getBatches()).forEach(batch -> batches.add(batch.toBuffer()));
       }
     }
