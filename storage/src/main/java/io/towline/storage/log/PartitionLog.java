@@ -524,17 +524,6 @@ public final class PartitionLog extends Log {
     return intact;
   }
 
-  /**
-   * Like {@link #markSynced}, and records the flush unless a later one has superseded it. After a
-   * removal it records nothing, since a bypassing log has then scheduled another flush.
-   */
-  synchronized List<SegmentWriter.Write> markFlushed(LogFlusher.Changes changes) {
-    if (changes.revision().version() >= Math.max(flushed.version(), lastRemovalVersion)) {
-      onFlush(changes.revision());
-    }
-    return markSynced(changes);
-  }
-
   private void reportCachedBytes(long cachedBytes) {
     LogOwner owner = store;
     if (owner != null && cachedBytes != reportedCachedBytes) {

@@ -52,7 +52,6 @@ public final class RecoveryFiles {
 
   // Guarded by the log's writeLock.
   private boolean isCheckpointing;
-  boolean isInSharedFlush;
 
   RecoveryFiles(PartitionLog log) {
     this.log = log;
@@ -118,7 +117,7 @@ public final class RecoveryFiles {
 
   /** Returns whether the write that is being collected also saves the index of {@code segment}. */
   boolean isIndexDue(Segment segment, boolean syncs) {
-    return (syncs || isCheckpointing || isInSharedFlush)
+    return (syncs || isCheckpointing)
         && segment.getSizeBytes() - segment.getIndexedBytes()
             >= (isCheckpointing ? IndexFile.MIN_UNINDEXED_BYTES : BYPASS_UNINDEXED_BYTES);
   }

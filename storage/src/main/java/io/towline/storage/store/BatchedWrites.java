@@ -12,7 +12,7 @@ import java.util.List;
  * groups are small, so that a commit of the write-ahead log never queues behind a long write-back.
  */
 final class BatchedWrites {
-  private static final int GROUP_SIZE = Integer.getInteger("tl.batch", 128);
+  private static final int GROUP_SIZE = 128;
 
   private final Volume volume;
   private final List<RecoveryFiles.PendingCheckpoint> pending = new ArrayList<>();

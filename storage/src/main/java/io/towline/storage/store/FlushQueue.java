@@ -1,6 +1,5 @@
 package io.towline.storage.store;
 
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
@@ -76,20 +75,6 @@ final class FlushQueue {
     }
     catchUpFlushCount++;
     return new Flush(log, requireNonNull(catchUpLogs.remove(log)));
-  }
-
-  synchronized List<PartitionLog> takeGroup(int minCount, int maxCount) {
-    var group = new java.util.ArrayList<PartitionLog>();
-    if (urgentLogs.size() >= minCount) {
-      for (var logs = urgentLogs.iterator(); logs.hasNext() && group.size() < maxCount; ) {
-        PartitionLog log = logs.next();
-        if (flushingLogs.add(log)) {
-          logs.remove();
-          group.add(log);
-        }
-      }
-    }
-    return group;
   }
 
   synchronized void finishFlush(Flush flush) {

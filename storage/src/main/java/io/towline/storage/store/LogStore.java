@@ -67,7 +67,7 @@ public final class LogStore implements Closeable {
   final StoreWrites writes;
   private final Path directory;
   private final FileCache files;
-  final Volume volume;
+  private final Volume volume;
   private final CommitWitness witness;
   private final List<String> damage;
   private final long recoveredBrokerEpoch;

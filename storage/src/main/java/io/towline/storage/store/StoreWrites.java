@@ -52,40 +52,8 @@ final class StoreWrites implements LogOwner {
     return bypassSyncDurations;
   }
 
-  static final int MIN_GROUP = Integer.getInteger("tl.min", Integer.MAX_VALUE);
-  static final int MAX_GROUP = Integer.getInteger("tl.max", 256);
-  static final boolean EAGER = Boolean.getBoolean("tl.eager");
-  private final Object syncLock = new Object();
-  private volatile long syncStarts;
-
   void flushBypassingLogs() throws IOException {
-    while (true) {
-      List<PartitionLog> group = flushes.takeGroup(MIN_GROUP, MAX_GROUP);
-      if (!group.isEmpty()) {
-        try {
-          var started = new java.util.ArrayList<io.towline.storage.log.SharedFlush>();
-          for (PartitionLog log : group) {
-            started.add(io.towline.storage.log.SharedFlush.begin(log));
-          }
-          long seen = syncStarts;
-          synchronized (syncLock) {
-            if (seen == syncStarts) {
-              syncStarts = seen + 1;
-              store.volume.sync();
-            }
-          }
-          for (var flush : started) {
-            flush.complete();
-          }
-        } finally {
-          group.forEach(log -> flushes.finishFlush(new FlushQueue.Flush(log, 0)));
-        }
-        continue;
-      }
-      FlushQueue.Flush flush = flushes.takeFlush();
-      if (flush == null) {
-        return;
-      }
+    for (FlushQueue.Flush flush = flushes.takeFlush(); flush != null; flush = flushes.takeFlush()) {
       long startNanos = System.nanoTime();
       try {
         flush.log().flushSegments();
@@ -143,7 +111,7 @@ final class StoreWrites implements LogOwner {
         store.registry.getLogs().stream().filter(log -> log.evict(budgetBytes) > 0).toList();
     var writes = new BatchedWrites(volume);
     for (PartitionLog log : cachedLogs) {
-      if (log.shrinkCache(budgetBytes / cachedLogs.size()) && !Boolean.getBoolean("tl.nosync")) {
+      if (log.shrinkCache(budgetBytes / cachedLogs.size())) {
         writes.countWrite();
       }
     }
