@@ -54,7 +54,7 @@ its CPU time includes the JIT compiler, which was a fifth of Towline's.
 | Without the `syncfs` calls of write-behind; and with a checkpoint size of 512 MiB | 142; 116 |
 
 At times the rate falls to a quarter for 3 to 8 s, so these short runs differ more by chance than by their variant. Between those periods, large batches ran at 490 to 540 MiB/s and the small ones at 200 to 300.
-The cause was not found. Release 0.3.0 has those periods too, and one direct writer averaged 2,156 MB/s for 15 s, with no small sync above 36 ms.
+The cause was found later: [the device slows down](shared-flushes.md#the-device) after 8 GiB of new blocks. Release 0.3.0 has those periods too, and one direct writer averaged 2,156 MB/s for 15 s, with no small sync above 36 ms.
 
 | With all changes | Stock | 0.3.0 | Now |
 |---|---|---|---|

@@ -25,3 +25,18 @@ saves the read, but the kernel may have evicted the pages since, and then damage
 connections with unsent regions of that log. Pages that are evicted between the verification and the transfer are read again unverified; the client's checksum still covers them.
 
 With this, the slow consumers' run closed no connection. Under TLS, and for records in the tail cache, responses still hold buffers.
+
+## Cold reads
+
+**Problem.** A consumer that read gigabytes from the disk raised the producers' p99 by 2 to 16 times. The device's readahead was 8 MiB for each partition, and every sync queued behind it.
+
+A read of 512 KiB or more now uses direct I/O unless its whole range is in the page cache, as a follower's catch-up already did. Smaller reads keep the readahead, which they need.
+`data-move` with 3 GiB on an idle machine, one run each, with a quiet p99 of 12 ms:
+
+| Design | Produce p99, ms | The consumer's MiB/s |
+|---|---|---|
+| Through the page cache | 26.2 | 1,279 |
+| Direct (kept) | 12.0 | 823 |
+
+**Cost.** The read no longer overlaps the previous response, so one consumer is a third slower, and each group that replays the same old records reads them from the disk.
+In return, a replay no longer displaces recent records from the page cache. Every large read also pays one `mincore` call.
