@@ -16,6 +16,7 @@ final class PartitionEncoding {
    */
   record Merge(int addedReplicaCount, int previousConditions, int conditions) {}
 
+  private static final int LIST_COUNT_AFTER_ISR = 4;
   private static final int WAS_NONEMPTY = 1;
   private static final int IS_NONEMPTY = 2;
 
@@ -65,6 +66,19 @@ final class PartitionEncoding {
       }
     }
     return false;
+  }
+
+  static boolean isFullyReplicated(Varints source) {
+    int replicaCount = source.read();
+    skipNumbers(source, 2 * replicaCount);
+    if (source.read() != replicaCount) {
+      return false;
+    }
+    skipNumbers(source, replicaCount);
+    for (int list = 0; list < LIST_COUNT_AFTER_ISR; list++) {
+      skipNumbers(source, source.read());
+    }
+    return source.read() + Partition.NO_LEADER != Partition.NO_LEADER;
   }
 
   /**
@@ -166,6 +180,12 @@ final class PartitionEncoding {
       target.append(change.getBrokerId(tag, index));
     }
     return (count > 0 ? WAS_NONEMPTY : 0) | (nextCount > 0 ? IS_NONEMPTY : 0);
+  }
+
+  private static void skipNumbers(Varints source, int count) {
+    for (int index = 0; index < count; index++) {
+      source.read();
+    }
   }
 
   private static void copyNumbers(Varints source, int count, boolean isKept, Varints target) {

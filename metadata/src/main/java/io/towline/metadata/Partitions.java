@@ -54,6 +54,12 @@ public final class Partitions implements Iterable<Partition> {
     return entry != null && PartitionEncoding.hasReplica(entry, brokerId);
   }
 
+  /** Returns whether a partition has a leader and as many in-sync replicas as replicas. */
+  public boolean isFullyReplicated(int index) {
+    Varints entry = entries.find(index);
+    return entry != null && PartitionEncoding.isFullyReplicated(entry);
+  }
+
   /** Loads a partition into the processor's cache, and returns a meaningless number. */
   int touch(int index) {
     return entries.touch(index);

@@ -34,6 +34,11 @@ class RandomHistoryTest {
     for (MetadataImage image : createHistory(createEmptyImage(isBroker))) {
       List<PartitionEntry> all = listPartitions(image);
       assertThat(image.partitionCount()).isEqualTo(all.size());
+      assertThat(all)
+          .allMatch(entry ->
+              entry.topic().partitions().isFullyReplicated(entry.index())
+                  == (entry.partition().hasLeader()
+                      && entry.partition().isr().length == entry.partition().replicas().length));
       IntStream.range(0, BROKER_COUNT)
           .forEach(id ->
               assertThat(image.getPartitionsOfBroker(id))

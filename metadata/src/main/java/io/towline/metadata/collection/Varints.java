@@ -48,8 +48,17 @@ public final class Varints {
   }
 
   public int read() {
-    int value = 0;
-    for (int shift = 0; ; shift += 7) {
+    byte first = bytes[position++];
+    if (first >= 0) {
+      return first;
+    }
+    byte second = bytes[position++];
+    return second >= 0 ? (first & 0x7f) | second << 7 : readTail((first & 0x7f) | (second & 0x7f) << 7);
+  }
+
+  private int readTail(int lowBits) {
+    int value = lowBits;
+    for (int shift = 14; ; shift += 7) {
       byte next = bytes[position++];
       value |= (next & 0x7f) << shift;
       if (next >= 0) {

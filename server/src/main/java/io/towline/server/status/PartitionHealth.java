@@ -74,15 +74,13 @@ public record PartitionHealth(
     int underMinIsrCount = 0;
     int copyingCount = 0;
     int blockedCount = 0;
-    boolean isReplicated = false;
     var examples = new ArrayList<UnhealthyPartition>();
     var directories = new HashMap<Integer, Set<Uuid>>();
     for (int index = 0; index < topic.partitionCount(); index++) {
-      Partition partition = topic.requirePartition(index);
-      isReplicated |= partition.replicas().length > 1;
-      if (partition.hasLeader() && partition.isr().length == partition.replicas().length) {
+      if (topic.partitions().isFullyReplicated(index)) {
         continue;
       }
+      Partition partition = topic.requirePartition(index);
       boolean isUnderReplicated =
           partition.isr().length < partition.replicas().length - partition.addingReplicas().length;
       boolean isUnderMinIsr =
@@ -113,9 +111,9 @@ public record PartitionHealth(
       }
     }
     boolean setsMinIsrOne =
-        isReplicated
-            && minIsr == 1
-            && image.configs().get(ConfigResource.ofTopic(topic.name())).containsKey(MIN_ISR_KEY);
+        minIsr == 1
+            && image.configs().get(ConfigResource.ofTopic(topic.name())).containsKey(MIN_ISR_KEY)
+ && topic.partitions().streamValues().anyMatch(partition -> partition.replicas().length > 1);
     return new PartitionHealth(
         underReplicatedCount,
         underMinIsrCount,
