@@ -49,7 +49,9 @@ A flat table of topics would remove about four misses of eight. It was not built
 
 ## Costs
 
-Every read decodes a `Partition`, which allocates about 150 bytes. A Metadata response no longer shares the image's arrays, so it reserves 160 bytes for a partition instead of 112.
+Every read decodes a `Partition`, which allocates about 150 bytes. That is 7% of the controller thread's time in a rebalance. The health scan of changed topics spent half of its time on it,
+and now checks the packed form.
+A Metadata response no longer shares the image's arrays, so it reserves 160 bytes for a partition instead of 112.
 A broker scans all partitions to list those of another broker or of a condition. It does so only for a record that clears all ELRs. The limit on the metadata's size still uses the former, larger estimate.
 
 ## Other work that left the rebalance
@@ -62,6 +64,7 @@ None of these was timed by itself. The sizes are from profiles of 306 and 1,020 
 | Deleted logs' files are removed after 2 s without a deletion, or after 20 s, or at once on a disk that is low on space | 40 ms in 2.5 rebalances. The renames still happen at once, since a crash would otherwise leave strays |
 | A moved replica's deletion is logged at DEBUG | 14 ms, and a wake-up for each line |
 | One reused context decompresses small zstd batches | 20 ms of replay's 290 in a zone's return |
+| The training run moves partitions with data | A first rebalance loaded 11 classes and lambdas of the catch-up path from outside the start-up cache, and now none |
 | A change within a leader epoch ends no poll of an ISR member | Two of a move's 12.7 fetches, by reading; `IdleTrafficTest` counts them |
 
 ## JVM options

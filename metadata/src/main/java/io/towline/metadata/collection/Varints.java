@@ -53,7 +53,9 @@ public final class Varints {
       return first;
     }
     byte second = bytes[position++];
-    return second >= 0 ? (first & 0x7f) | second << 7 : readTail((first & 0x7f) | (second & 0x7f) << 7);
+    return second >= 0
+        ? (first & 0x7f) | second << 7
+        : readTail((first & 0x7f) | (second & 0x7f) << 7);
   }
 
   private int readTail(int lowBits) {

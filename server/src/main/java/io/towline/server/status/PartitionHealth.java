@@ -113,7 +113,10 @@ public record PartitionHealth(
     boolean setsMinIsrOne =
         minIsr == 1
             && image.configs().get(ConfigResource.ofTopic(topic.name())).containsKey(MIN_ISR_KEY)
- && topic.partitions().streamValues().anyMatch(partition -> partition.replicas().length > 1);
+            && topic
+                .partitions()
+                .streamValues()
+                .anyMatch(partition -> partition.replicas().length > 1);
     return new PartitionHealth(
         underReplicatedCount,
         underMinIsrCount,

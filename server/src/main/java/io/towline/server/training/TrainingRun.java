@@ -49,6 +49,11 @@ final class TrainingRun implements AutoCloseable {
   private static final int PARTITION_COUNT = 25;
   private static final int CHANGE_COUNT = 200;
 
+  /** A moved partition with more than its first fetch returns uses the catch-up fetcher. */
+  private static final int LARGE_BATCH_COUNT = 3;
+
+  private static final int LARGE_VALUE_BYTES = 20_000;
+
   private static final Map<String, String> OVERRIDES =
       Map.of(
           SnapshotSettings.MAX_BYTES_BETWEEN_SNAPSHOTS.name(),
@@ -82,6 +87,11 @@ final class TrainingRun implements AutoCloseable {
     for (int index = 0; index < TOPIC_COUNT; index++) {
       String name = getTopicName(index);
       Retry.runUntilSuccess(TIMEOUT, () -> brokers.createTopic(name, PARTITION_COUNT));
+      for (int count = 0; count < LARGE_BATCH_COUNT; count++) {
+        Retry.runUntilSuccess(
+            TIMEOUT,
+            () -> brokers.produce(brokers.findLeader(name, 1), createBatch(LARGE_VALUE_BYTES)));
+      }
     }
     for (int index = 0; index < CHANGE_COUNT; index++) {
       int changeIndex = index;
@@ -173,11 +183,13 @@ final class TrainingRun implements AutoCloseable {
                 .setTopics(List.of(new AlterPartitionReassignmentsRequest.Topic(name, moves)))
                 .build());
     BrokerClient.PartitionLeader leader = brokers.findLeader(name, 0);
-    ByteBuffer batch =
-        new RecordBatchBuilder()
-            .append(System.currentTimeMillis(), null, ByteBuffer.allocate(100))
-            .build(0, -1);
-    return brokers.fetch(leader, brokers.produce(leader, batch));
+    return brokers.fetch(leader, brokers.produce(leader, createBatch(100)));
+  }
+
+  private static ByteBuffer createBatch(int valueBytes) {
+    return new RecordBatchBuilder()
+        .append(System.currentTimeMillis(), null, ByteBuffer.allocate(valueBytes))
+        .build(0, -1);
   }
 
   private static String getTopicName(int index) {
