@@ -39,6 +39,21 @@ So the quorum took 1.4 s, and the rest had three causes.
 | Sort several leaders' expansions by topic | Brokers returned over 60 s, and 20,000 records have fewer than two for each of 12,000 topics |
 | Count the lease from the predecessor's last contact | It saves at most 0.5 s, in which the brokers must also find the new leader |
 
+## Measured
+
+Three controllers, six real brokers and 30 simulated ones shared four cores. The simulated ones had 1.2 million idle partitions, and the real ones 300 that were created last and got a record each second.
+One rack and the leading controller were paused. The producer's request and connection timeouts were 1 s. The builds alternated, and every acknowledged record was read back.
+
+| Seconds | Before | After |
+|---|---|---|
+| The next controller is active; it suspects the rack | 0.5; 1.1 | 0.5; 1.1 to 1.2 |
+| The busy partitions have their leaders | 3.5, 3.9, 3.6 | 1.6, 1.5, 1.5 |
+| Longest produce latency | 3.5, 4.7, 3.5 | 1.3, 2.1, 2.3 |
+
+The latencies above 2 s fit a producer that refreshed its metadata at 1 s, just too early, and waited for a second timeout. The gain is that of the order: these brokers fetched from the leader, so the old pacing worked.
+
+The cost of the pacing is a later fence, up to 45 s for 800,000 removals on overloaded brokers. Metadata responses list the failed brokers until then.
+
 ## What no server can shorten
 
 A Java producer keeps a request on a silent connection for `request.timeout.ms`, 30 s by default. That explains the six sends of 30 s in [an earlier run](../../measurements/relays-at-300-brokers.md),
