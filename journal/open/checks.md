@@ -20,4 +20,3 @@ The `leads-*.md` files have the verdicts on the other suspicions, and [changed-t
 - `RandomFaultTest` failed twice at 07002760, at a load of over 300. One run timed out before each transactional id had been fenced. In the other, all brokers were stopped over 6 s, and a partition
   stayed offline with diverged logs, which matches R-8. The test is unchanged, and [can still fail that way](../checks/chance-failures.md#what-can-still-fail).
 - After a rollback, a stock controller did not end four reassignments. One all-stock control did not show that, although stock is known to do so after a new target ([check](../checks/relays-0.4.0.md)).
-- A suspected broker delays the moves to it by 4 to 5 s ([last-broker.md](../decisions/delivery/last-broker.md)).

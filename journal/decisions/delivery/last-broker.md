@@ -44,6 +44,5 @@ with them at 400 producers, and 75 to 76 against 73 to 79 us at 1,200. Large bat
 
 ## The rebalances that stalled for 5 s
 
-A broker that misses heartbeats for 600 ms is suspected for at least 4 s, and joins no ISR meanwhile, so the moves to it wait. Its leaders then retry within 1 s.
-Pausing one of six brokers for 700 ms made a rebalance take 4,478 ms, between two of 1,038 and 755 ms. The logs of the unprovoked stalls were not kept, so this
-is their probable cause. Admitting a suspect whose heartbeats have resumed to the ISRs of its moves would end the stall, and was not tried.
+Pausing one of six brokers for 700 ms made a rebalance take 4,478 ms, between two of 1,038 and 755 ms. The logs of the unprovoked stalls were not kept, so a suspicion
+is their probable cause. We first assumed that a suspect joins no ISR, which is wrong for moves. [Q-161](../../bugs/replication/Q-161-refused-suspect-delays-moves.md) has the cause and its fix.

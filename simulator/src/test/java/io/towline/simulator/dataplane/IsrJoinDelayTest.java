@@ -3,12 +3,14 @@ package io.towline.simulator.dataplane;
 import static io.towline.simulator.dataplane.Batches.createBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.towline.metadata.BrokerIds;
 import io.towline.metadata.DirectoryIds;
 import io.towline.protocol.metadata.RegisterBrokerRecordBuilder;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -89,6 +91,35 @@ class IsrJoinDelayTest {
     cluster.runFor(ABSENCE_MS);
 
     assertThat(requestSizes).containsExactly(20, 20, 20);
+  }
+
+  @Test
+  void addsAFollowerWhileTheControllerRefusesAnother() {
+    cluster.createTopic(1, 1, 2, 3);
+    ScriptedBroker second = cluster.getBroker(2);
+    cluster.writeAndCommit("a");
+    second.isDiskStalled = true;
+    cluster.controller.ineligibleBrokerId = 3;
+    cluster.electLeader(1, 1);
+    var _ = cluster.getBroker(1).produce(1, createBatch("b"));
+    var refusalCount = new AtomicInteger();
+    cluster.alterPartitionListener =
+        request -> {
+          if (BrokerIds.contains(request.topics().getFirst().partitions().getFirst().newIsr(), 3)) {
+            refusalCount.incrementAndGet();
+          }
+        };
+    cluster.runFor(1);
+    // The backoff has then reached 400 ms.
+    for (int elapsedMs = 0; refusalCount.get() < 3 && elapsedMs < ABSENCE_MS; elapsedMs++) {
+      cluster.runFor(1);
+    }
+    assertThat(cluster.getPartition().isr()).containsExactly(1);
+
+    second.isDiskStalled = false;
+    cluster.runFor(2 * ScriptedCluster.EXCHANGE_MS);
+
+    assertThat(cluster.getPartition().isr()).containsExactly(1, 2);
   }
 
   private void runLoad(int durationMs) {

@@ -39,6 +39,11 @@ final class IsrState {
   private long nextProposalMs = Long.MIN_VALUE;
   private long proposalBackoffMs;
 
+  /** The followers whose addition was refused in this partition epoch. Only they wait for that. */
+  private int[] refusedIds = BrokerIds.NONE;
+
+  private long nextRefusedAdditionMs = Long.MIN_VALUE;
+
   IsrState(int leaderEpoch, IntToLongFunction brokerEpochFinder) {
     this.leaderEpoch = leaderEpoch;
     this.brokerEpochFinder = brokerEpochFinder;
@@ -81,12 +86,14 @@ final class IsrState {
     return possibleMembers.length > 0;
   }
 
-  boolean isBackingOff(long nowMs) {
-    return nowMs < nextProposalMs;
+  /** Returns whether the addition of {@code followerId} waits because of an earlier refusal. */
+  boolean isBackingOff(int followerId, long nowMs) {
+    return nowMs < nextProposalMs
+        || (nowMs < nextRefusedAdditionMs && BrokerIds.contains(refusedIds, followerId));
   }
 
   boolean canPropose(long nowMs) {
-    return proposal == null && !isBackingOff(nowMs);
+    return proposal == null && nowMs >= nextProposalMs;
   }
 
   boolean isOlderThan(Partition state) {
@@ -98,6 +105,7 @@ final class IsrState {
     partitionEpoch = state.partitionEpoch();
     proposalBackoffMs = 0;
     nextProposalMs = Long.MIN_VALUE;
+    refusedIds = BrokerIds.NONE;
     // A proposal is valid for one partition epoch: it is part of this state, or it can never be.
     proposal = null;
     possibleMembers = BrokerIds.NONE;
@@ -115,13 +123,7 @@ final class IsrState {
 
   /** Notes that a request with the pending proposal has no response. */
   void recordUnansweredProposal() {
-    possibleMembers =
-        IntStream.concat(
-                Arrays.stream(possibleMembers),
-                Objects.requireNonNull(proposal).members().stream().mapToInt(BrokerState::brokerId))
-            .filter(id -> !contains(id))
-            .distinct()
-            .toArray();
+    possibleMembers = appendProposedAdditions(possibleMembers);
   }
 
   /** Applies the controller's answer to the pending proposal, and returns the next one or null. */
@@ -136,11 +138,25 @@ final class IsrState {
       return null;
     }
     boolean wasExpansion = Objects.requireNonNull(proposal).members().size() > size();
-    proposal = null;
     proposalBackoffMs =
         Math.clamp(2 * proposalBackoffMs, MIN_PROPOSAL_BACKOFF_MS, MAX_PROPOSAL_BACKOFF_MS);
-    nextProposalMs = nowMs + proposalBackoffMs;
+    if (wasExpansion) {
+      refusedIds = appendProposedAdditions(refusedIds);
+      nextRefusedAdditionMs = nowMs + proposalBackoffMs;
+    } else {
+      nextProposalMs = nowMs + proposalBackoffMs;
+    }
+    proposal = null;
     return wasExpansion && hasUnansweredProposal() ? proposeRotation() : null;
+  }
+
+  private int[] appendProposedAdditions(int[] brokerIds) {
+    return IntStream.concat(
+            Arrays.stream(brokerIds),
+            Objects.requireNonNull(proposal).members().stream().mapToInt(BrokerState::brokerId))
+        .filter(id -> !contains(id))
+        .distinct()
+        .toArray();
   }
 
   /** Returns a proposal that invalidates the unanswered ones, or null if there is none to make. */

@@ -259,6 +259,7 @@ public final class Leadership {
     follower.probe.recordFetchOutsideIsr(nowMs);
     // A new leader's high watermark may be behind its predecessor's, but not its epoch's start.
     if (!isr.canPropose(nowMs)
+        || isr.isBackingOff(follower.brokerId, nowMs)
         || follower.endOffset < Math.max(highWatermark, epochStartOffset)
         || (follower.startOffset != FollowerProgress.UNKNOWN && follower.startOffset < startOffset)
         || (requiresAcknowledgedRecords(minIsrSize) && lacksAcknowledgedRecords(follower))
@@ -366,7 +367,7 @@ public final class Leadership {
   private boolean isJoining(FollowerProgress follower) {
     long nowMs = broker.getScheduler().getNowMs();
     return follower.hasCaughtUpRecently(nowMs)
-        && !isr.isBackingOff(nowMs)
+        && !isr.isBackingOff(follower.brokerId, nowMs)
         && isEligible(follower)
         && slowFollowers.mayDelayCommits(follower, nowMs);
   }
