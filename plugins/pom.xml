@@ -18,6 +18,21 @@
       <scope>provided</scope>
     </dependency>
     <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-common</artifactId>
+      <scope>provided</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-buffer</artifactId>
+      <scope>provided</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-transport</artifactId>
+      <scope>provided</scope>
+    </dependency>
+    <dependency>
       <groupId>org.apache.kafka</groupId>
       <artifactId>kafka-clients</artifactId>
     </dependency>
@@ -71,7 +86,7 @@
             </goals>
             <configuration>
               <includeScope>runtime</includeScope>
-              <excludeGroupIds>io.netty,org.slf4j,org.jspecify,org.apache.logging.log4j,at.yawk.lz4,org.xerial.snappy,com.github.luben</excludeGroupIds>
+              <excludeGroupIds>org.bitbucket.b_c,io.netty,org.slf4j,org.jspecify,org.apache.logging.log4j,at.yawk.lz4,org.xerial.snappy,com.github.luben</excludeGroupIds>
             </configuration>
           </execution>
         </executions>

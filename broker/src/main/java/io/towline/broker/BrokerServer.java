@@ -10,6 +10,7 @@ import io.towline.broker.lifecycle.BrokerStartException;
 import io.towline.broker.lifecycle.LifecycleEnvironment;
 import io.towline.broker.lifecycle.StockFeatureCheck;
 import io.towline.broker.manager.Environment;
+import io.towline.broker.manager.PartitionStatus;
 import io.towline.broker.manager.ReplicaStatus;
 import io.towline.broker.quota.ClientQuotas;
 import io.towline.broker.quota.QuotaStatus;
@@ -32,6 +33,7 @@ import io.towline.node.ControllerChannel;
 import io.towline.node.NetworkQuorumLink;
 import io.towline.node.admin.LocalAdminApis;
 import io.towline.node.follower.MetadataPublisher;
+import io.towline.node.plugin.QuotaCallback;
 import io.towline.node.relay.MetadataRelay;
 import io.towline.node.relay.RelaySettings;
 import io.towline.protocol.extension.RelayLevel;
@@ -46,6 +48,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -99,6 +102,7 @@ public final class BrokerServer implements Closeable {
       RaftNode raft,
       MetadataPublisher publisher,
       Authorizer authorizer,
+      @Nullable QuotaCallback quotaCallback,
       LocalAdminApis localAdmin)
       throws IOException {
     String clusterId = identities.values().iterator().next().clusterId();
@@ -166,7 +170,7 @@ public final class BrokerServer implements Closeable {
             core.getForwarder(),
             core.getTopicCreator(),
             localAdmin);
-    quotas = new ClientQuotas(config, server, publisher::getImage);
+    quotas = new ClientQuotas(config, server, publisher::getImage, quotaCallback);
     activityMeter = core.createActivityMeter(brokerId, MonotonicClock::getMs);
     core.registerApis(quotas);
     admin.registerApis(quotas, server::getApiVersions, new SuccessorLookup(core.getDataPlane()));
@@ -199,6 +203,10 @@ public final class BrokerServer implements Closeable {
 
   public CompletableFuture<GroupCounts> countGroups() {
     return core.countGroups();
+  }
+
+  public List<PartitionStatus> listPartitions() {
+    return core.getDataPlane().listPartitions();
   }
 
   public ReplicaStatus getReplicaStatus() {

@@ -2,6 +2,7 @@ package io.towline.config;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.towline.config.plugin.PluginRuntime;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,22 +13,33 @@ import java.util.function.UnaryOperator;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Resolves {@code ${provider:[path:]key}} references with stock's file, directory and environment
- * providers.
+ * providers, or with an operator's.
  */
 public final class ConfigProviders {
   public static final Setting<List<String>> PROVIDERS =
       Setting.defineList(
           "config.providers",
           "",
-          "Names for ${NAME:[PATH:]KEY} references. config.providers.NAME.class selects stock's FileConfigProvider, DirectoryConfigProvider or EnvVarConfigProvider.");
+          "Names for ${NAME:[PATH:]KEY} references. config.providers.NAME.class selects stock's FileConfigProvider, DirectoryConfigProvider or EnvVarConfigProvider, or a ConfigProvider plug-in.");
 
   private static final int MAX_FILE_BYTES = 4 << 20;
   private static final String CLASS_PREFIX = "org.apache.kafka.common.config.provider.";
   private static final Pattern REFERENCE =
       Pattern.compile("\\$\\{([^}:]{0,256}+):(?:([^}:]{0,4096}+):)?([^}]{0,512}+)}");
+
+  /** Implemented by the {@code plugins} module. */
+  public interface Adapter {
+    /**
+     * Blocks to return the provider's value, or null if it has none. It may throw {@link
+     * ConfigException}.
+     */
+    @Nullable String findValue(
+        Config config, Setting<String> classSetting, String path, String name);
+  }
 
   private ConfigProviders() {}
 
@@ -87,10 +99,15 @@ public final class ConfigProviders {
                 name.matches(config.values().getOrDefault(prefix + "param.allowlist.pattern", ".*"))
                     ? System.getenv(name)
                     : null;
-            default ->
+            default -> {
+              if (fileCheck instanceof DynamicFileCheck && !mayUsePlugin(key)) {
                 throw config.createError(
                     classSetting,
-                    "Towline cannot load plug-in classes; use the file, directory or environment provider");
+                    "a dynamic value can use a plug-in only for the keys of listeners, TLS and SASL");
+              }
+              yield PluginRuntime.loadAdapter(Adapter.class)
+                  .findValue(config, classSetting, Objects.toString(reference.group(2), ""), name);
+            }
           };
       if (value == null) {
         throw new ConfigException("the provider has no value for " + name);
@@ -105,6 +122,13 @@ public final class ConfigProviders {
                   reference.group(),
                   e instanceof IOException ? e : e.getMessage()));
     }
+  }
+
+  /** A plug-in may block, and only these dynamic keys are resolved on threads that may. */
+  private static boolean mayUsePlugin(String dynamicKey) {
+    return dynamicKey.startsWith("listener.name.")
+        || dynamicKey.startsWith("ssl.")
+        || dynamicKey.startsWith("sasl.");
   }
 
   private static Path requireAllowedPath(Config config, String prefix, Path path) {

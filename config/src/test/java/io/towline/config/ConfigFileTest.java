@@ -158,7 +158,7 @@ class ConfigFileTest {
         .hasMessageContaining("is outside these paths");
     assertThatThrownBy(() ->
             load("config.providers=v\nconfig.providers.v.class=com.example.Vault\nkey=${v:a:b}\n"))
-        .hasMessageContaining("com.example.Vault");
+        .hasMessageContainingAll("${v:a:b}", "lib/plugin-runtime");
   }
 
   private Config load(String text) throws IOException {

@@ -5,6 +5,7 @@ import io.netty.channel.EventLoop;
 import io.towline.config.Config;
 import io.towline.config.ConfigException;
 import io.towline.config.NodeSettings;
+import io.towline.config.plugin.PluginExecutor;
 import io.towline.controller.admin.AdminHandlers;
 import io.towline.controller.cluster.BrokerExitDetector;
 import io.towline.controller.cluster.ClusterSettings;
@@ -14,6 +15,7 @@ import io.towline.controller.comparison.NetworkBrokerChannel;
 import io.towline.controller.engine.EngineStatistics;
 import io.towline.controller.engine.RequestOperation;
 import io.towline.controller.engine.Task;
+import io.towline.controller.operation.PluginAnswers;
 import io.towline.controller.operation.Priority;
 import io.towline.controller.operation.RequestContext;
 import io.towline.controller.operation.RequestHandler;
@@ -33,6 +35,7 @@ import io.towline.node.admin.LocalAdminApis;
 import io.towline.node.follower.MetadataListener;
 import io.towline.node.follower.MetadataPublisher;
 import io.towline.node.follower.MetadataUpdate;
+import io.towline.node.plugin.NodePlugins;
 import io.towline.node.upstream.UpstreamRelay;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Request;
@@ -79,6 +82,7 @@ public final class ControllerServer implements AutoCloseable {
   private final ControllerThread thread;
   private final BackgroundThread background = new BackgroundThread(this::executeOnControllerThread);
   private final Server server;
+  private final NodePlugins plugins;
   private final EnvelopeOrder envelopeOrder = new EnvelopeOrder();
   private final ControllerChannel registrationChannel;
   private final UpstreamRelay relay;
@@ -102,7 +106,9 @@ public final class ControllerServer implements AutoCloseable {
       RaftNode raft,
       MetadataPublisher publisher,
       Authorizer authorizer,
+      NodePlugins plugins,
       LocalAdminApis localAdmin) {
+    this.plugins = plugins;
 
     var random = new SplittableRandom(new SecureRandom().nextLong());
     core =
@@ -352,11 +358,38 @@ public final class ControllerServer implements AutoCloseable {
             (response, error) ->
                 exchange
                     .eventLoop()
-                    .execute(() -> sendResponse(handler, exchange, response, error)));
+                    .execute(() -> {
+                      if (error != ErrorCode.NOT_CONTROLLER
+                          && context.pluginAnswers().isIncomplete()) {
+                        repeatWithAnswers(handler, exchange, context);
+                      } else {
+                        sendResponse(handler, exchange, response, error);
+                      }
+                    }));
     operation.limitEpoch(exchange.peerClientId());
     operation.setExecutionCheck(() -> envelopeOrder.admitRequest(exchange));
     operation.setCommitListener(exchange::setCommitOffset);
     thread.execute(() -> core.getEngine().submit(operation, nowMs));
+  }
+
+  private <Q extends Request<R>, R extends Response> void repeatWithAnswers(
+      RequestHandler<Q, R> handler, Exchange<Q, R> exchange, RequestContext context) {
+    exchange
+        .connection()
+        .pauseUntil(
+            context.pluginAnswers().fetchMissing(context.caller(), context.clientId()),
+            (_, failure) -> {
+              if (failure == null) {
+                submitRequest(handler, exchange, context, MonotonicClock.getMs());
+              } else {
+                exchange.sendResponse(
+                    handler.createErrorResponse(
+                        exchange.request(),
+                        ErrorCode.UNKNOWN_SERVER_ERROR,
+                        "A plug-in has failed: %.1000s"
+                            .formatted(PluginExecutor.describeFailure(failure))));
+              }
+            });
   }
 
   private <Q extends Request<R>, R extends Response> void sendResponse(
@@ -395,13 +428,14 @@ public final class ControllerServer implements AutoCloseable {
     thread.execute(event);
   }
 
-  private static RequestContext createContext(Exchange<?, ?> exchange) {
+  private RequestContext createContext(Exchange<?, ?> exchange) {
     return new RequestContext(
         exchange.caller(),
         exchange.version(),
         exchange.clientId(),
         exchange.listener(),
-        exchange.isForwarded());
+        exchange.isForwarded(),
+        PluginAnswers.create(plugins));
   }
 
   /** Hands the log's events to the controller thread, in order. */

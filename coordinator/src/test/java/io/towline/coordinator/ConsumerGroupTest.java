@@ -196,7 +196,7 @@ class ConsumerGroupTest {
         hasMemberId
             ? new OffsetFetchRequest.Group(GROUP, member.id, member.epoch, topics)
             : new OffsetFetchRequest.Group(GROUP, null, -1, topics);
-    var client = new Client(clientId, "/127.0.0.1", (short) 9, _ -> true);
+    var client = new Client(clientId, "/127.0.0.1", (short) 9, CompletableFuture::completedFuture);
     assertThat(harness.run(shard -> shard.fetchOffsets(request, true, client))).isCompleted();
     harness.advance(1);
     harness.failOver();

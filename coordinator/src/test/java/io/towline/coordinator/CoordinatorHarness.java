@@ -107,7 +107,13 @@ final class CoordinatorHarness implements CoordinatorEnvironment, CoordinatorLog
   }
 
   static Client createClient(int version) {
-    return new Client("client", "/127.0.0.1", (short) version, topic -> !topic.contains("secret"));
+    return new Client(
+        "client",
+        "/127.0.0.1",
+        (short) version,
+        topics ->
+            CompletableFuture.completedFuture(
+                topics.stream().filter(topic -> !topic.contains("secret")).toList()));
   }
 
   static ErrorCode getError(CompletableFuture<?> response) {

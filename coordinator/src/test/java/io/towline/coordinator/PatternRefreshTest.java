@@ -11,6 +11,7 @@ import io.towline.protocol.metadata.NoOpRecord;
 import io.towline.protocol.metadata.RemoveTopicRecord;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -109,7 +110,16 @@ class PatternRefreshTest {
     memberEpoch =
         harness
             .run(shard ->
-                shard.handleHeartbeat(request, new Client("client", "host", (short) 1, names::add)))
+                shard.handleHeartbeat(
+                    request,
+                    new Client(
+                        "client",
+                        "host",
+                        (short) 1,
+                        topics -> {
+                          names.addAll(topics);
+                          return CompletableFuture.completedFuture(topics);
+                        })))
             .resultNow()
             .memberEpoch();
   }

@@ -57,7 +57,7 @@ public record ClientQuota(@Nullable String user, @Nullable String clientId, doub
   }
 
   /** Accounts outlive their requests, and a client id can have 32,767 bytes. */
-  private static String shortenName(String name) {
+  public static String shortenName(String name) {
     return name.length() <= MAX_NAME_LENGTH
         ? name
         : name.substring(0, MAX_NAME_LENGTH) + UUID.nameUUIDFromBytes(name.getBytes(UTF_8));

@@ -4,26 +4,25 @@ import io.towline.protocol.Principal;
 import io.towline.protocol.acl.AclOperation;
 import io.towline.protocol.acl.ResourceType;
 import java.net.InetAddress;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import org.jspecify.annotations.Nullable;
 
-/** Who sent a request, and what they may do. Thread-safe. */
-public record Caller(Principal principal, InetAddress address, Authorizer authorizer) {
-  private static final Logger LOG = LoggerFactory.getLogger(Caller.class);
+/**
+ * Who sent a request, and what they may do. Thread-safe.
+ *
+ * @param builtPrincipal null unless the listener has a {@link PrincipalBuilder}
+ */
+public record Caller(
+    Principal principal,
+    InetAddress address,
+    Authorizer authorizer,
+    PrincipalBuilder.@Nullable BuiltPrincipal builtPrincipal) {
+  public Caller(Principal principal, InetAddress address, Authorizer authorizer) {
+    this(principal, address, authorizer, null);
+  }
 
   /** Decides an action that the request asks for, and logs a denial. */
   public boolean authorize(AclOperation operation, ResourceType type, String name) {
-    if (isAllowed(operation, type, name)) {
-      return true;
-    }
-    LOG.info(
-        "Denied {} on {} '{}' to {} from {}: the ACLs do not allow it",
-        operation,
-        type,
-        "%.300s".formatted(name),
-        principal,
-        address.getHostAddress());
-    return false;
+    return authorizer.authorize(principal, address, operation, type, name);
   }
 
   /** Decides an action on the cluster, and logs a denial. */

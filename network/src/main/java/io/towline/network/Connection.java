@@ -3,7 +3,10 @@ package io.towline.network;
 import io.netty.channel.EventLoop;
 import io.netty.util.AttributeKey;
 import io.netty.util.AttributeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** An accepted connection. The same object is seen by all of its requests. */
 public interface Connection {
@@ -68,6 +71,15 @@ public interface Connection {
   /** Returns the number of requests received behind the current one. Call it from a handler. */
   default int getWaitingRequestCount() {
     return 0;
+  }
+
+  /**
+   * Handles no further request until {@code result} is complete and {@code handler} has run on the
+   * event loop. If {@code handler} throws, the connection is closed. Thread-safe.
+   */
+  default <T> void pauseUntil(
+      CompletableFuture<T> result, BiConsumer<@Nullable T, @Nullable Throwable> handler) {
+    Futures.handleResult(result, handler);
   }
 
   /** Stops reading requests for {@code durationMs}, to enforce a quota. Thread-safe. */

@@ -52,22 +52,36 @@ public final class Envelopes {
 
   /** Wraps {@code frame}, a request's header and body, on behalf of {@code caller}. */
   public static EnvelopeRequest wrap(ByteBuffer frame, Caller caller) {
+    return new EnvelopeRequest(
+        copyBytes(frame), serializePrincipal(caller), caller.address().getAddress());
+  }
+
+  /**
+   * Returns null if a plug-in cannot serialize the principal, which the controller then refuses.
+   */
+  private static byte @Nullable [] serializePrincipal(Caller caller) {
+    if (caller.builtPrincipal() != null) {
+      return caller.builtPrincipal().serialized();
+    }
     var writer = new WireWriter();
     writer.writeShort(PRINCIPAL_VERSION);
     writer.writeString(caller.principal().type(), true);
     writer.writeString(caller.principal().name(), true);
     writer.writeBoolean(caller.principal().tokenAuthenticated());
     writer.writeUnsignedVarint(0); // No tagged fields.
-    return new EnvelopeRequest(
-        copyBytes(frame), copyBytes(writer.toBuffer()), caller.address().getAddress());
+    return copyBytes(writer.toBuffer());
   }
 
   /** Returns the forwarded identity, or throws {@link ApiException} with the envelope's error. */
-  public static Caller readCaller(EnvelopeRequest envelope, Authorizer authorizer) {
-    Principal principal = readPrincipal(envelope.requestPrincipal());
+  public static Caller readCaller(
+      EnvelopeRequest envelope,
+      Authorizer authorizer,
+      PrincipalBuilder.@Nullable BuiltPrincipal built) {
+    Principal principal =
+        built != null ? built.principal() : readPrincipal(envelope.requestPrincipal());
     try {
       return new Caller(
-          principal, InetAddress.getByAddress(envelope.clientHostAddress()), authorizer);
+          principal, InetAddress.getByAddress(envelope.clientHostAddress()), authorizer, built);
     } catch (UnknownHostException e) {
       throw new ApiException(
           ErrorCode.INVALID_REQUEST, "clientHostAddress is invalid: " + e.getMessage());

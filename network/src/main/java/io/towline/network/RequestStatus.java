@@ -17,4 +17,5 @@ public record RequestStatus(
     boolean isFromFollower,
     Map<Integer, Long> countsByVersion,
     Map<ErrorCode, Long> errorCounts,
-    DurationCounts durations) {}
+    DurationCounts durations,
+    long unansweredCount) {}

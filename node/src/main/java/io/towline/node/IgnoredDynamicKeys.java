@@ -32,9 +32,9 @@ public final class IgnoredDynamicKeys implements MetadataListener {
           "producer.id.expiration.ms",
           "replica.alter.log.dirs.io.max.bytes.per.second");
 
-  /** The keys of SASL mechanisms that no Towline listener can enable. */
+  /** The keys that tune stock's renewal of a login, which decide no access. */
   private static final Pattern UNUSED_LOGIN_KEY =
-      Pattern.compile("sasl\\.(kerberos|login\\.refresh)\\..+");
+      Pattern.compile("sasl\\.(kerberos\\.(kinit|min|ticket)|login\\.refresh)\\..+");
 
   private final int nodeId;
   private List<Map<String, String>> examinedOverrides = List.of();

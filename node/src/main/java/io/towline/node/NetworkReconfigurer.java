@@ -1,5 +1,7 @@
 package io.towline.node;
 
+import static java.util.Objects.requireNonNull;
+
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
 import io.towline.metadata.ConfigResource;
@@ -7,6 +9,7 @@ import io.towline.metadata.Configs;
 import io.towline.metadata.collection.IntTrie;
 import io.towline.metadata.config.BrokerConfigs;
 import io.towline.metadata.config.NodeOverrides;
+import io.towline.network.Futures;
 import io.towline.network.Network;
 import io.towline.node.follower.MetadataListener;
 import io.towline.node.follower.MetadataUpdate;
@@ -17,6 +20,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** Applies a node's dynamic connection limits and TLS stores to its network. */
@@ -28,6 +33,8 @@ public final class NetworkReconfigurer implements MetadataListener {
   /** Null until the first call of {@link Network#reconfigure}, which completes the start-up. */
   private @Nullable Config applied;
 
+  private final AtomicReference<@Nullable NodeOverrides> pendingOverrides = new AtomicReference<>();
+  private CompletableFuture<?> resolution = CompletableFuture.completedFuture(true);
   private List<Map<String, String>> examinedValues = List.of();
   private @Nullable IntTrie<RegisterControllerRecord> examinedControllers;
 
@@ -59,8 +66,22 @@ public final class NetworkReconfigurer implements MetadataListener {
       return;
     }
     examinedValues = values;
-    Config next =
-        NodeOverrides.read(config, update.image()).resolveConfig(NetworkReconfigurer::isDynamic);
+    NodeOverrides overrides = NodeOverrides.read(config, update.image());
+    if (resolution.isDone() && overrides.listReferencingKeys().isEmpty()) {
+      applyOverrides(overrides);
+    } else if (pendingOverrides.getAndSet(overrides) == null) {
+      // A config provider may block, which the replay of metadata must not.
+      resolution =
+          resolution.thenRunAsync(
+              () ->
+                  Futures.runOrHalt(
+                      () -> applyOverrides(requireNonNull(pendingOverrides.getAndSet(null)))),
+              Thread::startVirtualThread);
+    }
+  }
+
+  private void applyOverrides(NodeOverrides overrides) {
+    Config next = overrides.resolveConfig(NetworkReconfigurer::isDynamic);
     if (!next.equals(applied)) {
       applied = next;
       network.reconfigure(next);

@@ -6,6 +6,7 @@ import io.towline.config.plugin.PluginExecutor;
 import io.towline.config.plugin.PluginRuntime;
 import java.util.HashMap;
 import java.util.Map;
+import org.apache.kafka.common.Configurable;
 
 /** Creates the instances of operators' classes. Call it on a thread of a {@link PluginExecutor}. */
 public final class PluginClasses {
@@ -19,7 +20,8 @@ public final class PluginClasses {
   public static <T> Class<? extends T> loadClass(
       Config config, Setting<?> setting, String className, Class<T> type) {
     try {
-      Class<?> loaded = Class.forName(className, true, PluginRuntime.getClassLoader());
+      Class<?> loaded =
+          Class.forName(className, /* initialize= */ false, PluginRuntime.getClassLoader());
       if (!type.isAssignableFrom(loaded)) {
         throw config.createError(
             setting, "%s does not implement %s".formatted(className, type.getName()));
@@ -40,6 +42,16 @@ public final class PluginClasses {
     return loadClass(config, setting, config.get(setting), type)
         .getDeclaredConstructor()
         .newInstance();
+  }
+
+  /**
+   * Returns an instance of the class that {@code setting} names, configured with the node's keys.
+   */
+  public static <T extends Configurable> T createConfigured(
+      Config config, Setting<String> setting, Class<T> type) throws ReflectiveOperationException {
+    T plugin = createInstance(config, setting, type);
+    plugin.configure(copyProperties(config));
+    return plugin;
   }
 
   /** Returns the keys that stock passes to {@code configure}: all of the file, as text. */

@@ -3,6 +3,7 @@ package io.towline.server;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings.Role;
 import io.towline.node.admin.StatusValues;
+import io.towline.node.plugin.NodePlugins;
 import io.towline.server.client.ToolClient;
 import io.towline.server.http.HttpEndpoints;
 import io.towline.server.http.HttpSettings;
@@ -37,6 +38,7 @@ final class Monitoring implements AutoCloseable {
 
   private final Config config;
   private final NodeComponents node;
+  private final NodePlugins plugins;
   private final QuorumHistory history = new QuorumHistory(System::nanoTime);
   private final HealthTracker health;
   private final LoadMonitor load;
@@ -51,9 +53,11 @@ final class Monitoring implements AutoCloseable {
       Config config,
       NodeComponents node,
       StatusValues statusValues,
+      NodePlugins plugins,
       Supplier<MBeanServer> beanServer) {
     this.config = config;
     this.node = node;
+    this.plugins = plugins;
     health = new HealthTracker(config);
     load = new LoadMonitor(node, statusValues);
     metrics = new NodeMetrics(config, node, history, health, HttpSettings.showsTopics(config));
@@ -109,6 +113,7 @@ final class Monitoring implements AutoCloseable {
       health.releaseIfIdle();
       load.takeSample();
       beans.updateRegistrations();
+      plugins.publishMetrics(metrics.getSamples().getBeans());
     } catch (JMException | RuntimeException e) {
       LOG.warn("Cannot update the metrics", e);
     }

@@ -1,5 +1,7 @@
 package io.towline.server;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.towline.broker.BrokerServer;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
@@ -7,12 +9,14 @@ import io.towline.config.NodeSettings.Role;
 import io.towline.controller.BootstrapCleaner;
 import io.towline.controller.ControllerServer;
 import io.towline.metadata.Broker;
+import io.towline.network.Authorizer;
 import io.towline.network.Network;
 import io.towline.network.transport.NettyNetwork;
 import io.towline.node.IgnoredDynamicKeys;
 import io.towline.node.NetworkReconfigurer;
 import io.towline.node.admin.LocalAdminApis;
 import io.towline.node.follower.MetadataPublisher;
+import io.towline.node.plugin.NodePlugins;
 import io.towline.node.security.ClusterSecurity;
 import io.towline.protocol.extension.BuildId;
 import io.towline.raft.RaftNode;
@@ -42,6 +46,7 @@ public final class Node implements AutoCloseable {
 
   private final NodeDirectories directories;
   private final Network network;
+  private final NodePlugins plugins;
   private final RaftNode raft;
   private final MetadataPublisher publisher;
   private final @Nullable ControllerServer controller;
@@ -66,6 +71,7 @@ public final class Node implements AutoCloseable {
           String.join(", ", ignoredKeys));
     }
     Set<Role> roles = config.get(NodeSettings.PROCESS_ROLES);
+    NodePlugins.checkClasses(config);
     var security = new ClusterSecurity(config);
     network = new NettyNetwork(StoredTlsSettings.replaceExpiredStores(config), security);
     directories = new NodeDirectories(config);
@@ -87,10 +93,13 @@ public final class Node implements AutoCloseable {
         identity.clusterId(),
         new TreeSet<>(roles),
         BuildId.CURRENT);
+    plugins = NodePlugins.start(config, identity.clusterId());
+    Authorizer authorizer = requireNonNullElse(plugins.findAuthorizer(), security.getAuthorizer());
     raft = RaftDriver.open(config, identity, network);
     publisher = new MetadataPublisher(config, raft);
     // First, so that no other listener acts on metadata whose ACLs are not in force yet.
     publisher.addListener(security);
+    publisher.addListener(plugins);
     publisher.addListener(new NetworkReconfigurer(config, network));
     publisher.addListener(new IgnoredDynamicKeys(identity.nodeId()));
     if (roles.contains(Role.CONTROLLER)) {
@@ -106,7 +115,7 @@ public final class Node implements AutoCloseable {
     controller =
         roles.contains(Role.CONTROLLER)
             ? new ControllerServer(
-                config, identity, network, raft, publisher, security.getAuthorizer(), adminApis)
+                config, identity, network, raft, publisher, authorizer, plugins, adminApis)
             : null;
     broker =
         roles.contains(Role.BROKER)
@@ -116,7 +125,8 @@ public final class Node implements AutoCloseable {
                 network,
                 raft,
                 publisher,
-                security.getAuthorizer(),
+                authorizer,
+                plugins.findQuotaCallback(),
                 adminApis)
             : null;
     monitoring =
@@ -124,6 +134,7 @@ public final class Node implements AutoCloseable {
             config,
             new NodeComponents(identity, network, raft, publisher, controller, broker),
             adminApis.getStatusValues(),
+            plugins,
             beanServer);
   }
 
@@ -158,6 +169,7 @@ public final class Node implements AutoCloseable {
       controller.close();
     }
     network.close();
+    plugins.close();
     directories.close();
     LOG.info("Stopped");
   }

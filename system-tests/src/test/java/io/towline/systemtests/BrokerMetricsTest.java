@@ -59,6 +59,22 @@ class BrokerMetricsTest {
         consumeRecords(target, "classic");
         consumeRecords(target, "consumer");
       }
+      var purgatory =
+          new ObjectName(
+              "kafka.server:type=DelayedOperationPurgatory,name=PurgatorySize,delayedOperation=Fetch");
+      cluster.waitUntil(
+          "the closed consumers' fetches to end",
+          () -> towline.getAttribute(purgatory, "Value").equals(0));
+      for (String name :
+          List.of(
+              "kafka.cluster:type=Partition,name=ReplicasCount",
+              "kafka.cluster:type=Partition,name=AtMinIsr",
+              "kafka.log:type=Log,name=Size")) {
+        var bean = new ObjectName(name + ",topic=" + TOPIC + ",partition=0");
+        cluster.waitUntil(
+            name + " to equal stock's",
+            () -> towline.getAttribute(bean, "Value").equals(stock.getAttribute(bean, "Value")));
+      }
       var attributesByBean =
           Map.of(
               TOPICS_BEAN + "MessagesInPerSec,topic=" + TOPIC,

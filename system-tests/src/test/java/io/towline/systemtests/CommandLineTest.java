@@ -52,7 +52,9 @@ class CommandLineTest {
     "process.roles, leader",
     "controller.quorum.voters, 1@nowhere",
     "controller.quorum.fetch.timeout.ms, -5",
-    "authorizer.class.name, com.example.Authorizer"
+    "authorizer.class.name, com.example.Authorizer",
+    "create.topic.policy.class.name, com.example.Policy",
+    "principal.builder.class, java.lang.String"
   })
   void namesFileKeyAndValueOfBadConfig(String key, String value) throws IOException {
     try (var cluster =

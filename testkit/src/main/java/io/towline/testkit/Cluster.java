@@ -8,9 +8,11 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
@@ -30,7 +32,7 @@ public final class Cluster implements AutoCloseable, ClientAccess {
   private final PortBlock ports;
   private final List<Node> controllers;
   private final List<Node> brokers;
-  private final @Nullable Security security;
+  private final @Nullable Function<String, Map<String, String>> login;
   private final Admin admin;
 
   Cluster(
@@ -39,13 +41,13 @@ public final class Cluster implements AutoCloseable, ClientAccess {
       PortBlock ports,
       List<Node> controllers,
       List<Node> brokers,
-      @Nullable Security security) {
+      @Nullable Function<String, Map<String, String>> login) {
     this.directory = directory;
     this.clusterId = clusterId;
     this.ports = ports;
     this.controllers = controllers;
     this.brokers = brokers;
-    this.security = security;
+    this.login = login;
     admin = createAdmin(buildClientProperties(Security.NODE_USER));
   }
 
@@ -119,7 +121,7 @@ public final class Cluster implements AutoCloseable, ClientAccess {
 
   /** Returns the credentials of {@code user}, which are empty in a plaintext cluster. */
   public Map<String, String> buildSecurityProperties(String user) {
-    return security == null ? new HashMap<>() : security.buildClientProperties(user);
+    return login == null ? new HashMap<>() : new HashMap<>(login.apply(user));
   }
 
   /** Like {@link Waits#waitUntil}, but fails at once if a node exits by itself. */
@@ -255,7 +257,12 @@ public final class Cluster implements AutoCloseable, ClientAccess {
   }
 
   private long fetchMetadataEndOffset(Node broker) throws IOException {
-    var credentials = WireCredentials.load(buildSecurityProperties(Security.NODE_USER));
+    Map<String, String> security = buildSecurityProperties(Security.NODE_USER);
+    // ApiVersions needs no login, and a WireConnection has only the mechanism PLAIN.
+    Optional<WireCredentials> credentials =
+        "SASL_PLAINTEXT".equals(security.get("security.protocol"))
+            ? Optional.empty()
+            : WireCredentials.load(security);
     try (var connection =
         new WireConnection(
             broker.getSocketAddress(), Duration.ofMillis(QUERY_TIMEOUT_MS), credentials)) {

@@ -30,6 +30,7 @@ public final class ClusterBuilder {
   private final List<String> formatArguments = new ArrayList<>();
   private final Random random = new Random();
   private Optional<Path> launcher = Optional.empty();
+  private @Nullable Function<String, Map<String, String>> clientLogin;
   private boolean dynamicQuorum;
   private @Nullable Security security;
 
@@ -39,6 +40,15 @@ public final class ClusterBuilder {
 
   public ClusterBuilder addControllers(int count, Distribution distribution) {
     controllerDistributions.addAll(Collections.nCopies(count, distribution));
+    return this;
+  }
+
+  /**
+   * Sets what gives a user's client properties, for nodes whose security the test configures
+   * itself.
+   */
+  public ClusterBuilder setClientLogin(Function<String, Map<String, String>> login) {
+    clientLogin = login;
     return this;
   }
 
@@ -119,7 +129,14 @@ public final class ClusterBuilder {
         joinNodes(
             controllers,
             node -> node.getId() + "@" + node.getAddress() + ":" + Uuid.generate(random));
-    var cluster = new Cluster(directory, clusterId, ports, controllers, brokers, security);
+    var cluster =
+        new Cluster(
+            directory,
+            clusterId,
+            ports,
+            controllers,
+            brokers,
+            security != null ? security::buildClientProperties : clientLogin);
     cluster.getNodes().parallelStream()
         .forEach(node -> {
           Path configFile =

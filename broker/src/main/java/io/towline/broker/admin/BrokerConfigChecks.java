@@ -135,7 +135,8 @@ final class BrokerConfigChecks {
         && !Setting.parseList(value).stream()
             .allMatch(name -> name.equals(BrokerConfigs.findListDefault(key)))) {
       throw createError(
-          "metric.reporters=%.200s: Towline does not support plug-in classes.".formatted(value));
+          "metric.reporters=%.200s: Towline starts metrics reporters only from the properties file."
+              .formatted(value));
     }
     try {
       BrokerConfigs.validateValue(image, key, value);

@@ -146,7 +146,8 @@ record GroupAdminHandlers(GroupRequests requests, CoordinatorListings<GroupShard
       Exchange<ConsumerGroupDescribeRequest, ?> exchange, String groupId) {
     int operations =
         getOperations(exchange.caller(), groupId, exchange.request().includeAuthorizedOperations());
-    Predicate<String> isVisible = GroupRequests.describeClient(exchange).mayDescribeTopic();
+    Predicate<String> isVisible =
+        topic -> exchange.caller().isAllowed(DESCRIBE, ResourceType.TOPIC, topic);
     return requests.run(
         exchange,
         DESCRIBE,

@@ -26,7 +26,15 @@ record GroupRequests(GroupCoordinator coordinator, TopicNameCheck nameCheck) {
         Objects.requireNonNullElse(exchange.clientId(), ""),
         "/" + caller.address().getHostAddress(),
         exchange.version(),
-        topic -> caller.isAllowed(AclOperation.DESCRIBE, ResourceType.TOPIC, topic));
+        topics ->
+            caller
+                .authorizer()
+                .filterAllowed(
+                    caller.principal(),
+                    caller.address(),
+                    AclOperation.DESCRIBE,
+                    ResourceType.TOPIC,
+                    topics));
   }
 
   /** Runs {@code action} if the caller may perform {@code operation} on the group. */

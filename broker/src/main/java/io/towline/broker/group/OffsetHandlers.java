@@ -10,6 +10,7 @@ import io.towline.network.Exchange;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.acl.AclOperation;
+import io.towline.protocol.acl.ResourceType;
 import io.towline.protocol.message.group.OffsetDeleteRequest;
 import io.towline.protocol.message.group.OffsetDeleteResponse;
 import io.towline.protocol.message.group.OffsetFetchRequest;
@@ -110,7 +111,8 @@ record OffsetHandlers(GroupRequests requests, Supplier<MetadataImage> images) {
             group.memberEpoch(),
             group.topics() == null ? null : allowed);
     Client client = GroupRequests.describeClient(exchange);
-    Predicate<String> isVisible = client.mayDescribeTopic();
+    Predicate<String> isVisible =
+        topic -> exchange.caller().isAllowed(AclOperation.DESCRIBE, ResourceType.TOPIC, topic);
     return requests.run(
         exchange,
         AclOperation.DESCRIBE,

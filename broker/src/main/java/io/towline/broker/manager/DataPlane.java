@@ -34,6 +34,7 @@ import io.towline.metadata.Partition;
 import io.towline.storage.store.LogStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -196,6 +197,15 @@ public final class DataPlane {
 
   public FetchHandler getFetchHandler() {
     return fetchHandler;
+  }
+
+  public List<PartitionStatus> listPartitions() {
+    return replicas.getAll().stream()
+        .map(replica ->
+            PartitionStatus.describeReplica(
+                replica,
+                broker.getImage().getPartition(replica.getId().topicId(), replica.getId().index())))
+        .toList();
   }
 
   public ReplicaStatus getStatus() {

@@ -69,8 +69,8 @@ public final class MarkerHandler {
     var arrival = new MarkerOrder.Arrival(exchange.correlationId(), minSendTimeMs, nowMs);
     Caller caller = exchange.caller();
     boolean isAuthorized =
-        caller.isAllowedOnCluster(AclOperation.ALTER)
-            || caller.authorizeCluster(AclOperation.CLUSTER_ACTION);
+        caller.isAllowedOnCluster(AclOperation.CLUSTER_ACTION)
+            || caller.authorizeCluster(AclOperation.ALTER);
     new Operation(scheduler, arrival, exchange::sendResponse)
         .start(exchange.request(), isAuthorized);
   }

@@ -11,6 +11,7 @@ import io.towline.network.ApiRegistry;
 import io.towline.network.Caller;
 import io.towline.network.Exchange;
 import io.towline.network.Server;
+import io.towline.node.plugin.QuotaCallback;
 import io.towline.protocol.ApiKey;
 import io.towline.protocol.Principal;
 import io.towline.protocol.Request;
@@ -26,6 +27,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +50,7 @@ public final class ClientQuotas implements ApiRegistry {
 
   private final Server server;
   private final Supplier<MetadataImage> images;
+  private final @Nullable QuotaCallback callback;
   private final QuotaTracker tracker;
   private final int windowMs;
   private final QuotaHosts hosts = new QuotaHosts(Thread::startVirtualThread);
@@ -61,7 +64,12 @@ public final class ClientQuotas implements ApiRegistry {
       QuotaTracker.@Nullable Limit fetch,
       QuotaTracker.@Nullable Limit time) {}
 
-  public ClientQuotas(Config config, Server server, Supplier<MetadataImage> images) {
+  public ClientQuotas(
+      Config config,
+      Server server,
+      Supplier<MetadataImage> images,
+      @Nullable QuotaCallback callback) {
+    this.callback = callback;
     this.server = server;
     this.images = images;
     tracker =
@@ -93,10 +101,13 @@ public final class ClientQuotas implements ApiRegistry {
         requestType,
         exchange -> {
           var quotas = images.get().quotas();
-          if (quotas.isEmpty()
+          if ((quotas.isEmpty() && callback == null)
               || precedesLogin(exchange)
               || isFromBroker(exchange.request(), exchange.caller())) {
             handler.accept(exchange);
+          } else if (callback != null) {
+            CallbackQuotas.runWithQuotas(
+                callback, exchange, found -> handleWithLimits(exchange, handler, toLimits(found)));
           } else {
             handleWithLimits(exchange, handler, getLimits(exchange, quotas));
           }
@@ -182,6 +193,17 @@ public final class ClientQuotas implements ApiRegistry {
       attribute.set(clientId.length() > ClientQuota.MAX_NAME_LENGTH ? null : limits);
     }
     return limits;
+  }
+
+  private static Limits toLimits(Map<String, ClientQuota> quotas) {
+    Function<QuotaTracker.Kind, QuotaTracker.@Nullable Limit> finder =
+        kind -> QuotaTracker.createLimit(kind, quotas.get(kind.key));
+    return new Limits(
+        quotas,
+        "",
+        finder.apply(QuotaTracker.Kind.PRODUCED_BYTES),
+        finder.apply(QuotaTracker.Kind.FETCHED_BYTES),
+        finder.apply(QuotaTracker.Kind.REQUEST_TIME));
   }
 
   private int chargeConnection(InetAddress address, boolean isInterBroker) {

@@ -39,7 +39,7 @@ final class QuotaTracker {
     REQUEST_TIME("request_percentage"),
     CONNECTIONS("connection_creation_rate");
 
-    private final String key;
+    final String key;
 
     Kind(String key) {
       this.key = key;
@@ -65,7 +65,10 @@ final class QuotaTracker {
   /** Returns the most specific quota: a user's before a client id's, a name before the default. */
   static @Nullable Limit findLimit(
       Map<QuotaEntity, SortedMap<String, Double>> quotas, Kind kind, String user, String clientId) {
-    ClientQuota quota = ClientQuota.find(quotas, user, clientId, kind.key);
+    return createLimit(kind, ClientQuota.find(quotas, user, clientId, kind.key));
+  }
+
+  static @Nullable Limit createLimit(Kind kind, @Nullable ClientQuota quota) {
     return quota == null
         ? null
         : new Limit(new Account(kind, quota.user(), quota.clientId()), quota.value());

@@ -2,14 +2,10 @@ package io.towline.broker.quota;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import io.netty.channel.EventLoop;
-import io.towline.network.Caller;
-import io.towline.network.Connection;
-import io.towline.network.Endpoint;
 import io.towline.network.Exchange;
+import io.towline.network.ForwardingExchange;
 import io.towline.network.RequestMemory;
 import io.towline.protocol.Api;
-import io.towline.protocol.ApiKey;
 import io.towline.protocol.Codec;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
@@ -18,7 +14,6 @@ import java.lang.reflect.RecordComponent;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.IntUnaryOperator;
-import org.jspecify.annotations.Nullable;
 
 /**
  * An exchange whose response is charged to a quota and reports the client's pause.
@@ -31,7 +26,7 @@ record ThrottledExchange<Q extends Request<R>, R extends Response>(
     RequestMemory memory,
     int requestThrottleMs,
     IntUnaryOperator responseCharger)
-    implements Exchange<Q, R> {
+    implements ForwardingExchange<Q, R> {
   private static final String THROTTLE_FIELD = "throttleTimeMs";
 
   @Override
@@ -84,85 +79,5 @@ record ThrottledExchange<Q extends Request<R>, R extends Response>(
 
   private Codec<R> getCodec() {
     return Api.forRequest(request()).responseCodec();
-  }
-
-  @Override
-  public Q request() {
-    return delegate.request();
-  }
-
-  @Override
-  public ApiKey api() {
-    return delegate.api();
-  }
-
-  @Override
-  public short version() {
-    return delegate.version();
-  }
-
-  @Override
-  public int correlationId() {
-    return delegate.correlationId();
-  }
-
-  @Override
-  public @Nullable String clientId() {
-    return delegate.clientId();
-  }
-
-  @Override
-  public ByteBuffer frame() {
-    return delegate.frame();
-  }
-
-  @Override
-  public void continueOnBulkLoop(Runnable task) {
-    delegate.continueOnBulkLoop(task);
-  }
-
-  @Override
-  public Caller caller() {
-    return delegate.caller();
-  }
-
-  @Override
-  public Endpoint listener() {
-    return delegate.listener();
-  }
-
-  @Override
-  public Connection connection() {
-    return delegate.connection();
-  }
-
-  @Override
-  public boolean isForwarded() {
-    return delegate.isForwarded();
-  }
-
-  @Override
-  public EventLoop eventLoop() {
-    return delegate.eventLoop();
-  }
-
-  @Override
-  public void sendNotController(R response) {
-    delegate.sendNotController(response);
-  }
-
-  @Override
-  public void setWriteListener(Runnable listener) {
-    delegate.setWriteListener(listener);
-  }
-
-  @Override
-  public void sendNoResponse() {
-    delegate.sendNoResponse();
-  }
-
-  @Override
-  public void closeConnection() {
-    delegate.closeConnection();
   }
 }

@@ -59,7 +59,7 @@ final class QuotaServer implements AutoCloseable {
     MetadataImage image = builder.build();
     network = new NettyNetwork(config);
     Server server = network.createServer(NodeSettings.Role.BROKER, Authorizer.DISABLED);
-    quotas = new ClientQuotas(config, server, () -> image);
+    quotas = new ClientQuotas(config, server, () -> image, null);
     quotas.register(
         ApiVersionsRequest.class,
         exchange -> exchange.sendResponse(new ApiVersionsResponseBuilder().build()));

@@ -20,6 +20,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -28,6 +29,8 @@ import org.slf4j.LoggerFactory;
  * that a plug-in throws reaches an uncaught-exception handler. Thread-safe.
  */
 public final class PluginExecutor implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(PluginExecutor.class);
+  private static final int CLOSE_TIMEOUT_MS = 2000;
   private static final int MAX_QUEUED_CALL_COUNT = 100_000;
 
   /** Bounds the replacements for threads that ignore their interrupt. */
@@ -59,8 +62,7 @@ public final class PluginExecutor implements AutoCloseable {
         new ThreadGroup("plugin-" + name) {
           @Override
           public void uncaughtException(Thread thread, Throwable failure) {
-            LoggerFactory.getLogger(PluginExecutor.class)
-                .error("Thread {} of a plug-in has failed", thread.getName(), failure);
+            LOG.error("Thread {} of a plug-in has failed", thread.getName(), failure);
           }
         };
     ThreadFactory factory =
@@ -114,6 +116,24 @@ public final class PluginExecutor implements AutoCloseable {
             !(cause instanceof CompletionException || cause instanceof InvocationTargetException))
         .map(Throwable::toString)
         .collect(Collectors.joining(", caused by "));
+  }
+
+  /**
+   * Runs {@code lastCall}, which closes the plug-in, waits briefly for it, and stops the threads.
+   */
+  public void closeAfter(AutoCloseable lastCall) {
+    try {
+      submit(
+              () -> {
+                lastCall.close();
+                return true;
+              })
+          .orTimeout(CLOSE_TIMEOUT_MS, MILLISECONDS)
+          .join();
+    } catch (CompletionException e) {
+      LOG.warn("Cannot close plug-in {}: {}", name, describeFailure(e));
+    }
+    close();
   }
 
   @Override

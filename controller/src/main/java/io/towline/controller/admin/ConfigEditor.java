@@ -21,20 +21,24 @@ import io.towline.metadata.config.TopicConfigs;
 import io.towline.metadata.feature.MetadataVersion;
 import io.towline.network.NetworkSettings;
 import io.towline.node.admin.ConfigAccess;
+import io.towline.node.plugin.Policies;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.acl.AclOperation;
+import io.towline.protocol.message.admin.AlterConfigsRequest;
 import io.towline.protocol.message.admin.AlterConfigsResult;
 import io.towline.protocol.message.admin.AlteredResource;
 import io.towline.protocol.metadata.ConfigRecord;
 import io.towline.raft.QuorumSettings;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Validates and writes the config changes of both config APIs. Each resource is all or nothing. */
@@ -80,7 +84,13 @@ final class ConfigEditor {
         checkResource(resource, group, context);
         Map<String, String> previous = image.configs().get(resource);
         Map<String, @Nullable String> values = edit.computeValues(group.getFirst(), previous);
-        records.addAll(createRecords(resource, previous, values, context.isForwarded(), image));
+        List<ConfigRecord> changed =
+            createRecords(resource, previous, values, context.isForwarded(), image);
+        context
+            .pluginAnswers()
+            .checkPolicy(
+                Policies.ConfigChange.class, () -> describeChange(group.getFirst(), changed));
+        records.addAll(changed);
         results.add(
             new AlterConfigsResult(ErrorCode.NONE.code(), null, resource.type(), resource.name()));
       } catch (ApiException e) {
@@ -89,10 +99,26 @@ final class ConfigEditor {
                 e.error().code(), e.getMessage(), resource.type(), resource.name()));
       }
     }
-    if (!validateOnly) {
+    if (!validateOnly && !context.pluginAnswers().isIncomplete()) {
       minIsrChanges.appendConfigRecords(changes, records);
     }
     return results;
+  }
+
+  /** As on stock, a policy does not see the keys that AlterConfigs deletes by omitting them. */
+  private static Policies.ConfigChange describeChange(
+      AlteredResource element, List<ConfigRecord> records) {
+    Map<String, @Nullable String> values = new HashMap<>();
+    records.forEach(record -> values.put(record.name(), record.value()));
+    if (element instanceof AlterConfigsRequest.Resource replacement) {
+      values
+          .keySet()
+          .retainAll(
+              replacement.configs().stream()
+                  .map(AlterConfigsRequest.Entry::name)
+                  .collect(Collectors.toSet()));
+    }
+    return new Policies.ConfigChange(getResource(element), values);
   }
 
   private static ConfigResource getResource(AlteredResource element) {

@@ -19,7 +19,17 @@ public record RequestContext(
     short version,
     @Nullable String clientId,
     Endpoint listener,
-    boolean isForwarded) {
+    boolean isForwarded,
+    PluginAnswers pluginAnswers) {
+  public RequestContext(
+      Caller caller,
+      short version,
+      @Nullable String clientId,
+      Endpoint listener,
+      boolean isForwarded) {
+    this(caller, version, clientId, listener, isForwarded, PluginAnswers.NONE);
+  }
+
   /** Fails the request unless the caller may perform {@code operation} on the cluster. */
   public void requireClusterAccess(AclOperation operation) {
     if (!caller.authorizeCluster(operation)) {

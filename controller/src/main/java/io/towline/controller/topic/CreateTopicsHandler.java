@@ -2,6 +2,7 @@ package io.towline.controller.topic;
 
 import io.towline.config.Config;
 import io.towline.controller.operation.ChangeSet;
+import io.towline.controller.operation.PluginAnswers;
 import io.towline.controller.operation.Priority;
 import io.towline.controller.operation.RequestContext;
 import io.towline.controller.operation.RequestHandler;
@@ -15,6 +16,7 @@ import io.towline.metadata.TopicNames;
 import io.towline.metadata.config.ConfigValidator;
 import io.towline.metadata.config.EffectiveConfigs;
 import io.towline.metadata.config.TopicConfigs;
+import io.towline.node.plugin.Policies;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
@@ -34,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Creates topics. All of a request's topics commit in one batch. */
@@ -150,7 +153,7 @@ public final class CreateTopicsHandler
       }
     }
     ReplicaExpansions.addTopics(changes, expandableIds);
-    if (request.validateOnly()) {
+    if (request.validateOnly() || context.pluginAnswers().isIncomplete()) {
       changes.discardRecords();
     } else {
       partitions.getManualAssignments().appendRecords(changes);
@@ -172,10 +175,22 @@ public final class CreateTopicsHandler
     Map<String, String> overrides = readOverrides(topic);
     validator.validateTopic(image, Map.of(), overrides);
     TieredTopics.validateChange(image, Map.of(), overrides, validator.supportsTieredTopics());
+    PluginAnswers answers = context.pluginAnswers();
+    if (!overrides.isEmpty()) {
+      answers.checkPolicy(
+          Policies.ConfigChange.class,
+          () -> new Policies.ConfigChange(ConfigResource.ofTopic(name), new HashMap<>(overrides)));
+    }
     List<int[]> assignments =
         topic.assignments().isEmpty()
             ? placeReplicas(topic, partitions)
             : readAssignments(topic, partitions);
+    answers.checkPolicy(
+        Policies.TopicCreation.class, () -> describeCreation(topic, assignments, overrides));
+    if (answers.isIncomplete()) {
+      // The request runs again, so this run must not spend the quota.
+      throw new ApiException(ErrorCode.REQUEST_TIMED_OUT);
+    }
     account.charge(assignments.size());
 
     Uuid topicId = Uuid.generate(changes.getRandom());
@@ -202,6 +217,18 @@ public final class CreateTopicsHandler
         .setReplicationFactor((short) assignments.getFirst().length)
         .setConfigs(descriptions.computeIfAbsent(overrides, _ -> describeConfigs(image, overrides)))
         .build();
+  }
+
+  private static Policies.TopicCreation describeCreation(
+      CreateTopicsRequest.Topic topic, List<int[]> assignments, Map<String, String> overrides) {
+    if (topic.assignments().isEmpty()) {
+      return new Policies.TopicCreation(
+          topic.name(), assignments.size(), (short) assignments.getFirst().length, null, overrides);
+    }
+    var replicas = new HashMap<Integer, List<Integer>>();
+    assignments.forEach(
+        brokerIds -> replicas.put(replicas.size(), IntStream.of(brokerIds).boxed().toList()));
+    return new Policies.TopicCreation(topic.name(), null, null, replicas, overrides);
   }
 
   private List<CreateTopicsResponse.ConfigEntry> describeConfigs(

@@ -66,7 +66,11 @@ public final class MutationQuotas {
   Account openAccount(RequestContext context, ChangeSet changes, int strictSinceVersion) {
     String user = context.caller().principal().name();
     String clientId = Objects.requireNonNullElse(context.clientId(), "");
-    ClientQuota quota = ClientQuota.find(changes.getImage().quotas(), user, clientId, QUOTA_KEY);
+    ClientQuota quota =
+        context
+            .pluginAnswers()
+            .findMutationQuota(
+                ClientQuota.find(changes.getImage().quotas(), user, clientId, QUOTA_KEY));
     long nowNanos = MILLISECONDS.toNanos(changes.getMonotonicMs());
     if (quota == null) {
       return new Account(

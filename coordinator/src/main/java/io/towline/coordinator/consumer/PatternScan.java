@@ -4,7 +4,9 @@ import io.towline.protocol.ApiException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Matches one pattern against names, in steps of bounded cost. */
@@ -17,15 +19,19 @@ public final class PatternScan {
 
   private final BoundedMatcher matcher;
   private final Iterator<String> candidates;
-  private final Predicate<String> isVisible;
+  private final Function<List<String>, CompletableFuture<List<String>>> filter;
   private final List<String> names;
+
+  /** The matches that {@link #filter} has yet to decide, or for which it has failed. */
+  private final List<CompletableFuture<List<String>>> pendingNames = new ArrayList<>();
+
   private @Nullable ApiException failure;
 
   /** The metadata offset up to which the result is complete, or -1 if it must be repeated. */
   long version;
 
   public PatternScan(BoundedMatcher matcher, Iterator<String> candidates) {
-    this(matcher, List.of(), candidates, _ -> true, -1);
+    this(matcher, List.of(), candidates, CompletableFuture::completedFuture, -1);
   }
 
   /** The result also has {@code knownNames}. */
@@ -33,12 +39,12 @@ public final class PatternScan {
       BoundedMatcher matcher,
       List<String> knownNames,
       Iterator<String> candidates,
-      Predicate<String> isVisible,
+      Function<List<String>, CompletableFuture<List<String>>> filter,
       long version) {
     this.matcher = matcher;
     names = new ArrayList<>(knownNames);
     this.candidates = candidates;
-    this.isVisible = isVisible;
+    this.filter = filter;
     this.version = version;
   }
 
@@ -48,23 +54,41 @@ public final class PatternScan {
   }
 
   boolean isRunning() {
+    return hasCandidates() || !pendingNames.stream().allMatch(CompletableFuture::isDone);
+  }
+
+  /** Whether the filter has failed, so that an ended scan has no result. */
+  boolean isUndecided() {
+    return pendingNames.stream().anyMatch(CompletableFuture::isCompletedExceptionally);
+  }
+
+  private boolean hasCandidates() {
     return failure == null && candidates.hasNext();
   }
 
   /** Matches the next names, and returns whether any remain. */
   public boolean runStep() {
+    var matches = new ArrayList<String>();
     try {
-      for (long cost = 0; cost < STEP_COST && isRunning(); ) {
+      for (long cost = 0; cost < STEP_COST && hasCandidates(); ) {
         String name = candidates.next();
         cost += (long) matcher.getProgramSize() * name.length();
-        if (matcher.matches(name) && isVisible.test(name)) {
-          names.add(name);
+        if (matcher.matches(name)) {
+          matches.add(name);
         }
       }
     } catch (ApiException e) {
       failure = e;
     }
-    return isRunning();
+    if (!matches.isEmpty()) {
+      CompletableFuture<List<String>> visible = filter.apply(matches);
+      if (visible.state() == Future.State.SUCCESS) {
+        names.addAll(visible.resultNow());
+      } else {
+        pendingNames.add(visible);
+      }
+    }
+    return hasCandidates();
   }
 
   /** Returns the result of an ended scan, or throws INVALID_REGULAR_EXPRESSION. */
@@ -72,6 +96,8 @@ public final class PatternScan {
     if (failure != null) {
       throw failure;
     }
+    pendingNames.forEach(visible -> names.addAll(visible.resultNow()));
+    pendingNames.clear();
     return names;
   }
 }

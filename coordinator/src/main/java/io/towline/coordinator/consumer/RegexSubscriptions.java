@@ -96,6 +96,9 @@ public final class RegexSubscriptions {
       return false;
     }
     scans.remove(regex);
+    if (scan.isUndecided()) {
+      return false;
+    }
     MetadataView metadata = context.getMetadata();
     List<String> topics =
         scan.getNames().stream()
@@ -122,9 +125,9 @@ public final class RegexSubscriptions {
             new BoundedMatcher(regex),
             createdNames.isPresent() ? getTopics(regex) : List.of(),
             createdNames.map(List::iterator).orElseGet(this::iterateTopicNames),
-            client.mayDescribeTopic(),
+            client.topicFilter(),
             changes.getRecordedOffset());
-    if (scan.runStep()) {
+    if (scan.runStep() || scan.isRunning()) {
       context.getMemory().reserveGrowth(scan.estimateBytes());
       scans.put(regex, scan);
       context

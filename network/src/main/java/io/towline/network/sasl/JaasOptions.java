@@ -2,17 +2,17 @@ package io.towline.network.sasl;
 
 import io.towline.config.Config;
 import io.towline.config.ConfigException;
-import io.towline.network.Listeners;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import javax.security.auth.login.AppConfigurationEntry;
 import javax.security.auth.login.Configuration;
 
 /** Finds the options of a listener's login module, in the properties file or the JAAS file. */
@@ -36,32 +36,34 @@ final class JaasOptions {
 
   private JaasOptions() {}
 
-  /** Returns the view in which keys for one listener and mechanism override all others. */
-  static Config getMechanismConfig(Config config, String listenerName, SaslMechanism mechanism) {
-    Config listenerConfig = Listeners.getListenerConfig(config, listenerName);
-    return listenerConfig.withPrefix(
-        listenerConfig.prefixes().getFirst() + mechanism.saslName().toLowerCase(Locale.ROOT) + ".");
-  }
-
   /** Returns a listener's options, or throws {@link ConfigException}. */
   static Map<String, String> loadForListener(
       Config nodeConfig, String listenerName, SaslMechanism mechanism) {
-    Config config = getMechanismConfig(nodeConfig, listenerName, mechanism);
-    return load(
-        config,
-        config.prefixes().getFirst(),
-        mechanism,
-        List.of(listenerName.toLowerCase(Locale.ROOT) + "." + SERVER_SECTION, SERVER_SECTION));
+    return loadOptions(
+        SaslPlugins.getMechanismConfig(nodeConfig, listenerName, mechanism), mechanism);
   }
 
-  /** Returns a client's options, or throws {@link ConfigException}. */
-  static Map<String, String> loadForClient(Config config, SaslMechanism mechanism) {
-    return load(config, "", mechanism, List.of("KafkaClient"));
+  /** Whether {@code config} selects a login module that is not one of stock's mechanisms'. */
+  static boolean hasOtherModule(Config config, SaslMechanism mechanism) {
+    List<String> modules;
+    if (config.values().containsKey(getKey(config))) {
+      Matcher matcher = MODULE.matcher(config.get(SaslSettings.JAAS_CONFIG));
+      modules = matcher.lookingAt() ? List.of(matcher.group(1)) : List.of();
+    } else {
+      modules =
+          readEntries(listSections(config)).map(AppConfigurationEntry::getLoginModuleName).toList();
+    }
+    return !modules.contains(mechanism.loginModule())
+        && !modules.stream().allMatch(SaslMechanisms::isLoginModule);
   }
 
-  private static Map<String, String> load(
-      Config config, String prefix, SaslMechanism mechanism, List<String> sections) {
-    String key = prefix + SaslSettings.JAAS_CONFIG.name();
+  /**
+   * Returns the options, or throws {@link ConfigException}. {@code config} is a client's, or has
+   * the prefixes of a listener and a mechanism.
+   */
+  static Map<String, String> loadOptions(Config config, SaslMechanism mechanism) {
+    List<String> sections = listSections(config);
+    String key = getKey(config);
     if (config.values().containsKey(key)) {
       try {
         return parse(config.get(SaslSettings.JAAS_CONFIG), mechanism);
@@ -69,16 +71,11 @@ final class JaasOptions {
         throw config.createError(SaslSettings.JAAS_CONFIG, String.valueOf(e.getMessage()));
       }
     }
-    try {
-      return readFile(sections, mechanism)
-          .orElseThrow(() ->
-              new ConfigException(
-                  "%s: %s is required, or a section %s with %s in the file named by -Djava.security.auth.login.config"
-                      .formatted(
-                          config.source(), key, sections.getLast(), mechanism.loginModule())));
-    } catch (SecurityException e) {
-      throw new ConfigException("Cannot read the JAAS file: " + e.getMessage());
-    }
+    return readFile(sections, mechanism)
+        .orElseThrow(() ->
+            new ConfigException(
+                "%s: %s is required, or a section %s with %s in the file named by -Djava.security.auth.login.config"
+                    .formatted(config.source(), key, sections.getLast(), mechanism.loginModule())));
   }
 
   /** Parses one login module entry. An error never quotes the text, which holds passwords. */
@@ -86,8 +83,7 @@ final class JaasOptions {
     Matcher matcher = MODULE.matcher(text);
     if (!matcher.lookingAt() || !matcher.group(1).equals(mechanism.loginModule())) {
       throw new IllegalArgumentException(
-          "expected '%s required', since Towline cannot load other login modules"
-              .formatted(mechanism.loginModule()));
+          "expected '%s required'".formatted(mechanism.loginModule()));
     }
     var options = new HashMap<String, String>();
     int index = matcher.end();
@@ -105,12 +101,7 @@ final class JaasOptions {
 
   private static Optional<Map<String, String>> readFile(
       List<String> sections, SaslMechanism mechanism) {
-    Configuration file = Configuration.getConfiguration();
-    return sections.stream()
-        .map(file::getAppConfigurationEntry)
-        .filter(Objects::nonNull)
-        .limit(1)
-        .flatMap(Arrays::stream)
+    return readEntries(sections)
         .filter(entry -> entry.getLoginModuleName().equals(mechanism.loginModule()))
         .findFirst()
         .map(entry ->
@@ -118,6 +109,32 @@ final class JaasOptions {
                 .collect(
                     Collectors.toMap(
                         Map.Entry::getKey, option -> String.valueOf(option.getValue()))));
+  }
+
+  private static String getKey(Config config) {
+    return (config.prefixes().isEmpty() ? "" : config.prefixes().getFirst())
+        + SaslSettings.JAAS_CONFIG.name();
+  }
+
+  private static List<String> listSections(Config config) {
+    return config.prefixes().isEmpty()
+        ? List.of("KafkaClient")
+        : List.of(
+            config.prefixes().getLast().substring("listener.name.".length()) + SERVER_SECTION,
+            SERVER_SECTION);
+  }
+
+  /** Returns the entries of the first of {@code sections} that the JAAS file has. */
+  private static Stream<AppConfigurationEntry> readEntries(List<String> sections) {
+    try {
+      return sections.stream()
+          .map(Configuration.getConfiguration()::getAppConfigurationEntry)
+          .filter(Objects::nonNull)
+          .limit(1)
+          .flatMap(Arrays::stream);
+    } catch (SecurityException e) {
+      throw new ConfigException("Cannot read the JAAS file: " + e.getMessage());
+    }
   }
 
   private static String unquote(String text) {

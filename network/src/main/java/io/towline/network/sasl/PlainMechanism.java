@@ -8,7 +8,6 @@ import java.security.MessageDigest;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 
 /** PLAIN, with the users in a listener's JAAS options. */
 final class PlainMechanism implements SaslMechanism {
@@ -42,9 +41,9 @@ final class PlainMechanism implements SaslMechanism {
   }
 
   @Override
-  public Supplier<SaslClientExchange> createLogin(Config config, Map<String, String> jaasOptions) {
+  public Login createLogin(Config config, Map<String, String> jaasOptions) {
     PasswordLogin login = PasswordLogin.parse(config, this, jaasOptions);
-    return () ->
+    return _ ->
         new SaslClientExchange() {
           @Override
           public byte[] createFirstToken() {

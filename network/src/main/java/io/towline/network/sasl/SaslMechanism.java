@@ -3,6 +3,7 @@ package io.towline.network.sasl;
 import io.towline.config.Config;
 import io.towline.config.ConfigException;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** Both sides of one SASL mechanism. {@link SaslMechanisms} has the only instance of each. */
@@ -13,6 +14,20 @@ public interface SaslMechanism {
     boolean isReady();
 
     SaslServerExchange startExchange();
+
+    default void close() {}
+  }
+
+  /** Starts the exchanges of outbound connections. Thread-safe. */
+  interface Login {
+    SaslClientExchange startExchange(String host);
+
+    /** Runs a step of an exchange. A login whose steps can block does so on another thread. */
+    default <T> CompletableFuture<T> runStep(Supplier<T> step) {
+      return CompletableFuture.completedFuture(step).thenApply(Supplier::get);
+    }
+
+    default void close() {}
   }
 
   /** The name in SaslHandshake and in configuration. */
@@ -25,9 +40,14 @@ public interface SaslMechanism {
   Authenticator createAuthenticator(
       Config config, String listenerName, CredentialStore credentials);
 
+  /** Returns the login with {@code jaasOptions}, or throws {@link ConfigException}. */
+  Login createLogin(Config config, Map<String, String> jaasOptions);
+
   /**
-   * Returns a factory of exchanges that log in with {@code jaasOptions}, or throws {@link
-   * ConfigException}.
+   * Whether this class implements the callback handler {@code handlerClass} with the keys of {@code
+   * config}. It is empty for the mechanism's default handler.
    */
-  Supplier<SaslClientExchange> createLogin(Config config, Map<String, String> jaasOptions);
+  default boolean implementsHandler(Config config, String handlerClass, boolean isServer) {
+    return handlerClass.isEmpty();
+  }
 }

@@ -12,11 +12,20 @@ public final class SaslMechanisms {
 
   private static final List<SaslMechanism> ALL =
       Stream.concat(
-              Stream.of(new PlainMechanism(), SCRAM_SHA_256, new ScramMechanism(new Scram(512))),
+              Stream.of(
+                  new PlainMechanism(),
+                  SCRAM_SHA_256,
+                  new ScramMechanism(new Scram(512)),
+                  new OAuthMechanism(),
+                  new KerberosMechanism()),
               ServiceLoader.load(SaslMechanism.class).stream().map(ServiceLoader.Provider::get))
           .toList();
 
   private SaslMechanisms() {}
+
+  static boolean isLoginModule(String className) {
+    return ALL.stream().anyMatch(mechanism -> mechanism.loginModule().equals(className));
+  }
 
   /** Returns the mechanism, or throws {@link IllegalArgumentException}. */
   public static SaslMechanism parse(String name) {

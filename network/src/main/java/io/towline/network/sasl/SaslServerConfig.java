@@ -24,10 +24,10 @@ public final class SaslServerConfig {
     for (SaslMechanism mechanism : listenerConfig.get(SaslSettings.ENABLED_MECHANISMS)) {
       maxSessionMs.put(
           mechanism,
-          JaasOptions.getMechanismConfig(config, listenerName, mechanism)
+          SaslPlugins.getMechanismConfig(config, listenerName, mechanism)
               .get(SaslSettings.MAX_REAUTH_MS));
       authenticators.put(
-          mechanism, mechanism.createAuthenticator(config, listenerName, credentials));
+          mechanism, SaslPlugins.createAuthenticator(config, listenerName, mechanism, credentials));
     }
     if (maxSessionMs.isEmpty()) {
       throw listenerConfig.createError(
@@ -44,6 +44,10 @@ public final class SaslServerConfig {
     return maxSessionMs.keySet().stream()
         .filter(mechanism -> mechanism.saslName().equals(name))
         .findFirst();
+  }
+
+  public void close() {
+    authenticators.values().forEach(SaslMechanism.Authenticator::close);
   }
 
   public int failureDelayMs() {

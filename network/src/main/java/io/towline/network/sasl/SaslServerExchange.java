@@ -2,6 +2,7 @@ package io.towline.network.sasl;
 
 import io.towline.protocol.Principal;
 import java.util.concurrent.CompletableFuture;
+import javax.security.sasl.SaslServer;
 import org.jspecify.annotations.Nullable;
 
 /** The server's side of one authentication. */
@@ -11,8 +12,17 @@ public interface SaslServerExchange {
    *
    * @param principal the authenticated identity; null while further tokens are expected
    * @param expiryTimeMs when the credential expires, or {@link Long#MAX_VALUE}
+   * @param server the completed exchange, if the mechanism runs on the JDK's SASL interface
    */
-  record Step(byte[] challenge, @Nullable Principal principal, long expiryTimeMs) {}
+  record Step(
+      byte[] challenge,
+      @Nullable Principal principal,
+      long expiryTimeMs,
+      @Nullable SaslServer server) {
+    public Step(byte[] challenge, @Nullable Principal principal, long expiryTimeMs) {
+      this(challenge, principal, expiryTimeMs, null);
+    }
+  }
 
   /**
    * Evaluates the client's next token without blocking. The result may complete on any thread, and

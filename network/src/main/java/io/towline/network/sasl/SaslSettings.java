@@ -9,19 +9,19 @@ public final class SaslSettings {
       Setting.defineList(
               "sasl.enabled.mechanisms",
               "GSSAPI",
-              "The mechanisms of SASL listeners, from PLAIN, SCRAM-SHA-256 and SCRAM-SHA-512. A SASL listener needs this key.")
+              "The mechanisms of SASL listeners, from PLAIN, SCRAM-SHA-256, SCRAM-SHA-512, OAUTHBEARER and GSSAPI.")
           .map(names -> names.stream().map(SaslMechanisms::parse).toList());
   public static final Setting<SaslMechanism> CONTROLLER_MECHANISM =
       Setting.defineString(
               "sasl.mechanism.controller.protocol",
               "GSSAPI",
-              "The mechanism for connections to controllers. A SASL controller listener needs this key.")
+              "The mechanism for connections to controllers.")
           .map(SaslMechanisms::parse);
   public static final Setting<SaslMechanism> INTER_BROKER_MECHANISM =
       Setting.defineString(
               "sasl.mechanism.inter.broker.protocol",
               "GSSAPI",
-              "The mechanism for connections to brokers. A SASL inter-broker listener needs this key.")
+              "The mechanism for connections to brokers.")
           .map(SaslMechanisms::parse);
   public static final Setting<String> JAAS_CONFIG =
       Setting.definePassword(
@@ -46,6 +46,32 @@ public final class SaslSettings {
           100,
           0,
           "The delay before a failed authentication is answered and its connection closed.");
+
+  public static final Setting<String> SERVER_HANDLER_CLASS =
+      Setting.defineString(
+          "sasl.server.callback.handler.class",
+          "",
+          "The AuthenticateCallbackHandler that verifies clients, under the prefix listener.name.NAME.MECHANISM.");
+  public static final Setting<String> LOGIN_HANDLER_CLASS =
+      Setting.defineString(
+          "sasl.login.callback.handler.class",
+          "",
+          "The AuthenticateCallbackHandler that obtains this node's credentials, under the prefix listener.name.NAME.MECHANISM.");
+  public static final Setting<String> LOGIN_CLASS =
+      Setting.defineString(
+          "sasl.login.class",
+          "",
+          "The Login class, under the prefix listener.name.NAME.MECHANISM.");
+  public static final Setting<String> CLIENT_HANDLER_CLASS =
+      Setting.defineString(
+          "sasl.client.callback.handler.class",
+          "",
+          "The AuthenticateCallbackHandler of outbound connections.");
+  public static final Setting<String> PRINCIPAL_BUILDER_CLASS =
+      Setting.defineString(
+          "principal.builder.class",
+          "",
+          "A KafkaPrincipalBuilder that derives each connection's principal.");
 
   private SaslSettings() {}
 }

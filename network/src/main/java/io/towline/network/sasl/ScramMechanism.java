@@ -2,7 +2,6 @@ package io.towline.network.sasl;
 
 import io.towline.config.Config;
 import java.util.Map;
-import java.util.function.Supplier;
 
 /** SCRAM, with the cluster's credentials and delegation tokens. */
 record ScramMechanism(Scram scram) implements SaslMechanism {
@@ -33,9 +32,9 @@ record ScramMechanism(Scram scram) implements SaslMechanism {
   }
 
   @Override
-  public Supplier<SaslClientExchange> createLogin(Config config, Map<String, String> jaasOptions) {
+  public Login createLogin(Config config, Map<String, String> jaasOptions) {
     PasswordLogin login = PasswordLogin.parse(config, this, jaasOptions);
     boolean isToken = Boolean.parseBoolean(jaasOptions.get("tokenauth"));
-    return () -> new ScramClient(this, login.userName(), login.password(), isToken);
+    return _ -> new ScramClient(this, login.userName(), login.password(), isToken);
   }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
@@ -188,6 +189,12 @@ public final class TlsContext {
             material);
     return new Contexts(
         isBound ? build(createServerBuilder(config), config, material) : null, client, material);
+  }
+
+  /** Returns the context for an HTTPS client with the stores of {@code config}. */
+  public static SSLContext createJdkContext(Config config) {
+    return ((JdkSslContext) build(SslContextBuilder.forClient(), config, KeyMaterial.load(config)))
+        .context();
   }
 
   private ClientAuth getClientAuth(Config config) {

@@ -61,5 +61,8 @@ public final class ClientNetwork implements AutoCloseable {
   public void close() {
     eventLoops.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
     blockingExecutor.shutdownNow();
+    if (sasl != null) {
+      sasl.login().close();
+    }
   }
 }

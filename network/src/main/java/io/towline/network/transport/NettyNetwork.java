@@ -36,6 +36,8 @@ import io.towline.network.transport.server.NettyServer;
 import io.towline.network.transport.server.NetworkCounters;
 import io.towline.network.transport.server.ServerResources;
 import io.towline.network.transport.server.Traffic;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -66,6 +68,7 @@ public final class NettyNetwork implements Network {
   private final Traffic traffic;
   private final NetworkCounters counters = new NetworkCounters();
   private final List<EventLoopGroup> groups = new CopyOnWriteArrayList<>();
+  private final List<Long> clientThreadIds = new CopyOnWriteArrayList<>();
   private final List<NettyServer> servers = new CopyOnWriteArrayList<>();
 
   /** Runs name resolution, TLS handshakes and key store reloads. */
@@ -103,6 +106,8 @@ public final class NettyNetwork implements Network {
         Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_DEFAULT_EVENT_LOOPS);
     int loopCount = config.find(NetworkSettings.EVENT_LOOP_COUNT).orElse(defaultCount);
     eventLoops = createEventLoops("network", loopCount);
+    eventLoops.forEach(
+        loop -> loop.execute(() -> clientThreadIds.add(Thread.currentThread().threadId())));
     MemoryPool clientPool = resources.getPool(MemoryOwner.CLIENT_TRAFFIC);
     config.find(NetworkSettings.REQUEST_MEMORY_BYTES).ifPresent(clientPool::setLimitBytes);
     traffic =
@@ -240,7 +245,13 @@ public final class NettyNetwork implements Network {
 
   @Override
   public NetworkStatus getStatus() {
-    return counters.getStatus(security.getCertificateExpiries());
+    return counters.getStatus(security.getCertificateExpiries(), measureBusyNanos());
+  }
+
+  private long measureBusyNanos() {
+    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    return clientThreadIds.stream().mapToLong(id -> Math.max(0, threads.getThreadCpuTime(id))).sum()
+        / Math.max(1, clientThreadIds.size());
   }
 
   @Override
@@ -257,6 +268,7 @@ public final class NettyNetwork implements Network {
         .forEach(
             termination -> termination.awaitUninterruptibly(SHUTDOWN_TIMEOUT_SECONDS, SECONDS));
     blockingExecutor.shutdownNow();
+    security.close();
   }
 
   Executor blockingExecutor() {

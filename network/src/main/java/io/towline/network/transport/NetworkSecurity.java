@@ -7,13 +7,16 @@ import io.towline.config.Config;
 import io.towline.config.ConfigException;
 import io.towline.config.NodeSettings.Role;
 import io.towline.config.Setting;
+import io.towline.config.plugin.PluginRuntime;
 import io.towline.network.Endpoint;
 import io.towline.network.Listeners;
 import io.towline.network.NetworkSettings;
+import io.towline.network.PrincipalBuilder;
 import io.towline.network.SecurityProtocol;
 import io.towline.network.sasl.CredentialStore;
 import io.towline.network.sasl.SaslClientConfig;
 import io.towline.network.sasl.SaslMechanism;
+import io.towline.network.sasl.SaslPlugins;
 import io.towline.network.sasl.SaslServerConfig;
 import io.towline.network.sasl.SaslSettings;
 import io.towline.network.tls.TlsContext;
@@ -23,6 +26,7 @@ import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -65,6 +69,10 @@ final class NetworkSecurity {
                 tls,
                 endpoint.protocol().usesSasl()
                     ? new SaslServerConfig(config, name, credentials)
+                    : null,
+                SaslPlugins.hasPrincipalBuilder(Listeners.getListenerConfig(config, name))
+                    ? PluginRuntime.loadAdapter(PrincipalBuilder.Adapter.class)
+                        .createBuilder(config, endpoint)
                     : null));
       }
     }
@@ -119,6 +127,14 @@ final class NetworkSecurity {
     tlsContexts.forEach(
         (name, tls) -> tls.findCertificateExpiry().ifPresent(expiry -> expiries.put(name, expiry)));
     return expiries;
+  }
+
+  void close() {
+    logins.values().forEach(sasl -> sasl.login().close());
+    for (ListenerSecurity listener : inbound.values()) {
+      Optional.ofNullable(listener.sasl()).ifPresent(SaslServerConfig::close);
+      Optional.ofNullable(listener.principalBuilder()).ifPresent(PrincipalBuilder::close);
+    }
   }
 
   boolean usesTls() {

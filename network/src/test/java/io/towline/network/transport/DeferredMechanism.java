@@ -3,14 +3,12 @@ package io.towline.network.transport;
 import io.towline.config.Config;
 import io.towline.config.ConfigException;
 import io.towline.network.sasl.CredentialStore;
-import io.towline.network.sasl.SaslClientExchange;
 import io.towline.network.sasl.SaslMechanism;
 import io.towline.network.sasl.SaslServerExchange;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.function.Supplier;
 
 /** A mechanism whose evaluations a test completes. The test resources register it. */
 public final class DeferredMechanism implements SaslMechanism, SaslMechanism.Authenticator {
@@ -35,7 +33,7 @@ public final class DeferredMechanism implements SaslMechanism, SaslMechanism.Aut
   }
 
   @Override
-  public Supplier<SaslClientExchange> createLogin(Config config, Map<String, String> jaasOptions) {
+  public Login createLogin(Config config, Map<String, String> jaasOptions) {
     throw new ConfigException(NAME + " has no client side");
   }
 

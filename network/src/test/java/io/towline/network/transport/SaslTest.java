@@ -227,12 +227,11 @@ final class SaslTest {
   @CsvSource(
       delimiter = '|',
       value = {
-        "sasl.enabled.mechanisms | PLAIN,GSSAPI | GSSAPI is not supported",
-        "sasl.mechanism.controller.protocol | OAUTHBEARER | OAUTHBEARER is not supported",
+        "sasl.enabled.mechanisms | PLAIN,NTLM | NTLM is not supported",
+        "sasl.mechanism.controller.protocol | GSSAPI | gssapi.sasl.jaas.config is required",
         "sasl.mechanism.controller.protocol | SCRAM-SHA-256 | scram-sha-256.sasl.jaas.config is required",
         "listener.name.controller.plain.sasl.server.callback.handler.class | example.Handler | plug-ins",
-        PLAIN_JAAS_KEY
-            + " | example.Module required password=node-secret; | cannot load other login modules",
+        PLAIN_JAAS_KEY + " | example.Module required password=node-secret; | plug-ins",
         PLAIN_JAAS_KEY + " | " + PLAIN_MODULE + "password=node-secret | final ';'",
         PLAIN_JAAS_KEY + " | " + PLAIN_MODULE + "user_node=node-secret; | username and password"
       })

@@ -26,13 +26,18 @@ public final class ClusterSecurity implements MetadataListener, CredentialStore 
   private volatile Credentials credentials = MetadataImage.EMPTY.credentials();
   private volatile boolean isLoaded;
 
-  /** Throws {@code ConfigException} if {@code config} names an authorizer that is not built in. */
   public ClusterSecurity(Config config) {
     authorizer =
-        config.get(SecuritySettings.AUTHORIZER_ENABLED) ? new StandardAuthorizer(config) : null;
+        config.get(SecuritySettings.AUTHORIZER_CLASS).equals(SecuritySettings.STANDARD_AUTHORIZER)
+            ? new StandardAuthorizer(config)
+            : null;
     tokenSigner = TokenSigner.fromConfig(config);
   }
 
+  /**
+   * Returns the built-in authorizer, which is disabled unless {@code authorizer.class.name} selects
+   * it.
+   */
   public Authorizer getAuthorizer() {
     return authorizer == null ? Authorizer.DISABLED : authorizer;
   }

@@ -7,15 +7,16 @@ import java.util.stream.Collectors;
 
 /** The keys for authorization and delegation tokens. */
 public final class SecuritySettings {
-  private static final String STANDARD_AUTHORIZER =
+  public static final String STANDARD_AUTHORIZER =
       "org.apache.kafka.metadata.authorizer.StandardAuthorizer";
 
-  public static final Setting<Boolean> AUTHORIZER_ENABLED =
+  public static final Setting<String> AUTHORIZER_CLASS =
       Setting.defineString(
-              "authorizer.class.name",
-              "",
-              "Set to " + STANDARD_AUTHORIZER + " to enforce ACLs. No other class is supported.")
-          .map(SecuritySettings::parseAuthorizer);
+          "authorizer.class.name",
+          "",
+          "Set to "
+              + STANDARD_AUTHORIZER
+              + " to enforce ACLs, or to the class of an Authorizer plug-in.");
   public static final Setting<Set<String>> SUPER_USERS =
       Setting.defineString(
               "super.users",
@@ -33,14 +34,6 @@ public final class SecuritySettings {
           "The key that signs delegation tokens, the same on every node. Without it they are disabled.");
 
   private SecuritySettings() {}
-
-  private static boolean parseAuthorizer(String className) {
-    if (!className.isEmpty() && !className.equals(STANDARD_AUTHORIZER)) {
-      throw new IllegalArgumentException(
-          "Towline cannot load authorizer plug-ins; expected " + STANDARD_AUTHORIZER);
-    }
-    return !className.isEmpty();
-  }
 
   private static Set<String> parsePrincipals(String text) {
     Set<String> principals =

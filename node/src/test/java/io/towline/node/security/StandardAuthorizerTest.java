@@ -1,10 +1,8 @@
 package io.towline.node.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.config.Config;
-import io.towline.config.ConfigException;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.MetadataImageBuilder;
 import io.towline.network.Authorizer;
@@ -120,16 +118,6 @@ final class StandardAuthorizerTest {
     addAcl(PermissionType.DENY, AclOperation.WRITE, PatternType.PREFIXED, "ord", "User:alice", "*");
     assertThat(authorizer.isAllowedOnAny(ALICE, ADDRESS, AclOperation.WRITE, ResourceType.TOPIC))
         .isFalse();
-  }
-
-  @Test
-  void refusesToStartWithAnotherAuthorizer() {
-    assertThatThrownBy(() ->
-            new ClusterSecurity(
-                new Config(
-                    "node.properties", Map.of("authorizer.class.name", "example.Authorizer"))))
-        .isInstanceOf(ConfigException.class)
-        .hasMessageContaining("authorizer.class.name=example.Authorizer");
   }
 
   private static StandardAuthorizer createAuthorizer(boolean allowsUncovered) {

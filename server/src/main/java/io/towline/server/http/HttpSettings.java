@@ -32,6 +32,8 @@ public final class HttpSettings {
   private HttpSettings() {}
 
   public static boolean showsTopics(Config config) {
-    return config.find(TOPIC_METRICS).orElse(!config.get(SecuritySettings.AUTHORIZER_ENABLED));
+    return config
+        .find(TOPIC_METRICS)
+        .orElse(config.get(SecuritySettings.AUTHORIZER_CLASS).isEmpty());
   }
 }

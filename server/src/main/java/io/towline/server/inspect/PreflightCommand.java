@@ -13,6 +13,7 @@ import io.towline.metadata.feature.Feature;
 import io.towline.network.Listeners;
 import io.towline.network.transport.NettyNetwork;
 import io.towline.node.IgnoredDynamicKeys;
+import io.towline.node.plugin.NodePlugins;
 import io.towline.node.security.ClusterSecurity;
 import io.towline.protocol.message.common.ApiVersionsRequestBuilder;
 import io.towline.protocol.message.common.ApiVersionsResponse;
@@ -97,6 +98,7 @@ public final class PreflightCommand implements Callable<Integer> {
 
   private void checkConfig(Config config) {
     List<String> ignoredKeys = SettingCatalog.validate(config);
+    NodePlugins.checkClasses(config);
     var _ = new Listeners(config);
     var _ = new EffectiveConfigs(config);
     findings.reportSuccess(

@@ -1,11 +1,13 @@
 package io.towline.server.metrics;
 
 import io.towline.broker.BrokerServer;
+import io.towline.broker.manager.PartitionStatus;
 import io.towline.broker.manager.ReplicaStatus;
 import io.towline.broker.partition.TrafficCounters;
 import io.towline.storage.space.SpaceStatus;
 import io.towline.storage.store.StoreStatus;
 import java.util.List;
+import java.util.Map;
 import javax.management.ObjectName;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +39,25 @@ record BrokerMetrics(Samples samples, RecentActivity recent, boolean showsTopics
     status.stores().forEach(this::addSpace);
     addCompaction(status.stores());
     return addSyncs(status.stores());
+  }
+
+  static void addPartitionBeans(Samples samples, List<PartitionStatus> partitions) {
+    for (PartitionStatus partition : partitions) {
+      String tags = ",topic=" + partition.topic() + ",partition=" + partition.index();
+      samples.addAttribute("kafka.log:type=Log,name=Size" + tags, "Value", partition.sizeBytes());
+      Map.of(
+              "ReplicasCount",
+              partition.replicaCount(),
+              "InSyncReplicasCount",
+              partition.isrSize(),
+              "UnderMinIsr",
+              partition.isrSize() < partition.minIsrSize() ? 1 : 0,
+              "AtMinIsr",
+              partition.replicaCount() > 0 && partition.isrSize() == partition.minIsrSize() ? 1 : 0)
+          .forEach((name, value) ->
+              samples.addAttribute(
+                  "kafka.cluster:type=Partition,name=" + name + tags, "Value", value));
+    }
   }
 
   private void addReplicas(ReplicaStatus status) {

@@ -51,6 +51,7 @@ public final class MBeanExporter {
   private record SampleBean(NodeMetrics metrics, String objectName) implements DynamicMBean {
     @Override
     public Object getAttribute(String name) throws AttributeNotFoundException {
+      metrics.recordBeanRead();
       Object value = readValues().get(name);
       if (value == null) {
         throw new AttributeNotFoundException(name);
@@ -60,6 +61,7 @@ public final class MBeanExporter {
 
     @Override
     public AttributeList getAttributes(String[] names) {
+      metrics.recordBeanRead();
       Map<String, Object> values = readValues();
       return new AttributeList(
           Arrays.stream(names)

@@ -2,6 +2,7 @@ package io.towline.server.metrics;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.config.Config;
+import io.towline.config.plugin.PluginSettings;
 import io.towline.config.resource.MemoryOwner;
 import io.towline.config.resource.MemoryPool;
 import io.towline.config.resource.ResourceBudget;
@@ -15,6 +16,7 @@ import io.towline.server.status.QuorumObservation;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.Locale;
+import java.util.Optional;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +30,9 @@ public final class NodeMetrics {
   private final HealthTracker health;
   private final boolean hasStaticVoters;
   private final boolean showsTopics;
+  private final Optional<Boolean> partitionSetting;
+  private volatile boolean hasBeanReader;
+  private final ProcessBeans process = new ProcessBeans();
 
   @GuardedBy("this")
   private final RecentActivity recent = new RecentActivity(System.nanoTime());
@@ -52,6 +57,8 @@ public final class NodeMetrics {
     this.showsTopics = showsTopics;
     this.node = node;
     this.history = history;
+    partitionSetting = config.find(MetricSettings.PARTITION_BEANS);
+    hasBeanReader = !config.get(PluginSettings.METRIC_REPORTERS).isEmpty();
     hasStaticVoters = !config.get(QuorumSettings.VOTERS).isEmpty();
   }
 
@@ -66,6 +73,10 @@ public final class NodeMetrics {
                 bucket.getValueIteratedTo() * RecentActivity.HISTOGRAM_UNIT.toNanos(),
                 bucket.getCountAtValueIteratedTo()));
     return nanos;
+  }
+
+  void recordBeanRead() {
+    hasBeanReader = true;
   }
 
   public synchronized Samples getSamples() {
@@ -88,6 +99,7 @@ public final class NodeMetrics {
         "node",
         Integer.toString(node.identity().nodeId()));
     QuorumMetrics.addReplica(samples, quorum, history);
+    QuorumMetrics.addRecordRates(samples, recent, quorum);
     QuorumMetrics.addReplay(samples, node.publisher(), quorum.status().kraftVersion(), startTimeMs);
     if (node.controller() != null) {
       ControllerMetrics.addActivity(samples, recent, node.controller().getStatus(), quorum);
@@ -103,16 +115,33 @@ public final class NodeMetrics {
       dataSyncLatencies = new BrokerMetrics(samples, recent, showsTopics).addBroker(node.broker());
       new QuotaMetrics(samples, recent).addQuotas(node.broker().getQuotaStatus());
       GroupMetrics.addGroups(samples, node.broker());
+      if (partitionSetting.orElse(hasBeanReader)) {
+        BrokerMetrics.addPartitionBeans(samples, node.broker().listPartitions());
+      }
     }
     addNetwork(samples, node.network().getStatus());
     addResources(samples, node.network().resources());
     addProcess(samples);
+    ProcessBeans.addDiskTraffic(samples);
     return samples;
   }
 
   @GuardedBy("this")
   private void addNetwork(Samples samples, NetworkStatus status) {
     new RequestMetrics(samples, recent).addRequests(status.requests());
+    process.addIdleRatios(samples, recent, status.busyNanos());
+    status
+        .connectionCountsByListener()
+        .forEach((listenerName, count) ->
+            samples.addAttribute(
+                "kafka.server:type=socket-server-metrics,listener="
+                    + listenerName
+                    + ",networkProcessor=0",
+                "connection-count",
+                count.doubleValue()));
+    if (node.broker() != null) {
+      RequestMetrics.addPurgatories(samples, status.requests());
+    }
     samples.addGauge("connections", "Open inbound connections.", status.openConnectionCount());
     samples.addCounter(
         "accepted_connections", "Connections accepted.", status.acceptedConnectionCount());

@@ -112,6 +112,13 @@ final class QuorumMetrics {
         elections.getCount() == 0 ? Double.NaN : (double) elections.getMax());
   }
 
+  static void addRecordRates(Samples samples, RecentActivity recent, QuorumObservation quorum) {
+    double rate = recent.computeRateSinceAppearance(RAFT, quorum.status().logEnd().endOffset());
+    boolean isLeader = quorum.status().state().equals("leader");
+    samples.addAttribute(RAFT, "append-records-rate", isLeader ? rate : 0);
+    samples.addAttribute(RAFT, "fetch-records-rate", isLeader ? 0 : rate);
+  }
+
   static void addLeader(
       Samples samples,
       DescribeQuorumResponse.Partition quorum,

@@ -41,6 +41,24 @@ record RequestMetrics(Samples samples, RecentActivity recent) {
     }
   }
 
+  /**
+   * A request that is not answered at once waits for replicas or records, as those in stock's
+   * purgatories do.
+   */
+  static void addPurgatories(Samples samples, List<RequestStatus> requests) {
+    Map.of(ApiKey.PRODUCE, "Produce", ApiKey.FETCH, "Fetch")
+        .forEach((api, name) ->
+            samples.addAttribute(
+                "kafka.server:type=DelayedOperationPurgatory,name=PurgatorySize,delayedOperation="
+                    + name,
+                "Value",
+                (int)
+                    requests.stream()
+                        .filter(status -> status.api() == api)
+                        .mapToLong(RequestStatus::unansweredCount)
+                        .sum()));
+  }
+
   /** Returns the recent durations. */
   private Histogram addBeans(String name, RequestStatus status) {
     String tag = formatRequestTag(name);
@@ -84,7 +102,8 @@ record RequestMetrics(Samples samples, RecentActivity recent) {
         false,
         sumCounts(first.countsByVersion(), second.countsByVersion()),
         sumCounts(first.errorCounts(), second.errorCounts()),
-        first.durations().plus(second.durations()));
+        first.durations().plus(second.durations()),
+        first.unansweredCount() + second.unansweredCount());
   }
 
   private static <K> Map<K, Long> sumCounts(Map<K, Long> first, Map<K, Long> second) {

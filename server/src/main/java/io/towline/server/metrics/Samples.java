@@ -99,7 +99,7 @@ public final class Samples {
   }
 
   /** Returns each MBean's attributes, by object name. */
-  Map<String, Map<String, Object>> getBeans() {
+  public Map<String, Map<String, Object>> getBeans() {
     return beans;
   }
 

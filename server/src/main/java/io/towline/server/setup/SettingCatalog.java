@@ -23,6 +23,8 @@ import io.towline.metadata.config.BrokerConfigs;
 import io.towline.metadata.config.ConfigValidator;
 import io.towline.metadata.config.GroupConfigs;
 import io.towline.network.NetworkSettings;
+import io.towline.network.sasl.KerberosSettings;
+import io.towline.network.sasl.OAuthSettings;
 import io.towline.network.sasl.SaslSettings;
 import io.towline.network.tls.TlsSettings;
 import io.towline.network.transport.SecurityPlugins;
@@ -31,6 +33,7 @@ import io.towline.node.relay.RelaySettings;
 import io.towline.node.security.SecuritySettings;
 import io.towline.raft.QuorumSettings;
 import io.towline.server.http.HttpSettings;
+import io.towline.server.metrics.MetricSettings;
 import io.towline.storage.StorageSettings;
 import io.towline.storage.remote.RemoteStoreSettings;
 import java.lang.reflect.Field;
@@ -56,11 +59,23 @@ public final class SettingCatalog {
   /** The classes that declare settings, by section of the reference. */
   private static final List<Map.Entry<String, List<Class<?>>>> DECLARATIONS =
       List.of(
-          Map.entry("Node", List.of(NodeSettings.class, ConfigProviders.class, HttpSettings.class)),
+          Map.entry(
+              "Node",
+              List.of(
+                  NodeSettings.class,
+                  ConfigProviders.class,
+                  HttpSettings.class,
+                  MetricSettings.class)),
           Map.entry("Plug-ins", List.of(PluginSettings.class)),
           Map.entry("Network", List.of(NetworkSettings.class)),
           Map.entry(
-              "Security", List.of(SecuritySettings.class, TlsSettings.class, SaslSettings.class)),
+              "Security",
+              List.of(
+                  SecuritySettings.class,
+                  TlsSettings.class,
+                  SaslSettings.class,
+                  OAuthSettings.class,
+                  KerberosSettings.class)),
           Map.entry(
               "Quorum", List.of(QuorumSettings.class, SnapshotSettings.class, RelaySettings.class)),
           Map.entry(
@@ -91,9 +106,6 @@ public final class SettingCatalog {
    */
   private static final Map<String, String> UNSUPPORTED_KEYS =
       Map.of(
-          "create.topic.policy.class.name", "plug-in classes",
-          "alter.config.policy.class.name", "plug-in classes",
-          "client.quota.callback.class", "plug-in classes",
           "zookeeper.connect", "ZooKeeper",
           "zookeeper.metadata.migration.enable", "migration from ZooKeeper",
           "unstable.feature.versions.enable", "unstable feature levels");
@@ -103,7 +115,7 @@ public final class SettingCatalog {
       Set.of("towline.quorum.commit.scheduling", "towline.quorum.fan.out.slice.ms");
 
   private static final Pattern LISTENER_PREFIX =
-      Pattern.compile("^listener\\.name\\.[^.]+\\.((plain|scram-sha-\\d+)\\.)?");
+      Pattern.compile("^listener\\.name\\.[^.]+\\.((plain|scram-sha-\\d+|oauthbearer|gssapi)\\.)?");
 
   private SettingCatalog() {}
 

@@ -39,17 +39,9 @@ class SettingCatalogTest {
   }
 
   @Test
-  void refusesAPolicyThatItCannotEnforce() {
-    assertThatThrownBy(
-            () -> validateSetting("create.topic.policy.class.name", "com.example.Policy"))
-        .hasMessage(
-            "node.properties: create.topic.policy.class.name=com.example.Policy: Towline does not support plug-in classes");
-  }
-
-  @Test
   void refusesASecurityPluginInsteadOfListingItAsIgnored() {
-    assertThatThrownBy(() -> validateSetting("principal.builder.class", "com.example.Builder"))
-        .hasMessageContaining("Towline cannot load security plug-ins");
+    assertThatThrownBy(() -> validateSetting("ssl.engine.factory.class", "com.example.Factory"))
+        .hasMessageContaining("Towline cannot load plug-ins for TLS");
   }
 
   @Test

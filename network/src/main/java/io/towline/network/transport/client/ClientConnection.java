@@ -30,6 +30,7 @@ import io.towline.protocol.message.common.ApiVersionsResponse;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLHandshakeException;
@@ -182,6 +183,22 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
   void fail(Reason reason, String problem) {
     fail(new ConnectionException(reason, "Connection to %s:%d: %s".formatted(host, port, problem)));
+  }
+
+  String getHost() {
+    return host;
+  }
+
+  /** Passes the result of a step of the login to {@code handler}, on the event loop. */
+  <T> void continueLogin(CompletableFuture<T> step, Consumer<T> handler) {
+    if (!step.isDone()) {
+      Futures.handleResult(
+          step, (_, _) -> Futures.tryExecute(eventLoop, () -> continueLogin(step, handler)));
+    } else if (step.isCompletedExceptionally()) {
+      fail(Reason.AUTHENTICATION_FAILED, "the login failed: " + step.exceptionNow().getMessage());
+    } else if (!hasFailed) {
+      handler.accept(step.resultNow());
+    }
   }
 
   <R extends Response> void sendHandshake(

@@ -1,5 +1,6 @@
 package io.towline.network.transport.client;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.towline.network.ConnectionException.Reason;
@@ -9,8 +10,10 @@ import io.towline.network.sasl.SaslClientExchange;
 import io.towline.network.sasl.SaslFailure;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.common.SaslAuthenticateRequest;
+import io.towline.protocol.message.common.SaslAuthenticateResponse;
 import io.towline.protocol.message.common.SaslHandshakeRequest;
-import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,14 +46,14 @@ final class ClientLogin {
       successListener.run();
       return;
     }
-    String mechanism = config.getMechanism().saslName();
+    String mechanism = config.mechanism().saslName();
     connection.sendHandshake(
         new SaslHandshakeRequest(mechanism),
         VersionRange.atLeast(1),
         response -> {
           if (response.errorCode() == ErrorCode.NONE.code()) {
-            SaslClientExchange exchange = config.startExchange();
-            sendToken(exchange, exchange.createFirstToken());
+            SaslClientExchange exchange = config.login().startExchange(connection.getHost());
+            runStep(exchange::createFirstToken, token -> sendToken(exchange, token));
           } else {
             connection.fail(
                 Reason.AUTHENTICATION_FAILED,
@@ -70,16 +73,23 @@ final class ClientLogin {
             throw new SaslFailure(
                 ErrorCode.forCode(response.errorCode()) + ": " + response.errorMessage());
           }
-          Optional<byte[]> nextToken = exchange.evaluate(response.authBytes());
-          if (nextToken.isPresent()) {
-            sendToken(exchange, nextToken.get());
-            return;
-          }
-          long lifetimeNanos = MILLISECONDS.toNanos(response.sessionLifetimeMs());
-          hasSessionDeadline = lifetimeNanos > 0;
-          reauthenticationTimeNanos =
-              System.nanoTime() + (long) (lifetimeNanos * REAUTHENTICATION_FRACTION);
-          successListener.run();
+          runStep(
+              () -> exchange.evaluate(response.authBytes()),
+              nextToken ->
+                  nextToken.ifPresentOrElse(
+                      next -> sendToken(exchange, next), () -> startSession(response)));
         });
+  }
+
+  private <T> void runStep(Supplier<T> step, Consumer<T> handler) {
+    connection.continueLogin(requireNonNull(sasl).login().runStep(step), handler);
+  }
+
+  private void startSession(SaslAuthenticateResponse response) {
+    long lifetimeNanos = MILLISECONDS.toNanos(response.sessionLifetimeMs());
+    hasSessionDeadline = lifetimeNanos > 0;
+    reauthenticationTimeNanos =
+        System.nanoTime() + (long) (lifetimeNanos * REAUTHENTICATION_FRACTION);
+    successListener.run();
   }
 }

@@ -5,10 +5,12 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.towline.config.plugin.PluginExecutor;
 import io.towline.network.ApiRegistry;
 import io.towline.network.Caller;
 import io.towline.network.Exchange;
 import io.towline.network.Futures;
+import io.towline.network.PrincipalBuilder;
 import io.towline.network.SecurityProtocol;
 import io.towline.network.sasl.SaslFailure;
 import io.towline.network.sasl.SaslMechanism;
@@ -26,6 +28,8 @@ import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSession;
@@ -49,14 +53,20 @@ final class ConnectionIdentity {
   /** After SaslHandshake v0, tokens travel as whole frames instead of in SaslAuthenticate. */
   private boolean expectsUnframedTokens;
 
+  private @Nullable SSLSession tlsSession;
   private boolean hasSessionDeadline;
   private long sessionDeadlineNanos;
+
+  private record EvaluatedStep(
+      SaslServerExchange.Step step, PrincipalBuilder.@Nullable BuiltPrincipal built) {}
 
   ConnectionIdentity(ServerConnection connection, InetAddress address, Listener listener) {
     this.connection = connection;
     this.listener = listener;
     caller = new Caller(Principal.ANONYMOUS, address, listener.authorizer());
-    isAuthenticated = listener.endpoint().protocol() == SecurityProtocol.PLAINTEXT;
+    isAuthenticated =
+        listener.endpoint().protocol() == SecurityProtocol.PLAINTEXT
+            && listener.security().principalBuilder() == null;
   }
 
   /** Registers the SASL APIs, which every listener advertises. */
@@ -77,12 +87,23 @@ final class ConnectionIdentity {
   }
 
   int getMaxFrameBytes() {
-    return isAuthenticated
+    // Without SASL, requests can arrive while a plug-in builds the principal.
+    return isAuthenticated || listener.security().sasl() == null
         ? listener.options().maxRequestBytes()
         : listener.options().maxUnauthenticatedBytes();
   }
 
+  /** Call it once the connection is accepted. */
+  void start() {
+    PrincipalBuilder builder = listener.security().principalBuilder();
+    if (builder != null && listener.endpoint().protocol() == SecurityProtocol.PLAINTEXT) {
+      buildPrincipal(builder);
+    }
+  }
+
   void completeTlsHandshake(SslHandshakeCompletionEvent completion, SSLSession session) {
+    tlsSession = session;
+    PrincipalBuilder builder = listener.security().principalBuilder();
     if (!completion.isSuccess()) {
       // A peer that only probes the port closes before the handshake, which is not a failure.
       if (completion.cause() instanceof SSLException e) {
@@ -91,9 +112,11 @@ final class ConnectionIdentity {
                 + e.getClass().getSimpleName()
                 + (e instanceof NotSslRecordException ? "" : ": " + e.getMessage()));
       }
+    } else if (listener.security().sasl() == null && builder != null) {
+      buildPrincipal(builder);
     } else if (listener.security().sasl() == null) {
       try {
-        setPrincipal(requireNonNull(listener.security().tls()).getPrincipal(session));
+        setPrincipal(requireNonNull(listener.security().tls()).getPrincipal(session), null);
       } catch (SSLException e) {
         reject(String.valueOf(e.getMessage()));
       }
@@ -199,10 +222,17 @@ final class ConnectionIdentity {
   private void evaluateToken(
       byte[] token, Consumer<SaslAuthenticateResponse> responder, Runnable refusal) {
     connection.pauseUntil(
-        CompletableFuture.completedFuture(token).thenCompose(requireNonNull(sasl)::evaluate),
+        CompletableFuture.completedFuture(token)
+            .thenCompose(requireNonNull(sasl)::evaluate)
+            .thenCompose(this::addBuiltPrincipal),
         (step, failure) -> {
           if (failure != null) {
             Throwable cause = Futures.unwrapFailure(failure);
+            if (cause instanceof TimeoutException || cause instanceof RejectedExecutionException) {
+              // Clients retry after a disconnect, but not after a refusal.
+              reject(String.valueOf(cause.getMessage()));
+              return;
+            }
             // The message of another exception may contain the token.
             rejectAfterDelay(
                 cause instanceof SaslFailure e ? e.getMessage() : cause.getClass().getName(),
@@ -217,8 +247,36 @@ final class ConnectionIdentity {
         });
   }
 
-  private SaslAuthenticateResponse applyStep(SaslServerExchange.Step step) {
-    Principal principal = step.principal();
+  /** Runs on any thread, while the connection is paused. */
+  private CompletableFuture<EvaluatedStep> addBuiltPrincipal(SaslServerExchange.Step step) {
+    PrincipalBuilder builder = listener.security().principalBuilder();
+    if (builder == null || step.principal() == null) {
+      return CompletableFuture.completedFuture(new EvaluatedStep(step, null));
+    }
+    var result =
+        new PrincipalBuilder.SaslResult(
+            requireNonNull(mechanism).saslName(), step.principal(), step.server());
+    return builder
+        .buildPrincipal(caller.address(), tlsSession, result)
+        .thenApply(built -> new EvaluatedStep(step, built));
+  }
+
+  private void buildPrincipal(PrincipalBuilder builder) {
+    connection.pauseUntil(
+        builder.buildPrincipal(caller.address(), tlsSession, null),
+        (built, failure) -> {
+          if (failure == null) {
+            setPrincipal(requireNonNull(built).principal(), built);
+          } else {
+            reject("the principal builder failed: " + PluginExecutor.describeFailure(failure));
+          }
+        });
+  }
+
+  private SaslAuthenticateResponse applyStep(EvaluatedStep evaluated) {
+    SaslServerExchange.Step step = evaluated.step();
+    Principal principal =
+        evaluated.built() == null ? step.principal() : evaluated.built().principal();
     long lifetimeMs = 0;
     if (principal != null) {
       if (isAuthenticated && !principal.equals(caller.principal())) {
@@ -232,7 +290,7 @@ final class ConnectionIdentity {
           System.nanoTime() + Math.min(MILLISECONDS.toNanos(lifetimeMs), Long.MAX_VALUE / 2);
       sasl = null;
       expectsUnframedTokens = false;
-      setPrincipal(principal);
+      setPrincipal(principal, evaluated.built());
     }
     return new SaslAuthenticateResponse(ErrorCode.NONE.code(), "", step.challenge(), lifetimeMs);
   }
@@ -241,8 +299,8 @@ final class ConnectionIdentity {
     return new SaslAuthenticateResponse(error.code(), message, EmptyArrays.BYTES, 0);
   }
 
-  private void setPrincipal(Principal principal) {
-    caller = new Caller(principal, caller.address(), listener.authorizer());
+  private void setPrincipal(Principal principal, PrincipalBuilder.@Nullable BuiltPrincipal built) {
+    caller = new Caller(principal, caller.address(), listener.authorizer(), built);
     isAuthenticated = true;
   }
 

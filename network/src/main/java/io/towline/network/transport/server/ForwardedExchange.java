@@ -1,15 +1,20 @@
 package io.towline.network.transport.server;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
+import io.towline.config.plugin.PluginExecutor;
 import io.towline.network.Caller;
 import io.towline.network.Connection;
 import io.towline.network.Endpoint;
 import io.towline.network.Envelopes;
 import io.towline.network.Exchange;
 import io.towline.network.MemoryLimitException;
+import io.towline.network.PrincipalBuilder;
 import io.towline.network.RequestMemory;
 import io.towline.protocol.ApiException;
+import io.towline.protocol.EmptyArrays;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.MalformedInputException;
 import io.towline.protocol.Request;
@@ -22,7 +27,6 @@ import io.towline.protocol.extension.EnvelopeSignals;
 import io.towline.protocol.message.common.EnvelopeRequest;
 import io.towline.protocol.message.common.EnvelopeResponse;
 import java.nio.ByteBuffer;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,29 +54,53 @@ final class ForwardedExchange<Q extends Request<R>, R extends Response>
 
   /** Passes the request inside {@code envelope} to its handler, or answers with the error. */
   static void handleEnvelope(
-      Exchange<EnvelopeRequest, EnvelopeResponse> envelope,
-      IntFunction<@Nullable Route<?, ?>> routes) {
+      Exchange<EnvelopeRequest, EnvelopeResponse> envelope, Listener listener) {
     if (!envelope.caller().authorizeCluster(AclOperation.CLUSTER_ACTION)) {
       sendError(envelope, ErrorCode.CLUSTER_AUTHORIZATION_FAILED);
     } else if (envelope.request().requestData().length > MAX_INLINE_REQUEST_BYTES) {
-      envelope.continueOnBulkLoop(() -> dispatchContent(envelope, routes));
+      envelope.continueOnBulkLoop(() -> readCaller(envelope, listener));
     } else {
-      dispatchContent(envelope, routes);
+      readCaller(envelope, listener);
     }
+  }
+
+  private static void readCaller(
+      Exchange<EnvelopeRequest, EnvelopeResponse> envelope, Listener listener) {
+    PrincipalBuilder builder = listener.security().principalBuilder();
+    if (builder == null) {
+      dispatchContent(envelope, listener, null);
+      return;
+    }
+    envelope
+        .connection()
+        .pauseUntil(
+            builder.deserializePrincipal(
+                requireNonNullElse(envelope.request().requestPrincipal(), EmptyArrays.BYTES)),
+            (principal, failure) -> {
+              if (failure == null) {
+                dispatchContent(envelope, listener, principal);
+              } else {
+                LOG.warn(
+                    "Cannot deserialize the principal of an Envelope: {}",
+                    PluginExecutor.describeFailure(failure));
+                sendError(envelope, ErrorCode.PRINCIPAL_DESERIALIZATION_FAILURE);
+              }
+            });
   }
 
   private static void dispatchContent(
       Exchange<EnvelopeRequest, EnvelopeResponse> envelope,
-      IntFunction<@Nullable Route<?, ?>> routes) {
+      Listener listener,
+      PrincipalBuilder.@Nullable BuiltPrincipal principal) {
     Runnable dispatch;
     try {
-      Caller caller = Envelopes.readCaller(envelope.request(), envelope.caller().authorizer());
+      Caller caller = Envelopes.readCaller(envelope.request(), listener.authorizer(), principal);
       if (!caller.authorizer().canDecide(caller.principal())) {
         throw new ApiException(ErrorCode.NOT_CONTROLLER, "the ACLs are not loaded yet");
       }
       var reader = new WireReader(ByteBuffer.wrap(envelope.request().requestData()));
       RequestHeader header = RequestHeader.read(reader);
-      Route<?, ?> route = routes.apply(header.apiKey());
+      Route<?, ?> route = listener.routes().apply(header.apiKey());
       if (route == null || !Envelopes.isForwardable(route.api().key())) {
         throw new ApiException(
             ErrorCode.INVALID_REQUEST, "apiKey=%d cannot be forwarded".formatted(header.apiKey()));

@@ -51,6 +51,7 @@ public final class NettyServer implements Server {
 
   private final Config config;
   private final Role role;
+  private final Authorizer authorizer;
   private final EventLoopGroup eventLoops;
   private final Executor blockingExecutor;
   private final NetworkCounters counters;
@@ -66,6 +67,7 @@ public final class NettyServer implements Server {
       Network network, ServerResources resources, Config config, Role role, Authorizer authorizer) {
     this.config = config;
     this.role = role;
+    this.authorizer = authorizer;
     eventLoops = network.eventLoops();
     blockingExecutor = resources.blockingExecutor();
     counters = resources.counters();
@@ -101,7 +103,7 @@ public final class NettyServer implements Server {
     routes[api.key().id()] =
         new Route<>(
             api,
-            handler,
+            authorizer.wrapHandler(role, api.key(), handler),
             counters.getOrCreateRequestCounters(api.key(), /* isFromFollower= */ false),
             counters.getOrCreateRequestCounters(api.key(), api.key() == ApiKey.FETCH));
   }
@@ -110,7 +112,9 @@ public final class NettyServer implements Server {
   public void serveEnvelopes() {
     register(
         EnvelopeRequest.class,
-        envelope -> ForwardedExchange.handleEnvelope(envelope, this::findRoute));
+        envelope ->
+            ForwardedExchange.handleEnvelope(
+                envelope, ((ServerConnection) envelope.connection()).getListener()));
   }
 
   @Override
@@ -209,12 +213,12 @@ public final class NettyServer implements Server {
       return;
     }
     counters.acceptedConnections.increment();
-    counters.openConnections.increment();
+    counters.addConnections(name, 1);
     channel
         .closeFuture()
         .addListener(_ -> {
           limits.release(name, address);
-          counters.openConnections.decrement();
+          counters.addConnections(name, -1);
         });
     TlsContext tls = listener.security().tls();
     listener

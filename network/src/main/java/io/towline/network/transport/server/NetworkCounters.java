@@ -11,12 +11,12 @@ import java.util.concurrent.atomic.LongAdder;
 
 /** The counters behind {@link NetworkStatus}. */
 public final class NetworkCounters {
-  final LongAdder openConnections = new LongAdder();
   final LongAdder acceptedConnections = new LongAdder();
   final LongAdder rejectedConnections = new LongAdder();
   final LongAdder failedAuthentications = new LongAdder();
   final LongAdder malformedRequests = new LongAdder();
   final LongAdder evictedConnections = new LongAdder();
+  private final Map<String, Long> connectionCounts = new ConcurrentHashMap<>();
   private final ClientCounters clients = new ClientCounters();
   private final Map<RequestKind, RequestCounters> requests = new ConcurrentHashMap<>();
 
@@ -28,13 +28,18 @@ public final class NetworkCounters {
         kind -> new RequestCounters(kind.api(), kind.isFromFollower(), clients));
   }
 
+  void addConnections(String listenerName, long count) {
+    connectionCounts.merge(listenerName, count, Long::sum);
+  }
+
   public List<ClientTraffic> takeClientTraffic() {
     return clients.takeTraffic();
   }
 
-  public NetworkStatus getStatus(Map<String, Instant> certificateExpiries) {
+  public NetworkStatus getStatus(Map<String, Instant> certificateExpiries, long busyNanos) {
     return new NetworkStatus(
-        openConnections.sum(),
+        Map.copyOf(connectionCounts),
+        busyNanos,
         acceptedConnections.sum(),
         rejectedConnections.sum(),
         failedAuthentications.sum(),

@@ -26,6 +26,7 @@ abstract class ReceivedRequest<Q extends Request<R>, R extends Response> impleme
   private final Caller caller;
   private final RequestCounters counters;
   private final long startNanos = System.nanoTime();
+  private boolean isRecorded;
 
   ReceivedRequest(Route<Q, R> route, RequestHeader header, Q request, Caller caller) {
     api = route.api();
@@ -62,7 +63,19 @@ abstract class ReceivedRequest<Q extends Request<R>, R extends Response> impleme
     }
   }
 
+  /** Notes that the connection has closed before the response. */
+  final void recordAbandonment() {
+    if (!isRecorded) {
+      isRecorded = true;
+      counters.recordAbandonment();
+    }
+  }
+
   final void recordCompletion() {
+    if (isRecorded) {
+      return;
+    }
+    isRecorded = true;
     counters.recordDuration(System.nanoTime() - startNanos);
     if (api() == ApiKey.PRODUCE) {
       counters.recordProduce(clientId(), frame().limit());

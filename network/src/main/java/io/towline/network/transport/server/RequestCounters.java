@@ -1,5 +1,6 @@
 package io.towline.network.transport.server;
 
+import io.towline.config.metrics.DurationCounts;
 import io.towline.config.metrics.DurationRecorder;
 import io.towline.network.RequestStatus;
 import io.towline.protocol.Api;
@@ -20,6 +21,7 @@ final class RequestCounters {
   private final ClientCounters clients;
   private final LongAdder[] countsByVersion;
   private final Map<ErrorCode, Long> errorCounts = new ConcurrentHashMap<>();
+  private final LongAdder abandonedCount = new LongAdder();
   private final DurationRecorder durations = new DurationRecorder();
 
   RequestCounters(ApiKey api, boolean isFromFollower, ClientCounters clients) {
@@ -51,11 +53,17 @@ final class RequestCounters {
     }
   }
 
+  void recordAbandonment() {
+    abandonedCount.increment();
+  }
+
   void recordDuration(long nanos) {
     durations.recordNanos(nanos);
   }
 
   RequestStatus getStatus() {
+    DurationCounts answered = durations.getCounts();
+    long endedCount = answered.getTotalCount() + abandonedCount.sum();
     var counts = new HashMap<Integer, Long>();
     for (int version = 0; version < countsByVersion.length; version++) {
       long count = countsByVersion[version].sum();
@@ -64,6 +72,11 @@ final class RequestCounters {
       }
     }
     return new RequestStatus(
-        api, isFromFollower, counts, Map.copyOf(errorCounts), durations.getCounts());
+        api,
+        isFromFollower,
+        counts,
+        Map.copyOf(errorCounts),
+        answered,
+        counts.values().stream().reduce(0L, Long::sum) - endedCount);
   }
 }

@@ -131,6 +131,7 @@ final class ResponseQueue {
     List<DirectExchange<?, ?>> abandoned = List.copyOf(unanswered);
     unanswered.clear();
     for (DirectExchange<?, ?> exchange : abandoned) {
+      exchange.recordAbandonment();
       if (exchange.isComplete()) {
         exchange.discard();
       } else {

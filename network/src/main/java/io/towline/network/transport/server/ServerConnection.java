@@ -114,6 +114,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
   @Override
   public void channelActive(ChannelHandlerContext context) {
     timeouts.start();
+    identity.start();
   }
 
   @Override
@@ -261,12 +262,13 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
     channel.close();
   }
 
-  /**
-   * Handles no further frame until {@code result} is complete and {@code handler} has run on the
-   * event loop.
-   */
-  <T> void pauseUntil(
+  @Override
+  public <T> void pauseUntil(
       CompletableFuture<T> result, BiConsumer<@Nullable T, @Nullable Throwable> handler) {
+    if (!eventLoop().inEventLoop()) {
+      execute(() -> pauseUntil(result, handler));
+      return;
+    }
     requests.pause();
     Futures.handleResult(
         result,

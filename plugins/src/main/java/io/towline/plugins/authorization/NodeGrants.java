@@ -1,0 +1,115 @@
+package io.towline.plugins.authorization;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.towline.network.Caller;
+import io.towline.network.Futures;
+import io.towline.protocol.Principal;
+import java.net.InetAddress;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Remembers which peers have CLUSTER_ACTION, so that heartbeats, votes and replication do not wait
+ * for the authorizer. A grant is asked for again as it is used, and only a denial ends it.
+ * Thread-safe.
+ */
+final class NodeGrants {
+  private static final long REFRESH_AGE_NANOS = SECONDS.toNanos(1);
+
+  /** The use of an older grant waits for the authorizer, but for {@link #MAX_WAIT_MS} at most. */
+  private static final long MAX_AGE_NANOS = SECONDS.toNanos(3);
+
+  private static final int MAX_WAIT_MS = 50;
+  private static final int MAX_GRANT_COUNT = 65_536;
+  private static final CompletableFuture<Boolean> GRANTED = CompletableFuture.completedFuture(true);
+
+  private record Peer(Principal principal, InetAddress address) {}
+
+  /** A plug-in's principal may have more than its name. */
+  private record Key(Peer peer, String listenerName, @Nullable ByteBuffer serializedPrincipal) {}
+
+  /** {@code pendingResult} is null unless the authorizer is being asked again. */
+  private record Grant(
+      long timeNanos, long aclVersion, @Nullable CompletableFuture<Boolean> pendingResult) {}
+
+  private final AuthorizerPlugin plugin;
+  private final Map<Key, Grant> grants = new ConcurrentHashMap<>();
+  private final Set<Peer> peers = ConcurrentHashMap.newKeySet();
+  private final AtomicLong aclVersion = new AtomicLong();
+
+  NodeGrants(AuthorizerPlugin plugin) {
+    this.plugin = plugin;
+  }
+
+  void recordAclChange() {
+    aclVersion.incrementAndGet();
+  }
+
+  boolean isKnownNode(Principal principal, InetAddress address) {
+    return peers.contains(new Peer(principal, address));
+  }
+
+  CompletableFuture<Boolean> decideClusterAction(RequestInfo request, boolean logsDenial) {
+    Caller caller = request.caller();
+    byte[] serialized =
+        caller.builtPrincipal() == null ? null : caller.builtPrincipal().serialized();
+    var key =
+        new Key(
+            new Peer(caller.principal(), caller.address()),
+            request.listenerName(),
+            serialized == null ? null : ByteBuffer.wrap(serialized));
+    Grant grant = grants.get(key);
+    if (grant == null) {
+      return askPlugin(key, request, logsDenial);
+    }
+    long ageNanos = System.nanoTime() - grant.timeNanos();
+    boolean hasSameAcls = grant.aclVersion() == aclVersion.get();
+    CompletableFuture<Boolean> pending = grant.pendingResult();
+    if (pending != null || (hasSameAcls && ageNanos < REFRESH_AGE_NANOS)) {
+      return pending == null ? GRANTED : pending;
+    }
+    CompletableFuture<Boolean> result =
+        hasSameAcls && ageNanos < MAX_AGE_NANOS
+            ? GRANTED
+            : new CompletableFuture<Boolean>().completeOnTimeout(true, MAX_WAIT_MS, MILLISECONDS);
+    var renewing = new Grant(grant.timeNanos(), grant.aclVersion(), result);
+    if (grants.replace(key, grant, renewing)) {
+      Futures.handleResult(
+          askPlugin(key, request, logsDenial),
+          (isAllowed, failure) -> {
+            if (failure != null) {
+              grants.replace(key, renewing, new Grant(System.nanoTime(), aclVersion.get(), null));
+            }
+            result.complete(!Boolean.FALSE.equals(isAllowed));
+          });
+    }
+    return result;
+  }
+
+  private CompletableFuture<Boolean> askPlugin(Key key, RequestInfo request, boolean logsDenial) {
+    long version = aclVersion.get();
+    return plugin
+        .decideChecks(request, Map.of(Check.CLUSTER_ACTION, logsDenial))
+        .thenApply(decisions -> {
+          if (!decisions.getOrDefault(Check.CLUSTER_ACTION, false)) {
+            grants.remove(key);
+            peers.remove(key.peer());
+            return false;
+          }
+          if (grants.size() >= MAX_GRANT_COUNT) {
+            grants.clear();
+            peers.clear();
+          }
+          grants.put(key, new Grant(System.nanoTime(), version, null));
+          peers.add(key.peer());
+          return true;
+        });
+  }
+}
