@@ -9,6 +9,7 @@ import io.towline.broker.admin.TopicCreator;
 import io.towline.broker.coordinator.CoordinatorListings;
 import io.towline.broker.coordinator.CoordinatorLookup;
 import io.towline.broker.coordinator.CoordinatorThread;
+import io.towline.broker.coordinator.CoordinatorTopics;
 import io.towline.broker.directory.DataDirectory;
 import io.towline.broker.directory.LogDirectories;
 import io.towline.broker.forward.Forwarder;
@@ -28,6 +29,7 @@ import io.towline.broker.partition.SafetyChecks;
 import io.towline.broker.produce.DeletedTopicCheck;
 import io.towline.broker.produce.ProducerIdAllocator;
 import io.towline.broker.replication.ProposalChannels;
+import io.towline.broker.share.ShareApis;
 import io.towline.broker.tiered.TieredStorage;
 import io.towline.broker.transaction.BrokerClusterAccess;
 import io.towline.broker.transaction.TransactionApis;
@@ -74,6 +76,8 @@ public final class BrokerCore {
   private final ProducerIdAllocator producerIds;
   private final TransactionApis transactions;
   private final GroupApis groups;
+  private final CoordinatorTopics coordinatorTopics;
+  private final ShareApis shares;
   private final List<CoordinatorListings<?>> listings;
   private final List<MetadataListener> metadataListeners;
 
@@ -158,6 +162,15 @@ public final class BrokerCore {
             clusterAccess,
             nameCheck,
             metadataBarrier);
+    coordinatorTopics =
+        new CoordinatorTopics(config, environment.images(), topicCreator::createInternal);
+    shares =
+        new ShareApis(
+            coordinatorTopics,
+            createCoordinatorThread("share-groups"),
+            environment.dataPlane(),
+            plane,
+            clusterAccess);
     groups =
         new GroupApis(
             config,
@@ -167,6 +180,7 @@ public final class BrokerCore {
             transactions.getVerifier(),
             clusterAccess,
             nameCheck,
+            shares.getStates(),
             metadataBarrier);
     listings = List.of(groups.getListings(), transactions.getListings());
     listings.forEach(plane::addLeadershipListener);
@@ -178,6 +192,7 @@ public final class BrokerCore {
             clocks,
             applier,
             update -> groups.handleMetadata(update.image()),
+            update -> shares.handleMetadata(update.image()),
             update -> listings.forEach(listing -> listing.handleMetadata(update.image())));
   }
 
@@ -195,12 +210,15 @@ public final class BrokerCore {
             environment.dataPlane().clientDiskExecutor(),
             environment.metadataRelay())
         .registerApis(recorder);
-    var lookup =
-        new CoordinatorLookup(
-            environment.config(), environment.images(), plane, topicCreator::createInternal);
+    boolean servesShareGroups = environment.config().get(NodeSettings.UNSTABLE_API_VERSIONS_ENABLE);
+    var lookup = new CoordinatorLookup(coordinatorTopics, plane, servesShareGroups);
     recorder.register(FindCoordinatorRequest.class, lookup::handle);
     transactions.registerApis(recorder, producerIds, lookup);
     groups.registerApis(recorder);
+    if (servesShareGroups) {
+      groups.registerShareApis(registry);
+      shares.registerApis(registry);
+    }
     upstream.registerApis(registry);
   }
 

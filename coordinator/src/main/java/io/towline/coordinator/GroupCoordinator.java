@@ -5,6 +5,7 @@ import io.towline.config.resource.MemoryPool;
 import io.towline.coordinator.shard.Coordinator;
 import io.towline.coordinator.shard.CoordinatorEnvironment;
 import io.towline.coordinator.shard.MetadataCatchUp;
+import io.towline.coordinator.share.ShareStateStore;
 import io.towline.metadata.MetadataChanges;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Topic;
@@ -26,10 +27,11 @@ public final class GroupCoordinator extends Coordinator<GroupShard> {
       Config config,
       CoordinatorEnvironment environment,
       MetadataCatchUp.OffsetQuery offsetQuery,
-      MemoryPool pool) {
+      MemoryPool pool,
+      ShareStateStore shareStates) {
     super(
         TOPIC,
-        (context, records) -> new GroupShard(context, offsetQuery, records),
+        (context, records) -> new GroupShard(context, offsetQuery, shareStates, records),
         config,
         environment,
         GroupSettings.MEMORY_BYTES,

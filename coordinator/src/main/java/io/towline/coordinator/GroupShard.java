@@ -21,6 +21,9 @@ import io.towline.coordinator.shard.ShardContext;
 import io.towline.coordinator.shard.ShardHost;
 import io.towline.coordinator.shard.Timers;
 import io.towline.coordinator.shard.TopicChanges;
+import io.towline.coordinator.share.ShareGroup;
+import io.towline.coordinator.share.ShareGroups;
+import io.towline.coordinator.share.ShareStateStore;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
@@ -63,9 +66,14 @@ public final class GroupShard implements Shard {
   private final OffsetTopics offsetTopics;
   private final HeartbeatOrder heartbeatOrder;
   private final RegainedPartitions regainedPartitions = new RegainedPartitions();
+  private final ShareGroups shareGroups;
   private final Timers.Timer expiryTimer;
 
-  GroupShard(ShardContext context, MetadataCatchUp.OffsetQuery offsetQuery, LatestRecords records) {
+  GroupShard(
+      ShardContext context,
+      MetadataCatchUp.OffsetQuery offsetQuery,
+      ShareStateStore shareStates,
+      LatestRecords records) {
     this.context = context;
     heartbeatOrder = new HeartbeatOrder(context.getHost().getRequestOrder().getLoadStartMs());
     offsets = new CommittedOffsets(context);
@@ -87,14 +95,22 @@ public final class GroupShard implements Shard {
           offsets.putPending(producerId, key, offsetTopics.bindOffset(key, value));
           groups.computeIfAbsent(key.groupId(), groupId -> new ClassicGroup(context, groupId));
         });
+    shareGroups = new ShareGroups(context, shareStates, groups, records);
     context.getHost().getRequestOrder().getCommittedKeys().removeIf(key -> !offsets.hasOffset(key));
     expiryTimer = context.getTimers().create(this::expireOffsets);
     expiryTimer.restart(context.getNumber(GroupSettings.OFFSETS_RETENTION_CHECK_INTERVAL_MS));
   }
 
+  public ShareGroups getShareGroups() {
+    return shareGroups;
+  }
+
   public CompletableFuture<JoinGroupResponse> join(JoinGroupRequest request, Client client) {
     validateJoin(request, client);
     Group group = groups.get(request.groupId());
+    if (group instanceof ShareGroup) {
+      throw new ApiException(ErrorCode.INCONSISTENT_GROUP_PROTOCOL);
+    }
     reserveMember(
         request.groupId(),
         request.memberId(),
@@ -183,6 +199,9 @@ public final class GroupShard implements Shard {
       @Nullable Group group, ConsumerGroupHeartbeatRequest request) {
     if (group instanceof ConsumerGroup consumer) {
       return consumer;
+    }
+    if (group instanceof ShareGroup share) {
+      throw share.createTypeError();
     }
     if (request.memberEpoch() != ConsumerGroupHeartbeatRequest.JOIN_EPOCH) {
       // An expired member must rejoin, and GROUP_ID_NOT_FOUND is fatal unless it is leaving.
@@ -296,7 +315,7 @@ public final class GroupShard implements Shard {
               addedBytes
                   + (groups.containsKey(request.groupId())
                       ? 0
-                      : estimateGroupBytes(request.groupId())));
+                      : GroupMemory.estimateGroupBytes(request.groupId())));
     }
     Group group =
         groups.computeIfAbsent(request.groupId(), groupId -> new ClassicGroup(context, groupId));
@@ -304,7 +323,7 @@ public final class GroupShard implements Shard {
     boolean isAnonymous =
         !isFromMember && request.memberId().isEmpty() && request.groupInstanceId() == null;
     Group.PartitionCheck check =
-        isTransactional && isAnonymous
+        isTransactional && isAnonymous && !(group instanceof ShareGroup)
             ? Group.PartitionCheck.ANY
             : group.validateCommit(request, version, isTransactional);
     for (OffsetCommitRequest.Topic topic : request.topics()) {
@@ -353,8 +372,17 @@ public final class GroupShard implements Shard {
     };
   }
 
+  /** Like {@link #deleteGroup}, for a group of any type. */
+  public CompletableFuture<ErrorCode> deleteGroupWithState(String groupId) {
+    return groups.get(groupId) instanceof ShareGroup
+        ? shareGroups
+            .deleteState(groupId)
+            .thenApply(error -> error == ErrorCode.NONE ? deleteGroup(groupId) : error)
+        : CompletableFuture.completedFuture(deleteGroup(groupId));
+  }
+
   /** Deletes an empty group with its offsets, and returns the outcome. */
-  public ErrorCode deleteGroup(String groupId) {
+  ErrorCode deleteGroup(String groupId) {
     Group group = groups.get(groupId);
     if (group == null || !group.isEmpty()) {
       return group == null ? ErrorCode.GROUP_ID_NOT_FOUND : ErrorCode.NON_EMPTY_GROUP;
@@ -374,7 +402,12 @@ public final class GroupShard implements Shard {
   }
 
   void handleTopicDeletion(List<Uuid> topicIds) {
-    context.getHost().submitTask(() -> offsetTopics.handleDeletion(topicIds));
+    context
+        .getHost()
+        .submitTask(() -> {
+          offsetTopics.handleDeletion(topicIds);
+          shareGroups.handleTopicDeletion(topicIds);
+        });
   }
 
   CommittedOffsets getCommittedOffsets() {
@@ -401,20 +434,16 @@ public final class GroupShard implements Shard {
   public long estimateBytes() {
     return offsets.getSizeBytes()
         + groups.entrySet().stream()
-            .mapToLong(
-                entry -> estimateGroupBytes(entry.getKey()) + entry.getValue().estimateBytes())
+            .mapToLong(entry ->
+                GroupMemory.estimateGroupBytes(entry.getKey()) + entry.getValue().estimateBytes())
             .sum();
-  }
-
-  private static long estimateGroupBytes(String groupId) {
-    return GroupMemory.ENTITY_BYTES + GroupMemory.estimateBytes(groupId);
   }
 
   private void reserveMember(
       String groupId, String memberId, @Nullable String instanceId, long memberBytes) {
     Group group = groups.get(groupId);
     if (group == null) {
-      context.getMemory().reserve(0, estimateGroupBytes(groupId) + memberBytes);
+      context.getMemory().reserve(0, GroupMemory.estimateGroupBytes(groupId) + memberBytes);
     } else {
       context.getMemory().reserve(group.estimateMemberBytes(memberId, instanceId), memberBytes);
     }
@@ -475,6 +504,10 @@ public final class GroupShard implements Shard {
 
   private void expireOffsets() {
     for (var entry : new TreeMap<>(groups).entrySet()) {
+      if (entry.getValue() instanceof ShareGroup) {
+        // Its progress does not expire.
+        continue;
+      }
       offsets.expire(entry.getKey(), entry.getValue());
       if (entry.getValue().isEmpty() && !offsets.hasOffsets(entry.getKey())) {
         deleteGroup(entry.getKey());

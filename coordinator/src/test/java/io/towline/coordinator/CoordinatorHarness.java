@@ -11,6 +11,7 @@ import io.towline.coordinator.shard.Coordinator;
 import io.towline.coordinator.shard.CoordinatorEnvironment;
 import io.towline.coordinator.shard.CoordinatorLog;
 import io.towline.coordinator.shard.RemoteClocks;
+import io.towline.coordinator.sharestate.ShareCoordinator;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.MetadataImageBuilder;
 import io.towline.metadata.MetadataView;
@@ -59,6 +60,11 @@ final class CoordinatorHarness implements CoordinatorEnvironment, CoordinatorLog
   }
 
   final GroupCoordinator coordinator;
+
+  /** It uses the same log, so a test elects it in place of {@link #coordinator}. */
+  final ShareCoordinator shareCoordinator;
+
+  final ScriptedShareStates shareStates = new ScriptedShareStates();
   boolean isDeposed;
   boolean isBelowMinIsr;
   boolean isLoadStalled;
@@ -97,6 +103,13 @@ final class CoordinatorHarness implements CoordinatorEnvironment, CoordinatorLog
         .forEach(pair -> values.put(pair[0], pair[1]));
     coordinator =
         new GroupCoordinator(
+            new Config("test", values),
+            this,
+            callback -> callback.accept(image.endOffset() + metadataLag),
+            new MemoryPool(Long.MAX_VALUE),
+            shareStates);
+    shareCoordinator =
+        new ShareCoordinator(
             new Config("test", values),
             this,
             callback -> callback.accept(image.endOffset() + metadataLag),
@@ -142,6 +155,7 @@ final class CoordinatorHarness implements CoordinatorEnvironment, CoordinatorLog
     builder.setEndOffset(image.endOffset() + 1);
     image = builder.build();
     coordinator.handleMetadata(image);
+    shareCoordinator.handleMetadata(image);
   }
 
   /** Replaces the coordinator's state with what a new leader loads from the log. */
@@ -263,6 +277,16 @@ final class CoordinatorHarness implements CoordinatorEnvironment, CoordinatorLog
   }
 
   @Override
+  public long getEndOffset() {
+    return committed.size();
+  }
+
+  @Override
+  public void deleteRecordsBefore(long offset) {
+    committed.subList(0, (int) offset).clear();
+  }
+
+  @Override
   public boolean isBelowMinIsr() {
     return isBelowMinIsr;
   }
@@ -279,7 +303,9 @@ final class CoordinatorHarness implements CoordinatorEnvironment, CoordinatorLog
     if (isLoadStalled) {
       return;
     }
-    var records = new LatestRecords();
+    LatestRecords records =
+        (image.getTopic(ShareCoordinator.TOPIC) == null ? coordinator : shareCoordinator)
+            .createRecords();
     int certainCount = committed.size() - (isBelowMinIsr ? uncertainBatchCount : 0);
     committed.subList(0, certainCount).forEach(records::addBatch);
     committed.subList(certainCount, committed.size()).forEach(records::addUncertainBatch);

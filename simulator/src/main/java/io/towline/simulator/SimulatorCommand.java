@@ -34,6 +34,7 @@ public final class SimulatorCommand implements Callable<Integer> {
               Map.entry("balancer", ClusterScenario.createWithBalancer()),
               Map.entry("quorum-relays", QuorumScenario.createWithRelays()),
               Map.entry("compaction", ClusterScenario.createWithCompaction()),
+              Map.entry("share-groups", ClusterScenario.createWithShareGroup()),
               Map.entry("shared-epochs", ClusterScenario.createWithSharedEpochs()),
               Map.entry("transactions", ClusterScenario.createWithTransactions())));
   private static final double MS_PER_HOUR = 3_600_000;
@@ -41,7 +42,7 @@ public final class SimulatorCommand implements Callable<Integer> {
   @Option(
       names = "--scenario",
       description =
-          "What to simulate: quorum, quorum-relays, disk-loss, cluster, balancer, relays, compaction, tiered, transactions or shared-epochs.")
+          "What to simulate: quorum, quorum-relays, disk-loss, cluster, balancer, relays, compaction, share-groups, tiered, transactions or shared-epochs.")
   private String scenarioName = "quorum";
 
   @Option(names = "--first-seed", description = "The first seed.")

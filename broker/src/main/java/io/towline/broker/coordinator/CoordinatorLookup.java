@@ -8,19 +8,16 @@ import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.Replicas;
 import io.towline.broker.partition.leader.LeadershipConfirmer;
-import io.towline.config.Config;
 import io.towline.config.concurrent.Scheduler;
 import io.towline.coordinator.GroupCoordinator;
-import io.towline.coordinator.GroupSettings;
+import io.towline.coordinator.record.ShareKey;
+import io.towline.coordinator.sharestate.ShareCoordinator;
 import io.towline.coordinator.transaction.TransactionCoordinator;
-import io.towline.coordinator.transaction.TransactionSettings;
 import io.towline.metadata.Broker;
-import io.towline.metadata.Cluster;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Topic;
 import io.towline.network.Exchange;
 import io.towline.network.Futures;
-import io.towline.node.PeerCapabilities;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.acl.AclOperation;
@@ -29,13 +26,9 @@ import io.towline.protocol.message.group.FindCoordinatorRequest;
 import io.towline.protocol.message.group.FindCoordinatorResponse;
 import io.towline.protocol.message.group.FindCoordinatorResponse.Coordinator;
 import io.towline.protocol.message.group.FindCoordinatorResponseBuilder;
-import io.towline.protocol.message.topic.CreateTopicsRequest;
-import io.towline.protocol.message.topic.CreateTopicsRequest.ConfigEntry;
 import io.towline.protocol.metadata.RegisteredEndpoint;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +37,9 @@ public final class CoordinatorLookup {
 
   private static final byte GROUP = 0;
   private static final byte TRANSACTION = 1;
+  private static final byte SHARE = 2;
   private static final int BATCHED_VERSION = 4;
+  private static final int SHARE_VERSION = 6;
 
   /** librdkafka's admin client waits for 60 s after a few failed lookups. */
   private static final int MAX_CREATION_POLL_COUNT = 60;
@@ -54,25 +49,21 @@ public final class CoordinatorLookup {
   /** How long after its lease a broker trusts its image. A controller failover takes less. */
   private static final long MAX_LEASE_GAP_MS = 9_000;
 
-  private final Config config;
+  private final boolean servesShareGroups;
   private final Supplier<MetadataImage> images;
   private final Replicas replicas;
 
   /** Confined to the broker's scheduler. */
   private final PeerSenders senders;
 
-  private final Consumer<CreateTopicsRequest.Topic> topicCreator;
+  private final CoordinatorTopics topics;
 
-  public CoordinatorLookup(
-      Config config,
-      Supplier<MetadataImage> images,
-      DataPlane plane,
-      Consumer<CreateTopicsRequest.Topic> topicCreator) {
-    this.config = config;
-    this.images = images;
+  public CoordinatorLookup(CoordinatorTopics topics, DataPlane plane, boolean servesShareGroups) {
+    this.topics = topics;
+    this.servesShareGroups = servesShareGroups;
+    images = topics.images();
     replicas = plane.getReplicas();
     senders = new PeerSenders(replicas.getBroker(), plane.getPeers());
-    this.topicCreator = topicCreator;
   }
 
   /**
@@ -81,7 +72,7 @@ public final class CoordinatorLookup {
    */
   public CompletableFuture<Topic> findOrCreateOffsetsTopic() {
     var result = new CompletableFuture<Topic>();
-    findOrCreateTopic(/* isGroup= */ true);
+    topics.findOrCreateTopic(GroupCoordinator.TOPIC);
     waitForTopic(
         replicas.getBroker().getScheduler(),
         GroupCoordinator.TOPIC,
@@ -97,31 +88,21 @@ public final class CoordinatorLookup {
     return result;
   }
 
-  private @Nullable Topic findOrCreateTopic(boolean isGroup) {
-    MetadataImage image = images.get();
-    Topic topic = image.getTopic(isGroup ? GroupCoordinator.TOPIC : TransactionCoordinator.TOPIC);
-    if (topic == null) {
-      // Under a stock controller, no replica would be added later.
-      int safeReplicaCount =
-          PeerCapabilities.hasOnlyTowlineControllers(image.cluster())
-              ? image.cluster().getSafeReplicationFactor()
-              : Cluster.SAFE_REPLICATION_FACTOR;
-      topicCreator.accept(
-          isGroup
-              ? buildOffsetsTopicCreation(safeReplicaCount)
-              : buildTransactionTopicCreation(safeReplicaCount));
-    }
-    return topic;
+  private static String getTopicName(byte keyType) {
+    return switch (keyType) {
+      case GROUP -> GroupCoordinator.TOPIC;
+      case SHARE -> ShareCoordinator.TOPIC;
+      default -> TransactionCoordinator.TOPIC;
+    };
   }
 
   public void handle(Exchange<FindCoordinatorRequest, FindCoordinatorResponse> exchange) {
-    String topic =
-        exchange.request().keyType() == GROUP
-            ? GroupCoordinator.TOPIC
-            : TransactionCoordinator.TOPIC;
+    String topic = getTopicName(exchange.request().keyType());
     boolean hasTopic = images.get().getTopic(topic) != null;
     List<Coordinator> found = findCoordinators(exchange);
-    if (found.size() == 1 && mayBeOutdated(found.getFirst())) {
+    if (found.size() == 1
+        && exchange.request().keyType() != SHARE
+        && mayBeOutdated(found.getFirst())) {
       // A group member or producer looks up one key, and keeps asking the broker that answers.
       Futures.handleResult(
           probeCoordinator(topic, found.getFirst()),
@@ -231,6 +212,14 @@ public final class CoordinatorLookup {
   private Coordinator findCoordinator(Exchange<FindCoordinatorRequest, ?> exchange, String key) {
     byte keyType = exchange.request().keyType();
     boolean isGroup = keyType == GROUP;
+    if (keyType == SHARE && servesShareGroups) {
+      if (!exchange.caller().authorizeCluster(AclOperation.CLUSTER_ACTION)) {
+        return createRefusal(key, ErrorCode.CLUSTER_AUTHORIZATION_FAILED, null);
+      }
+      return exchange.version() >= SHARE_VERSION && ShareKey.isCoordinatorKey(key)
+          ? findLeader(exchange, key)
+          : createRefusal(key, ErrorCode.INVALID_REQUEST, null);
+    }
     if (!isGroup && keyType != TRANSACTION) {
       return createRefusal(
           key, ErrorCode.INVALID_REQUEST, "Towline has no coordinator for keyType=" + keyType);
@@ -248,7 +237,11 @@ public final class CoordinatorLookup {
               : ErrorCode.TRANSACTIONAL_ID_AUTHORIZATION_FAILED,
           null);
     }
-    Topic topic = findOrCreateTopic(isGroup);
+    return findLeader(exchange, key);
+  }
+
+  private Coordinator findLeader(Exchange<FindCoordinatorRequest, ?> exchange, String key) {
+    Topic topic = topics.findOrCreateTopic(getTopicName(exchange.request().keyType()));
     if (topic == null) {
       return createRefusal(key, ErrorCode.COORDINATOR_NOT_AVAILABLE, null);
     }
@@ -266,47 +259,6 @@ public final class CoordinatorLookup {
         ? createRefusal(key, ErrorCode.COORDINATOR_NOT_AVAILABLE, null)
         : new Coordinator(
             key, leader.id(), endpoint.host(), endpoint.port(), ErrorCode.NONE.code(), null);
-  }
-
-  private CreateTopicsRequest.Topic buildOffsetsTopicCreation(int safeReplicaCount) {
-    int replicaCount = config.find(GroupSettings.TOPIC_REPLICATION_FACTOR).orElse(safeReplicaCount);
-    return new CreateTopicsRequest.Topic(
-        GroupCoordinator.TOPIC,
-        config.get(GroupSettings.TOPIC_PARTITION_COUNT),
-        (short) replicaCount,
-        List.of(),
-        List.of(
-            new ConfigEntry("cleanup.policy", "compact"),
-            new ConfigEntry("compression.type", "producer"),
-            new ConfigEntry(
-                "segment.bytes", config.get(GroupSettings.TOPIC_SEGMENT_BYTES).toString())));
-  }
-
-  private CreateTopicsRequest.Topic buildTransactionTopicCreation(int safeReplicaCount) {
-    int replicaCount =
-        config.find(TransactionSettings.TOPIC_REPLICATION_FACTOR).orElse(safeReplicaCount);
-    var configs =
-        new ArrayList<>(
-            List.of(
-                new ConfigEntry("cleanup.policy", "compact"),
-                new ConfigEntry("compression.type", "uncompressed"),
-                new ConfigEntry("unclean.leader.election.enable", "false"),
-                new ConfigEntry(
-                    "segment.bytes",
-                    config.get(TransactionSettings.TOPIC_SEGMENT_BYTES).toString())));
-    // With 2 replicas, the default of 2 would stop transactions during every restart.
-    if (config.isSet(TransactionSettings.TOPIC_MIN_ISR)
-        || replicaCount >= Cluster.SAFE_REPLICATION_FACTOR) {
-      configs.add(
-          new ConfigEntry(
-              "min.insync.replicas", config.get(TransactionSettings.TOPIC_MIN_ISR).toString()));
-    }
-    return new CreateTopicsRequest.Topic(
-        TransactionCoordinator.TOPIC,
-        config.get(TransactionSettings.TOPIC_PARTITION_COUNT),
-        (short) replicaCount,
-        List.of(),
-        configs);
   }
 
   private static Coordinator createRefusal(String key, ErrorCode error, @Nullable String message) {

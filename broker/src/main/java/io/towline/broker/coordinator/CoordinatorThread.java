@@ -43,7 +43,8 @@ public record CoordinatorThread(
                       plane.getReplicas().getConfirmer(),
                       appendTimeoutMs,
                       scheduler,
-                      loader));
+                      loader,
+                      coordinator::createRecords));
             }
           }
 

@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,7 +28,8 @@ record ReplicaCoordinatorLog(
     LeadershipConfirmer confirmer,
     int timeoutMs,
     Scheduler scheduler,
-    Executor loader)
+    Executor loader,
+    Supplier<LatestRecords> recordsFactory)
     implements CoordinatorLog {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaCoordinatorLog.class);
   private static final long POLL_INTERVAL_MS = 10;
@@ -42,6 +44,20 @@ record ReplicaCoordinatorLog(
     // Only the coordinator appends, so the end does not move.
     long endOffset = isBelowMinIsr() ? view.highWatermark() : view.log().getEndOffset();
     loader.execute(() -> readRecords(view, endOffset, callback));
+  }
+
+  @Override
+  public long getEndOffset() {
+    return replica.getLog().getEndOffset();
+  }
+
+  @Override
+  public void deleteRecordsBefore(long offset) {
+    try {
+      replica.deleteRecords(offset);
+    } catch (ApiException e) {
+      LOG.info("Cannot prune {} below offset {}: {}", replica, offset, e.error());
+    }
   }
 
   @Override
@@ -67,7 +83,7 @@ record ReplicaCoordinatorLog(
 
   private void readRecords(LeaderView view, long endOffset, Consumer<Contents> callback) {
     PartitionLog log = view.log();
-    var records = new LatestRecords();
+    LatestRecords records = recordsFactory.get();
     try {
       log.forEachBatch(
           log.getStartOffset(),

@@ -17,12 +17,12 @@ import org.jspecify.annotations.Nullable;
  * @param endOffset the end of the searched records, or of all tiered ones for a lookup that needs
  *     no search
  */
-record RemoteLookup(long endOffset, Optional<TimestampedOffset> match) {
+public record RemoteLookup(long endOffset, Optional<TimestampedOffset> match) {
   /** The result for a log without remote records. */
-  static final RemoteLookup NONE = new RemoteLookup(-1, Optional.empty());
+  public static final RemoteLookup NONE = new RemoteLookup(-1, Optional.empty());
 
   /** Returns null if the lookup of {@code timestamp} needs no remote store. */
-  static @Nullable CompletableFuture<RemoteLookup> start(
+  public static @Nullable CompletableFuture<RemoteLookup> start(
       PartitionReplica replica, long timestamp, @Nullable RemoteLogs remoteLogs) {
     PartitionLog log = replica.getLog();
     if (remoteLogs == null || !replica.isLeader()) {
@@ -49,7 +49,7 @@ record RemoteLookup(long endOffset, Optional<TimestampedOffset> match) {
   }
 
   /** Combines this search with one of the local records, which has returned {@code localMatch}. */
-  Optional<TimestampedOffset> mergeSearches(
+  public Optional<TimestampedOffset> mergeSearches(
       PartitionLog log, long timestamp, long maxOffset, Optional<TimestampedOffset> localMatch) {
     long localStartOffset = log.getStartOffset();
     long startOffset = log.getLogStartOffset();

@@ -21,7 +21,6 @@ import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.batch.AbortedTransactions;
 import io.towline.storage.batch.Batches;
 import io.towline.storage.batch.EmptyBatches;
-import io.towline.storage.log.AbortScan;
 import io.towline.storage.log.BatchCursor;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.log.TransactionOutcomes;
@@ -283,16 +282,8 @@ public final class ResponseReader {
         return null;
       }
       if (aborted != null) {
-        List<RecordBatch> unverified = AbortedRanges.listUnverifiedBatches(aborted, records);
-        if (!unverified.isEmpty()) {
-          if (!mayBlock) {
-            return null;
-          }
-          long baseOffset = unverified.getFirst().baseOffset();
-          long endOffset = unverified.getLast().endOffset();
-          if (!AbortScan.verifyRange(log, aborted, baseOffset, endOffset, () -> false)) {
-            throw new ApiException(ErrorCode.NOT_LEADER_OR_FOLLOWER);
-          }
+        if (!AbortedRanges.verifyOutcomes(log, aborted, records, mayBlock)) {
+          return null;
         }
         // This precedes the checks, which then also cover a change of the aborted ranges.
         abortedTransactions = AbortedRanges.findRanges(aborted, records);

@@ -118,7 +118,8 @@ record GroupAdminHandlers(GroupRequests requests, CoordinatorListings<GroupShard
   private CompletableFuture<DescribeGroupsResponse.Group> describeClassic(
       Exchange<DescribeGroupsRequest, ?> exchange, String groupId) {
     int operations =
-        getOperations(exchange.caller(), groupId, exchange.request().includeAuthorizedOperations());
+        GroupRequests.getOperations(
+            exchange.caller(), groupId, exchange.request().includeAuthorizedOperations());
     return requests.run(
         exchange,
         DESCRIBE,
@@ -145,7 +146,8 @@ record GroupAdminHandlers(GroupRequests requests, CoordinatorListings<GroupShard
   private CompletableFuture<ConsumerGroupDescribeResponse.Group> describeConsumer(
       Exchange<ConsumerGroupDescribeRequest, ?> exchange, String groupId) {
     int operations =
-        getOperations(exchange.caller(), groupId, exchange.request().includeAuthorizedOperations());
+        GroupRequests.getOperations(
+            exchange.caller(), groupId, exchange.request().includeAuthorizedOperations());
     Predicate<String> isVisible =
         topic -> exchange.caller().isAllowed(DESCRIBE, ResourceType.TOPIC, topic);
     return requests.run(
@@ -179,19 +181,13 @@ record GroupAdminHandlers(GroupRequests requests, CoordinatorListings<GroupShard
   private CompletableFuture<DeleteGroupsResponse.Result> deleteGroup(
       Exchange<?, ?> exchange, String groupId) {
     return requests
-        .run(
+        .runDeferred(
             exchange,
             AclOperation.DELETE,
             groupId,
-            shard -> shard.deleteGroup(groupId),
+            shard -> shard.deleteGroupWithState(groupId),
             ApiException::error)
         .thenApply(error -> new DeleteGroupsResponse.Result(groupId, error.code(), null));
-  }
-
-  private static int getOperations(Caller caller, String groupId, boolean isRequested) {
-    return isRequested
-        ? caller.getAuthorizedOperations(ResourceType.GROUP, groupId)
-        : Integer.MIN_VALUE;
   }
 
   private static Predicate<String> compileFilter(List<String> filter) {

@@ -1,10 +1,12 @@
 package io.towline.broker.group;
 
+import io.towline.broker.activity.LeaderEndOffsets;
 import io.towline.broker.coordinator.CoordinatorListings;
 import io.towline.broker.coordinator.CoordinatorThread;
 import io.towline.broker.manager.DataPlane;
 import io.towline.broker.metadata.TopicNameCheck;
 import io.towline.broker.produce.TransactionVerifier;
+import io.towline.broker.sharestate.ShareStateClient;
 import io.towline.config.Config;
 import io.towline.config.resource.MemoryPool;
 import io.towline.coordinator.GroupCoordinator;
@@ -27,6 +29,8 @@ public final class GroupApis {
   private final CoordinatorListings<GroupShard> listings;
   private final OffsetTransactions transactions;
   private final TopicNameCheck nameCheck;
+  private final ShareStateClient shareStates;
+  private final LeaderEndOffsets endOffsets;
 
   /** {@code metadataBarrier} waits until {@code plane} has applied all that is committed. */
   public GroupApis(
@@ -37,11 +41,15 @@ public final class GroupApis {
       TransactionVerifier verifier,
       MetadataCatchUp.OffsetQuery offsetQuery,
       TopicNameCheck nameCheck,
+      ShareStateClient shareStates,
       Supplier<CompletableFuture<Void>> metadataBarrier) {
     images = thread.images();
     this.nameCheck = nameCheck;
     int timeoutMs = config.get(GroupSettings.COMMIT_TIMEOUT_MS);
-    coordinator = new GroupCoordinator(config, thread, offsetQuery, pool);
+    coordinator = new GroupCoordinator(config, thread, offsetQuery, pool, shareStates);
+    this.shareStates = shareStates;
+    endOffsets =
+        new LeaderEndOffsets(plane.getReplicas().getBroker().getId(), plane.getPeers(), images);
     thread.attachCoordinator(coordinator, plane, timeoutMs);
     listings =
         new CoordinatorListings<>(
@@ -75,6 +83,12 @@ public final class GroupApis {
     new OffsetHandlers(requests, images).registerApis(registry);
     new CommitHandlers(requests, transactions, images).registerApis(registry);
     new GroupAdminHandlers(requests, listings).registerApis(registry);
+  }
+
+  public void registerShareApis(ApiRegistry registry) {
+    var requests = new GroupRequests(coordinator, nameCheck);
+    new ShareGroupHandlers(requests, images).registerApis(registry);
+    new ShareOffsetHandlers(requests, images, shareStates, endOffsets).registerApis(registry);
   }
 
   public CoordinatorListings<GroupShard> getListings() {

@@ -13,6 +13,7 @@ import io.towline.protocol.ApiKey;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.acl.AclOperation;
 import io.towline.protocol.acl.ResourceType;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -35,6 +36,20 @@ record GroupRequests(GroupCoordinator coordinator, TopicNameCheck nameCheck) {
                     AclOperation.DESCRIBE,
                     ResourceType.TOPIC,
                     topics));
+  }
+
+  static int getOperations(Caller caller, String groupId, boolean isRequested) {
+    return isRequested
+        ? caller.getAuthorizedOperations(ResourceType.GROUP, groupId)
+        : Integer.MIN_VALUE;
+  }
+
+  /** Throws unless {@code caller} may describe all topics with {@code names}. */
+  static void authorizeTopics(Caller caller, List<String> names) {
+    if (!names.stream()
+        .allMatch(name -> caller.authorize(AclOperation.DESCRIBE, ResourceType.TOPIC, name))) {
+      throw new ApiException(ErrorCode.TOPIC_AUTHORIZATION_FAILED);
+    }
   }
 
   /** Runs {@code action} if the caller may perform {@code operation} on the group. */
@@ -107,7 +122,12 @@ record GroupRequests(GroupCoordinator coordinator, TopicNameCheck nameCheck) {
 
   private static Coordinator.Access getAccess(ApiKey api) {
     return switch (api) {
-      case OFFSET_FETCH, DESCRIBE_GROUPS, CONSUMER_GROUP_DESCRIBE, HEARTBEAT ->
+      case OFFSET_FETCH,
+          DESCRIBE_GROUPS,
+          CONSUMER_GROUP_DESCRIBE,
+          HEARTBEAT,
+          SHARE_GROUP_DESCRIBE,
+          DESCRIBE_SHARE_GROUP_OFFSETS ->
           Coordinator.Access.READ;
       default -> Coordinator.Access.WRITE;
     };

@@ -11,6 +11,7 @@ import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -49,6 +50,7 @@ public final class PeerClient<E, R extends Response> {
   private final Peers peers;
   private final Supplier<MetadataImage> images;
   private final Function<List<E>, Request<R>> requestFactory;
+  private final Function<E, Object> scopeGetter;
   private final VersionRange versions;
   private final int timeoutMs;
   private final Map<Integer, Destination> destinations = new ConcurrentHashMap<>();
@@ -59,6 +61,18 @@ public final class PeerClient<E, R extends Response> {
       Function<List<E>, Request<R>> requestFactory,
       VersionRange versions,
       int timeoutMs) {
+    this(peers, images, requestFactory, _ -> "", versions, timeoutMs);
+  }
+
+  /** Only entries for which {@code scopeGetter} returns equal values share a request. */
+  public PeerClient(
+      Peers peers,
+      Supplier<MetadataImage> images,
+      Function<List<E>, Request<R>> requestFactory,
+      Function<E, Object> scopeGetter,
+      VersionRange versions,
+      int timeoutMs) {
+    this.scopeGetter = scopeGetter;
     this.peers = peers;
     this.images = images;
     this.requestFactory = requestFactory;
@@ -132,16 +146,22 @@ public final class PeerClient<E, R extends Response> {
       isFlushScheduled = false;
       while (!queue.isEmpty() && inFlightCount < MAX_CONNECTIONS_PER_BROKER) {
         var calls = new LinkedHashMap<Object, Call<E, R>>();
+        Object scope = null;
+        var skipped = new ArrayList<Call<E, R>>();
         while (!queue.isEmpty()
-            && calls.size() < MAX_ENTRIES_PER_REQUEST
+            && calls.size() + skipped.size() < MAX_ENTRIES_PER_REQUEST
             && !calls.containsKey(queue.getFirst().key)) {
           Call<E, R> call = queue.removeFirst();
           if (call.isCancelled.getAsBoolean()) {
             call.callback.accept(null);
-          } else {
+          } else if (scope == null || scope.equals(scopeGetter.apply(call.entry))) {
+            scope = scope == null ? scopeGetter.apply(call.entry) : scope;
             calls.put(call.key, call);
+          } else {
+            skipped.add(call);
           }
         }
+        skipped.reversed().forEach(queue::addFirst);
         if (!calls.isEmpty()) {
           sendRequest(List.copyOf(calls.values()));
         }

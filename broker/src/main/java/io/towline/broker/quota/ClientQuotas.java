@@ -19,6 +19,7 @@ import io.towline.protocol.Response;
 import io.towline.protocol.acl.AclOperation;
 import io.towline.protocol.message.data.OffsetForLeaderEpochRequest;
 import io.towline.protocol.message.fetch.FetchRequest;
+import io.towline.protocol.message.share.StateMessages;
 import io.towline.protocol.message.transaction.AddPartitionsToTxnRequest;
 import io.towline.protocol.message.transaction.WriteTxnMarkersRequest;
 import java.net.InetAddress;
@@ -117,7 +118,10 @@ public final class ClientQuotas implements ApiRegistry {
   private <Q extends Request<R>, R extends Response> void handleWithLimits(
       Exchange<Q, R> exchange, Consumer<Exchange<Q, R>> handler, Limits limits) {
     QuotaTracker.Limit produceLimit = exchange.api() == ApiKey.PRODUCE ? limits.produce() : null;
-    QuotaTracker.Limit fetchLimit = exchange.api() == ApiKey.FETCH ? limits.fetch() : null;
+    QuotaTracker.Limit fetchLimit =
+        exchange.api() == ApiKey.FETCH || exchange.api() == ApiKey.SHARE_FETCH
+            ? limits.fetch()
+            : null;
     if (produceLimit == null && fetchLimit == null && limits.time() == null) {
       handler.accept(exchange);
       return;
@@ -168,7 +172,7 @@ public final class ClientQuotas implements ApiRegistry {
           case FetchRequest fetch -> fetch.getSenderId() >= 0;
           case OffsetForLeaderEpochRequest query -> query.replicaId() >= 0;
           case AddPartitionsToTxnRequest addition -> !addition.transactions().isEmpty();
-          case WriteTxnMarkersRequest _ -> true;
+          case WriteTxnMarkersRequest _, StateMessages.GroupEntries<?> _ -> true;
           default -> false;
         };
     return claimsToBeBroker && caller.isAllowedOnCluster(AclOperation.CLUSTER_ACTION);

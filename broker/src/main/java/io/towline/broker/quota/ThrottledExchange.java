@@ -10,6 +10,7 @@ import io.towline.protocol.Codec;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
 import io.towline.protocol.message.fetch.FetchResponse;
+import io.towline.protocol.message.share.ShareFetchResponse;
 import java.lang.reflect.RecordComponent;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -32,7 +33,12 @@ record ThrottledExchange<Q extends Request<R>, R extends Response>(
   @Override
   public void sendResponse(R response) {
     int throttleMs =
-        chargeResponse(response instanceof FetchResponse fetch ? fetch.countRecordBytes() : 0);
+        chargeResponse(
+            switch (response) {
+              case FetchResponse fetch -> fetch.countRecordBytes();
+              case ShareFetchResponse fetch -> fetch.countRecordBytes();
+              default -> 0;
+            });
     delegate.sendResponse(throttleMs == 0 ? response : setThrottleTime(response, throttleMs));
   }
 

@@ -7,6 +7,7 @@ import io.towline.broker.metadata.NameCheckFixture;
 import io.towline.config.Config;
 import io.towline.config.resource.MemoryPool;
 import io.towline.coordinator.GroupCoordinator;
+import io.towline.coordinator.share.ShareStateStore;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.MetadataImageBuilder;
 import io.towline.metadata.feature.Feature;
@@ -52,7 +53,14 @@ class GroupRequestsTest {
             new Config("test", Map.of("node.id", "1")),
             new ScriptedEnvironment(fixture.link, image),
             callback -> callback.accept(image.endOffset()),
-            new MemoryPool(1 << 20));
+            new MemoryPool(1 << 20),
+            (ShareStateStore)
+                Proxy.newProxyInstance(
+                    getClass().getClassLoader(),
+                    new Class<?>[] {ShareStateStore.class},
+                    (_, method, _) -> {
+                      throw new AssertionError("Unexpected call of " + method);
+                    }));
     var requests = new GroupRequests(coordinator, fixture.nameCheck);
     Map<String, Object> results = Map.of("api", api, "version", (short) 3);
     var exchange =

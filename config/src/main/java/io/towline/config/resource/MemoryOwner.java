@@ -15,7 +15,7 @@ public enum MemoryOwner {
   PRODUCER_STATE(10, false),
   /** The partitions of fetch sessions. */
   FETCH_SESSIONS(16, false),
-  /** Consumer groups and their offsets. */
+  /** Groups and their offsets, and the sessions, partitions and stored state of share groups. */
   GROUP_STATE(8, false),
   /** Transactional ids and the partitions of their open transactions. */
   TRANSACTION_STATE(40, false);

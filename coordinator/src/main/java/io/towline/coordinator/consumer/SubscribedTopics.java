@@ -2,10 +2,10 @@ package io.towline.coordinator.consumer;
 
 import io.towline.coordinator.GroupSettings;
 import io.towline.coordinator.shard.MemberIndex;
+import io.towline.coordinator.shard.MetadataHash;
 import io.towline.coordinator.shard.ShardContext;
 import io.towline.metadata.Topic;
 import io.towline.protocol.Uuid;
-import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -116,9 +116,7 @@ final class SubscribedTopics {
     for (String name : getNames()) {
       Topic topic = context.getMetadata().getTopic(name);
       if (topic != null) {
-        hash =
-            HashCommon.mix(HashCommon.mix(hash + topic.id().high()) + topic.id().low())
-                + topic.partitionCount();
+        hash = MetadataHash.addTopic(hash, topic.id(), topic.partitionCount());
       }
     }
     return hash;

@@ -17,12 +17,13 @@ import org.jspecify.annotations.Nullable;
  * not decode the many that were overwritten. Types that Towline does not know are ignored. A
  * transaction's records count from its commit marker.
  */
-public final class LatestRecords {
+public class LatestRecords {
   private final Map<Integer, Map<ByteBuffer, ByteBuffer>> valuesByType = new HashMap<>();
 
   private final PendingWrites<ByteBuffer, ByteBuffer> pending = new PendingWrites<>();
 
   private final Set<String> uncertainNames = new HashSet<>();
+  private long recordCount;
 
   /**
    * Takes the next batch above the high watermark. The previous leader may or may not have
@@ -51,8 +52,30 @@ public final class LatestRecords {
   }
 
   private void addUncertainKey(ByteBuffer key) {
+    uncertainNames.add(decodeName(key.duplicate()));
+  }
+
+  /** Returns the name by which requests for the state of {@code key} are routed. */
+  protected String decodeName(ByteBuffer key) {
     // Every key starts with that name.
-    uncertainNames.add(RecordType.CLASSIC_GROUP.decodeKey(key.duplicate()).groupId());
+    return RecordType.CLASSIC_GROUP.decodeKey(key).groupId();
+  }
+
+  /** Applies a record that is neither transactional nor a tombstone. */
+  protected void putRecord(ByteBuffer key, ByteBuffer value) {
+    pending.removeKey(key);
+    getOrCreateValues(key).put(copyBuffer(key), copyBuffer(value));
+  }
+
+  protected final <K, V> @Nullable V find(RecordType<K, V> type, K key) {
+    ByteBuffer keyBytes = type.encodeKey(key);
+    ByteBuffer value = getOrCreateValues(keyBytes).get(keyBytes);
+    return value == null ? null : type.decodeValue(value.duplicate());
+  }
+
+  /** Returns the number of records that were applied, including overwritten ones. */
+  public long getRecordCount() {
+    return recordCount;
   }
 
   private boolean repeatsOffset(ByteBuffer key, @Nullable ByteBuffer value) {
@@ -85,6 +108,7 @@ public final class LatestRecords {
       if (key == null || key.remaining() < Short.BYTES) {
         continue;
       }
+      recordCount++;
       // Keys and values are copied, because a slice would keep its whole read buffer in memory.
       if (value == null) {
         pending.removeKey(key);
@@ -92,8 +116,7 @@ public final class LatestRecords {
       } else if (batch.isTransactional()) {
         pending.addWrite(batch.producerId(), copyBuffer(key), copyBuffer(value));
       } else {
-        pending.removeKey(key);
-        getOrCreateValues(key).put(copyBuffer(key), copyBuffer(value));
+        putRecord(key, value);
       }
     }
   }
@@ -118,7 +141,7 @@ public final class LatestRecords {
     return valuesByType.computeIfAbsent(getTypeCode(key), _ -> new LinkedHashMap<>());
   }
 
-  private static int getTypeCode(ByteBuffer key) {
+  protected static int getTypeCode(ByteBuffer key) {
     return key.getShort(key.position());
   }
 

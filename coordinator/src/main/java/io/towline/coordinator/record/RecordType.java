@@ -38,6 +38,18 @@ public record RecordType<K, V>(int code, Codec<K> keyCodec, Codec<V> valueCodec,
       new RecordType<>(7, MemberKeyCodec.INSTANCE, TargetAssignmentValueCodec.INSTANCE, 0);
   public static final RecordType<MemberKey, CurrentAssignmentValue> CURRENT_ASSIGNMENT =
       new RecordType<>(8, MemberKeyCodec.INSTANCE, CurrentAssignmentValueCodec.INSTANCE, 0);
+  public static final RecordType<MemberKey, ShareMemberValue> SHARE_MEMBER =
+      new RecordType<>(10, MemberKeyCodec.INSTANCE, ShareMemberValueCodec.INSTANCE, 0);
+  public static final RecordType<GroupKey, ShareEpochValue> SHARE_EPOCH =
+      new RecordType<>(11, GroupKeyCodec.INSTANCE, ShareEpochValueCodec.INSTANCE, 0);
+  public static final RecordType<GroupKey, TargetEpochValue> SHARE_TARGET_EPOCH =
+      new RecordType<>(12, GroupKeyCodec.INSTANCE, TargetEpochValueCodec.INSTANCE, 0);
+  public static final RecordType<MemberKey, TargetAssignmentValue> SHARE_TARGET =
+      new RecordType<>(13, MemberKeyCodec.INSTANCE, TargetAssignmentValueCodec.INSTANCE, 0);
+  public static final RecordType<MemberKey, ShareAssignmentValue> SHARE_ASSIGNMENT =
+      new RecordType<>(14, MemberKeyCodec.INSTANCE, ShareAssignmentValueCodec.INSTANCE, 0);
+  public static final RecordType<GroupKey, ShareTopicsValue> SHARE_TOPICS =
+      new RecordType<>(15, GroupKeyCodec.INSTANCE, ShareTopicsValueCodec.INSTANCE, 0);
   public static final RecordType<MemberKey, RegexValue> REGEX =
       new RecordType<>(16, MemberKeyCodec.INSTANCE, RegexValueCodec.INSTANCE, 0);
 
@@ -52,6 +64,14 @@ public record RecordType<K, V>(int code, Codec<K> keyCodec, Codec<V> valueCodec,
   public static final RecordType<TransactionKey, TransactionValue> UNTAGGED_TRANSACTION =
       new RecordType<>(0, TransactionKeyCodec.INSTANCE, TransactionValueCodec.INSTANCE, 0);
 
+  /** A record of {@code __share_group_state}. Its tombstone deletes the share partition. */
+  public static final RecordType<ShareKey, ShareSnapshotValue> SHARE_SNAPSHOT =
+      new RecordType<>(0, ShareKeyCodec.INSTANCE, ShareSnapshotValueCodec.INSTANCE, 0);
+
+  /** The other record of {@code __share_group_state}. Stock cannot load its tombstone. */
+  public static final RecordType<ShareKey, ShareUpdateValue> SHARE_UPDATE =
+      new RecordType<>(1, ShareKeyCodec.INSTANCE, ShareUpdateValueCodec.INSTANCE, 0);
+
   public ByteBuffer encodeKey(K key) {
     return encode(keyCodec, (short) code, key, (short) 0);
   }
@@ -60,13 +80,13 @@ public record RecordType<K, V>(int code, Codec<K> keyCodec, Codec<V> valueCodec,
     return encode(valueCodec, (short) version, value, (short) version);
   }
 
-  K decodeKey(ByteBuffer bytes) {
+  public K decodeKey(ByteBuffer bytes) {
     var reader = new WireReader(bytes);
     reader.skipBytes(Short.BYTES);
     return keyCodec.read(reader, (short) 0);
   }
 
-  V decodeValue(ByteBuffer bytes) {
+  public V decodeValue(ByteBuffer bytes) {
     var reader = new WireReader(bytes);
     return valueCodec.read(reader, reader.readShort());
   }

@@ -112,6 +112,11 @@ public class Coordinator<S extends Shard> {
     return completion;
   }
 
+  /** Returns an empty collector for the records of one partition. Any thread may use it. */
+  public LatestRecords createRecords() {
+    return new LatestRecords();
+  }
+
   public String getTopicName() {
     return topicName;
   }

@@ -1,6 +1,7 @@
 package io.towline.coordinator.shard;
 
 import io.towline.coordinator.record.LatestRecords;
+import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.record.RecordBatch;
 import java.util.function.Consumer;
@@ -25,6 +26,11 @@ public interface CoordinatorLog {
 
   /** The epoch with which partition leaders tell this coordinator from its predecessors. */
   int leaderEpoch();
+
+  long getEndOffset();
+
+  /** Deletes the records below the committed {@code offset}, if this broker still leads. */
+  void deleteRecordsBefore(long offset);
 
   /** Whether the partition has too few in-sync replicas for an append. */
   boolean isBelowMinIsr();

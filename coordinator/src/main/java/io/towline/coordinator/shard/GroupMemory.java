@@ -25,6 +25,11 @@ public final class GroupMemory {
     return sizeBytes;
   }
 
+  /** Returns the estimated size of a group without members. */
+  public static long estimateGroupBytes(String groupId) {
+    return ENTITY_BYTES + estimateBytes(groupId);
+  }
+
   /** Returns the estimated size of a member without its subscription and assignment. */
   public static long estimateMemberBytes(String clientId, @Nullable String instanceId) {
     // A generated member id repeats one of the two.

@@ -1,5 +1,6 @@
 package io.towline.coordinator.shard;
 
+import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import java.util.function.Consumer;
 
@@ -29,6 +30,12 @@ public interface ShardHost {
    * @throws ApiException if the append is refused
    */
   void appendForProducer(int sizeBytes, ProducerAppend append);
+
+  /** Returns an offset at or below that of the next record that the shard writes. */
+  long getLogEndOffset();
+
+  /** See {@link CoordinatorLog#deleteRecordsBefore}. */
+  void deleteRecordsBefore(long offset);
 
   /** Ends the batch if it is large. Call it between records that need not commit together. */
   void flushIfFull();

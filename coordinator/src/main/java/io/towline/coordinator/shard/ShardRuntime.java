@@ -186,6 +186,16 @@ final class ShardRuntime<S extends Shard> implements ShardHost {
   }
 
   @Override
+  public long getLogEndOffset() {
+    return log.getEndOffset();
+  }
+
+  @Override
+  public void deleteRecordsBefore(long offset) {
+    log.deleteRecordsBefore(offset);
+  }
+
+  @Override
   public void flushIfFull() {
     if (context.getBatchBytes() >= TARGET_BATCH_BYTES) {
       flushBatch();

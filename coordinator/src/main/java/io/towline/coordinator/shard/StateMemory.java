@@ -27,6 +27,9 @@ public final class StateMemory {
   private long nextMeasurementMs = Long.MIN_VALUE;
   private boolean hasLoggedRefusal;
 
+  /** This coordinator's part of the pool. */
+  private long reservedBytes;
+
   /** {@code stateBytes} measures the state of all loaded partitions. */
   StateMemory(
       Config config,
@@ -65,7 +68,9 @@ public final class StateMemory {
       return;
     }
     if (clockMs.getAsLong() >= nextMeasurementMs) {
-      pool.release(pool.getUsedBytes() - stateBytes.getAsLong());
+      long measuredBytes = stateBytes.getAsLong();
+      pool.release(reservedBytes - measuredBytes);
+      reservedBytes = measuredBytes;
       nextMeasurementMs = clockMs.getAsLong() + MEASUREMENT_INTERVAL_MS;
       hasLoggedRefusal = false;
     }
@@ -83,5 +88,6 @@ public final class StateMemory {
       throw new ApiException(ErrorCode.COORDINATOR_NOT_AVAILABLE, message);
     }
     pool.forceReserve(addedBytes);
+    reservedBytes += addedBytes;
   }
 }

@@ -78,6 +78,12 @@ public final class TopicConfigs {
           "log.retention.ms",
           "log.retention.minutes",
           "log.retention.hours");
+  public static final ConfigKey<Boolean> ACCEPTS_DEAD_LETTERS =
+      KEYS.add(
+          defineBoolean(
+              "errors.deadletterqueue.group.enable",
+              false,
+              "Whether share groups may use the topic as a dead-letter queue."));
   public static final ConfigKey<Integer> MAX_MESSAGE_BYTES =
       KEYS.add(
           defineInt(
@@ -302,11 +308,6 @@ public final class TopicConfigs {
         defineIntRange(
             "compression.zstd.level", 3, -131_072, 22, "On stock brokers, the zstd level."),
         "compression.zstd.level");
-    KEYS.add(
-        defineBoolean(
-            "errors.deadletterqueue.group.enable",
-            false,
-            "On stock brokers, whether share groups may use the topic as a dead-letter queue."));
   }
 
   private TopicConfigs() {}

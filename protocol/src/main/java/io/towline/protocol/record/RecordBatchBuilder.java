@@ -1,12 +1,15 @@
 package io.towline.protocol.record;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.towline.protocol.WireWriter;
 import java.nio.ByteBuffer;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Builds record batches whose records have consecutive offsets and no headers. After {@link #build}
- * the builder is empty and can be reused; its settings stay.
+ * Builds record batches whose records have consecutive offsets. After {@link #build} the builder is
+ * empty and can be reused; its settings stay.
  */
 public final class RecordBatchBuilder {
   /** The most bytes that a record adds to the sizes of its key and value. */
@@ -60,12 +63,38 @@ public final class RecordBatchBuilder {
   /** Appends a record. The positions of {@code key} and {@code value} do not change. */
   public RecordBatchBuilder append(
       long timestamp, @Nullable ByteBuffer key, @Nullable ByteBuffer value) {
-    // The header count, which is always zero, takes one byte.
-    beginRecord(timestamp, measureBytes(key) + measureBytes(value) + 1);
+    return append(timestamp, key, value, Map.of());
+  }
+
+  /** Appends a record with {@code headers}, whose values are encoded in UTF-8. */
+  public RecordBatchBuilder append(
+      long timestamp,
+      @Nullable ByteBuffer key,
+      @Nullable ByteBuffer value,
+      Map<String, String> headers) {
+    beginRecord(timestamp, measureBytes(key) + measureBytes(value) + measureHeaders(headers));
     writeBytes(key);
     writeBytes(value);
-    records.writeVarint(0);
+    records.writeVarint(headers.size());
+    if (!headers.isEmpty()) {
+      headers.forEach((name, text) -> {
+        writeBytes(UTF_8.encode(name));
+        writeBytes(UTF_8.encode(text));
+      });
+    }
     return this;
+  }
+
+  /** Returns the size that {@code headers} and their count take in a record. */
+  public static int measureHeaders(Map<String, String> headers) {
+    return headers.isEmpty()
+        ? 1
+        : WireWriter.measureVarlong(headers.size())
+            + headers.entrySet().stream()
+                .mapToInt(header ->
+                    measureBytes(UTF_8.encode(header.getKey()))
+                        + measureBytes(UTF_8.encode(header.getValue())))
+                .sum();
   }
 
   /** Appends a keyless record whose value is the content of {@code value}, without allocating. */

@@ -56,6 +56,12 @@ final class ValueComparison {
       throws ReflectiveOperationException {
     if (actual instanceof Record record && stock instanceof Message message) {
       assertEqualFields(path, record, message);
+    } else if (actual instanceof byte[] bytes && stock instanceof List<?> stockBytes) {
+      // An array of int8 has the encoding of bytes.
+      assertEqualValues(
+          path,
+          IntStream.range(0, bytes.length).mapToObj(index -> bytes[index]).toList(),
+          stockBytes);
     } else if (actual instanceof List<?> list && stock instanceof Collection<?> stockElements) {
       assertThat(list).as(path).hasSameSizeAs(stockElements);
       int index = 0;

@@ -26,7 +26,11 @@ final class RemovedVersions {
     var ranges = new ArrayList<String>();
     for (ApiKey key : ApiKey.values()) {
       Api<?, ?> api = Api.findById(key.id());
-      if (api != null && api.minVersion() > 0 && !BROKER_APIS.contains(key)) {
+      // Kafka 3.9 serves no share groups.
+      if (api != null
+          && !key.name().startsWith("SHARE_")
+          && api.minVersion() > 0
+          && !BROKER_APIS.contains(key)) {
         // OffsetCommit 1 is served, although it is not advertised.
         int lastVersion = key == ApiKey.OFFSET_COMMIT ? 0 : api.minVersion() - 1;
         ranges.add(key + (lastVersion == 0 ? " 0" : " 0-" + lastVersion));

@@ -18,6 +18,7 @@ import io.towline.controller.engine.EngineSettings;
 import io.towline.controller.partition.PartitionSettings;
 import io.towline.controller.topic.TopicSettings;
 import io.towline.coordinator.GroupSettings;
+import io.towline.coordinator.sharestate.ShareSettings;
 import io.towline.coordinator.transaction.TransactionSettings;
 import io.towline.metadata.config.BrokerConfigs;
 import io.towline.metadata.config.ConfigValidator;
@@ -97,6 +98,7 @@ public final class SettingCatalog {
                   StorageSettings.class,
                   GroupSettings.class,
                   TransactionSettings.class,
+                  ShareSettings.class,
                   QuotaSettings.class)),
           Map.entry("Tiered storage", List.of(RemoteStoreSettings.class, TieredSettings.class)));
 

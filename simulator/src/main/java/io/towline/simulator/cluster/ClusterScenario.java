@@ -59,6 +59,7 @@ public final class ClusterScenario implements Scenario {
     BALANCER,
     RACKS,
     TIERED,
+    SHARE_GROUPS,
     RELAYS
   }
 
@@ -69,6 +70,7 @@ public final class ClusterScenario implements Scenario {
   private final boolean hasRacks;
   private final boolean isTiered;
   private final boolean hasBalancer;
+  private final boolean hasShareGroup;
 
   public ClusterScenario() {
     this(Variant.PLAIN);
@@ -77,6 +79,7 @@ public final class ClusterScenario implements Scenario {
   private ClusterScenario(Variant variant) {
     hasCompaction = variant == Variant.COMPACTION;
     hasRelays = variant == Variant.RELAYS;
+    hasShareGroup = variant == Variant.SHARE_GROUPS;
     hasRacks = variant == Variant.RACKS;
     hasBalancer = variant == Variant.BALANCER;
     sharesEpochs = variant == Variant.SHARED_EPOCHS;
@@ -126,6 +129,14 @@ public final class ClusterScenario implements Scenario {
     return new ClusterScenario(Variant.TIERED);
   }
 
+  /**
+   * Adds a share group, which must process every record, and none after a confirmation or in two
+   * members at once.
+   */
+  public static ClusterScenario createWithShareGroup() {
+    return new ClusterScenario(Variant.SHARE_GROUPS);
+  }
+
   /** Has six brokers in three racks, and adds failures of a whole rack. */
   public static ClusterScenario createWithRacks() {
     return new ClusterScenario(Variant.RACKS);
@@ -136,7 +147,7 @@ public final class ClusterScenario implements Scenario {
     try (var failures = new UncaughtFailures()) {
       RandomGenerator random = scheduler.getRandom();
       MetadataVersion version =
-          random.nextInt(4) == 0
+          random.nextInt(4) == 0 && !hasShareGroup
               ? scheduler.pickRandom(List.of(MetadataVersion.values()))
               : MetadataVersion.LATEST;
 
@@ -165,6 +176,9 @@ public final class ClusterScenario implements Scenario {
       if (isTiered) {
         settings.putAll(TieredWorkload.drawSettings(scheduler));
       }
+      if (hasShareGroup) {
+        settings.putAll(ShareClients.drawSettings(scheduler));
+      }
       var cluster = new SimulatedCluster(scheduler, failures, spec, version, settings);
       if (hasCompaction) {
         cluster.addSecondDirectories();
@@ -182,6 +196,7 @@ public final class ClusterScenario implements Scenario {
       TransactionClients transactions = hasTransactions ? startTransactions(cluster) : null;
       CompactedTable table = hasCompaction ? startTable(cluster) : null;
       TieredWorkload tiered = isTiered ? startTiered(cluster) : null;
+      ShareClients shares = hasShareGroup ? startShareGroup(cluster) : null;
       BalanceOperator operator = hasBalancer ? new BalanceOperator(cluster) : null;
       if (operator != null) {
         operator.start();
@@ -198,6 +213,9 @@ public final class ClusterScenario implements Scenario {
       checkRecovery(cluster, clients);
       if (transactions != null) {
         checkTransactions(cluster, transactions);
+      }
+      if (shares != null) {
+        waitUntil(cluster, "the share group completes every record", shares::isDrained);
       }
       if (table != null) {
         checkTable(cluster, table);
@@ -224,6 +242,23 @@ public final class ClusterScenario implements Scenario {
                 .allMatch(name -> cluster.getHistory().getLatestImage().getTopic(name) != null));
     tiered.start();
     return tiered;
+  }
+
+  private static ShareClients startShareGroup(SimulatedCluster cluster) {
+    cluster.sendRequest(
+        requireNonNull(cluster.getQuorum().findLeader()),
+        new CreateTopicsRequest(ShareClients.listTopics(), 0, false),
+        _ -> {});
+    waitUntil(
+        cluster,
+        "the coordinators' topics exist",
+        () ->
+            ShareClients.listTopics().stream()
+                .allMatch(
+                    topic -> cluster.getHistory().getLatestImage().getTopic(topic.name()) != null));
+    var shares = new ShareClients(cluster);
+    shares.start();
+    return shares;
   }
 
   private static CompactedTable startTable(SimulatedCluster cluster) {

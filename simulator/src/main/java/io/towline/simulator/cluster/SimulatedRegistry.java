@@ -17,6 +17,14 @@ import io.towline.protocol.message.data.ProduceRequest;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.group.ListGroupsRequest;
 import io.towline.protocol.message.group.OffsetFetchRequest;
+import io.towline.protocol.message.share.AlterShareGroupOffsetsRequest;
+import io.towline.protocol.message.share.DescribeShareGroupOffsetsRequest;
+import io.towline.protocol.message.share.InitializeShareGroupStateRequest;
+import io.towline.protocol.message.share.ReadShareGroupStateRequest;
+import io.towline.protocol.message.share.ReadShareGroupStateSummaryRequest;
+import io.towline.protocol.message.share.ShareFetchRequest;
+import io.towline.protocol.message.share.ShareGroupHeartbeatRequest;
+import io.towline.protocol.message.share.WriteShareGroupStateRequest;
 import io.towline.protocol.message.transaction.AddOffsetsToTxnRequest;
 import io.towline.protocol.message.transaction.AddPartitionsToTxnRequest;
 import io.towline.protocol.message.transaction.EndTxnRequest;
@@ -57,7 +65,15 @@ final class SimulatedRegistry implements ApiRegistry {
             TxnOffsetCommitRequest.class,
             BrokerHeartbeatRequest.class,
             AlterPartitionRequest.class,
-            OffsetFetchRequest.class)) {
+            OffsetFetchRequest.class,
+            ShareGroupHeartbeatRequest.class,
+            ShareFetchRequest.class,
+            AlterShareGroupOffsetsRequest.class,
+            DescribeShareGroupOffsetsRequest.class,
+            InitializeShareGroupStateRequest.class,
+            ReadShareGroupStateRequest.class,
+            WriteShareGroupStateRequest.class,
+            ReadShareGroupStateSummaryRequest.class)) {
       host.getServer()
           .addHandler(
               type, call -> thread.execute(() -> requireNonNull(handlers.get(type)).accept(call)));

@@ -44,7 +44,7 @@ final class SocketConnection implements Connection {
 
   @Override
   public void addCloseListener(Runnable listener) {
-    throw createSocketError();
+    // It never closes.
   }
 
   @Override

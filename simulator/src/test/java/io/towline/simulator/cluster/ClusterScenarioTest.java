@@ -98,6 +98,17 @@ class ClusterScenarioTest {
   }
 
   @Test
+  void processesEachRecordOfAShareGroupUnderRandomFaults() {
+    SeedSuite.assertSeedsPass("share-groups", ClusterScenario.createWithShareGroup(), 80)
+        .assertReached(
+            "share acknowledgement confirmed",
+            "share acknowledgement failed: INVALID_RECORD_STATE",
+            "share acknowledgement failed: NOT_LEADER_OR_FOLLOWER",
+            "share redelivery",
+            "share offsets reset");
+  }
+
+  @Test
   void seedDeterminesTheWholeRun() {
     SeedRunner.Report first = SeedRunner.run(new ClusterScenario(), 0, 30, 2, 1);
     assertThat(SeedRunner.run(new ClusterScenario(), 0, 30, 2, 1)).isEqualTo(first);

@@ -33,6 +33,8 @@ final class ClusterRequests {
           ApiKey.ALTER_PARTITION,
           ApiKey.ADD_PARTITIONS_TO_TXN,
           ApiKey.WRITE_TXN_MARKERS,
+          ApiKey.READ_SHARE_GROUP_STATE,
+          ApiKey.WRITE_SHARE_GROUP_STATE,
           ApiKey.ASSIGN_REPLICAS_TO_DIRS,
           ApiKey.ALLOCATE_PRODUCER_IDS);
 

@@ -1,0 +1,49 @@
+package io.towline.broker.share;
+
+import io.towline.broker.partition.Replicas;
+import io.towline.broker.sharestate.ShareStateAccess;
+import io.towline.config.Config;
+import io.towline.config.concurrent.Scheduler;
+import io.towline.config.resource.MemoryPool;
+import io.towline.metadata.MetadataImage;
+import io.towline.metadata.config.EffectiveConfigs;
+import java.util.concurrent.Executor;
+
+/** What all share partitions and sessions of a broker use. Confined to {@code scheduler}. */
+final class ShareContext {
+  final Scheduler scheduler;
+  final Executor diskExecutor;
+  final Replicas replicas;
+  final ShareStateAccess states;
+  final MemoryPool pool;
+  final EffectiveConfigs configs;
+  private long sequence;
+
+  ShareContext(
+      Config config,
+      Scheduler scheduler,
+      Executor diskExecutor,
+      Replicas replicas,
+      ShareStateAccess states,
+      MemoryPool pool) {
+    this.scheduler = scheduler;
+    this.diskExecutor = diskExecutor;
+    this.replicas = replicas;
+    this.states = states;
+    this.pool = pool;
+    configs = new EffectiveConfigs(config);
+  }
+
+  /** Returns a number above all earlier ones, to order requests and coordinator round trips. */
+  long takeSequence() {
+    return ++sequence;
+  }
+
+  MetadataImage getImage() {
+    return replicas.getBroker().getImage();
+  }
+
+  SharePolicy resolvePolicy(String groupId) {
+    return SharePolicy.resolve(configs, getImage(), groupId);
+  }
+}

@@ -1,0 +1,190 @@
+package io.towline.broker.share;
+
+import static java.util.Objects.requireNonNull;
+
+import io.towline.coordinator.record.ShareKey;
+import io.towline.coordinator.sharestate.StateBatches;
+import io.towline.network.Futures;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.message.share.StateBatch;
+import io.towline.protocol.message.share.StateMessages;
+import io.towline.protocol.message.share.WriteShareGroupStateRequest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a share partition's state at its coordinator, in one round trip at a time. A round writes
+ * all changes so far, or reads if there are none. Its success also proves that no later leader had
+ * loaded the partition, and that nobody had reset it, when the round began.
+ *
+ * <p>A write can be repeated, so a change is never undone: it is sent until it is stored or fenced.
+ */
+final class StateSync {
+  private static final long MIN_RETRY_DELAY_MS = 20;
+  private static final long MAX_RETRY_DELAY_MS = 500;
+
+  /** The share partition. */
+  interface Listener {
+    /** Takes the stored state. The listener calls {@link StateSync#start} once it is ready. */
+    void handleLoad(long startOffset, List<StateBatch> batches);
+
+    /** Follows a successful round, which has stored {@code letters} as waiting. */
+    void handleRound(List<DeadLetter> letters);
+
+    void handleFencing();
+  }
+
+  private final ShareContext context;
+  private final ShareKey key;
+  private final int leaderEpoch;
+  private final Listener listener;
+  private final List<DeadLetter> unstoredLetters = new ArrayList<>();
+  private List<StateBatch> unstoredChanges = List.of();
+  private @Nullable InFlightRecords records;
+  private int stateEpoch;
+  private long storedStartOffset;
+  private long requestedSequence;
+  private long confirmedSequence;
+  private boolean isRoundActive = true;
+  private long retryDelayMs;
+  private boolean isClosed;
+
+  StateSync(ShareContext context, ShareKey key, int leaderEpoch, Listener listener) {
+    this.context = context;
+    this.key = key;
+    this.leaderEpoch = leaderEpoch;
+    this.listener = listener;
+  }
+
+  void loadState() {
+    long sequence = context.takeSequence();
+    awaitResult(
+        context.states.readState(key, leaderEpoch),
+        this::loadState,
+        state -> {
+          stateEpoch = state.stateEpoch();
+          storedStartOffset = state.startOffset();
+          // A start offset that this leader chooses must be stored before a record is delivered.
+          confirmedSequence = storedStartOffset < 0 ? 0 : sequence;
+          listener.handleLoad(storedStartOffset, state.stateBatches());
+        });
+  }
+
+  void start(InFlightRecords loaded) {
+    records = loaded;
+    isRoundActive = false;
+    requestRoundAfter(context.takeSequence());
+  }
+
+  /** Makes sure that a round begins after {@code sequence}. Requests of one instant share it. */
+  void requestRoundAfter(long sequence) {
+    requestedSequence = Math.max(requestedSequence, sequence);
+    if (!isRoundActive && !isConfirmedAfter(requestedSequence)) {
+      isRoundActive = true;
+      context.scheduler.execute(this::runRound);
+    }
+  }
+
+  boolean isConfirmedAfter(long sequence) {
+    return confirmedSequence > sequence;
+  }
+
+  boolean isFailing() {
+    return retryDelayMs > 0;
+  }
+
+  /** Returns whether closing now would lose no change. */
+  boolean isIdle() {
+    return records == null || !isRoundActive;
+  }
+
+  void close() {
+    isClosed = true;
+  }
+
+  private void runRound() {
+    if (isClosed) {
+      return;
+    }
+    InFlightRecords current = requireNonNull(records);
+    long sequence = context.takeSequence();
+    long startOffset = current.getStartOffset();
+    unstoredChanges =
+        StateBatches.mergeBatches(unstoredChanges, current.takeChanges(), startOffset);
+    unstoredLetters.addAll(current.takeDeadLetters());
+    if (unstoredChanges.isEmpty() && startOffset == storedStartOffset) {
+      awaitResult(
+          context.states.readState(key, leaderEpoch),
+          this::runRound,
+          state -> {
+            if (state.stateEpoch() == stateEpoch && state.startOffset() == startOffset) {
+              completeRound(sequence, startOffset);
+            } else {
+              listener.handleFencing();
+            }
+          });
+    } else {
+      var change =
+          new WriteShareGroupStateRequest.Partition(
+              key.partition(),
+              stateEpoch,
+              leaderEpoch,
+              startOffset,
+              current.getCompleteCount(),
+              unstoredChanges);
+      awaitResult(
+          context.states.writeState(key, change),
+          this::runRound,
+          _ -> completeRound(sequence, startOffset));
+    }
+  }
+
+  private void completeRound(long sequence, long startOffset) {
+    confirmedSequence = sequence;
+    storedStartOffset = startOffset;
+    unstoredChanges = List.of();
+    List<DeadLetter> letters = List.copyOf(unstoredLetters);
+    unstoredLetters.clear();
+    isRoundActive = false;
+    requestRoundAfter(requestedSequence);
+    listener.handleRound(letters);
+  }
+
+  private <O extends StateMessages.Result> void awaitResult(
+      CompletableFuture<O> call, Runnable retry, Consumer<O> successHandler) {
+    Futures.handleResult(
+        call,
+        (result, _) ->
+            context.scheduler.execute(() -> {
+              if (isClosed) {
+                return;
+              }
+              ErrorCode error = ErrorCode.forCode(requireNonNull(result).errorCode());
+              if (error == ErrorCode.NONE) {
+                retryDelayMs = 0;
+                successHandler.accept(result);
+              } else if (isFencing(error)) {
+                listener.handleFencing();
+              } else {
+                retryDelayMs = Math.clamp(2 * retryDelayMs, MIN_RETRY_DELAY_MS, MAX_RETRY_DELAY_MS);
+                context.scheduler.schedule(
+                    () -> {
+                      if (!isClosed) {
+                        retry.run();
+                      }
+                    },
+                    retryDelayMs);
+              }
+            }));
+  }
+
+  /** INVALID_REQUEST means that the state is deleted or, before the load, not yet initialized. */
+  private boolean isFencing(ErrorCode error) {
+    return error == ErrorCode.FENCED_LEADER_EPOCH
+        || error == ErrorCode.FENCED_STATE_EPOCH
+        || (error == ErrorCode.INVALID_REQUEST && records != null);
+  }
+}

@@ -1,0 +1,18 @@
+package io.towline.broker.sharestate;
+
+import io.towline.coordinator.record.ShareKey;
+import io.towline.protocol.message.share.ReadShareGroupStateResponse;
+import io.towline.protocol.message.share.StateOutcome;
+import io.towline.protocol.message.share.WriteShareGroupStateRequest;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The share coordinators, as the leader of a share partition uses them. Each call is one attempt.
+ * Futures complete on any thread, within a timeout, and never exceptionally.
+ */
+public interface ShareStateAccess {
+  CompletableFuture<ReadShareGroupStateResponse.Partition> readState(ShareKey key, int leaderEpoch);
+
+  CompletableFuture<StateOutcome> writeState(
+      ShareKey key, WriteShareGroupStateRequest.Partition change);
+}

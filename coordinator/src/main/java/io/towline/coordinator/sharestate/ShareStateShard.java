@@ -1,0 +1,294 @@
+package io.towline.coordinator.sharestate;
+
+import io.towline.coordinator.record.LatestRecords;
+import io.towline.coordinator.record.RecordType;
+import io.towline.coordinator.record.ShareKey;
+import io.towline.coordinator.record.ShareSnapshotValue;
+import io.towline.coordinator.record.ShareSnapshotValueBuilder;
+import io.towline.coordinator.record.ShareUpdateValue;
+import io.towline.coordinator.shard.GroupMemory;
+import io.towline.coordinator.shard.MetadataCatchUp;
+import io.towline.coordinator.shard.Shard;
+import io.towline.coordinator.shard.ShardContext;
+import io.towline.coordinator.shard.ShardHost;
+import io.towline.coordinator.shard.Timers;
+import io.towline.metadata.MetadataView;
+import io.towline.metadata.Topic;
+import io.towline.protocol.ApiException;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.message.share.InitializeShareGroupStateRequest;
+import io.towline.protocol.message.share.ReadShareGroupStateRequest;
+import io.towline.protocol.message.share.ReadShareGroupStateResponse;
+import io.towline.protocol.message.share.ReadShareGroupStateSummaryResponse;
+import io.towline.protocol.message.share.ReadShareGroupStateSummaryResponseBuilder;
+import io.towline.protocol.message.share.StateBatch;
+import io.towline.protocol.message.share.StateOutcome;
+import io.towline.protocol.message.share.WriteShareGroupStateRequest;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The share partitions of one partition of the state topic. A read fences the earlier leaders of a
+ * share partition, and an initialization fences every leader that has read it before. Refusals are
+ * {@link ApiException}s.
+ */
+public final class ShareStateShard implements Shard {
+  public static final long UNKNOWN_OFFSET = -1;
+
+  private static final int ENTRY_BYTES = 256;
+  private static final int BATCH_BYTES = 48;
+
+  /** A snapshot replaces an update unless it is longer by more batches than this. */
+  private static final int MAX_EXTRA_BATCH_COUNT = 4;
+
+  private static final long CATCH_UP_POLL_MS = 1_000;
+
+  private static final class Entry {
+    ShareSnapshotValue state;
+    int updateCount;
+
+    /** The start offset of the latest initialization, if this shard has applied it. */
+    long initialOffset = UNKNOWN_OFFSET;
+
+    Entry(ShareSnapshotValue state) {
+      this.state = state;
+    }
+  }
+
+  private final ShardContext context;
+  private final MetadataCatchUp catchUp;
+  private final Timers.Timer cleanupTimer;
+  private final Map<ShareKey, Entry> entries = new LinkedHashMap<>();
+
+  /** The records in the log, as of the latest pruning. */
+  private long recordCount;
+
+  ShareStateShard(
+      ShardContext context, MetadataCatchUp.OffsetQuery offsetQuery, LatestRecords records) {
+    this.context = context;
+    catchUp = new MetadataCatchUp(context, offsetQuery);
+    records.forEach(RecordType.SHARE_SNAPSHOT, (key, value) -> entries.put(key, new Entry(value)));
+    recordCount = records.getRecordCount();
+    cleanupTimer = context.getTimers().create(this::removeDeletedTopics);
+    handleTopicDeletion();
+  }
+
+  public StateOutcome initializeState(
+      ShareKey key, InitializeShareGroupStateRequest.Partition request) {
+    ApiException.requireValidRequest(
+        request.stateEpoch() >= 0, "The state epoch cannot be a negative number.");
+    ShardContext.checkLengths(key.groupId());
+    requirePartition(key);
+    Entry entry = entries.get(key);
+    if (entry == null) {
+      context.getMemory().reserve(0, estimateEntryBytes(key, 0));
+    } else if (request.stateEpoch() < entry.state.stateEpoch()) {
+      throw new ApiException(ErrorCode.FENCED_STATE_EPOCH);
+    } else if (request.stateEpoch() == entry.state.stateEpoch()
+        && (request.startOffset() == UNKNOWN_OFFSET
+            || request.startOffset() == entry.initialOffset)) {
+      // A repeated request must not undo the progress since the first.
+      return createSuccess(key);
+    }
+    long nowMs = context.getWallClockMs();
+    var initialized =
+        new Entry(
+            new ShareSnapshotValue(
+                entry == null ? 0 : entry.state.snapshotEpoch() + 1,
+                request.stateEpoch(),
+                0,
+                request.startOffset(),
+                request.startOffset() == UNKNOWN_OFFSET ? -1 : 0,
+                nowMs,
+                nowMs,
+                List.of()));
+    initialized.initialOffset = request.startOffset();
+    entries.put(key, initialized);
+    context.write(RecordType.SHARE_SNAPSHOT, key, initialized.state);
+    countRecord();
+    return createSuccess(key);
+  }
+
+  public ReadShareGroupStateResponse.Partition readState(
+      ShareKey key, ReadShareGroupStateRequest.Partition request) {
+    Entry entry = requireEntry(key, request.leaderEpoch(), "Read");
+    ShareSnapshotValue state = entry.state;
+    if (request.leaderEpoch() > state.leaderEpoch()) {
+      storeUpdate(
+          key,
+          entry,
+          new ShareUpdateValue(
+              state.snapshotEpoch(),
+              request.leaderEpoch(),
+              state.startOffset(),
+              state.deliveryCompleteCount(),
+              List.of()));
+    }
+    return new ReadShareGroupStateResponse.Partition(
+        key.partition(),
+        ErrorCode.NONE.code(),
+        null,
+        state.stateEpoch(),
+        state.startOffset(),
+        state.stateBatches());
+  }
+
+  public StateOutcome writeState(ShareKey key, WriteShareGroupStateRequest.Partition request) {
+    ApiException.requireValidRequest(
+        request.stateEpoch() >= 0, "The state epoch cannot be a negative number.");
+    Entry entry = requireEntry(key, request.leaderEpoch(), "Write");
+    ShareSnapshotValue state = entry.state;
+    // A higher epoch is from before the group's deletion.
+    if (request.stateEpoch() != state.stateEpoch()) {
+      throw new ApiException(ErrorCode.FENCED_STATE_EPOCH);
+    }
+    long startOffset = Math.max(state.startOffset(), request.startOffset());
+    int completeCount =
+        Math.max(
+            request.startOffset() == startOffset ? request.deliveryCompleteCount() : -1,
+            state.startOffset() == startOffset ? state.deliveryCompleteCount() : -1);
+    List<StateBatch> batches =
+        StateBatches.mergeBatches(List.of(), request.stateBatches(), startOffset);
+    storeUpdate(
+        key,
+        entry,
+        new ShareUpdateValue(
+            state.snapshotEpoch(), state.leaderEpoch(), startOffset, completeCount, batches));
+    return createSuccess(key);
+  }
+
+  public StateOutcome deleteState(ShareKey key) {
+    requirePartition(key);
+    removeEntry(key);
+    return createSuccess(key);
+  }
+
+  public ReadShareGroupStateSummaryResponse.Partition readSummary(ShareKey key) {
+    requirePartition(key);
+    var summary =
+        new ReadShareGroupStateSummaryResponseBuilder.Partition()
+            .setPartition(key.partition())
+            .setStartOffset(UNKNOWN_OFFSET);
+    Entry entry = entries.get(key);
+    if (entry != null) {
+      summary
+          .setStateEpoch(entry.state.stateEpoch())
+          .setLeaderEpoch(entry.state.leaderEpoch())
+          .setStartOffset(entry.state.startOffset())
+          .setDeliveryCompleteCount(entry.state.deliveryCompleteCount());
+    }
+    return summary.build();
+  }
+
+  @Override
+  public long estimateBytes() {
+    return entries.entrySet().stream()
+        .mapToLong(entry ->
+            estimateEntryBytes(entry.getKey(), entry.getValue().state.stateBatches().size()))
+        .sum();
+  }
+
+  void handleTopicDeletion() {
+    context.getHost().submitTask(() -> cleanupTimer.restart(0));
+  }
+
+  /** An unknown topic is deleted only if the image has all that was committed at the load. */
+  private void removeDeletedTopics() {
+    MetadataView metadata = context.getMetadata();
+    List<ShareKey> keys =
+        entries.keySet().stream().filter(key -> metadata.getTopic(key.topicId()) == null).toList();
+    if (!keys.isEmpty() && !catchUp.isReachedBy(metadata)) {
+      cleanupTimer.restart(CATCH_UP_POLL_MS);
+      return;
+    }
+    for (ShareKey key : keys) {
+      context.getHost().flushIfFull();
+      removeEntry(key);
+    }
+  }
+
+  private void removeEntry(ShareKey key) {
+    if (entries.remove(key) != null) {
+      context.write(RecordType.SHARE_SNAPSHOT, key, null);
+      countRecord();
+    }
+  }
+
+  private void storeUpdate(ShareKey key, Entry entry, ShareUpdateValue update) {
+    ShareSnapshotValue state = StateBatches.applyUpdate(entry.state, update);
+    int batchCount = state.stateBatches().size();
+    context
+        .getMemory()
+        .reserveGrowth((long) BATCH_BYTES * (batchCount - entry.state.stateBatches().size()));
+    entry.state = state;
+    if (batchCount <= update.stateBatches().size() + MAX_EXTRA_BATCH_COUNT
+        || entry.updateCount >= context.getNumber(ShareSettings.UPDATES_PER_SNAPSHOT)) {
+      writeSnapshot(key, entry);
+    } else {
+      entry.updateCount++;
+      context.write(RecordType.SHARE_UPDATE, key, update);
+    }
+    countRecord();
+  }
+
+  private void writeSnapshot(ShareKey key, Entry entry) {
+    entry.updateCount = 0;
+    entry.state =
+        new ShareSnapshotValueBuilder(entry.state)
+            .setSnapshotEpoch(entry.state.snapshotEpoch() + 1)
+            .setWriteTimestamp(context.getWallClockMs())
+            .build();
+    context.write(RecordType.SHARE_SNAPSHOT, key, entry.state);
+  }
+
+  /**
+   * Counts the record that was just written. The topic is not compacted, so once most records are
+   * obsolete, this repeats all snapshots and deletes the log before them.
+   */
+  private void countRecord() {
+    if (++recordCount < 4L * entries.size() + context.getNumber(ShareSettings.PRUNE_RECORD_COUNT)) {
+      return;
+    }
+    ShardHost host = context.getHost();
+    long endOffset = host.getLogEndOffset();
+    entries.forEach((key, entry) -> {
+      host.flushIfFull();
+      writeSnapshot(key, entry);
+    });
+    recordCount = entries.size();
+    host.runAfterCommit(() -> host.deleteRecordsBefore(endOffset));
+  }
+
+  private Entry requireEntry(ShareKey key, int leaderEpoch, String operationName) {
+    ApiException.requireValidRequest(
+        leaderEpoch >= 0, "The leader epoch cannot be a negative number.");
+    Entry entry = entries.get(key);
+    if (entry == null) {
+      throw new ApiException(
+          ErrorCode.INVALID_REQUEST,
+          operationName + " operation on uninitialized share partition not allowed.");
+    }
+    if (leaderEpoch < entry.state.leaderEpoch()) {
+      throw new ApiException(ErrorCode.FENCED_LEADER_EPOCH);
+    }
+    return entry;
+  }
+
+  private void requirePartition(ShareKey key) {
+    ApiException.requireValidRequest(
+        key.partition() >= 0, "The partition id cannot be a negative number.");
+    Topic topic = context.getMetadata().getTopic(key.topicId());
+    if (topic == null || key.partition() >= topic.partitionCount()) {
+      throw new ApiException(ErrorCode.UNKNOWN_TOPIC_OR_PARTITION);
+    }
+  }
+
+  private static long estimateEntryBytes(ShareKey key, int batchCount) {
+    return ENTRY_BYTES + GroupMemory.estimateBytes(key.groupId()) + (long) BATCH_BYTES * batchCount;
+  }
+
+  private static StateOutcome createSuccess(ShareKey key) {
+    return new StateOutcome(key.partition(), ErrorCode.NONE.code(), null);
+  }
+}

@@ -1,0 +1,174 @@
+package io.towline.coordinator;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.coordinator.record.RecordType;
+import io.towline.coordinator.record.ShareKey;
+import io.towline.coordinator.shard.Coordinator;
+import io.towline.coordinator.sharestate.ShareCoordinator;
+import io.towline.coordinator.sharestate.ShareStateShard;
+import io.towline.coordinator.sharestate.StateBatches;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Uuid;
+import io.towline.protocol.message.share.InitializeShareGroupStateRequest;
+import io.towline.protocol.message.share.ReadShareGroupStateRequest;
+import io.towline.protocol.message.share.ReadShareGroupStateResponse;
+import io.towline.protocol.message.share.StateBatch;
+import io.towline.protocol.message.share.StateOutcome;
+import io.towline.protocol.message.share.WriteShareGroupStateRequest;
+import io.towline.protocol.metadata.RemoveTopicRecord;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class ShareStateTest {
+  private static final ShareKey KEY = new ShareKey("workers", CoordinatorHarness.TOPIC_ID, 0);
+
+  private final CoordinatorHarness harness =
+      new CoordinatorHarness("towline.share.state.prune.records=30");
+
+  @BeforeEach
+  void initializePartition() {
+    harness.coordinator.handleResignation(0);
+    harness.createTopic(ShareCoordinator.TOPIC, new Uuid(7, 7), 1);
+    failOver();
+    assertThat(initialize(KEY, 3, 0)).isCompleted();
+  }
+
+  @Test
+  void keepsEveryChangeThroughUpdatesPruningAndFailovers() {
+    var idleKey = new ShareKey("idle", KEY.topicId(), 1);
+    assertThat(initialize(idleKey, 1, 77)).isCompleted();
+    var expected = new ArrayList<StateBatch>();
+    for (long offset = 1; offset < 200; offset += 2) {
+      expected.add(new StateBatch(offset, offset, StateBatch.ACKNOWLEDGED, (short) 1));
+      assertThat(write(3, 0, expected.getLast())).isCompleted();
+      if (offset % 7 == 0) {
+        failOver();
+      }
+      assertThat(read(KEY, 0).join().stateBatches()).isEqualTo(expected);
+    }
+
+    failOver();
+
+    assertThat(read(idleKey, 0).join().startOffset()).isEqualTo(77);
+    assertThat(harness.getBatches()).hasSizeLessThan(40);
+  }
+
+  @Test
+  void fencesAnEarlierLeaderAlsoAfterAFailover() {
+    assertThat(read(KEY, 5)).isCompleted();
+    failOver();
+
+    assertThat(CoordinatorHarness.getError(write(3, 4))).isEqualTo(ErrorCode.FENCED_LEADER_EPOCH);
+    assertThat(CoordinatorHarness.getError(read(KEY, 4))).isEqualTo(ErrorCode.FENCED_LEADER_EPOCH);
+    assertThat(CoordinatorHarness.getError(write(4, 5))).isEqualTo(ErrorCode.FENCED_STATE_EPOCH);
+  }
+
+  @Test
+  void ignoresARepeatedInitializationButNotAReset() {
+    assertThat(write(3, 0, new StateBatch(1, 1, StateBatch.ACKNOWLEDGED, (short) 1))).isCompleted();
+
+    assertThat(initialize(KEY, 3, 0)).isCompleted();
+    assertThat(initialize(KEY, 3, -1)).isCompleted();
+    assertThat(CoordinatorHarness.getError(initialize(KEY, 2, 9)))
+        .isEqualTo(ErrorCode.FENCED_STATE_EPOCH);
+    assertThat(read(KEY, 0).join().stateBatches()).hasSize(1);
+
+    assertThat(initialize(KEY, 3, 9)).isCompleted();
+    assertThat(read(KEY, 0).join().startOffset()).isEqualTo(9);
+  }
+
+  @Test
+  void removesTheStateOfADeletedTopicOnlyWithCurrentMetadata() {
+    harness.metadataLag = 2;
+    failOver();
+    harness.apply(new RemoveTopicRecord(KEY.topicId()));
+    harness.advance(5_000);
+    assertThat(harness.readValues(RecordType.SHARE_SNAPSHOT)).hasSize(1);
+
+    harness.createTopic("other", new Uuid(7, 1), 1);
+    harness.advance(5_000);
+
+    assertThat(harness.readValues(RecordType.SHARE_SNAPSHOT)).isEmpty();
+  }
+
+  @Test
+  void mergesBatchesLikeAModelOfSingleOffsets() {
+    var random = new SplittableRandom(1);
+    for (int round = 0; round < 2_000; round++) {
+      List<StateBatch> batches =
+          IntStream.range(0, random.nextInt(6))
+              .mapToObj(_ -> random.nextInt(20))
+              .map(first ->
+                  new StateBatch(
+                      first,
+                      first + random.nextInt(8),
+                      (byte) (2 * random.nextInt(3)),
+                      (short) random.nextInt(3)))
+              .toList();
+      int startOffset = random.nextInt(-1, 10);
+
+      List<StateBatch> merged = StateBatches.mergeBatches(List.of(), batches, startOffset);
+
+      for (long offset = 0; offset < 30; offset++) {
+        assertThat(listRanks(merged, offset))
+            .isEqualTo(
+                offset < startOffset
+                    ? List.of()
+                    : listRanks(batches, offset).stream().max(Integer::compare).stream().toList());
+      }
+    }
+  }
+
+  private static List<Integer> listRanks(List<StateBatch> batches, long offset) {
+    return batches.stream()
+        .filter(batch -> batch.firstOffset() <= offset && offset <= batch.lastOffset())
+        .map(batch -> 10 * batch.deliveryCount() + batch.deliveryState())
+        .toList();
+  }
+
+  private void failOver() {
+    harness.shareCoordinator.handleElection(0, harness);
+    harness.advance(0);
+  }
+
+  private CompletableFuture<StateOutcome> initialize(
+      ShareKey key, int stateEpoch, long startOffset) {
+    return run(shard ->
+        shard.initializeState(
+            key,
+            new InitializeShareGroupStateRequest.Partition(
+                key.partition(), stateEpoch, startOffset)));
+  }
+
+  private CompletableFuture<ReadShareGroupStateResponse.Partition> read(
+      ShareKey key, int leaderEpoch) {
+    return run(shard ->
+        shard.readState(
+            key, new ReadShareGroupStateRequest.Partition(key.partition(), leaderEpoch)));
+  }
+
+  private CompletableFuture<StateOutcome> write(
+      int stateEpoch, int leaderEpoch, StateBatch... batches) {
+    return run(shard ->
+        shard.writeState(
+            KEY,
+            new WriteShareGroupStateRequest.Partition(
+                0, stateEpoch, leaderEpoch, 0, 0, List.of(batches))));
+  }
+
+  private <T> CompletableFuture<T> run(Function<ShareStateShard, T> operation) {
+    CompletableFuture<T> response =
+        harness.shareCoordinator.runDeferred(
+            "key", Coordinator.Access.WRITE, shard -> completedFuture(operation.apply(shard)));
+    harness.advance(0);
+    return response;
+  }
+}
