@@ -102,6 +102,11 @@ public record Setting<T>(
     return new Setting<>(name, Type.STRING, defaultValue, text -> text, description);
   }
 
+  /** Defines the name of a plug-in's class. An empty one selects no plug-in. */
+  public static Setting<String> defineClass(String name, String description) {
+    return new Setting<>(name, Type.CLASS, "", text -> text, description);
+  }
+
   /** Defines a string that no message, log line or response may show. */
   public static Setting<String> definePassword(String name, String description) {
     return new Setting<>(name, Type.PASSWORD, null, text -> text, description);

@@ -66,8 +66,9 @@ public final class Node implements AutoCloseable {
     List<String> ignoredKeys = SettingCatalog.validate(config);
     if (!ignoredKeys.isEmpty()) {
       LOG.warn(
-          "These keys of {} have no effect in Towline: {}",
+          "These keys of {} have no effect in Towline{}: {}",
           config.source(),
+          NodePlugins.hasAny(config) ? ", unless a plug-in reads them" : "",
           String.join(", ", ignoredKeys));
     }
     Set<Role> roles = config.get(NodeSettings.PROCESS_ROLES);

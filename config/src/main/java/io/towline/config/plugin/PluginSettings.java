@@ -13,19 +13,16 @@ public final class PluginSettings {
           "The time after which a call of a plug-in is interrupted and its request fails.");
 
   public static final Setting<String> CREATE_TOPIC_POLICY =
-      Setting.defineString(
+      Setting.defineClass(
           "create.topic.policy.class.name",
-          "",
           "A CreateTopicPolicy, which the active controller applies.");
   public static final Setting<String> ALTER_CONFIG_POLICY =
-      Setting.defineString(
+      Setting.defineClass(
           "alter.config.policy.class.name",
-          "",
           "An AlterConfigPolicy, which the active controller applies.");
   public static final Setting<String> QUOTA_CALLBACK =
-      Setting.defineString(
+      Setting.defineClass(
           "client.quota.callback.class",
-          "",
           "A ClientQuotaCallback, which replaces the lookup of client quotas.");
   public static final Setting<List<String>> METRIC_REPORTERS =
       Setting.defineList(

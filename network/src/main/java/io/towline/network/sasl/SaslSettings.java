@@ -48,29 +48,23 @@ public final class SaslSettings {
           "The delay before a failed authentication is answered and its connection closed.");
 
   public static final Setting<String> SERVER_HANDLER_CLASS =
-      Setting.defineString(
+      Setting.defineClass(
           "sasl.server.callback.handler.class",
-          "",
           "The AuthenticateCallbackHandler that verifies clients, under the prefix listener.name.NAME.MECHANISM.");
   public static final Setting<String> LOGIN_HANDLER_CLASS =
-      Setting.defineString(
+      Setting.defineClass(
           "sasl.login.callback.handler.class",
-          "",
           "The AuthenticateCallbackHandler that obtains this node's credentials, under the prefix listener.name.NAME.MECHANISM.");
   public static final Setting<String> LOGIN_CLASS =
-      Setting.defineString(
-          "sasl.login.class",
-          "",
-          "The Login class, under the prefix listener.name.NAME.MECHANISM.");
+      Setting.defineClass(
+          "sasl.login.class", "The Login class, under the prefix listener.name.NAME.MECHANISM.");
   public static final Setting<String> CLIENT_HANDLER_CLASS =
-      Setting.defineString(
+      Setting.defineClass(
           "sasl.client.callback.handler.class",
-          "",
           "The AuthenticateCallbackHandler of outbound connections.");
   public static final Setting<String> PRINCIPAL_BUILDER_CLASS =
-      Setting.defineString(
+      Setting.defineClass(
           "principal.builder.class",
-          "",
           "A KafkaPrincipalBuilder that derives each connection's principal.");
 
   private SaslSettings() {}

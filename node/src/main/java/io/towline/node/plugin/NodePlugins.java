@@ -51,7 +51,7 @@ public interface NodePlugins extends MetadataListener, AutoCloseable {
         && config.get(NodeSettings.PROCESS_ROLES).contains(NodeSettings.Role.CONTROLLER);
   }
 
-  private static boolean hasAny(Config config) {
+  static boolean hasAny(Config config) {
     return hasAuthorizer(config)
         || hasPolicy(config, PluginSettings.CREATE_TOPIC_POLICY)
         || hasPolicy(config, PluginSettings.ALTER_CONFIG_POLICY)

@@ -107,7 +107,10 @@ public final class PreflightCommand implements Callable<Integer> {
                 config.get(NodeSettings.NODE_ID),
                 config.values().get(NodeSettings.PROCESS_ROLES.name())));
     if (!ignoredKeys.isEmpty()) {
-      findings.reportWarning("Towline ignores " + String.join(", ", ignoredKeys));
+      findings.reportWarning(
+          "Towline ignores "
+              + String.join(", ", ignoredKeys)
+              + (NodePlugins.hasAny(config) ? "; its plug-ins receive them" : ""));
     }
   }
 
