@@ -12,6 +12,9 @@ final class BrokerNode {
   /** A broker that deviates from its target by more than this fraction starts moves. */
   private static final double TOLERANCE = 0.08;
 
+  /** Replaces {@link #TOLERANCE} for leader traffic, whose measurement can be 3% too low. */
+  private static final double TRAFFIC_TOLERANCE = 0.06;
+
   /** Moves continue to this fraction, so that noise does not start further ones. */
   private static final double PRECISION = 0.04;
 
@@ -68,7 +71,7 @@ final class BrokerNode {
   }
 
   double getTolerance(Metric metric) {
-    return metric.getMargin(targets[metric.getIndex()], TOLERANCE);
+    return metric.getMargin(targets[metric.getIndex()], metric == Metric.LEADER_TRAFFIC ? TRAFFIC_TOLERANCE : TOLERANCE);
   }
 
   double getPrecision(Metric metric) {
