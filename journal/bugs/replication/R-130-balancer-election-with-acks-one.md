@@ -14,7 +14,7 @@
 
 ## Attempt: a leaderless pause
 
-The commit "Try a leaderless pause and a log comparison to hand over a stock leader" deposed a stock leader without a successor, so that no log changed, and read both log ends with ListOffsets.
+Commit 055cf1e2 deposed a stock leader without a successor, so that no log changed, and read both log ends with ListOffsets.
 It elected the successor if that had every record. Otherwise it elected the same leader, and tried again 300 ms later, up to 20 times.
 Three stock 4.4.0 brokers had 16 of 24 leaderships moved under librdkafka with `acks=1` and two kafkajs producers. Each row is one run on an overloaded machine.
 

@@ -85,6 +85,42 @@ A small run (6 to 9 to 7 to 6 brokers, 300 MB, suspicion off) with six random ki
 The target for the p99, twice the steady one, was missed by far. Copies are not throttled, and here they competed for the same saturated cores. Whether separate machines meet it is not known.
 The pacer's signals are coarse: a follower leaves the ISR only after seconds. The next thing to try is a broker's produce latency as a signal, with a smaller fetch share for added replicas.
 
+## On an idle machine
+
+Three runs at 83495fbc, on 32 cores and one shared disk, with 3 GB, 2,000 records/s and 14 s of steady traffic. A step ended when the balancer was idle. Every record was read back.
+
+| Step | First move (s) | Bytes over the rack's mean | Leader traffic over the mean | Copied over the least bytes | Produce p99 (ms) |
+|---|---|---|---|---|---|
+| Steady | | 1.18 to 1.21 | 1.55 | | 15.2, 14.6, 12.2 |
+| 12 to 16 | 4.6 to 5.1 | 1.04 to 1.06 | 1.13, **1.60**, 1.08 | 1.06 to 1.10 | 49, 49, 47 |
+| 16 to 10 | 4.6 to 5.1 | 1.02 to 1.04 | 1.10, **1.23**, 1.07 | 1.00 | 69, 53, 72 |
+
+**The p99 is 3.2 to 5.9 times the steady one.** Each step copied its 0.8 or 1.3 GB within 2 to 3 s, and the median rose from 7 to as much as 47 ms meanwhile. Changes of leaders alone left the p99 of their half second at 11 to 26 ms.
+So the copies cause the miss. All 16 brokers shared the disk, and no run has separated that from their own cost. Neither fewer moves for each broker nor a byte rate has been tried.
+
+**The traffic** is explained, by reading, by the gigabyte that the benchmark writes first. A replica's rate began at its first sample, and brokers are sampled at different times, so only some rates included that burst.
+A moved replica also lost its history. Since c6037046, a new topic counts from size 0 over the whole sampling time, and a new replica takes over a peer's rate.
+Discarding the history when the load falls was rejected, because a load that comes in batches would then never have a stable rate.
+
+Two runs on four overloaded cores followed, so their latencies say nothing. The first ended a step at 1.106, upon which the tolerance for traffic went from 8% to 6%.
+
+| Brokers | Step | First move (s) | Bytes over the rack's mean | Leader traffic over the mean | Copied over the least bytes |
+|---|---|---|---|---|---|
+| Stock, 1.2 GB at first, `balance start` after each step, 8% | 12 to 16 | 6.2 | 1.08 | **1.106** | 1.09 |
+| | 16 to 10 | 2.7 | 1.00 | 1.09 | 1.00 |
+| | One lost | 6 after the timeout | 1.00 | 1.04 | 1.00 |
+| Towline, 2.1 GB at first, 6% | 12 to 16 | 5.9 | 1.05 | **1.17** | 1.05 |
+| | 16 to 10 | 4.7 | 1.01 | **1.13** | 1.00 |
+| | One lost | 5.5 after the timeout | 1.00 | 1.09 | 0.99 |
+
+So the bound for traffic is still missed, and neither change has been timed or compared on an idle machine. The second run had six unplanned elections and ten suspicions, and the last election came shortly before the steady phase.
+A new controller's first samples are again at different times, which c6037046 does not cover. After the drain, the balancer's own rates showed 1.05, so the error was in them. After the growth they showed 1.58, which is not explained.
+
+## History check
+
+At 9e8db52d, five brokers went through nine drains and as many returns, under the independent history workload. 18 faults killed a controller, a broker or both, each about 4 s after a command.
+All 85 rules held, and the metadata logs agreed. The cluster had megabytes of data, and lost no broker for good.
+
 ## The broker's replica expansion stays
 
 `ReplicaExpander` was not folded in. It also works under stock controllers, and whether a coordinator's topic may grow depends on the brokers' files, which a controller cannot read.

@@ -71,7 +71,9 @@ final class BrokerNode {
   }
 
   double getTolerance(Metric metric) {
-    return metric.getMargin(targets[metric.getIndex()], metric == Metric.LEADER_TRAFFIC ? TRAFFIC_TOLERANCE : TOLERANCE);
+    return metric.getMargin(
+        targets[metric.getIndex()],
+        metric == Metric.LEADER_TRAFFIC ? TRAFFIC_TOLERANCE : TOLERANCE);
   }
 
   double getPrecision(Metric metric) {
