@@ -115,6 +115,7 @@ public final class NodeMetrics {
       dataSyncLatencies = new BrokerMetrics(samples, recent, showsTopics).addBroker(node.broker());
       new QuotaMetrics(samples, recent).addQuotas(node.broker().getQuotaStatus());
       GroupMetrics.addGroups(samples, node.broker());
+      ProcessBeans.addDiskTraffic(samples);
       if (partitionSetting.orElse(hasBeanReader)) {
         BrokerMetrics.addPartitionBeans(samples, node.broker().listPartitions());
       }
@@ -122,7 +123,6 @@ public final class NodeMetrics {
     addNetwork(samples, node.network().getStatus());
     addResources(samples, node.network().resources());
     addProcess(samples);
-    ProcessBeans.addDiskTraffic(samples);
     return samples;
   }
 
