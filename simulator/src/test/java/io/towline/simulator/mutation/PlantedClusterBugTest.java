@@ -1,5 +1,6 @@
 package io.towline.simulator.mutation;
 
+import io.towline.broker.partition.ReplicaFetches;
 import io.towline.broker.fetch.OffsetLookups;
 import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.leader.LeaderRole;
@@ -142,7 +143,7 @@ class PlantedClusterBugTest {
                 "fetch before the follower's fsync",
                 "Records:",
                 new Mutation(
-                    PartitionReplica.class,
+                    ReplicaFetches.class,
                     "current.getDurableEndOffset() < current.getEndOffset()",
                     "false")),
             new PlantedBug(
