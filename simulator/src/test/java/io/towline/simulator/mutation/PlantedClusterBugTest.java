@@ -1,8 +1,7 @@
 package io.towline.simulator.mutation;
 
-import io.towline.broker.partition.ReplicaFetches;
 import io.towline.broker.fetch.OffsetLookups;
-import io.towline.broker.partition.PartitionReplica;
+import io.towline.broker.partition.ReplicaFetches;
 import io.towline.broker.partition.leader.LeaderRole;
 import io.towline.broker.produce.ProduceHandler;
 import io.towline.controller.cluster.BrokerRegistrationHandler;
