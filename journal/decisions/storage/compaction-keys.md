@@ -28,4 +28,8 @@ remove a live record. It takes at most a quarter of the free space. Beyond that,
 The guess that the hash limited the smaller case was wrong: its time had overlapped the table's cache misses. The buckets of the temporary file are small enough for the cache, so only the hash helps there.
 The secret keeps a producer from computing a collision. A chance collision among 50 million keys has a probability of 4e-24, as before.
 
-The figures beside stock are in [the data path's measurements](../../open/targets.md#the-data-path).
+On tmpfs, beside other benchmarks on other cores, 50 million keys took one pass of 47 s in two runs, or 471 and 476 ns for each record. 500,000 keys took 419 and 478 ns in those runs.
+A third run took 1,108 ns for 500,000 keys, and did not finish the larger log within its limit of 100 s.
+Three brokers compacted 4 million records of 500,000 keys at 271 and 237 MB/s, beside stock's 129 and 106, in alternating runs of 2 to 5 s. That client does not verify the records.
+
+The current figures are in [the data path's measurements](../../open/targets.md#the-data-path).

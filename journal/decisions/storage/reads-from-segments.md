@@ -26,6 +26,9 @@ connections with unsent regions of that log. Pages that are evicted between the 
 
 With this, the slow consumers' run closed no connection. Under TLS, and for records in the tail cache, responses still hold buffers.
 
+Three later alternating runs of 31 to 71 s, on cores of their own, gave 2,253, 2,254 and 2,114 MB/s at 0.82 to 0.89 ms/MB. Stock gave 2,259, 4,557 and 4,755 at 0.51 to 0.59.
+That is about half of stock's rate, and below the floor: a response is verified whole before its first byte is sent, so the two never overlap. The `mincore` call below was not timed alone.
+
 ## Cold reads
 
 **Problem.** A consumer that read gigabytes from the disk raised the producers' p99 by 2 to 16 times. The device's readahead was 8 MiB for each partition, and every sync queued behind it.

@@ -19,7 +19,7 @@ An idle virtual machine with 32 cores and ext4. Four threads wrote 4 MiB at a ti
 The earlier test wrote 2 GiB, so its limit of 2,050 MiB/s held for only 3 s. The write-ahead log is overwritten in place, so its bytes do not count toward the slow rate.
 
 **Floor.** Three synced replicas on this device get 400 / 3 = 133 MiB/s in the long run, however often each byte is written. Over 35 s, the fast 8 GiB raise that to about 210.
-Stock does not sync, and a run of 30 s ends before its page cache is full. No design that syncs can reach 1.5 times its rate here.
+Stock does not sync, and its page cache absorbs most of a run of 30 s. No design that syncs can reach 1.5 times its rate here.
 
 ## Designs
 
@@ -30,7 +30,7 @@ Stock does not sync, and a run of 30 s ends before its page cache is full. No de
 | **Write-ahead log below 128 KiB (kept)** | 156 | 190 to 250 | 1,026 | 12,250 |
 | The same, with index and state files every 2 MiB instead of 128 KiB | 162 | 200 to 255 | 1,073 | 10,755 |
 | Write once; each partition syncs its own segment, on 24 threads | 121 | 100 to 140 | 505 | 47,714 |
-| Write once; up to 256 partitions share a `syncfs` (PROTOTYPE) | 167 | 140 to 190 | 726 | 36,243 |
+| Write once; up to 256 partitions share a `syncfs` (e72c804f) | 167 | 140 to 190 | 726 | 36,243 |
 | The same with a cache of 300 MB | 161 | 140 to 180 | 718 | 43,401 |
 | Shared syncs from 32 KiB; from 64 KiB, and the write-ahead log below | 159; 156 | 140 to 200; 160 to 220 | 886; 1,021 | 27,186; 18,116 |
 | Write-ahead log below 1 MB, a checkpoint each GB, and write-back left to the kernel | 85 | 330 to 370, for 2 s | 528 | 1,942 |
@@ -42,3 +42,14 @@ Stock does not sync, and a run of 30 s ends before its page cache is full. No de
   Buffers off the heap would therefore not raise the rate of this shape or of large batches, where five flush threads waited on average.
 
 Reading from a shared log without building segments would remove the small writes. It was not built: it has the same floor here, and stock could no longer open the directory in place.
+
+## Beside stock
+
+Three alternating runs of 30 s at 835318dd, with every record verified. Benchmarks on tmpfs used 12 other cores meanwhile. Stock warmed up for 19 s, and was still creating files at the start of its first run. Towline warmed up for 6 s.
+
+| System | MiB/s | CPU ms/MiB | Produce p99, s |
+|---|---|---|---|
+| Stock | 239, 261, 252 | 38.8, 28.4, 28.1 | 3.5, 1.5, 1.3 |
+| Towline | 139, 157, 146 | 17.1, 16.2, 16.7 | 2.3, 2.3, 2.4 |
+
+That is 0.58 of stock's rate, and 0.7 of the floor above. In two runs, stock also fell to 90 to 150 MiB/s towards the end.
