@@ -216,7 +216,7 @@ public final class BrokerCore {
     transactions.registerApis(recorder, producerIds, lookup);
     groups.registerApis(recorder);
     if (servesShareGroups) {
-      groups.registerShareApis(registry);
+      groups.registerUnfinishedApis(registry, topicCreator);
       shares.registerApis(registry);
     }
     upstream.registerApis(registry);

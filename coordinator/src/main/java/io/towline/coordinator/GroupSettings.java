@@ -30,6 +30,9 @@ public final class GroupSettings {
   public static final Setting<Integer> CONSUMER_MAX_SIZE =
       Setting.defineInt(
           "group.consumer.max.size", 10_000, 1, "The most members of a KIP-848 group.");
+  public static final Setting<Integer> STREAMS_MAX_SIZE =
+      Setting.defineInt(
+          "group.streams.max.size", 10_000, 1, "The most members of a streams group.");
   public static final Setting<Long> MEMORY_BYTES =
       Setting.defineLong(
           "towline.group.memory.bytes",

@@ -13,6 +13,7 @@ import io.towline.coordinator.record.OffsetKey;
 import io.towline.coordinator.record.RecordType;
 import io.towline.coordinator.shard.Client;
 import io.towline.coordinator.shard.Group;
+import io.towline.coordinator.shard.GroupLookup;
 import io.towline.coordinator.shard.GroupMemory;
 import io.towline.coordinator.shard.MetadataCatchUp;
 import io.towline.coordinator.shard.RequestOrder;
@@ -24,6 +25,8 @@ import io.towline.coordinator.shard.TopicChanges;
 import io.towline.coordinator.share.ShareGroup;
 import io.towline.coordinator.share.ShareGroups;
 import io.towline.coordinator.share.ShareStateStore;
+import io.towline.coordinator.streams.StreamsGroup;
+import io.towline.coordinator.streams.StreamsGroups;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
@@ -67,6 +70,7 @@ public final class GroupShard implements Shard {
   private final HeartbeatOrder heartbeatOrder;
   private final RegainedPartitions regainedPartitions = new RegainedPartitions();
   private final ShareGroups shareGroups;
+  private final StreamsGroups streamsGroups;
   private final Timers.Timer expiryTimer;
 
   GroupShard(
@@ -82,6 +86,7 @@ public final class GroupShard implements Shard {
         RecordType.CLASSIC_GROUP,
         (key, value) -> groups.put(key.groupId(), new ClassicGroup(context, key.groupId(), value)));
     groups.putAll(ConsumerGroupLoader.restoreAll(context, records));
+    streamsGroups = new StreamsGroups(context, groups, records);
     records.forEach(
         RecordType.OFFSET,
         (key, value) -> {
@@ -101,6 +106,10 @@ public final class GroupShard implements Shard {
     expiryTimer.restart(context.getNumber(GroupSettings.OFFSETS_RETENTION_CHECK_INTERVAL_MS));
   }
 
+  public StreamsGroups getStreamsGroups() {
+    return streamsGroups;
+  }
+
   public ShareGroups getShareGroups() {
     return shareGroups;
   }
@@ -108,7 +117,7 @@ public final class GroupShard implements Shard {
   public CompletableFuture<JoinGroupResponse> join(JoinGroupRequest request, Client client) {
     validateJoin(request, client);
     Group group = groups.get(request.groupId());
-    if (group instanceof ShareGroup) {
+    if (group instanceof ShareGroup || (group instanceof StreamsGroup && !group.isEmpty())) {
       throw new ApiException(ErrorCode.INCONSISTENT_GROUP_PROTOCOL);
     }
     reserveMember(
@@ -200,8 +209,8 @@ public final class GroupShard implements Shard {
     if (group instanceof ConsumerGroup consumer) {
       return consumer;
     }
-    if (group instanceof ShareGroup share) {
-      throw share.createTypeError();
+    if (group instanceof ShareGroup || group instanceof StreamsGroup) {
+      throw GroupLookup.createTypeError(request.groupId(), "consumer");
     }
     if (request.memberEpoch() != ConsumerGroupHeartbeatRequest.JOIN_EPOCH) {
       // An expired member must rejoin, and GROUP_ID_NOT_FOUND is fatal unless it is leaving.

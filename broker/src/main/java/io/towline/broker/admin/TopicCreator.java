@@ -57,13 +57,18 @@ public final class TopicCreator {
 
   /** Creates topics with default settings, with the permissions and quota of a client. */
   void createForClient(List<String> names, Exchange<?, ?> origin) {
-    createTopics(
+    createAsClient(
         names.stream()
             .map(name ->
                 new CreateTopicsRequest.Topic(
                     name, partitionCount, replicationFactor, List.of(), List.of()))
             .toList(),
-        request -> forwarder.sendAsClient(request, origin));
+        origin);
+  }
+
+  /** Creates {@code topics} with the permissions and quota of a client. */
+  public void createAsClient(List<CreateTopicsRequest.Topic> topics, Exchange<?, ?> origin) {
+    createTopics(topics, request -> forwarder.sendAsClient(request, origin));
   }
 
   private void createTopics(

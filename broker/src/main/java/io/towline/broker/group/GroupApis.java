@@ -1,6 +1,7 @@
 package io.towline.broker.group;
 
 import io.towline.broker.activity.LeaderEndOffsets;
+import io.towline.broker.admin.TopicCreator;
 import io.towline.broker.coordinator.CoordinatorListings;
 import io.towline.broker.coordinator.CoordinatorThread;
 import io.towline.broker.manager.DataPlane;
@@ -85,8 +86,10 @@ public final class GroupApis {
     new GroupAdminHandlers(requests, listings).registerApis(registry);
   }
 
-  public void registerShareApis(ApiRegistry registry) {
+  /** Registers the APIs of share groups and streams groups. */
+  public void registerUnfinishedApis(ApiRegistry registry, TopicCreator topicCreator) {
     var requests = new GroupRequests(coordinator, nameCheck);
+    new StreamsGroupHandlers(requests, images, topicCreator).registerApis(registry);
     new ShareGroupHandlers(requests, images).registerApis(registry);
     new ShareOffsetHandlers(requests, images, shareStates, endOffsets).registerApis(registry);
   }

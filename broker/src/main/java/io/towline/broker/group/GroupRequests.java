@@ -127,6 +127,7 @@ record GroupRequests(GroupCoordinator coordinator, TopicNameCheck nameCheck) {
           CONSUMER_GROUP_DESCRIBE,
           HEARTBEAT,
           SHARE_GROUP_DESCRIBE,
+          STREAMS_GROUP_DESCRIBE,
           DESCRIBE_SHARE_GROUP_OFFSETS ->
           Coordinator.Access.READ;
       default -> Coordinator.Access.WRITE;

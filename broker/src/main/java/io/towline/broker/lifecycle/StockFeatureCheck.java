@@ -52,13 +52,13 @@ public final class StockFeatureCheck {
   public static List<Integer> requireAdmission(MetadataImage image, Config config, Network network)
       throws BrokerStartException {
     int brokerId = config.get(NodeSettings.NODE_ID);
-    boolean servesShareGroups = config.get(NodeSettings.UNSTABLE_API_VERSIONS_ENABLE);
+    boolean servesAllGroups = config.get(NodeSettings.UNSTABLE_API_VERSIONS_ENABLE);
     List<Integer> stockIds = PeerCapabilities.listStockBrokerIds(image);
     if (stockIds.isEmpty() || (image.getBroker(brokerId) != null && !stockIds.contains(brokerId))) {
       return List.of();
     }
     List<String> uses =
-        listTopicUses(image, ConfigValidator.supportsTieredTopics(config), servesShareGroups);
+        listTopicUses(image, ConfigValidator.supportsTieredTopics(config), servesAllGroups);
     var silentIds = new ArrayList<Integer>();
     requestGroups(image, stockIds, network)
         .forEach((id, future) -> {
@@ -69,7 +69,7 @@ public final class StockFeatureCheck {
           }
           for (ListGroupsResponse.Group group : response.groups()) {
             String type = group.groupType().toLowerCase(Locale.ROOT);
-            if (GROUP_TYPES.contains(type) && !(servesShareGroups && type.equals("share"))) {
+            if (GROUP_TYPES.contains(type) && !servesAllGroups) {
               uses.add("the %s group '%s'".formatted(type, group.groupId()));
             }
           }
@@ -87,10 +87,7 @@ public final class StockFeatureCheck {
     }
     // While a feature is enabled, stock brokers accept its groups at any time, and wait without an
     // error for the coordinators on Towline brokers. The last stock broker leaves no such peer.
-    List<String> featureNames =
-        listEnabledFeatureNames(image).stream()
-            .filter(name -> !(servesShareGroups && name.equals(Feature.SHARE.featureName())))
-            .toList();
+    List<String> featureNames = servesAllGroups ? List.of() : listEnabledFeatureNames(image);
     if (!featureNames.isEmpty() && !stockIds.equals(List.of(brokerId))) {
       throw new BrokerStartException(
           "Broker %d cannot run Towline beside stock brokers. %s. Or keep stock Kafka on all brokers. See docs/operations/swap.md."
@@ -117,9 +114,9 @@ public final class StockFeatureCheck {
   }
 
   private static List<String> listTopicUses(
-      MetadataImage image, boolean supportsTieredTopics, boolean servesShareGroups) {
+      MetadataImage image, boolean supportsTieredTopics, boolean servesAllGroups) {
     var uses = new ArrayList<String>();
-    if (!servesShareGroups && image.getTopic(TopicNames.SHARE_GROUP_STATE) != null) {
+    if (!servesAllGroups && image.getTopic(TopicNames.SHARE_GROUP_STATE) != null) {
       uses.add("the share groups' topic " + TopicNames.SHARE_GROUP_STATE);
     }
     for (Topic topic : image.getTopics()) {

@@ -3,6 +3,10 @@ package io.towline.coordinator.record;
 import io.towline.protocol.Codec;
 import io.towline.protocol.WireReader;
 import io.towline.protocol.WireWriter;
+import io.towline.protocol.message.streams.TaskAssignment;
+import io.towline.protocol.message.streams.TaskAssignmentCodec;
+import io.towline.protocol.message.streams.Topology;
+import io.towline.protocol.message.streams.TopologyCodec;
 import java.nio.ByteBuffer;
 
 /**
@@ -52,6 +56,18 @@ public record RecordType<K, V>(int code, Codec<K> keyCodec, Codec<V> valueCodec,
       new RecordType<>(15, GroupKeyCodec.INSTANCE, ShareTopicsValueCodec.INSTANCE, 0);
   public static final RecordType<MemberKey, RegexValue> REGEX =
       new RecordType<>(16, MemberKeyCodec.INSTANCE, RegexValueCodec.INSTANCE, 0);
+  public static final RecordType<GroupKey, StreamsEpochValue> STREAMS_EPOCH =
+      new RecordType<>(17, GroupKeyCodec.INSTANCE, StreamsEpochValueCodec.INSTANCE, 0);
+  public static final RecordType<MemberKey, StreamsMemberValue> STREAMS_MEMBER =
+      new RecordType<>(19, MemberKeyCodec.INSTANCE, StreamsMemberValueCodec.INSTANCE, 0);
+  public static final RecordType<GroupKey, TargetEpochValue> STREAMS_TARGET_EPOCH =
+      new RecordType<>(20, GroupKeyCodec.INSTANCE, TargetEpochValueCodec.INSTANCE, 0);
+  public static final RecordType<MemberKey, TaskAssignment> STREAMS_TARGET =
+      new RecordType<>(21, MemberKeyCodec.INSTANCE, TaskAssignmentCodec.INSTANCE, 0);
+  public static final RecordType<MemberKey, StreamsAssignmentValue> STREAMS_ASSIGNMENT =
+      new RecordType<>(22, MemberKeyCodec.INSTANCE, StreamsAssignmentValueCodec.INSTANCE, 0);
+  public static final RecordType<GroupKey, Topology> STREAMS_TOPOLOGY =
+      new RecordType<>(23, GroupKeyCodec.INSTANCE, TopologyCodec.INSTANCE, 0);
 
   /**
    * The only record of {@code __transaction_state}, as {@code transaction.version} 1 and 2 write

@@ -72,12 +72,16 @@ public final class ShardContext {
 
   /** Returns a dynamic group config, such as {@code consumer.session.timeout.ms}. */
   public int getGroupConfig(String groupId, String name) {
+    return (Integer) getGroupValue(groupId, name);
+  }
+
+  /** Like {@link #getGroupConfig}, for a config of any type. */
+  public Object getGroupValue(String groupId, String name) {
     MetadataView metadata = getMetadata();
     Map<String, String> overrides =
         metadata.configs().get(new ConfigResource(ConfigResource.GROUP, groupId));
-    return (Integer)
-        groupConfigs.getValue(
-            metadata, overrides, Objects.requireNonNull(GroupConfigs.KEYS.find(name)));
+    return groupConfigs.getValue(
+        metadata, overrides, Objects.requireNonNull(GroupConfigs.KEYS.find(name)));
   }
 
   public MetadataView getMetadata() {

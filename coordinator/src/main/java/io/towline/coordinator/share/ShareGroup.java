@@ -12,6 +12,7 @@ import io.towline.coordinator.record.TargetAssignmentValue;
 import io.towline.coordinator.record.TargetEpochValue;
 import io.towline.coordinator.shard.Client;
 import io.towline.coordinator.shard.Group;
+import io.towline.coordinator.shard.GroupLookup;
 import io.towline.coordinator.shard.MemberIndex;
 import io.towline.coordinator.shard.MetadataHash;
 import io.towline.coordinator.shard.ShardContext;
@@ -318,7 +319,7 @@ public final class ShareGroup implements Group {
 
   @Override
   public Optional<Set<String>> findSubscribedTopics() {
-    throw createTypeError();
+    throw GroupLookup.createTypeError(groupId, "consumer");
   }
 
   @Override
@@ -329,7 +330,7 @@ public final class ShareGroup implements Group {
   @Override
   public PartitionCheck validateCommit(
       OffsetCommitRequest request, short version, boolean isTransactional) {
-    throw createTypeError();
+    throw GroupLookup.createTypeError(groupId, "consumer");
   }
 
   @Override
@@ -347,10 +348,5 @@ public final class ShareGroup implements Group {
     context.write(RecordType.SHARE_TARGET_EPOCH, key, null);
     context.write(RecordType.SHARE_TOPICS, key, null);
     context.write(RecordType.SHARE_EPOCH, key, null);
-  }
-
-  public ApiException createTypeError() {
-    return new ApiException(
-        ErrorCode.GROUP_ID_NOT_FOUND, "Group %s is not a consumer group.".formatted(groupId));
   }
 }

@@ -7,6 +7,7 @@ import io.towline.coordinator.record.ShareKey;
 import io.towline.coordinator.record.ShareTopicsValue;
 import io.towline.coordinator.shard.Client;
 import io.towline.coordinator.shard.Group;
+import io.towline.coordinator.shard.GroupLookup;
 import io.towline.coordinator.shard.GroupMemory;
 import io.towline.coordinator.shard.ShardContext;
 import io.towline.protocol.ApiException;
@@ -170,13 +171,6 @@ public final class ShareGroups {
   }
 
   private ShareGroup requireGroup(String groupId) {
-    ShardContext.checkLengths(groupId);
-    if (groups.get(groupId) instanceof ShareGroup group) {
-      return group;
-    }
-    throw new ApiException(
-        ErrorCode.GROUP_ID_NOT_FOUND,
-        (groups.containsKey(groupId) ? "Group %s is not a share group." : "Group %s not found.")
-            .formatted(groupId));
+    return GroupLookup.requireGroup(groups, groupId, ShareGroup.class, "share");
   }
 }

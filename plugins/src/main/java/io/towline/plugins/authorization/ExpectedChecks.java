@@ -37,6 +37,14 @@ import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.group.ConsumerGroupHeartbeatRequest;
 import io.towline.protocol.message.group.OffsetCommitRequest;
 import io.towline.protocol.message.group.OffsetDeleteRequest;
+import io.towline.protocol.message.share.AcknowledgedTopic;
+import io.towline.protocol.message.share.AlterShareGroupOffsetsRequest;
+import io.towline.protocol.message.share.DeleteShareGroupOffsetsRequest;
+import io.towline.protocol.message.share.ShareAcknowledgeRequest;
+import io.towline.protocol.message.share.ShareFetchRequest;
+import io.towline.protocol.message.share.ShareGroupHeartbeatRequest;
+import io.towline.protocol.message.share.StateMessages;
+import io.towline.protocol.message.streams.StreamsGroupHeartbeatRequest;
 import io.towline.protocol.message.topic.CreateTopicsRequest;
 import io.towline.protocol.message.topic.DeleteTopicsRequest;
 import io.towline.protocol.message.transaction.AddOffsetsToTxnRequest;
@@ -64,6 +72,8 @@ final class ExpectedChecks {
 
   private static final AttributeKey<Set<Uuid>> UNKNOWN_TOPIC_IDS =
       AttributeKey.valueOf(ExpectedChecks.class, "topicIds");
+  private static final AttributeKey<Set<Uuid>> SHARE_TOPIC_IDS =
+      AttributeKey.valueOf(ExpectedChecks.class, "shareTopicIds");
   private static final int MAX_SESSION_TOPIC_COUNT = 20_000;
   private static final int MAX_NAME_LENGTH = 249;
   private static final int FIRST_BROKER_ADDITION_VERSION = 4;
@@ -165,10 +175,28 @@ final class ExpectedChecks {
         addCheck(DELETE, GROUP, deletion.groupId());
         deletion.topics().forEach(topic -> addCheck(READ, TOPIC, topic.name()));
       }
-      case ConsumerGroupHeartbeatRequest heartbeat -> {
-        addCheck(READ, GROUP, heartbeat.groupId());
-        requireNonNullElse(heartbeat.subscribedTopicNames(), List.<String>of())
-            .forEach(name -> addCheck(DESCRIBE, TOPIC, name));
+      case ConsumerGroupHeartbeatRequest heartbeat ->
+          addMemberChecks(heartbeat.groupId(), heartbeat.subscribedTopicNames());
+      case ShareGroupHeartbeatRequest heartbeat ->
+          addMemberChecks(heartbeat.groupId(), heartbeat.subscribedTopicNames());
+      case StreamsGroupHeartbeatRequest heartbeat ->
+          addMemberChecks(
+              heartbeat.groupId(),
+              heartbeat.topology() == null
+                  ? null
+                  : List.copyOf(heartbeat.topology().listTopicNames()));
+      case ShareFetchRequest fetch ->
+          addShareChecks(fetch.groupId(), fetch.topics(), exchange.connection());
+      case ShareAcknowledgeRequest acknowledgement ->
+          addShareChecks(
+              acknowledgement.groupId(), acknowledgement.topics(), exchange.connection());
+      case AlterShareGroupOffsetsRequest reset -> {
+        addCheck(READ, GROUP, reset.groupId());
+        reset.topics().forEach(topic -> addCheck(READ, TOPIC, topic.topicName()));
+      }
+      case DeleteShareGroupOffsetsRequest deletion -> {
+        addCheck(DELETE, GROUP, deletion.groupId());
+        deletion.topics().forEach(topic -> addCheck(READ, TOPIC, topic.topicName()));
       }
       case InitProducerIdRequest initialization when initialization.transactionalId() == null -> {
         checks.put(new Check(WRITE, TOPIC, null), false);
@@ -180,7 +208,7 @@ final class ExpectedChecks {
         addCheck(WRITE, TRANSACTIONAL_ID, addition.v3AndBelowTransactionalId());
         addition.v3AndBelowTopics().forEach(topic -> addCheck(WRITE, TOPIC, topic.name()));
       }
-      case AddPartitionsToTxnRequest _, WriteTxnMarkersRequest _ ->
+      case AddPartitionsToTxnRequest _, WriteTxnMarkersRequest _, StateMessages.GroupEntries<?> _ ->
           checks.put(Check.CLUSTER_ACTION, false);
       case AddOffsetsToTxnRequest addition -> {
         addCheck(WRITE, TRANSACTIONAL_ID, addition.transactionalId());
@@ -190,6 +218,24 @@ final class ExpectedChecks {
       case IncrementalAlterConfigsRequest change -> addConfigChecks(change.resources());
       default -> {}
     }
+  }
+
+  private void addMemberChecks(String groupId, @Nullable List<String> topicNames) {
+    addCheck(READ, GROUP, groupId);
+    requireNonNullElse(topicNames, List.<String>of())
+        .forEach(name -> addCheck(DESCRIBE, TOPIC, name));
+  }
+
+  /** A share session reads the topics of its connection's earlier requests too. */
+  private void addShareChecks(
+      @Nullable String groupId, List<AcknowledgedTopic> topics, Connection connection) {
+    addCheck(READ, GROUP, groupId);
+    Set<Uuid> topicIds = connection.getOrCreateAttribute(SHARE_TOPIC_IDS, HashSet::new);
+    if (topicIds.size() > MAX_SESSION_TOPIC_COUNT) {
+      topicIds.clear();
+    }
+    topics.forEach(topic -> topicIds.add(topic.topicId()));
+    topicIds.forEach(topicId -> addCheck(READ, TOPIC, resolveName(null, topicId)));
   }
 
   /** A broker checks its own resources, and forwards the others whatever the decision. */

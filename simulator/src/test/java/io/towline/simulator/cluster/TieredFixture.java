@@ -255,11 +255,11 @@ final class TieredFixture implements AutoCloseable {
     failures.close();
   }
 
-  private <R extends Response> R callLeader(Request<R> request) {
+  <R extends Response> R callLeader(Request<R> request) {
     return callNode(cluster.getQuorum().getNode(getPartition().leader()), request);
   }
 
-  private <R extends Response> R callNode(QuorumNode node, Request<R> request) {
+  <R extends Response> R callNode(QuorumNode node, Request<R> request) {
     var response = new CompletableFuture<R>();
     cluster.sendRequest(node, request, TIMEOUT_MS, response::complete);
     cluster.runUntil(response::isDone, TIMEOUT_MS);

@@ -1,5 +1,7 @@
 package io.towline.systemtests.group;
 
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Map;
 import org.apache.kafka.common.serialization.Serdes;
 import org.apache.kafka.streams.KafkaStreams;
@@ -9,8 +11,8 @@ import org.apache.kafka.streams.kstream.Materialized;
 import org.apache.kafka.streams.state.Stores;
 
 /**
- * A Kafka Streams process that counts its input by value. Arguments: the servers and a state
- * directory.
+ * A Kafka Streams process that counts its input by value. Arguments: the servers, a state
+ * directory, and any configs as {@code key=value}.
  */
 final class CountingApplication {
   static final String INPUT_TOPIC = "words";
@@ -27,7 +29,7 @@ final class CountingApplication {
         .mapValues(count -> count.toString())
         .to(OUTPUT_TOPIC);
     var config =
-        new StreamsConfig(
+        new HashMap<>(
             Map.ofEntries(
                 Map.entry("application.id", INPUT_TOPIC),
                 Map.entry("bootstrap.servers", arguments[0]),
@@ -38,7 +40,11 @@ final class CountingApplication {
                 Map.entry("default.value.serde", Serdes.StringSerde.class.getName()),
                 Map.entry("session.timeout.ms", "6000"),
                 Map.entry("heartbeat.interval.ms", "500")));
-    var streams = new KafkaStreams(builder.build(), config);
+    Arrays.stream(arguments)
+        .skip(2)
+        .map(override -> override.split("=", 2))
+        .forEach(pair -> config.put(pair[0], pair[1]));
+    var streams = new KafkaStreams(builder.build(), new StreamsConfig(config));
     streams.setUncaughtExceptionHandler(failure -> {
       failure.printStackTrace();
       Runtime.getRuntime().halt(1);

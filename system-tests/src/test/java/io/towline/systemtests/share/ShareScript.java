@@ -67,9 +67,7 @@ final class ShareScript {
 
   List<String> run() throws IOException {
     connection.send(new ApiVersionsRequestBuilder().build(), 0).apiKeys().stream()
-        .filter(api ->
-            ApiKey.findById(api.apiKey()) != null
-                && ApiKey.findById(api.apiKey()).name().contains("SHARE"))
+        .filter(api -> api.apiKey() >= ApiKey.SHARE_GROUP_HEARTBEAT.id())
         .map(Object::toString)
         .sorted()
         .forEach(transcript::add);

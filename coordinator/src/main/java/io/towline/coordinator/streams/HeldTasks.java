@@ -1,0 +1,218 @@
+package io.towline.coordinator.streams;
+
+import io.towline.coordinator.record.StreamsAssignmentValue;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one member holds on the way to its target. It first gives up what it must, at its old epoch.
+ * Then it takes the new epoch, and gets each new task once no other member conflicts with it.
+ */
+final class HeldTasks {
+  // The values of the state in the record.
+  private static final byte STABLE = 1;
+  private static final byte REVOKING = 2;
+  private static final byte AWAITING_RELEASE = 3;
+
+  final SortedMap<Task, Task.Role> assigned = new TreeMap<>();
+
+  private final SortedMap<Task, Task.Role> revoking = new TreeMap<>();
+
+  /** The member epoch at which each held active task was assigned. */
+  private final Map<Task, Integer> activeEpochs = new HashMap<>();
+
+  /** The members of the group that hold each task or have not yet confirmed giving it up. */
+  private final Map<Task, Set<HeldTasks>> holdersByTask;
+
+  private final Supplier<String> processId;
+  private int epoch;
+  private int previousEpoch = -1;
+  private boolean isAwaitingRelease;
+
+  HeldTasks(Map<Task, Set<HeldTasks>> holdersByTask, Supplier<String> processId) {
+    this.holdersByTask = holdersByTask;
+    this.processId = processId;
+  }
+
+  void restore(StreamsAssignmentValue value) {
+    epoch = value.memberEpoch();
+    previousEpoch = value.previousMemberEpoch();
+    isAwaitingRelease = value.state() != STABLE;
+    restoreTasks(value.warmupTasks(), Task.Role.WARMUP, assigned);
+    restoreTasks(value.standbyTasks(), Task.Role.STANDBY, assigned);
+    restoreTasks(value.activeTasks(), Task.Role.ACTIVE, assigned);
+    restoreTasks(value.revokingWarmupTasks(), Task.Role.WARMUP, revoking);
+    restoreTasks(value.revokingStandbyTasks(), Task.Role.STANDBY, revoking);
+    restoreTasks(value.revokingActiveTasks(), Task.Role.ACTIVE, revoking);
+  }
+
+  StreamsAssignmentValue toValue() {
+    return new StreamsAssignmentValue(
+        epoch,
+        previousEpoch,
+        isRevoking() ? REVOKING : isAwaitingRelease ? AWAITING_RELEASE : STABLE,
+        listTasks(assigned, Task.Role.ACTIVE),
+        listTasks(assigned, Task.Role.STANDBY),
+        listTasks(assigned, Task.Role.WARMUP),
+        listTasks(revoking, Task.Role.ACTIVE),
+        listTasks(revoking, Task.Role.STANDBY),
+        listTasks(revoking, Task.Role.WARMUP));
+  }
+
+  int getEpoch() {
+    return epoch;
+  }
+
+  boolean isRevoking() {
+    return !revoking.isEmpty();
+  }
+
+  boolean isReconciled(int targetEpoch) {
+    return epoch == targetEpoch && !isRevoking() && !isAwaitingRelease;
+  }
+
+  /** The previous epoch is accepted from a member that missed a response and runs nothing else. */
+  boolean acceptsEpoch(int claimedEpoch, @Nullable Map<Task, Task.Role> owned) {
+    return claimedEpoch == epoch
+        || (claimedEpoch == previousEpoch
+            && owned != null
+            && owned.entrySet().stream()
+                .allMatch(entry ->
+                    entry.getValue() == Task.Role.ACTIVE
+                        ? activeEpochs.containsKey(entry.getKey())
+                        : assigned.containsKey(entry.getKey())));
+  }
+
+  boolean hasRunSince(Task task, int claimedEpoch) {
+    return activeEpochs.getOrDefault(task, Integer.MAX_VALUE) <= claimedEpoch;
+  }
+
+  /**
+   * Takes the next step toward {@code target}, and returns whether anything changed. A standby task
+   * becomes active in place, so that it keeps its state.
+   *
+   * @param owned what the member reports that it runs, or null if it did not say
+   */
+  boolean reconcile(
+      int targetEpoch, Map<Task, Task.Role> target, @Nullable Map<Task, Task.Role> owned) {
+    if (isReconciled(targetEpoch) || mayStillRun(owned)) {
+      return false;
+    }
+    boolean hasChanged = releaseRevoked();
+    for (Task task : List.copyOf(assigned.keySet())) {
+      if (!target.containsKey(task)
+          || (assigned.get(task) == Task.Role.ACTIVE && target.get(task) != Task.Role.ACTIVE)) {
+        revoking.put(task, assigned.remove(task));
+      }
+    }
+    if (mayStillRun(owned)) {
+      return true;
+    }
+    hasChanged |= releaseRevoked();
+    if (epoch != targetEpoch) {
+      previousEpoch = epoch;
+      epoch = targetEpoch;
+      hasChanged = true;
+    }
+    for (Map.Entry<Task, Task.Role> entry : target.entrySet()) {
+      if (assigned.get(entry.getKey()) != entry.getValue()
+          && isFree(entry.getKey(), entry.getValue())) {
+        addTask(entry.getKey(), entry.getValue(), epoch, assigned);
+        hasChanged = true;
+      }
+    }
+    isAwaitingRelease = !assigned.equals(target);
+    return hasChanged;
+  }
+
+  /** Keeps a static member's tasks for its next incarnation, under {@code markerEpoch}. */
+  void suspend(int markerEpoch) {
+    releaseRevoked();
+    epoch = markerEpoch;
+    previousEpoch = 0;
+  }
+
+  void releaseAll() {
+    revoking.putAll(assigned);
+    assigned.clear();
+    releaseRevoked();
+  }
+
+  /** A task has one active copy, and one copy in each process, whose members share a directory. */
+  private boolean isFree(Task task, Task.Role role) {
+    return holdersByTask.getOrDefault(task, Set.of()).stream()
+        .filter(holder -> !holder.equals(this))
+        .noneMatch(holder ->
+            (role == Task.Role.ACTIVE && holder.activeEpochs.containsKey(task))
+                || holder.processId.get().equals(processId.get()));
+  }
+
+  private boolean mayStillRun(@Nullable Map<Task, Task.Role> owned) {
+    return isRevoking()
+        && (owned == null
+            || revoking.entrySet().stream()
+                .anyMatch(entry -> owned.get(entry.getKey()) == entry.getValue()));
+  }
+
+  private boolean releaseRevoked() {
+    boolean wasRevoking = isRevoking();
+    for (Task task : revoking.keySet()) {
+      if (assigned.get(task) != Task.Role.ACTIVE) {
+        activeEpochs.remove(task);
+      }
+      if (!assigned.containsKey(task)) {
+        holdersByTask.computeIfPresent(
+            task, (_, holders) -> holders.remove(this) && holders.isEmpty() ? null : holders);
+      }
+    }
+    revoking.clear();
+    return wasRevoking;
+  }
+
+  private void addTask(Task task, Task.Role role, int assignmentEpoch, Map<Task, Task.Role> roles) {
+    roles.put(task, role);
+    holdersByTask.computeIfAbsent(task, _ -> new HashSet<>(2)).add(this);
+    if (role == Task.Role.ACTIVE) {
+      activeEpochs.put(task, assignmentEpoch);
+    }
+  }
+
+  private void restoreTasks(
+      List<StreamsAssignmentValue.Tasks> stored, Task.Role role, Map<Task, Task.Role> roles) {
+    for (StreamsAssignmentValue.Tasks tasks : stored) {
+      int[] epochs = tasks.assignmentEpochs();
+      for (int index = 0; index < tasks.partitions().length; index++) {
+        addTask(
+            new Task(tasks.subtopologyId(), tasks.partitions()[index]),
+            role,
+            epochs == null || index >= epochs.length ? epoch : epochs[index],
+            roles);
+      }
+    }
+  }
+
+  private List<StreamsAssignmentValue.Tasks> listTasks(
+      SortedMap<Task, Task.Role> roles, Task.Role role) {
+    return Task.listIds(roles, role).stream()
+        .map(ids ->
+            new StreamsAssignmentValue.Tasks(
+                ids.subtopologyId(),
+                ids.partitions(),
+                role == Task.Role.ACTIVE
+                    ? Arrays.stream(ids.partitions())
+                        .map(partition ->
+                            activeEpochs.getOrDefault(
+                                new Task(ids.subtopologyId(), partition), epoch))
+                        .toArray()
+                    : null))
+        .toList();
+  }
+}

@@ -1,0 +1,4 @@
+package io.towline.protocol.message.streams;
+
+/** Tasks of one subtopology. */
+public record TaskIds(String subtopologyId, int[] partitions) {}
