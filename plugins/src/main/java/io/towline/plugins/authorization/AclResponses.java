@@ -1,5 +1,10 @@
 package io.towline.plugins.authorization;
 
+import java.util.Iterator;
+import org.apache.kafka.common.resource.ResourceType;
+import org.apache.kafka.common.resource.Resource;
+import org.apache.kafka.common.errors.InvalidRequestException;
+import org.apache.kafka.server.authorizer.AclCreateResult;
 import io.towline.plugins.KafkaTypes;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
@@ -41,11 +46,12 @@ final class AclResponses {
                     acl.operation(),
                     acl.permissionType()))
             .toList();
+    List<AclBinding> validBindings = bindings.stream().filter(AclResponses::hasValidName).toList();
+    Iterator<? extends CompletionStage<AclCreateResult>> stages = authorizer.createAcls(info, validBindings).iterator();
+    var refusal = new AclCreateResult(new InvalidRequestException("The resource name is empty, or a cluster's name is not " + Resource.CLUSTER_NAME + "."));
     return joinResults(
-            authorizer.createAcls(info, bindings),
-            result ->
-                new CreateAclsResponse.Result(
-                    getCode(result.exception()), getMessage(result.exception())))
+        bindings.stream().<CompletionStage<AclCreateResult>>map(binding -> hasValidName(binding) ? stages.next() : CompletableFuture.completedFuture(refusal)).toList(),
+        result -> new CreateAclsResponse.Result(getCode(result.exception()), getMessage(result.exception())))
         .thenApply(results -> new CreateAclsResponse(0, results));
   }
 
@@ -104,6 +110,12 @@ final class AclResponses {
                     entry.getKey().patternType().code(),
                     entry.getValue()))
             .toList());
+  }
+
+  /** As on stock, the plug-in does not see a binding that fails this. */
+  private static boolean hasValidName(AclBinding binding) {
+    ResourcePattern pattern = binding.pattern();
+    return pattern.resourceType() == ResourceType.CLUSTER ? pattern.name().equals(Resource.CLUSTER_NAME) : !pattern.name().isEmpty();
   }
 
   private static DeleteAclsResponse.MatchingAcl toMatch(
