@@ -26,6 +26,9 @@ About 90 call sites ask the authorizer synchronously, on event loops and on the 
 `ExpectedChecks` lists the checks of the requests that act after one permission and then need another. Any other handler runs again with the decisions that it lacked, which is safe if it is read-only or has received no permission.
 Otherwise the connection closes, and `LearnedChecks` adds the missing checks to that client's retry. An API that the list omits is therefore slower, but never allowed by mistake. A regular expression of a consumer group is matched after its request has ended, so it got an asynchronous filter.
 
+A wrong guess: that a read-only handler can always run with a denial first. A peer's ListGroups then counted as a client's, queried its own peers, and three brokers waited for each other until the client timed out.
+Running the existing security tests with an authorizer plug-in found that, and that stock refuses some ACLs before its plug-in sees them. A check that selects a handler's role must be in the list.
+
 `NodeGrants` keeps `CLUSTER_ACTION` while the plug-in fails. Without it, an outage of the plug-in's directory would end every heartbeat, vote and replica fetch.
 
 ## Policies

@@ -1,10 +1,5 @@
 package io.towline.plugins.authorization;
 
-import java.util.Iterator;
-import org.apache.kafka.common.resource.ResourceType;
-import org.apache.kafka.common.resource.Resource;
-import org.apache.kafka.common.errors.InvalidRequestException;
-import org.apache.kafka.server.authorizer.AclCreateResult;
 import io.towline.plugins.KafkaTypes;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
@@ -15,6 +10,7 @@ import io.towline.protocol.message.admin.DeleteAclsResponse;
 import io.towline.protocol.message.admin.DescribeAclsRequest;
 import io.towline.protocol.message.admin.DescribeAclsResponse;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
@@ -23,7 +19,11 @@ import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclBindingFilter;
+import org.apache.kafka.common.errors.InvalidRequestException;
+import org.apache.kafka.common.resource.Resource;
 import org.apache.kafka.common.resource.ResourcePattern;
+import org.apache.kafka.common.resource.ResourceType;
+import org.apache.kafka.server.authorizer.AclCreateResult;
 import org.apache.kafka.server.authorizer.AclDeleteResult;
 import org.apache.kafka.server.authorizer.Authorizer;
 import org.jspecify.annotations.Nullable;
@@ -47,11 +47,24 @@ final class AclResponses {
                     acl.permissionType()))
             .toList();
     List<AclBinding> validBindings = bindings.stream().filter(AclResponses::hasValidName).toList();
-    Iterator<? extends CompletionStage<AclCreateResult>> stages = authorizer.createAcls(info, validBindings).iterator();
-    var refusal = new AclCreateResult(new InvalidRequestException("The resource name is empty, or a cluster's name is not " + Resource.CLUSTER_NAME + "."));
+    Iterator<? extends CompletionStage<AclCreateResult>> stages =
+        authorizer.createAcls(info, validBindings).iterator();
+    var refusal =
+        new AclCreateResult(
+            new InvalidRequestException(
+                "The resource name is empty, or a cluster's name is not "
+                    + Resource.CLUSTER_NAME
+                    + "."));
     return joinResults(
-        bindings.stream().<CompletionStage<AclCreateResult>>map(binding -> hasValidName(binding) ? stages.next() : CompletableFuture.completedFuture(refusal)).toList(),
-        result -> new CreateAclsResponse.Result(getCode(result.exception()), getMessage(result.exception())))
+            bindings.stream()
+                .<CompletionStage<AclCreateResult>>map(binding ->
+                    hasValidName(binding)
+                        ? stages.next()
+                        : CompletableFuture.completedFuture(refusal))
+                .toList(),
+            result ->
+                new CreateAclsResponse.Result(
+                    getCode(result.exception()), getMessage(result.exception())))
         .thenApply(results -> new CreateAclsResponse(0, results));
   }
 
@@ -115,7 +128,9 @@ final class AclResponses {
   /** As on stock, the plug-in does not see a binding that fails this. */
   private static boolean hasValidName(AclBinding binding) {
     ResourcePattern pattern = binding.pattern();
-    return pattern.resourceType() == ResourceType.CLUSTER ? pattern.name().equals(Resource.CLUSTER_NAME) : !pattern.name().isEmpty();
+    return pattern.resourceType() == ResourceType.CLUSTER
+        ? pattern.name().equals(Resource.CLUSTER_NAME)
+        : !pattern.name().isEmpty();
   }
 
   private static DeleteAclsResponse.MatchingAcl toMatch(

@@ -35,6 +35,7 @@ import io.towline.protocol.message.data.OffsetForLeaderEpochRequest;
 import io.towline.protocol.message.data.ProduceRequest;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.group.ConsumerGroupHeartbeatRequest;
+import io.towline.protocol.message.group.ListGroupsRequest;
 import io.towline.protocol.message.group.OffsetCommitRequest;
 import io.towline.protocol.message.group.OffsetDeleteRequest;
 import io.towline.protocol.message.share.AcknowledgedTopic;
@@ -49,6 +50,7 @@ import io.towline.protocol.message.topic.CreateTopicsRequest;
 import io.towline.protocol.message.topic.DeleteTopicsRequest;
 import io.towline.protocol.message.transaction.AddOffsetsToTxnRequest;
 import io.towline.protocol.message.transaction.AddPartitionsToTxnRequest;
+import io.towline.protocol.message.transaction.ListTransactionsRequest;
 import io.towline.protocol.message.transaction.TxnOffsetCommitRequest;
 import io.towline.protocol.message.transaction.WriteTxnMarkersRequest;
 import java.util.EnumSet;
@@ -151,6 +153,10 @@ final class ExpectedChecks {
       case FetchRequest fetch -> addFetchChecks(fetch, exchange.connection());
       case ListOffsetsRequest lookup when lookup.replicaId() < 0 ->
           lookup.topics().forEach(topic -> addCheck(DESCRIBE, TOPIC, topic.name()));
+      // Without this decision, a peer's listing would count as a client's and query the peers
+      // again.
+      case ListGroupsRequest _, ListTransactionsRequest _ ->
+          checks.put(Check.CLUSTER_ACTION, false);
       case ListOffsetsRequest _, OffsetForLeaderEpochRequest _ ->
           checks.put(Check.CLUSTER_ACTION, false);
       case MetadataRequest metadata when metadata.topics() != null ->

@@ -7,6 +7,7 @@ import io.towline.config.Config;
 import io.towline.config.NodeSettings;
 import io.towline.network.Caller;
 import io.towline.network.ConnectionException;
+import io.towline.network.RequestSender;
 import io.towline.network.Server;
 import io.towline.network.transport.NettyNetwork;
 import io.towline.protocol.ApiKey;
@@ -18,6 +19,8 @@ import io.towline.protocol.message.common.ApiVersionsResponse;
 import io.towline.protocol.message.common.ApiVersionsResponseBuilder;
 import io.towline.protocol.message.group.DeleteGroupsRequest;
 import io.towline.protocol.message.group.DeleteGroupsResponse;
+import io.towline.protocol.message.group.ListGroupsRequest;
+import io.towline.protocol.message.group.ListGroupsResponse;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -25,13 +28,17 @@ import java.net.Socket;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
+import org.apache.kafka.common.Endpoint;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.metadata.authorizer.StandardAuthorizer;
 import org.apache.kafka.server.authorizer.Action;
 import org.apache.kafka.server.authorizer.AuthorizableRequestContext;
 import org.apache.kafka.server.authorizer.AuthorizationResult;
+import org.apache.kafka.server.authorizer.AuthorizerServerInfo;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -48,6 +55,12 @@ class AuthorizerAdapterTest {
 
   /** Allows every name but one. */
   public static final class NameAuthorizer extends StandardAuthorizer {
+    /** Its listeners are ready at once. */
+    @Override
+    public Map<Endpoint, ? extends CompletionStage<Void>> start(AuthorizerServerInfo server) {
+      return Map.of();
+    }
+
     @Override
     public List<AuthorizationResult> authorize(
         AuthorizableRequestContext context, List<Action> actions) {
@@ -70,16 +83,18 @@ class AuthorizerAdapterTest {
                 "node.id",
                 "1",
                 "process.roles",
-                "controller",
+                "broker",
                 "listeners",
-                "CONTROLLER://127.0.0.1:" + portReservation.getLocalPort(),
+                "PLAINTEXT://127.0.0.1:" + portReservation.getLocalPort(),
+                "listener.security.protocol.map",
+                "CONTROLLER:PLAINTEXT,PLAINTEXT:PLAINTEXT",
                 "controller.listener.names",
                 "CONTROLLER",
                 "authorizer.class.name",
                 NameAuthorizer.class.getName()));
     authorizer = new AuthorizerAdapter(config, "cluster", metrics);
     network = new NettyNetwork(config);
-    server = network.createServer(NodeSettings.Role.CONTROLLER, authorizer);
+    server = network.createServer(NodeSettings.Role.BROKER, authorizer);
     server.register(
         ApiVersionsRequest.class,
         exchange ->
@@ -88,7 +103,9 @@ class AuthorizerAdapterTest {
                     .setApiKeys(
                         List.of(
                             new ApiVersionsResponse.ApiVersion(
-                                ApiKey.DELETE_GROUPS.id(), (short) 0, (short) 0)))
+                                ApiKey.DELETE_GROUPS.id(), (short) 0, (short) 0),
+                            new ApiVersionsResponse.ApiVersion(
+                                ApiKey.LIST_GROUPS.id(), (short) 0, (short) 0)))
                     .build()));
   }
 
@@ -122,6 +139,28 @@ class AuthorizerAdapterTest {
     assertThat(effectCount).hasValue(1);
   }
 
+  @Test
+  void neverTakesAPeersListingForAClients() {
+    var isPeerByRun = new CopyOnWriteArrayList<Boolean>();
+    server.register(
+        ListGroupsRequest.class,
+        exchange -> {
+          isPeerByRun.add(exchange.caller().isAllowedOnCluster(AclOperation.CLUSTER_ACTION));
+          exchange.sendResponse(new ListGroupsResponse(0, ErrorCode.NONE.code(), List.of()));
+        });
+    server.start();
+
+    createSender().send(new ListGroupsRequest(List.of(), List.of()), TIMEOUT_MS).join();
+
+    assertThat(isPeerByRun).containsExactly(true);
+  }
+
+  private RequestSender createSender() {
+    return network
+        .createClient(NodeSettings.Role.BROKER, "test")
+        .createSender("127.0.0.1", portReservation.getLocalPort());
+  }
+
   private void startServer(Predicate<Caller> precondition) {
     server.register(
         DeleteGroupsRequest.class,
@@ -141,9 +180,6 @@ class AuthorizerAdapterTest {
   }
 
   private CompletableFuture<DeleteGroupsResponse> deleteGroups() {
-    return network
-        .createClient(NodeSettings.Role.CONTROLLER, "test")
-        .createSender("127.0.0.1", portReservation.getLocalPort())
-        .send(new DeleteGroupsRequest(List.of("open", "secret")), TIMEOUT_MS);
+    return createSender().send(new DeleteGroupsRequest(List.of("open", "secret")), TIMEOUT_MS);
   }
 }
