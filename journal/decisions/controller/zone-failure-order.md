@@ -52,6 +52,10 @@ One rack and the leading controller were paused. The producer's request and conn
 
 The latencies above 2 s fit a producer that refreshed its metadata at 1 s, just too early, and waited for a second timeout. The gain is that of the order: these brokers fetched from the leader, so the old pacing worked.
 
+At 68b8ee27, 150 simulated brokers behind relays had 1.2 million partitions, and shared four cores with three controllers of 1 GiB. In one run with a silent rack and leader, the election took 0.6 s,
+the first leader moved at 1.6 s and the last at 7.3 s, and the fences ended at 14 s. The return took 68 s and 2.0 million records, with no further election and no refused connection.
+No controller had a full collection, or more than 550 MiB after any collection. The same with 1,000 brokers was not repeated after [Q-160](../../bugs/quorum/Q-160-isr-changes-starve-voters.md).
+
 The cost of the pacing is a later fence, up to 45 s for 800,000 removals on overloaded brokers. Metadata responses list the failed brokers until then.
 
 ## What no server can shorten
