@@ -85,3 +85,13 @@ it needs a heap of fixed size, and with a growing heap it [lengthened the pauses
 A completed move raises the leader epoch, as on stock. Each follower then interrupts its poll, sends its new epoch, and is told the unchanged high watermark 500 ms later.
 Sending the new position as the interrupt would save a round trip, but a session takes each request as proof that the previous response was applied.
 Omitting the high watermark needs the follower to state its own, and that field already has another meaning between Towline brokers.
+
+## 18 brokers on one machine
+
+Three clusters of each build ran alternately, with three rebalances of 3,000 moves each, and shorter pauses than the baseline's. The later build includes other changes than these.
+The machine's processors waited for its host for 34 to 585 s in a run, and the results follow that wait more than the build. So they show no gain, and miss the targets of 94 and 490 ms. No record was missing.
+
+| Build | Last broker's p99, ms: median (range) | Duration, ms |
+|---|---|---|
+| 9e8db52d | 324 (97 to 521) | 1,003 (504 to 1,575) |
+| 86d529a0 | 226 (100 to 447) | 938 (380 to 1,715) |
