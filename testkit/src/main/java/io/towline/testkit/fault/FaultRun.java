@@ -1,9 +1,12 @@
 package io.towline.testkit.fault;
 
+import io.towline.testkit.AdminOperations;
 import io.towline.testkit.Cluster;
 import io.towline.testkit.ClusterBuilder;
 import io.towline.testkit.Distribution;
 import io.towline.testkit.Node;
+import io.towline.testkit.TieredClusters;
+import io.towline.testkit.Waits;
 import io.towline.testkit.check.Report;
 import io.towline.testkit.history.History;
 import io.towline.testkit.history.HistoryWriter;
@@ -13,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,7 +26,9 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.apache.kafka.clients.admin.FeatureUpdate;
 import org.apache.kafka.clients.admin.UpdateFeaturesOptions;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.replica.RackAwareReplicaSelector;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Starts controllers and four brokers, records a history during faults or an upgrade, and checks
@@ -60,6 +66,11 @@ public record FaultRun(
     NO_TRANSACTIONS,
     /** Only a fence takes a broker's leaderships and keeps it out of ISRs, as on stock. */
     NO_SUSPICION,
+    /**
+     * The topics without compaction are tiered. Without stock brokers, the store fails now and
+     * then.
+     */
+    TIERED_STORAGE,
     /** The brokers are stock 4.4.0. */
     STOCK_BROKERS,
     /** Two brokers are stock 4.4.0, with three fetchers for each leader. */
@@ -110,7 +121,8 @@ public record FaultRun(
                   variants.contains(Variant.QUORUM_CHANGES),
                   !variants.contains(Variant.NO_TRANSACTIONS),
                   history)) {
-        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+        try (StoreOutages _ = startTiering(cluster, recorder.listReplicatedTopics());
+            ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
           schedule
               .createTasks(
                   new NodeControl(cluster, network, recorder.listReplicatedTopics(), history),
@@ -146,6 +158,35 @@ public record FaultRun(
     }
   }
 
+  /** Returns null unless the store is to fail. */
+  private @Nullable StoreOutages startTiering(Cluster cluster, Collection<String> topics)
+      throws ExecutionException, InterruptedException {
+    if (!variants.contains(Variant.TIERED_STORAGE)) {
+      return null;
+    }
+    var resources =
+        topics.stream()
+            .filter(name -> !name.startsWith("__"))
+            .map(name -> new ConfigResource(ConfigResource.Type.TOPIC, name))
+            .toList();
+    for (ConfigResource topic : resources) {
+      var configs =
+          Waits.retryUntilSuccess(
+              "the configs of " + topic.name(),
+              () -> cluster.getAdmin().describeConfigs(List.of(topic)).all().get().get(topic));
+      if (!configs.get("cleanup.policy").value().contains("compact")) {
+        for (var entry : TieredClusters.TOPIC_CONFIGS.entrySet()) {
+          AdminOperations.setConfig(cluster.getAdmin(), topic, entry.getKey(), entry.getValue());
+        }
+        AdminOperations.setConfig(cluster.getAdmin(), topic, "segment.ms", "3000");
+      }
+    }
+    // Stock gives its consumers a fatal error when a read from the store fails.
+    return cluster.getBrokers().stream().anyMatch(broker -> broker.getDistribution().isStock())
+        ? null
+        : new StoreOutages(directory.resolve("store"));
+  }
+
   private Cluster formatCluster() throws IOException {
     var builder = new ClusterBuilder(directory);
     launcher.ifPresent(builder::setLauncher);
@@ -160,6 +201,9 @@ public record FaultRun(
     }
     if (variants.contains(Variant.NO_SUSPICION)) {
       builder.setProperty("towline.controller.suspicion.timeout.ms", "0");
+    }
+    if (variants.contains(Variant.TIERED_STORAGE)) {
+      TieredClusters.useDirectoryStore(builder, directory, 3);
     }
     int stockBrokerCount = variants.contains(Variant.STOCK_BROKERS) ? BROKER_COUNT : 0;
     if (variants.contains(Variant.MIXED_BROKERS)) {
