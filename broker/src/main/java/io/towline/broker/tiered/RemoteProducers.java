@@ -1,5 +1,6 @@
 package io.towline.broker.tiered;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.towline.protocol.record.RecordBatch;
@@ -14,11 +15,13 @@ import io.towline.storage.remote.RemoteStore;
 import io.towline.storage.stock.StockProducers;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Reads the producers and the aborted transactions of remote segments. Thread-safe; no method
@@ -29,6 +32,31 @@ final class RemoteProducers {
       new ObjectCache.Kind<>(AbortedTransactions.class, AbortedTransactions::estimateBytes);
 
   private record AbortsKey(RemoteSegment.Id segment, long endOffset) {}
+
+  /** Finds the next marker of each open transaction. */
+  private static final class MarkerSearch implements SegmentReader.BatchVisitor {
+    final Map<Long, OpenTransactions.Transaction> open = new LinkedHashMap<>();
+    private final AbortedTransactions aborted;
+
+    MarkerSearch(List<OpenTransactions.Transaction> transactions, AbortedTransactions aborted) {
+      this.aborted = aborted;
+      transactions.forEach(transaction -> open.put(transaction.producerId(), transaction));
+    }
+
+    boolean isComplete() {
+      return open.isEmpty();
+    }
+
+    @Override
+    public boolean visitBatch(RecordBatch batch) {
+      TransactionMarker marker = TransactionMarker.parse(batch);
+      OpenTransactions.Transaction ended = marker == null ? null : open.remove(batch.producerId());
+      if (marker != null && ended != null && !marker.isCommit()) {
+        aborted.addRange(ended.producerId(), ended.firstOffset(), batch.baseOffset());
+      }
+      return !isComplete();
+    }
+  }
 
   private final RemoteStore store;
   private final SegmentReader reader;
@@ -90,7 +118,8 @@ final class RemoteProducers {
 
   /**
    * Adds those of the {@code open} transactions at {@code offset} that a later marker aborts to
-   * {@code aborted}.
+   * {@code aborted}. It reads the markers, because a stock replica that started from the store
+   * leaves these transactions out of its indexes.
    */
   private CompletableFuture<Void> resolveTransactions(
       RemoteView view,
@@ -101,58 +130,53 @@ final class RemoteProducers {
     if (open.isEmpty()) {
       return completedFuture(null);
     }
-    SegmentCatalog.Span next = offset >= log.getStartOffset() ? null : view.requireSpan(offset);
-    if (next == null) {
-      return AsyncLoop.submitCall(() -> scanLocalMarkers(log, open, offset, aborted), diskExecutor)
+    if (offset >= log.getStartOffset()) {
+      return AsyncLoop.submitCall(
+              () -> scanLocalMarkers(log, new MarkerSearch(open, aborted), offset), diskExecutor)
           .thenAccept(_ -> {});
     }
-    return readEndedAborts(view, next)
-        .thenCompose(later ->
-            readOpenTransactions(view, next.endOffset())
-                .thenCompose(stillOpen -> {
-                  var remaining = new ArrayList<OpenTransactions.Transaction>();
-                  for (OpenTransactions.Transaction transaction : open) {
-                    if (stillOpen.stream()
-                        .anyMatch(other ->
-                            other.producerId() == transaction.producerId()
-                                && other.firstOffset() < offset)) {
-                      remaining.add(transaction);
-                    } else if (later.spansOffsets(transaction.producerId(), offset - 1, offset)) {
-                      aborted.addRange(
-                          transaction.producerId(),
-                          transaction.firstOffset(),
-                          next.endOffset() - 1);
-                    }
-                  }
-                  return resolveTransactions(view, log, remaining, next.endOffset(), aborted);
-                }));
+    SegmentCatalog.Span next = view.requireSpan(offset);
+    return readOpenTransactions(view, next.endOffset())
+        .thenCompose(later -> {
+          Map<Boolean, List<OpenTransactions.Transaction>> byStaysOpen =
+              open.stream()
+                  .collect(
+                      Collectors.partitioningBy(transaction ->
+                          later.stream()
+                              .anyMatch(other ->
+                                  other.producerId() == transaction.producerId()
+                                      && other.firstOffset() < offset)));
+          var search = new MarkerSearch(requireNonNull(byStaysOpen.get(false)), aborted);
+          CompletableFuture<Void> scan =
+              search.isComplete()
+                  ? completedFuture(null)
+                  : reader.scanBatches(next, offset, search);
+          return scan.thenCompose(_ ->
+              resolveTransactions(
+                  view,
+                  log,
+                  Stream.concat(
+                          requireNonNull(byStaysOpen.get(true)).stream(),
+                          search.open.values().stream())
+                      .toList(),
+                  next.endOffset(),
+                  aborted));
+        });
   }
 
-  private static AbortedTransactions scanLocalMarkers(
-      PartitionLog log,
-      List<OpenTransactions.Transaction> open,
-      long offset,
-      AbortedTransactions aborted)
+  private static MarkerSearch scanLocalMarkers(PartitionLog log, MarkerSearch search, long offset)
       throws IOException {
-    var firstOffsets = new HashMap<Long, Long>();
-    open.forEach(
-        transaction -> firstOffsets.put(transaction.producerId(), transaction.firstOffset()));
     var batches = new BatchCursor(log, offset, log.getHighWatermark());
-    while (!firstOffsets.isEmpty()) {
+    while (!search.isComplete()) {
       ByteBuffer bytes = batches.next();
       if (bytes == null || log.getStartOffset() > offset) {
         throw new IOException(
             "%s has no committed marker after offset=%d for the producers %s"
-                .formatted(log.getDirectory(), offset, firstOffsets.keySet()));
+                .formatted(log.getDirectory(), offset, search.open.keySet()));
       }
-      RecordBatch batch = RecordBatch.wrap(bytes);
-      TransactionMarker marker = TransactionMarker.parse(batch);
-      Long firstOffset = marker == null ? null : firstOffsets.remove(batch.producerId());
-      if (marker != null && firstOffset != null && !marker.isCommit()) {
-        aborted.addRange(batch.producerId(), firstOffset, batch.baseOffset());
-      }
+      search.visitBatch(RecordBatch.wrap(bytes));
     }
-    return aborted;
+    return search;
   }
 
   /** Returns the transactions that a marker in {@code span} aborts. */

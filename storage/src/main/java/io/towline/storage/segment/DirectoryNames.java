@@ -87,10 +87,11 @@ public final class DirectoryNames {
   }
 
   /**
-   * Returns a path for temporary files that are named like a log's, which the next start removes.
+   * Returns a path for temporary files that are named like a log's, which the next start of either
+   * kind of broker removes.
    */
   public static Path getScratchPath(Path dataDirectory, String uniqueName) {
-    return dataDirectory.resolve("scratch." + uniqueName + DELETED_SUFFIX);
+    return dataDirectory.resolve("scratch-0." + uniqueName + DELETED_SUFFIX);
   }
 
   /** Removes a deleted log's files, and keeps the directory as a stray if it has any others. */

@@ -4,12 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.testkit.AdminOperations;
 import io.towline.testkit.Cluster;
-import io.towline.testkit.TieredClusters;
 import io.towline.testkit.TopicAccess;
 import io.towline.testkit.Waits;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -35,12 +33,20 @@ final class TieredPartition implements AutoCloseable {
   private final List<String> committedKeys = new ArrayList<>();
   private final List<String> openKeys = new ArrayList<>();
   private final NavigableMap<Long, Long> offsetsByTimestamp = new TreeMap<>();
-  private final long firstTimestamp = System.currentTimeMillis() - 600_000;
+
+  /** Later than the markers, which a search would otherwise find first. */
+  private final long firstTimestamp = System.currentTimeMillis() + 1_800_000;
 
   TieredPartition(Cluster cluster, int brokerId) throws Exception {
     this.cluster = cluster;
-    var configs = new HashMap<>(TieredClusters.TOPIC_CONFIGS);
-    configs.put("internal.segment.bytes", "16000");
+    var configs =
+        Map.of(
+            "remote.storage.enable",
+            "true",
+            "local.retention.bytes",
+            "1",
+            "internal.segment.bytes",
+            "16000");
     cluster
         .getAdmin()
         .createTopics(List.of(new NewTopic(TOPIC, Map.of(0, List.of(brokerId))).configs(configs)))
@@ -97,14 +103,18 @@ final class TieredPartition implements AutoCloseable {
   }
 
   void verifyReads() {
+    verifyOffsets();
+    assertThat(TopicAccess.readCommitted(cluster, TOPIC))
+        .extracting(ConsumerRecord::key)
+        .containsExactlyElementsOf(committedKeys);
+  }
+
+  void verifyOffsets() {
     // A stock leader fails a search, and resets a consumer, until it has read the metadata.
     cluster.waitUntil(
         "the tiered offset",
         () -> listOffset(OffsetSpec.latestTiered()) >= listOffset(OffsetSpec.earliestLocal()) - 1);
     assertThat(listOffset(OffsetSpec.earliest())).isZero();
-    assertThat(TopicAccess.readCommitted(cluster, TOPIC))
-        .extracting(ConsumerRecord::key)
-        .containsExactlyElementsOf(committedKeys);
     offsetsByTimestamp.forEach((timestamp, offset) -> {
       if (offset % 5 == 0) {
         assertThat(listOffset(OffsetSpec.forTimestamp(timestamp - 1))).isEqualTo(offset);

@@ -34,25 +34,27 @@ class TieredSwapTest {
       partition.writeTransactions();
       partition.waitUntilTiered();
 
+      for (Distribution next : List.of(Distribution.TOWLINE, Distribution.STOCK_4_4)) {
+        stock.swap(next);
+        partition.verifyReads();
+        partition.writeTransactions();
+        partition.waitUntilTiered();
+      }
+
       partition.moveTo(101);
+      partition.verifyReads();
       partition.writeTransactions();
       partition.waitUntilTiered();
-      partition.verifyReads();
 
+      // A new stock replica discards its producer snapshot, so it shows the remote records of the
+      // last transaction as committed, and uploads indexes that agree with that.
       partition.moveTo(102);
-      partition.verifyReads();
+      partition.verifyOffsets();
       partition.writeTransactions();
       partition.waitUntilTiered();
-
-      stock.swap(Distribution.TOWLINE);
-      partition.verifyReads();
-      partition.writeTransactions();
-      partition.waitUntilTiered();
-
-      stock.swap(Distribution.STOCK_4_4);
-      partition.verifyReads();
 
       partition.moveTo(101);
+      partition.verifyReads();
       cluster.getAdmin().deleteTopics(List.of(TieredPartition.TOPIC)).all().get();
       cluster.waitUntil(
           "the deletion of the objects", () -> !Files.exists(store.resolve(TieredPartition.TOPIC)));
