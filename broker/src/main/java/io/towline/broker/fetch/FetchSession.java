@@ -34,6 +34,12 @@ final class FetchSession implements FollowerSession {
   /** The longest poll of a stock follower while it is expected to add a partition. */
   private static final long SHORT_POLL_MS = 25;
 
+  /**
+   * Records from the remote store are awaited this long, as on stock. A later request might find
+   * them evicted.
+   */
+  private static final long MIN_REMOTE_POLL_MS = 500;
+
   private static final long SHORT_POLL_PERIOD_MS = 1_000;
 
   /**
@@ -385,10 +391,18 @@ final class FetchSession implements FollowerSession {
       long nowMs = scheduler.getNowMs();
       boolean isExtended = nowMs >= poll.deadlineMs && isIdle();
       long wakeupMs = isExtended ? poll.idleDeadlineMs : poll.deadlineMs;
+      int minBytes = poll.request.minBytes();
+      if (followerId < 0
+          && wakeupMs != Long.MIN_VALUE
+          && plans.stream().anyMatch(ReadPlan::isAwaitingStore)
+          && plans.stream().noneMatch(ReadPlan::hasRecords)) {
+        wakeupMs = Math.max(wakeupMs, lastUseMs + MIN_REMOTE_POLL_MS);
+        minBytes = Math.max(1, minBytes);
+      }
       if (nowMs < wakeupMs
           && !roundTrip.needsResponse()
           && !isRequestNeeded
-          && !isSatisfied(plans, poll.request.minBytes())) {
+          && !isSatisfied(plans, minBytes)) {
         for (SessionEntry entry : candidates) {
           wakeupMs = Math.min(wakeupMs, entry.getWithholdingEndMs());
         }

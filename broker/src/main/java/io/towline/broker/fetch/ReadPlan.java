@@ -55,6 +55,10 @@ record ReadPlan(
         key, replica, position, bounds, mustReport, isUrgent, fetchThrottle, -1, range);
   }
 
+  boolean isAwaitingStore() {
+    return RemoteLogs.Range.EMPTY.equals(remoteRange);
+  }
+
   boolean hasRecords() {
     return bounds.maxOffset() > position.fetchOffset()
         && !bounds.isRefusal()

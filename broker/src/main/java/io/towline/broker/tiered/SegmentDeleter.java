@@ -29,7 +29,10 @@ final class SegmentDeleter {
   /** Bounds a batch of metadata, and how long one partition occupies a task. */
   private static final int MAX_SEGMENT_COUNT = 100;
 
-  /** An upload and its retries have ended this many copy timeouts after their start. */
+  /**
+   * An upload has ended this many copy timeouts after its start, two of which it may wait for a
+   * thread.
+   */
   private static final int UPLOAD_TIMEOUT_COUNT = 4;
 
   private final LocalBroker broker;

@@ -3,6 +3,7 @@ package io.towline.broker.tiered;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.broker.partition.LocalBroker;
 import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.Throttle;
@@ -16,7 +17,6 @@ import io.towline.storage.log.LogOrigin;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.remote.ProducerReplay;
 import io.towline.storage.remote.RemoteSegment;
-import io.towline.storage.remote.RemoteStoreSettings;
 import io.towline.storage.segment.DirectoryNames;
 import io.towline.storage.segment.Segment;
 import java.io.IOException;
@@ -26,7 +26,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,8 +43,12 @@ final class SegmentUploader {
   private final RemoteProducers producers;
   private final Throttle throttle;
   private final Supplier<Uuid> segmentIds;
-  private final int copyTimeoutMs;
+  private final long intervalMs;
   private final int maxCustomMetadataBytes;
+  private volatile long lastSuccessMs = Long.MIN_VALUE;
+
+  @GuardedBy("this")
+  private long nextProbeMs = Long.MIN_VALUE;
 
   SegmentUploader(
       Config config,
@@ -61,7 +64,7 @@ final class SegmentUploader {
     this.producers = producers;
     this.throttle = throttle;
     this.segmentIds = segmentIds;
-    copyTimeoutMs = config.get(RemoteStoreSettings.COPY_TIMEOUT_MS);
+    intervalMs = config.get(TieredSettings.TASK_INTERVAL_MS);
     maxCustomMetadataBytes = config.get(TieredSettings.CUSTOM_METADATA_MAX_BYTES);
   }
 
@@ -78,8 +81,10 @@ final class SegmentUploader {
       environment.scheduler().schedule(() -> delay.complete(true), throttle.getDelayMs());
       return delay;
     }
+    if (!mayAttempt(catalog, offset)) {
+      return completedFuture(false);
+    }
     throttle.recordBytes(sizeBytes);
-    RemoteSegment earlier = findFailedAttempt(catalog, offset);
     var id =
         new RemoteSegment.Id(
             log.getTopic(), log.getTopicId(), log.getPartition(), segmentIds.get());
@@ -106,8 +111,8 @@ final class SegmentUploader {
                         directory),
                 environment.diskExecutor()))
         .thenCompose(prepared ->
-            startUpload(replica, prepared.segment(), earlier)
-                .thenCompose(segment -> copySegment(replica, log, segment, prepared)))
+            startUpload(replica, prepared.segment())
+                .thenCompose(_ -> copySegment(replica, log, prepared)))
         .whenCompleteAsync((_, _) -> deleteDirectory(directory), environment.diskExecutor())
         .thenApply(_ -> true);
   }
@@ -147,49 +152,50 @@ final class SegmentUploader {
   }
 
   /**
-   * A retry has the id of the failed attempt, so that an outage of the store adds little metadata.
+   * Each attempt needs its own id, since a failed one may still write objects, and adds metadata.
+   * So a partition backs off until the store has worked again, which one attempt per interval
+   * probes.
    */
-  private @Nullable RemoteSegment findFailedAttempt(SegmentCatalog catalog, long offset) {
-    long minTimeMs = broker.getScheduler().getWallClockMs() - copyTimeoutMs;
-    return catalog.listSegments().reversed().stream()
-        .filter(segment ->
-            segment.state() == RemoteSegment.State.COPY_STARTED
-                && segment.brokerId() == broker.getId()
-                && segment.baseOffset() == offset
-                && segment.eventTimeMs() > minTimeMs
-                && catalog.getUploadAgeMs(segment, broker.getScheduler().getNowMs())
-                    < copyTimeoutMs)
-        .findFirst()
-        .orElse(null);
+  private synchronized boolean mayAttempt(SegmentCatalog catalog, long offset) {
+    List<RemoteSegment> attempts =
+        catalog.listSegments().stream()
+            .filter(segment ->
+                segment.state() == RemoteSegment.State.COPY_STARTED
+                    && segment.baseOffset() <= offset
+                    && offset < segment.endOffset())
+            .toList();
+    if (attempts.isEmpty()) {
+      return true;
+    }
+    long nowMs = broker.getScheduler().getNowMs();
+    long ageMs = catalog.getUploadAgeMs(attempts.getLast(), nowMs);
+    if (lastSuccessMs >= nowMs - ageMs
+        || ageMs >= Math.scalb((double) intervalMs, attempts.size() - 2)) {
+      return true;
+    }
+    if (nowMs < nextProbeMs) {
+      return false;
+    }
+    nextProbeMs = nowMs + intervalMs;
+    return true;
   }
 
-  /**
-   * Returns the segment under which the objects may be written: the metadata must name them first.
-   */
-  private CompletableFuture<RemoteSegment> startUpload(
-      PartitionReplica replica, RemoteSegment segment, @Nullable RemoteSegment earlier) {
-    boolean isRetry =
-        earlier != null
-            && earlier.endOffset() == segment.endOffset()
-            && earlier.sizeBytes() == segment.sizeBytes()
-            && earlier.epochs().equals(segment.epochs())
-            && earlier.hasAborts() == segment.hasAborts();
-    RemoteSegment started = earlier != null && isRetry ? earlier : segment;
-    return (isRetry
-            ? metadata.readCatalog(replica.getId())
-            : metadata.writeStates(replica.getId(), List.of(started)))
-        .thenApply(catalog -> {
-          if (catalog.getState(started) != RemoteSegment.State.COPY_STARTED) {
+  /** The metadata must name the objects before they are written. */
+  private CompletableFuture<Void> startUpload(PartitionReplica replica, RemoteSegment segment) {
+    return metadata
+        .writeStates(replica.getId(), List.of(segment))
+        .thenAccept(catalog -> {
+          if (catalog.getState(segment) != RemoteSegment.State.COPY_STARTED) {
             throw new ApiException(
                 ErrorCode.KAFKA_STORAGE_ERROR,
-                "The metadata does not show the start of the " + started);
+                "The metadata does not show the start of the " + segment);
           }
-          return started;
         });
   }
 
   private CompletableFuture<Void> copySegment(
-      PartitionReplica replica, PartitionLog log, RemoteSegment segment, PreparedUpload prepared) {
+      PartitionReplica replica, PartitionLog log, PreparedUpload prepared) {
+    RemoteSegment segment = prepared.segment();
     return environment
         .store()
         .copySegment(segment, prepared.upload())
@@ -220,6 +226,7 @@ final class SegmentUploader {
               .thenCompose(catalog ->
                   switch (catalog.getState(finished)) {
                     case COPY_FINISHED -> {
+                      lastSuccessMs = broker.getScheduler().getNowMs();
                       LOG.info("Uploaded the {}, {} bytes", finished, finished.sizeBytes());
                       yield completedFuture(null);
                     }

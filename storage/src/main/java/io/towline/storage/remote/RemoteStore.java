@@ -31,7 +31,7 @@ public interface RemoteStore extends AutoCloseable {
    */
   record Upload(Path logFile, Path directory, Map<IndexType, byte[]> indexes) {}
 
-  /** Returns the custom metadata once the objects are durable. It may be repeated. */
+  /** Returns the custom metadata once the objects are durable. */
   CompletableFuture<Optional<ByteBuffer>> copySegment(RemoteSegment segment, Upload upload);
 
   /** Returns exactly {@code sizeBytes} of the batches from {@code position} on, or fails. */
