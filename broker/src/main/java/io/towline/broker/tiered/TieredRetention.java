@@ -131,6 +131,7 @@ final class TieredRetention {
         .thenAccept(open -> {
           synchronized (replica) {
             if (guard.allowsCleanup(log)
+                && !broker.isStopping()
                 && replica.getPolicy().tiered().equals(policy)
                 && PreparedUpload.countChanges(log) == changeCount
                 && offset > log.getStartOffset()

@@ -245,6 +245,9 @@ public final class TieredStorage implements RemoteLogs {
   /** Returns whether the partition has more work now. */
   private CompletableFuture<Boolean> maintainPartition(PartitionId id) {
     PartitionReplica replica = replicas.find(id);
+    if (broker.isStopping()) {
+      return completedFuture(false);
+    }
     if (replica == null) {
       return metadata
           .readCatalog(id)

@@ -180,7 +180,7 @@ public final class ClusterScenario implements Scenario {
         settings.putAll(ShareClients.drawSettings(scheduler));
       }
       var cluster = new SimulatedCluster(scheduler, failures, spec, version, settings);
-      if (hasCompaction) {
+      if (hasCompaction || (isTiered && !losesDisks)) {
         cluster.addSecondDirectories();
       }
       if (hasRacks) {

@@ -116,6 +116,9 @@ final class TieredWorkload {
     repeatAction(60, this::writeRecreatedTopic);
     repeatAction(1_500, this::toggleRecreatedTopic);
     repeatAction(2_000, this::reassignPartition);
+    if (cluster.hasTwoDirectories()) {
+      repeatAction(300, this::moveBetweenDirectories);
+    }
     if (random.nextBoolean()) {
       repeatAction(1_500, this::deleteRecords);
     }
@@ -233,6 +236,14 @@ final class TieredWorkload {
         new AlterPartitionReassignmentsRequest.Topic(
             random.nextBoolean() ? TOPIC_NAME : TransactionClients.TOPIC_NAME, List.of(partition));
     sendToController(new AlterPartitionReassignmentsRequest(0, true, List.of(topic)));
+  }
+
+  private void moveBetweenDirectories() {
+    SimulatedBroker broker =
+        cluster.findBroker(scheduler.pickRandom(cluster.getBrokerNodes()).getId());
+    if (broker != null) {
+      broker.moveReplica();
+    }
   }
 
   private void deleteRecords() {

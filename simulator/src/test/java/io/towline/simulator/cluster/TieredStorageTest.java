@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.towline.broker.tiered.TieredSettings;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.data.ListOffsetsRequest;
+import io.towline.simulator.quorum.QuorumNode;
+import io.towline.storage.log.RemotePrefix;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
@@ -121,6 +124,40 @@ class TieredStorageTest {
     assertThat(fixture.fetch(5).errorCode()).isEqualTo(ErrorCode.OFFSET_OUT_OF_RANGE.code());
     assertValues(6, RECORD_COUNT);
     assertThat(fixture.listObjects()).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsRemoteRecordsWhenTheOnlyReplicaLosesItsFileOfThem(boolean losesDirectory) {
+    fixture.reassignPartition(2);
+    fixture.setConfigs(Map.of("local.retention.bytes", "0"));
+    tierRecords();
+    fixture.waitUntilTiered(RECORD_COUNT);
+    Path directory = fixture.getLog(2).getDirectory();
+    QuorumNode node = fixture.cluster.getQuorum().getNode(2);
+    fixture.cluster.findBroker(2).beginShutdown(() -> {});
+    fixture.waitUntil(() -> node.findHost() == null);
+    node.changeDisk(
+        "damage the prefix",
+        disk -> {
+          if (losesDirectory) {
+            disk.erase(directory);
+          } else {
+            disk.replace(RemotePrefix.getPath(directory), new byte[9]);
+          }
+        });
+    node.start();
+    fixture.scheduler.runFor(10_000);
+    assertValues(0, RECORD_COUNT);
+  }
+
+  @Test
+  void expiresRemoteAndLocalRecordsByAge() {
+    tierRecords();
+    fixture.setConfigs(Map.of("retention.ms", "1000"));
+    fixture.waitUntil(() -> fixture.listObjects().isEmpty());
+    fixture.cluster.findBroker(fixture.getPartition().leader()).applyRetention();
+    fixture.waitUntil(() -> fixture.getLeaderLog().getLogStartOffset() == RECORD_COUNT);
   }
 
   @Test

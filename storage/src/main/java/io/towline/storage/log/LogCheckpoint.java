@@ -8,6 +8,7 @@ import io.towline.storage.wal.Revision;
  * What a store's checkpoint says of one log, whose segments durably hold {@code flushed}.
  *
  * @param epochs used only for the offsets of a missing segment; empty if unknown
+ * @param remotePrefix used only if the log's own file of it is missing or damaged
  */
 public record LogCheckpoint(
     LogIdentity identity,
@@ -15,12 +16,29 @@ public record LogCheckpoint(
     long highWatermark,
     CompactionProgress compaction,
     LogOrigin origin,
-    EpochCache epochs) {
+    EpochCache epochs,
+    RemotePrefix remotePrefix) {
+  public LogCheckpoint(
+      LogIdentity identity,
+      Revision flushed,
+      long highWatermark,
+      CompactionProgress compaction,
+      LogOrigin origin,
+      EpochCache epochs) {
+    this(identity, flushed, highWatermark, compaction, origin, epochs, RemotePrefix.NONE);
+  }
+
+  public LogCheckpoint withRemotePrefix(RemotePrefix prefix) {
+    return new LogCheckpoint(identity, flushed, highWatermark, compaction, origin, epochs, prefix);
+  }
+
   public LogCheckpoint withOrigin(LogOrigin newOrigin) {
-    return new LogCheckpoint(identity, flushed, highWatermark, compaction, newOrigin, epochs);
+    return new LogCheckpoint(
+        identity, flushed, highWatermark, compaction, newOrigin, epochs, remotePrefix);
   }
 
   public LogCheckpoint withEpochs(EpochCache newEpochs) {
-    return new LogCheckpoint(identity, flushed, highWatermark, compaction, origin, newEpochs);
+    return new LogCheckpoint(
+        identity, flushed, highWatermark, compaction, origin, newEpochs, remotePrefix);
   }
 }

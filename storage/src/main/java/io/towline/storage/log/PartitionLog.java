@@ -242,7 +242,6 @@ public final class PartitionLog extends Log {
       throws IOException {
     isCreationDurable = true;
     recoveryFiles.loadState(maxStateOffset);
-    remotePrefix.loadFile();
     recoveredEndOffset = getEndOffset();
     highWatermark = Math.clamp(savedHighWatermark, getStartOffset(), getEndOffset());
     synchronized (this) {
@@ -298,7 +297,14 @@ public final class PartitionLog extends Log {
   }
 
   public synchronized LogCheckpoint getCheckpointEntry() {
-    return new LogCheckpoint(identity, flushed, highWatermark, compaction, origin, getEpochs());
+    return new LogCheckpoint(
+        identity,
+        flushed,
+        highWatermark,
+        compaction,
+        origin,
+        getEpochs(),
+        remotePrefix.getPrefix());
   }
 
   /**

@@ -52,7 +52,7 @@ public record RemotePrefix(
     return ChecksummedFile.encode(this::writeTo);
   }
 
-  void writeTo(WireWriter writer) {
+  public void writeTo(WireWriter writer) {
     writer.writeLong(startOffset);
     writer.writeLong(endOffset);
     writer.writeInt(epochs.entries().size());
@@ -68,7 +68,7 @@ public record RemotePrefix(
     }
   }
 
-  static RemotePrefix readFrom(WireReader reader) {
+  public static RemotePrefix readFrom(WireReader reader) {
     long startOffset = reader.readLong();
     long endOffset = reader.readLong();
     var entries = new ArrayList<EpochCache.Entry>();

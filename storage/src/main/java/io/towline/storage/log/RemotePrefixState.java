@@ -9,6 +9,7 @@ import io.towline.storage.wal.WalEntry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.Optional;
 
 /**
  * Keeps the {@link RemotePrefix} of one log. A change precedes the removal of local records in the
@@ -114,25 +115,23 @@ public final class RemotePrefixState {
     return true;
   }
 
-  /** Reads the file, unless the write-ahead log has replaced its content. */
-  void loadFile() throws IOException {
+  /**
+   * Reads the file, or takes the checkpoint's {@code copy} if that is missing or damaged. Without
+   * either, this replica would raise the start offset, and as the leader delete the remote records.
+   */
+  public void loadFile(RemotePrefix copy) throws IOException {
     Disk disk = log.files.getDisk();
     Path path = RemotePrefix.getPath(log.directory);
-    synchronized (log) {
-      if (isUnwritten) {
-        return;
-      }
+    boolean exists = disk.exists(path);
+    Optional<WireReader> content = exists ? ChecksummedFile.read(disk, path) : Optional.empty();
+    if (exists && content.isEmpty() && copy.equals(RemotePrefix.NONE)) {
+      throw new IOException(
+          "%s is damaged. Move %s out of log.dirs, so that the replica is fetched from its leader"
+              .formatted(path, log.directory));
     }
-    if (disk.exists(path)) {
-      // Without the prefix, this replica would raise the start offset, and delete the remote
-      // records.
-      prefix =
-          RemotePrefix.readFrom(
-              ChecksummedFile.read(disk, path)
-                  .orElseThrow(() ->
-                      new IOException(
-                          "%s is damaged. Move %s out of log.dirs, so that the replica is fetched from its leader"
-                              .formatted(path, log.directory))));
+    synchronized (log) {
+      prefix = content.map(RemotePrefix::readFrom).orElse(copy);
+      isUnwritten = content.isEmpty() && !copy.equals(RemotePrefix.NONE);
     }
   }
 }

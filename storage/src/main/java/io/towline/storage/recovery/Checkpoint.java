@@ -9,6 +9,7 @@ import io.towline.storage.disk.Disk;
 import io.towline.storage.log.CompactionProgress;
 import io.towline.storage.log.LogCheckpoint;
 import io.towline.storage.log.LogOrigin;
+import io.towline.storage.log.RemotePrefix;
 import io.towline.storage.wal.LogIdentity;
 import io.towline.storage.wal.Revision;
 import io.towline.storage.wal.WalPosition;
@@ -78,6 +79,14 @@ public record Checkpoint(
     directoryIds.forEach(writer::writeUuid);
     writer.writeLong(previousBrokerEpoch);
     entries.forEach(entry -> writeEpochs(writer, entry.epochs()));
+    for (int index = 0; index < entries.size(); index++) {
+      if (!entries.get(index).remotePrefix().equals(RemotePrefix.NONE)) {
+        writer.writeBoolean(true);
+        writer.writeInt(index);
+        entries.get(index).remotePrefix().writeTo(writer);
+      }
+    }
+    writer.writeBoolean(false);
   }
 
   private static void writeEpochs(WireWriter writer, EpochCache epochs) {
@@ -127,6 +136,11 @@ public record Checkpoint(
     long previousBrokerEpoch = reader.remaining() > 0 ? reader.readLong() : NO_BROKER_EPOCH;
     if (reader.remaining() > 0) {
       entries.replaceAll(entry -> entry.withEpochs(readEpochs(reader)));
+    }
+    // Release 0.3.0 ends the file here, and ignores what follows.
+    while (reader.remaining() > 0 && reader.readBoolean()) {
+      int index = reader.readInt();
+      entries.set(index, entries.get(index).withRemotePrefix(RemotePrefix.readFrom(reader)));
     }
     return new Checkpoint(
         brokerEpoch, previousBrokerEpoch, isClosed, walStart, entries, deletedLogs, directoryIds);

@@ -8,6 +8,7 @@ import io.towline.storage.log.LogCheckpoint;
 import io.towline.storage.log.LogOrigin;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.log.RecoveryFiles;
+import io.towline.storage.log.RemotePrefix;
 import io.towline.storage.segment.LogLoader;
 import io.towline.storage.segment.Segment;
 import io.towline.storage.segment.StrayMarker;
@@ -49,6 +50,7 @@ final class LogReplay {
   /** The epochs at {@code savedVersion} or later, without those that a removal has outdated. */
   private EpochCache savedEpochs = EpochCache.EMPTY;
 
+  private RemotePrefix savedPrefix = RemotePrefix.NONE;
   private long savedVersion;
   private RecoveryFiles.@Nullable PendingCheckpoint checkpoint;
 
@@ -77,6 +79,7 @@ final class LogReplay {
     highWatermark = entry.highWatermark();
     compaction = entry.compaction();
     savedEpochs = entry.epochs();
+    savedPrefix = entry.remotePrefix();
     savedVersion = entry.flushed().version();
   }
 
@@ -139,6 +142,7 @@ final class LogReplay {
       startOffset = strayStartOffset.getAsLong();
       startStates.clear();
       remotePrefix = null;
+      savedPrefix = RemotePrefix.NONE;
     }
     var missingSegments = new MissingSegments(files.getDisk(), directory);
     LogLoader loader = loadSegments(missingSegments);
@@ -183,6 +187,8 @@ final class LogReplay {
     }
     if (remotePrefix != null) {
       log.getRemotePrefix().restoreContent(remotePrefix.readBytes(files));
+    } else {
+      log.getRemotePrefix().loadFile(savedPrefix);
     }
     // The pending checkpoint would retain the batches that it writes.
     log.shrinkCache(0);
