@@ -200,7 +200,7 @@ public final class ReplicaMoves {
     }
     PartitionLog source = move.source.get();
     // The copy lacks the start state, so a crash must not leave it ahead of the source.
-    long startOffset = move.replica.getDurableStartOffset();
+    long startOffset = move.replica.getDurableLocalStartOffset();
     long maxOffset = Math.min(source.getHighWatermark(), source.getDurableEndOffset());
     long offset = Math.max(move.target.get().getEndOffset(), startOffset);
     try {
@@ -236,6 +236,8 @@ public final class ReplicaMoves {
       startCopy(move);
       return;
     }
+    // The copy may outlast its source, and must not start at its first local record then.
+    move.target.copyRemotePrefix(move.source);
     move.target.appendCopy(startOffset, batches);
     boolean isCaughtUp = !batches.hasRemaining() || target.getEndOffset() >= maxOffset;
     Progress progress =

@@ -318,6 +318,10 @@ public final class PartitionReplica {
     return state.getDurableStartOffset();
   }
 
+  public synchronized long getDurableLocalStartOffset() {
+    return state.getDurableLocalStartOffset();
+  }
+
   /** Whether the low watermark cannot reach {@code offset} until a fenced broker returns. */
   public synchronized boolean isDeletionBlocked(long offset) {
     return leader != null

@@ -143,6 +143,10 @@ public final class ReplicaLog {
     }
   }
 
+  public void copyRemotePrefix(ReplicaLog source) {
+    log.getRemotePrefix().savePrefixIfChanged(source.log.getRemotePrefix().getPrefix());
+  }
+
   /** Completes this copy of {@code source} from memory, and returns whether that was possible. */
   boolean completeFrom(ReplicaLog source) {
     long endOffset = source.log.getEndOffset();
@@ -160,7 +164,7 @@ public final class ReplicaLog {
     }
     // The tail or the high watermark can make a recovery choose this log, so they come last.
     long startOffset = source.log.getStartOffset();
-    log.getRemotePrefix().savePrefix(source.log.getRemotePrefix().getPrefix());
+    copyRemotePrefix(source);
     deletePrefix(startOffset, source.encodeStateBefore(startOffset));
     appendCopy(startOffset, tail);
     // The first batch of the tail can start below startOffset.

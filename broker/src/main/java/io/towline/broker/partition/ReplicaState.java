@@ -78,6 +78,10 @@ public final class ReplicaState {
     return durableStart.getOffset();
   }
 
+  public long getDurableLocalStartOffset() {
+    return durableStart.getLocalOffset();
+  }
+
   long getBacklogEndOffset() {
     return Math.min(backlogEndOffset, getLog().getEndOffset());
   }

@@ -69,6 +69,7 @@ final class TieredFixture implements AutoCloseable {
             ClusterSpec.create(1).withObservers(Collections.nCopies(4, Implementation.TOWLINE)),
             MetadataVersion.LATEST,
             settings);
+    cluster.addSecondDirectories();
     ClusterScenario.startCluster(cluster);
     List<CreateTopicsRequest.ConfigEntry> configs =
         List.of(

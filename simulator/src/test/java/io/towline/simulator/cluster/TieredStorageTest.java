@@ -152,6 +152,20 @@ class TieredStorageTest {
   }
 
   @Test
+  void movesATieredReplicaBetweenDirectories() {
+    fixture.reassignPartition(2);
+    tierRecords();
+    Path source = fixture.getLog(2).getDirectory();
+    fixture.waitUntil(() -> {
+      fixture.cluster.findBroker(2).moveReplica();
+      fixture.scheduler.runFor(2_000);
+      return !fixture.getLog(2).getDirectory().equals(source);
+    });
+    fixture.restartBrokers();
+    assertValues(0, RECORD_COUNT);
+  }
+
+  @Test
   void expiresRemoteAndLocalRecordsByAge() {
     tierRecords();
     fixture.setConfigs(Map.of("retention.ms", "1000"));
@@ -249,7 +263,7 @@ class TieredStorageTest {
     fixture.produceRecords(11);
     fixture.cluster.getQuorum().getNode(2).start();
     fixture.waitUntil(() -> fixture.getPartition().isr().length == 2);
-    fixture.waitUntilTiered(TIERED_END);
+    fixture.waitUntilTiered(12);
 
     List<Long> expected =
         Stream.concat(

@@ -81,6 +81,12 @@ public final class RemotePrefixState {
     }
   }
 
+  public void savePrefixIfChanged(RemotePrefix newPrefix) {
+    if (!newPrefix.equals(prefix)) {
+      savePrefix(newPrefix);
+    }
+  }
+
   public long getChangeCount() {
     synchronized (log) {
       return changeCount;
