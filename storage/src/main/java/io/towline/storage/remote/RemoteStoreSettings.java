@@ -4,6 +4,8 @@ import io.towline.config.Setting;
 
 /** The settings of a {@link RemoteStore}. */
 public final class RemoteStoreSettings {
+  private static final int DEFAULT_COPIER_COUNT = 10;
+
   public static final Setting<String> CLASS_NAME =
       Setting.defineString(
           "remote.log.storage.manager.class.name",
@@ -27,10 +29,11 @@ public final class RemoteStoreSettings {
           "The number of concurrent reads from the remote store.");
   public static final Setting<Integer> COPIER_THREAD_COUNT =
       Setting.defineInt(
-          "remote.log.manager.copier.thread.pool.size",
-          10,
-          1,
-          "The number of partitions that upload or delete remote segments at once.");
+              "remote.log.manager.copier.thread.pool.size",
+              DEFAULT_COPIER_COUNT,
+              -1,
+              "The number of partitions that upload or delete remote segments at once. Below 1, the default applies.")
+          .map(count -> count > 0 ? count : DEFAULT_COPIER_COUNT);
   public static final Setting<Integer> READ_TIMEOUT_MS =
       Setting.defineInt(
           "towline.remote.log.read.timeout.ms",
