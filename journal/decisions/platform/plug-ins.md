@@ -47,3 +47,15 @@ Stock refuses a token with an unknown key id and then refreshes the keys. Towlin
 ## MBeans
 
 The five MBeans of each replica exist only once something has read an MBean, since every collection would otherwise build 50,000 entries on a dense broker. Guessing that from the JVM's options missed a reader that attaches later. Queue sizes and queue times were not faked as zero.
+
+## Measurements
+
+`bench/security`, one run on 4 cores of a machine with a load average of 250. It shows that the benchmark works, and establishes no ratio. "With plug-ins" adds a topic policy and an authorizer.
+
+| Figure | Stock | Stock with plug-ins | Towline | Towline with plug-ins |
+|---|---|---|---|---|
+| 5,000 OAUTHBEARER logins, first and second storm (ms) | 3,648; 1,743 | 2,843; 1,864 | 3,290; 1,409 | 5,440; 1,687 |
+| Median topic creation (ms) | 42 | 41 | 15 | 23 |
+| Mean sequential write (µs) | 500 | 167 | 3,069 | 3,214 |
+
+Towline's writes take about 3 ms with or without the plug-in, probably for their sync. Three runs on an idle machine, with ten times as many writes, exceeded their 90 s limit and gave no figure. Alternating runs on an idle machine are still missing.

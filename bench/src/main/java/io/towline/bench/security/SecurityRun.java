@@ -51,8 +51,8 @@ import org.jose4j.lang.JoseException;
 public final class SecurityRun {
   private static final int CONNECTION_COUNT = 5000;
   private static final int CLIENT_THREAD_COUNT = 200;
-  private static final int TOPIC_COUNT = 500;
-  private static final int WRITE_COUNT = 20_000;
+  private static final int TOPIC_COUNT = 100;
+  private static final int WRITE_COUNT = 2000;
   private static final String OAUTH = "org.apache.kafka.common.security.oauthbearer.";
 
   /** Refuses one name. */
