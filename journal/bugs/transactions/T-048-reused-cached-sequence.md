@@ -44,6 +44,6 @@
 [One rule](../../decisions/replication/retry-classification.md) replaces the timestamp rules and the leader's checksums above, and closes their four expected failures (`RetryComparisonTest`).
 The guess that followers would have to decompress every batch was wrong: they need only the cached batches that they delete or compact.
 
-**Still open, as on stock:** a leader without the batch or its checksum confirms other records, unless they are kafkajs's, or have a later timestamp and are franz-go's, kafka-python's or [for the last batch](T-072-retry-of-deleted-batch.md).
-For earlier batches, 0.3.0 also refused an unrecognized client's later timestamp there, and with it valid retries. Both send the same request to the same state, so no answer is right for both.
+**Still open, as on stock:** a leader without the batch or its checksum confirms other records, unless they are kafkajs's, or franz-go's or kafka-python's with a later timestamp.
+0.3.0 also refused an unrecognized client's later timestamp there, and with it valid retries. Both send the same request to the same state, so no answer is right for both.
 Sarama's records that differ only in headers also equal its retry. Expected to fail: `RetryComparisonTest.confirmsARenewedRetryByItsSequencesWithoutAChecksum`.
