@@ -46,3 +46,10 @@ The stall of 9 s recurred at 306 brokers. One move waited for a target on the ma
 
 **A zone's power loss**, with the leader, stalled producers for up to 22.6 s. The election took 0.5 s, suspicion began after 1.4 s, and fencing lasted over 7 s. After the restart, the first broker was unfenced in 28 s, and
 a third of the partitions were still under-replicated after 107 s, when the run ended. All machines were saturated meanwhile, and produce p99 was 2 to 4.7 s.
+
+## Questions for a second run
+
+1. What do the packed image, the batched completions and the thread priorities gain on real machines, at 300 and at 1,000 brokers? Priorities matter only on a saturated machine with a tunnel.
+2. How do 1,000 brokers compare with 300 that share machines equally, and an idle broker with one of 21?
+3. Does the new order of a zone's records shorten the stall, and does its return complete?
+4. Do 300 brokers take 2 million records a second from 40,000 producers through a rebalance? One machine has neither the descriptors nor the disks.
