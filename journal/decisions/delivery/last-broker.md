@@ -33,8 +33,21 @@ with them at 400 producers, and 75 to 76 against 73 to 79 us at 1,200. Large bat
 | Option | Result on a starved broker: delay after the commit in three rebalances, in ms |
 |---|---|
 | C1 at nice 0 | Medians 67, 43, 66 against 174, 69, 42, and maxima no better. Rejected |
-| Replay at nice -10 (`-XX:JavaPriority7_To_OSPriority=-10`) | Medians 19, 20, 15 and 13, 13, 14 against 39, 18, 49 and 56, 29, 36. Maxima 62 to 756 against 154 to 709. Off by default, since it needs a privilege |
+| Replay at nice -10 (`-XX:JavaPriority7_To_OSPriority=-10`) | Medians 19, 20, 15 and 13, 13, 14 against 39, 18, 49 and 56, 29, 36. Maxima 62 to 756 against 154 to 709. It needs a privilege, and does nothing without one |
+| **That for the Raft, relay, heartbeat and collection threads too** (chosen) | On half of 102 machines of [one cluster](../../measurements/1000-brokers.md), the last broker's p99 in four rebalances was 335, 303, 226 and 293, against 356, 387, 427 and 565 on the other half. That half's steal time was higher in the last two. The 90th percentiles were equal |
 | Lowering other threads, which needs none | Not built. Those that no producer waits for have under 8% of the JVM's samples, and over half of the machine's CPU time was outside the JVM |
+
+## The cost of each commit and of idle time
+
+[1,020 real brokers](../../measurements/1000-brokers.md) were limited by their processors even between rebalances.
+
+| Change | Reason | Gain by itself |
+|---|---|---|
+| A batch of only completions waits until the slow Towline brokers have applied the previous one, unless that was full | Behind relays the leader took a batch for delivered at its commit, so a rebalance had about 200 batches besides the probes at 306 brokers, and 850 at 1,020 | About 35 such batches at 306, on another cluster. The duration was not isolated |
+| A broker writes its metadata log every 200 ms or 1 MiB | Each commit woke the disk thread, and then the Raft thread again | That thread's time in 22 to 24 s fell from 54 to 8 ms at 306 brokers, between two clusters |
+| The latency check visits only followers with recent samples, and the producers' memory is recounted every 30 s while it is low | They took 0.8% of a core at 1,020 brokers | Not timed alone |
+
+Two ideas were not built. A hedge every 100 ms would save 2.5% of the steady packets, and leave little margin to the limit of 200 ms. Fewer fetches after a change of a partition's epoch would help only idle partitions.
 
 ## Not changed
 
