@@ -23,6 +23,7 @@ The successor then omits the partition, and gives its entries to the claimant al
 - **The hand-back.** A listing may have asked one broker before the end of a claim and the other after it. So a claim ends for each client id only when that id has not listed for 60 s,
   and then neither error can occur. A fixed end would only have moved the duplicates by a minute.
 - **The limit.** A claim ends after 5 minutes in any case, so that a monitor does not depend on the claimant forever. An id that has listed all that time then gets duplicates for 60 s, as it did after the move before.
+- **A further move to stock** suspends the claim after 60 s, since stock lists the partition whatever was claimed ([Q-180](../../bugs/quorum/Q-180-claim-outlasts-move-to-stock.md)).
 - **A new cluster** has no claims. The first version also claimed after a broker's first unfencing, and failed `GroupReadTest.listsIdsThatMoveBetweenTheRequestsOfASlowListing`, which asks the successor alone.
 - **A fenced claimant** loses its claims at once. The successor remembers its omissions, so a claimant that restarts within a listing still supplies the entries.
 - **ListGroups version 0 ignores claims.** As far as we know, librdkafka's `rd_kafka_list_groups` sends it, and then describes each group at the broker that listed it, so it needs the entry from the coordinator.

@@ -68,9 +68,6 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
   private final Supplier<CompletableFuture<Void>> metadataBarrier;
   private final Function<List<String>, Request<?>> claimRequest;
 
-  /** By partition index: until when a successor may rely on this broker's claim. */
-  private final Map<Integer, Long> claimEndTimesMs = new HashMap<>();
-
   /** By partition index; {@code Long.MAX_VALUE} while this broker leads. */
   private final Map<Integer, Long> resignationTimesMs = new HashMap<>();
 
@@ -87,6 +84,7 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
 
   private final ListingHistory history = new ListingHistory();
   private final ListingClaims claims = new ListingClaims(history);
+  private final SentClaims sentClaims = new SentClaims();
 
   /**
    * @param metadataBarrier waits until {@code plane} has applied all that is committed
@@ -141,9 +139,12 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
     for (int index = 0; index < partitionCount; index++) {
       Partition previous = requireNonNull(previousTopic).requirePartition(index);
       Partition current = topic == null ? null : topic.getPartition(index);
+      int changedIndex = index;
+      if (current != null && current.leader() != previous.leader()) {
+        scheduler.execute(() -> sentClaims.recordMove(changedIndex, current.leader(), scheduler.getNowMs()));
+      }
       if (!previous.hasLeader()) {
-        int leaderlessIndex = index;
-        scheduler.execute(() -> recordMissingLeader(leaderlessIndex));
+        scheduler.execute(() -> recordMissingLeader(changedIndex));
       } else if (previous.leader() == broker.getId()
           && current != null
           && current.leader() != broker.getId()) {
@@ -180,9 +181,7 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
     }
     RequestSender sender = senders.findSender(successorId);
     if (sender != null) {
-      // The last term covers a claim that the successor receives late.
-      indexes.forEach(
-          index -> claimEndTimesMs.put(index, nowMs + ListingClaims.MAX_DURATION_MS + OVERLAP_MS));
+      indexes.forEach(index -> sentClaims.addClaim(index, successorId, nowMs));
       List<String> claim = ListingSelectors.createClaim(indexes, broker.getId()).encode();
       var _ = sender.send(claimRequest.apply(claim), PEER_TIMEOUT_MS);
     }
@@ -386,7 +385,7 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
       // Before a restart, this broker may have led any of its replicas. A partition without a
       // leader fails the listing, which would otherwise omit its entries.
       if (isLeader
-          || claimEndTimesMs.getOrDefault(index, Long.MIN_VALUE) > overlapStartMs
+          || sentClaims.mustList(index, partition.leader(), partition.hasLeader() && !knowsSelectors(partition.leader()), scheduler.getNowMs())
           || resignationTimesMs.getOrDefault(index, Long.MIN_VALUE) > overlapStartMs
           || (history.hasRecentlyStarted(scheduler.getNowMs())
               && partition.hasReplica(broker.getId()))) {

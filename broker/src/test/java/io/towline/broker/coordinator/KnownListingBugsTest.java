@@ -42,6 +42,18 @@ class KnownListingBugsTest {
     assertThatThrownBy(() -> assertThat(isSupplied).isFalse()).isInstanceOf(AssertionError.class);
   }
 
+  // journal/bugs/quorum/Q-181-outdated-broker-list.md
+  @Test
+  void suppliesAClientWhoseBrokerListIsOlderThanTheOverlapPeriod() {
+    history.recordServingStart(0);
+
+    boolean isSupplied =
+        history.mayBeOmitted(
+            CLIENT_HASH, 0, /* hasReturned= */ false, /* hasCurrentBrokers= */ false, 70_000);
+
+    assertThatThrownBy(() -> assertThat(isSupplied).isTrue()).isInstanceOf(AssertionError.class);
+  }
+
   /**
    * A new librdkafka connection sets {@code hasCurrentBrokers}, even with an outdated broker list.
    */
