@@ -141,7 +141,8 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
       Partition current = topic == null ? null : topic.getPartition(index);
       int changedIndex = index;
       if (current != null && current.leader() != previous.leader()) {
-        scheduler.execute(() -> sentClaims.recordMove(changedIndex, current.leader(), scheduler.getNowMs()));
+        scheduler.execute(
+            () -> sentClaims.recordMove(changedIndex, current.leader(), scheduler.getNowMs()));
       }
       if (!previous.hasLeader()) {
         scheduler.execute(() -> recordMissingLeader(changedIndex));
@@ -385,7 +386,11 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
       // Before a restart, this broker may have led any of its replicas. A partition without a
       // leader fails the listing, which would otherwise omit its entries.
       if (isLeader
-          || sentClaims.mustList(index, partition.leader(), partition.hasLeader() && !knowsSelectors(partition.leader()), scheduler.getNowMs())
+          || sentClaims.mustList(
+              index,
+              partition.leader(),
+              partition.hasLeader() && !knowsSelectors(partition.leader()),
+              scheduler.getNowMs())
           || resignationTimesMs.getOrDefault(index, Long.MIN_VALUE) > overlapStartMs
           || (history.hasRecentlyStarted(scheduler.getNowMs())
               && partition.hasReplica(broker.getId()))) {
