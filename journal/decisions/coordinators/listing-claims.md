@@ -23,6 +23,9 @@ The successor then omits the partition, and gives its entries to the claimant al
 - **The hand-back.** A listing may have asked one broker before the end of a claim and the other after it. So a claim ends for each client id only when that id has not listed for 60 s,
   and then neither error can occur. A fixed end would only have moved the duplicates by a minute.
 - **The limit.** A claim ends after 5 minutes in any case, so that a monitor does not depend on the claimant forever. An id that has listed all that time then gets duplicates for 60 s, as it did after the move before.
+- **Removing that limit** was considered and not built. A default client id is rarely idle for 60 s, so its claim would never end, and each bounded error would become permanent:
+  a client with that id that asks only the successor lacks the partitions, and one that sends version 0 gets them twice. The claimant would also have to query the successor forever,
+  since it cannot see whether an id still lists there. A successor that skips the images in which a restarted claimant was fenced would omit entries that no broker lists.
 - **A further move to stock** suspends the claim after 60 s, since stock lists the partition whatever was claimed ([Q-180](../../bugs/quorum/Q-180-claim-outlasts-move-to-stock.md)).
 - **A new cluster** has no claims. The first version also claimed after a broker's first unfencing, and failed `GroupReadTest.listsIdsThatMoveBetweenTheRequestsOfASlowListing`, which asks the successor alone.
 - **A fenced claimant** loses its claims at once. The successor remembers its omissions, so a claimant that restarts within a listing still supplies the entries.
