@@ -6,6 +6,6 @@
 - **Cause:** a range that awaits `sendfile` keeps its file open. Stock closes the file after `log.segment.delete.delay.ms`, which breaks the response.
 - **Rejected, by reading:** closing the file from the storage's thread, since an event loop may be passing its descriptor to `sendfile`, and the number can be reused. Truncating it would
   zero pages that a socket holds.
-- **Fix:** the cache of open files marks each lease of a deleted or replaced file. A response with leases checks them once a second on its event loop, and closes its connection 10 s after it first finds such a mark.
-  The delay lets a consumer that is reading finish. A deadline for every response was rejected: it would disconnect a paused consumer that costs nothing.
+- **Fix:** the cache of open files marks each lease of a deleted or replaced file. A response with leases checks them once a second on its event loop, and closes its connection if it has such a mark and has written nothing for 10 s.
+  A fixed 10 s from the mark starved slow consumers ([R-200](../replication/R-200-slow-reader-of-compacted-log.md)). A deadline for every response was rejected: it would disconnect a paused consumer that costs nothing.
 - **Test:** `VerifiedReadTest.reportsALeaseAsObsoleteOnceItsFileIsDeleted`, `ResponseBuffersTest`, `HeavyClientTest.freesDeletedSegmentsWhileFileRegionsAreUnread`.

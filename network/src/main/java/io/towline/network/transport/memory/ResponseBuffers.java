@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.UnpooledDirectByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.DefaultFileRegion;
 import io.netty.channel.FileRegion;
 import io.netty.util.AbstractReferenceCounted;
@@ -32,8 +33,11 @@ public final class ResponseBuffers extends AbstractReferenceCounted {
 
   private static final int LEASE_CHECK_INTERVAL_MS = 1000;
 
-  /** A client has this many intervals to receive a range of a file that has been deleted. */
-  private static final int MAX_OBSOLETE_CHECK_COUNT = 10;
+  /** A client that holds a deleted file open may read nothing for this many intervals. */
+  private static final int MAX_STALLED_CHECK_COUNT = 10;
+
+  /** The message that a channel is writing, by identity, and the bytes that it has written of it. */
+  private record WritePosition(int messageHash, long writtenBytes) {}
 
   private final List<ByteBuf> buffers = new ArrayList<>(1);
   private final List<FileLease> leases = new ArrayList<>();
@@ -41,7 +45,8 @@ public final class ResponseBuffers extends AbstractReferenceCounted {
   private long sizeBytes;
   private long fileBytes;
   private @Nullable ScheduledFuture<?> leaseTimer;
-  private int obsoleteCheckCount;
+  private @Nullable WritePosition writePosition;
+  private int stalledCheckCount;
 
   /** Returns the size of the buffers. */
   public long getSizeBytes() {
@@ -84,7 +89,7 @@ public final class ResponseBuffers extends AbstractReferenceCounted {
 
   /**
    * Returns a message that sends {@code file} and keeps it open, or null if it is not leased.
-   * {@code channel} is closed if it keeps a deleted file open by not taking the message.
+   * {@code channel} is closed if it keeps a deleted file open and stops reading.
    */
   public @Nullable FileRegion createRegion(Records.File file, Channel channel) {
     FileLease lease = leasesByRegion.get(file);
@@ -134,8 +139,14 @@ public final class ResponseBuffers extends AbstractReferenceCounted {
   }
 
   private void checkLeases(Channel channel) {
-    if (leases.stream().anyMatch(FileLease::isObsolete)
-        && ++obsoleteCheckCount > MAX_OBSOLETE_CHECK_COUNT) {
+    ChannelOutboundBuffer output = channel.unsafe().outboundBuffer();
+    if (output == null || leases.stream().noneMatch(FileLease::isObsolete)) {
+      return;
+    }
+    var position = new WritePosition(System.identityHashCode(output.current()), output.currentProgress());
+    stalledCheckCount = position.equals(writePosition) ? stalledCheckCount + 1 : 0;
+    writePosition = position;
+    if (stalledCheckCount >= MAX_STALLED_CHECK_COUNT) {
       channel
           .pipeline()
           .fireExceptionCaught(
