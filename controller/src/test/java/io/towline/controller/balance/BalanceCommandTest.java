@@ -17,6 +17,8 @@ import io.towline.protocol.message.cluster.UnregisterBrokerRequest;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The commands, in a cluster whose log has no switch, as after a swap from stock. */
 class BalanceCommandTest {
@@ -58,8 +60,10 @@ class BalanceCommandTest {
     assertThat(cluster.countReplicas(7)).isZero();
   }
 
-  @Test
-  void rebalancesOnceAndAdoptsManualPartitionsOnRequest() {
+  /** A new topic's initial size counts as traffic at first, which may use the 8% tolerance. */
+  @ParameterizedTest
+  @CsvSource({"0, 17", "20, 16"})
+  void rebalancesOnceAndAdoptsManualPartitionsOnRequest(int delayMinutes, int maxReplicaCount) {
     assertThat(cluster.sendCommand(new BalanceCommand.Start(false))).isEqualTo(ErrorCode.NONE);
     assertThat(cluster.getStatus().activity()).isEqualTo(Activity.PLANNING);
     cluster.runFor(MINUTE_MS);
@@ -68,12 +72,11 @@ class BalanceCommandTest {
     for (int index = 0; index < 20; index++) {
       cluster.controller.createTopic("manual-" + index, 0, 1, 2);
     }
-    // The initial size of a new topic counts as traffic at first.
-    cluster.runFor(20 * MINUTE_MS);
+    cluster.runFor(delayMinutes * MINUTE_MS);
     runCommand(new BalanceCommand.Start(false));
     assertThat(cluster.countReplicas(0)).isEqualTo(20);
     runCommand(new BalanceCommand.Start(true));
-    assertThat(cluster.countReplicas(0)).isEqualTo(16);
+    assertThat(cluster.countReplicas(0)).isBetween(16, maxReplicaCount);
   }
 
   @Test

@@ -36,7 +36,9 @@ public final class ResponseBuffers extends AbstractReferenceCounted {
   /** A client that holds a deleted file open may read nothing for this many intervals. */
   private static final int MAX_STALLED_CHECK_COUNT = 10;
 
-  /** The message that a channel is writing, by identity, and the bytes that it has written of it. */
+  /**
+   * The message that a channel is writing, by identity, and the bytes that it has written of it.
+   */
   private record WritePosition(int messageHash, long writtenBytes) {}
 
   private final List<ByteBuf> buffers = new ArrayList<>(1);
@@ -143,7 +145,8 @@ public final class ResponseBuffers extends AbstractReferenceCounted {
     if (output == null || leases.stream().noneMatch(FileLease::isObsolete)) {
       return;
     }
-    var position = new WritePosition(System.identityHashCode(output.current()), output.currentProgress());
+    var position =
+        new WritePosition(System.identityHashCode(output.current()), output.currentProgress());
     stalledCheckCount = position.equals(writePosition) ? stalledCheckCount + 1 : 0;
     writePosition = position;
     if (stalledCheckCount >= MAX_STALLED_CHECK_COUNT) {
