@@ -1,10 +1,13 @@
 package io.towline.server.local;
 
+import io.towline.config.Config;
 import io.towline.config.ConfigFile;
+import io.towline.metadata.config.ConfigValidator;
 import io.towline.protocol.Uuid;
 import io.towline.server.client.ToolClient;
 import io.towline.server.format.FormatOptions;
 import io.towline.server.format.NodeFormatter;
+import io.towline.storage.remote.RemoteStoreSettings;
 import io.towline.storage.witness.MemoryWitnesses;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -37,6 +40,7 @@ public record ClusterLayout(Path directory, int controllerCount, int brokerCount
     for (int nodeId : getNodeIds()) {
       var properties = new Properties();
       properties.putAll(buildConfig(nodeId));
+      properties.putAll(buildStoreConfig(overrides));
       properties.putAll(overrides);
       try (OutputStream output = Files.newOutputStream(getConfigFile(nodeId))) {
         properties.store(
@@ -106,6 +110,27 @@ public record ClusterLayout(Path directory, int controllerCount, int brokerCount
     return IntStream.range(basePort, basePort + getPortCount())
         .filter(port -> !isFree(port))
         .findFirst();
+  }
+
+  /**
+   * Gives the brokers a shared directory as their remote store, if they have tiered storage and no
+   * other.
+   */
+  private Map<String, String> buildStoreConfig(Map<String, String> overrides) throws IOException {
+    if (!ConfigValidator.supportsTieredTopics(new Config("--set", overrides))
+        || overrides.containsKey(RemoteStoreSettings.CLASS_NAME.name())) {
+      return Map.of();
+    }
+    int replicationFactor = Math.clamp(getBrokerIds().size(), 1, 3);
+    return Map.of(
+        RemoteStoreSettings.CLASS_NAME.name(),
+        "io.towline.plugins.store.DirectoryStore",
+        "rsm.config.directory",
+        Files.createDirectories(directory.resolve("remote")).toString(),
+        "rlmm.config.remote.log.metadata.topic.replication.factor",
+        Integer.toString(replicationFactor),
+        "rlmm.config.remote.log.metadata.topic.min.isr",
+        replicationFactor < 3 ? "1" : "2");
   }
 
   private Map<String, String> buildConfig(int nodeId) {

@@ -1,0 +1,50 @@
+# Tiered storage
+
+**Problem.** One tiered topic kept every broker of a cluster on stock, and a move copied a replica's whole history. The rules are in [the design](../../../docs/design/tiered-storage.md).
+
+## Where the start offset lives
+
+| Option | Outcome |
+|---|---|
+| Redefine the log's start offset, and add a local one, as stock does | Every user of the start offset in recovery, strays, compaction and producer state would need review |
+| Derive the start offset and epochs from `__remote_log_metadata` | Nothing to store, but DeleteRecords inside a segment is not in those records, and a rollback needs the epochs without a running cluster |
+| **Keep the start offset local, and add a remote prefix** | Local deletion is the existing prefix deletion, with its start state. About 20 call sites that face clients or peers changed |
+
+Each bug of this choice was a call site that had the wrong one of the two offsets. Log comparison took different local starts for a missed DeleteRecords and elected nobody (simulator).
+A move between log directories read from the log start offset and never finished (fault harness; the simulator moved replicas, but did not check that a move ends).
+A change of the prefix does not raise the log's version, so after a restart its durability was never confirmed, and the follower's fetcher stopped for all partitions (simulator).
+
+The prefix was first only a file in the partition's directory. A fully tiered replica has no local record, so it looked intact after losing that directory, and as the leader would have deleted every object. That came from reading. The checkpoint now has a copy.
+
+## Uploads
+
+Stock uploads whole files with the indexes and snapshots that it keeps anyway, and overlaps them after a change of leader. Towline keeps none of those files, and its live producer state describes the log's end.
+So it builds them in one pass, from the previous upload's snapshot. That needs uploads without overlap, and one temporary copy after a change of leader. Copying every segment would be simpler, but fails exactly when a full disk needs tiering.
+
+A retry first reused its segment id, so that an outage added no metadata. In 10 of 1,200 seeds, a timed-out attempt wrote an object after its successful retry had been deleted. Each attempt now has its own id, and a partition backs off instead.
+The age of an unfinished upload first came from its record's timestamp. It is now measured on the deleting broker's monotonic clock, which costs a longer wait after a restart. The guess that a clock jump explained those seeds was wrong.
+
+An unfinished upload is deleted only once other copies cover it: its uploader may commit "finished" just before the deletion, and a follower may delete its local copy in between.
+
+## Deleted topics
+
+Stock's data leader deletes the objects, once, as it removes its replica. Towline gives that to the leader of the metadata partition, which exists after every replica is gone. It costs that leader the memory of all segments in its partition.
+
+## Transactions
+
+The log's own list of aborted transactions is not used for remote records, since a rebuilt state lacks those that began before the local start. The next segment's transaction index is not used either: see [D-180](../../bugs/migration/D-180-stock-discards-remote-snapshot.md).
+
+## Stores
+
+Both stores implement stock's `RemoteStorageManager`, and not Towline's own interface. That leaves one code path, and lets stock read their objects after a rollback.
+The S3 store uses the SDK's Apache client, since the JDK's `HttpURLConnection` keeps five idle connections per host by default. A segment is one PutObject, so no multipart upload can be left behind.
+
+## Reads
+
+A poll holds no data while it waits: it plans again once the cache has the range. Two livelocks followed from that in the simulator, with caches of 20 KB.
+Chunks evicted the indexes that located them, so the two now have separate budgets. A consumer with `fetch.max.wait.ms=0` found its range evicted at each request, so a poll now waits 500 ms for the store, as on stock.
+
+## Measurements
+
+`bench/tiered` delays each call of the directory store by 30 ms. The bound that this sets is threads x bytes per call / 30 ms: 2,133 MiB/s for 32 threads and chunks of 2 MiB, and 1,067 MiB/s for stock with as many threads and the consumer's 1 MiB per partition.
+
