@@ -41,6 +41,8 @@ record ArchiveTopic(Cluster cluster, int partitionCount, int recordsPerPartition
         .createTopics(List.of(new NewTopic(NAME, assignments).configs(configs)))
         .all()
         .get();
+    // A stock leader that refuses only the first batch of a new partition never accepts it later.
+    waitUntilTiered(1);
     runThreads(partitions -> {
       var properties =
           Map.<String, Object>of(
