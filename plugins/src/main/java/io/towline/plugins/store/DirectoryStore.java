@@ -23,11 +23,6 @@ public final class DirectoryStore extends ObjectStore {
   @Override
   public void configure(Map<String, ?> properties) {
     root = Path.of(requireProperty(properties, "directory")).toAbsolutePath();
-    // Creating it would hide a share that is not mounted.
-    if (!Files.isDirectory(root)) {
-      throw new IllegalArgumentException(
-          "rsm.config.directory=%s is not a directory. Create it, or mount it".formatted(root));
-    }
   }
 
   @Override
@@ -44,6 +39,7 @@ public final class DirectoryStore extends ObjectStore {
 
   @Override
   InputStream openObject(String name, int startPosition, int lastPosition) throws IOException {
+    requireRoot();
     InputStream stream =
         Channels.newInputStream(FileChannel.open(root.resolve(name)).position(startPosition));
     return lastPosition < 0
@@ -94,9 +90,14 @@ public final class DirectoryStore extends ObjectStore {
     syncDirectory(root);
   }
 
+  /**
+   * Creating it would hide a share that is not mounted, and refusing to start would stop the
+   * producers.
+   */
   private void requireRoot() throws IOException {
     if (!Files.isDirectory(root)) {
-      throw new IOException("rsm.config.directory=%s is not a directory".formatted(root));
+      throw new IOException(
+          "rsm.config.directory=%s is not a directory. Create it, or mount it".formatted(root));
     }
   }
 
