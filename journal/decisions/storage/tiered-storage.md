@@ -48,3 +48,17 @@ Chunks evicted the indexes that located them, so the two now have separate budge
 
 `bench/tiered` delays each call of the directory store by 30 ms. The bound that this sets is threads x bytes per call / 30 ms: 2,133 MiB/s for 32 threads and chunks of 2 MiB, and 1,067 MiB/s for stock with as many threads and the consumer's 1 MiB per partition.
 
+Three runs at c0094bbd on an idle machine with 32 cores gave:
+
+| Measure | Runs |
+|---|---|
+| Catch-up of 32 partitions, MiB/s | 1,419, 1,434, 1,413 |
+| Produce p99 when quiet, ms | 4.9, 4.2, 5.2 |
+| Produce p99 during the catch-up, ms | 15.8, 10.1, 10.7 |
+| Move of 3 GiB of which 5.7% is local, s | 0.90, 0.89, 0.54 |
+| The same at a throttle of 100 MiB/s, s. Without tiering, that rate allows no less than 30 | 1.38, 1.40, 1.39 |
+
+The p99 misses its target of twice the quiet one, and has not been profiled. The producer shares its JVM with the consumers, which is the first thing to rule out.
+Stock's runs in that series did not finish: the benchmark wrote before the leaders existed, and stock then refused each partition's first batch as out of order.
+
+The directory store first refused to start without its directory. The fault harness restarted a broker during an outage, which then stopped producers too. Each call now checks the directory.
