@@ -35,6 +35,7 @@ time at which it was written. [docs/](../docs) describes today's product.
 - [A burst on a 1 Gbit/s link](decisions/delivery/limited-link.md)
 - [Compressing the metadata log](decisions/delivery/metadata-compression.md)
 - [Sending the log to 300 observers](decisions/delivery/observer-fan-out.md)
+- [Partitions are packed, and a broker indexes only its own](decisions/delivery/packed-image.md)
 - [Towline brokers fetch the metadata log through a tree](decisions/delivery/relay-tree.md)
 - [Serving a snapshot to every broker at once](decisions/delivery/snapshot-serving.md)
 - [Bursts and a returning zone without compression](decisions/delivery/uncompressed-bursts.md)
@@ -62,6 +63,7 @@ time at which it was written. [docs/](../docs) describes today's product.
 - [The reply waits for its own change only](decisions/controller/reply-after-own-change.md)
 - [Silent and slow brokers](decisions/controller/silent-and-slow-brokers.md)
 - [The minimum ISR of topics with two replicas](decisions/controller/two-replica-topics.md)
+- [The order and pace of a zone's records](decisions/controller/zone-failure-order.md)
 - [A zone's failure as one event](decisions/controller/zone-failures.md)
 
 ### Replication
@@ -98,6 +100,7 @@ time at which it was written. [docs/](../docs) describes today's product.
 - [Reads from segments](decisions/storage/reads-from-segments.md)
 - [A second clock from another host](decisions/storage/second-clock.md)
 - [Repairing a damaged segment without a restart](decisions/storage/segment-repair.md)
+- [Writing 16 KB batches once](decisions/storage/shared-flushes.md)
 - [Data that recovery cannot place](decisions/storage/unknown-data.md)
 - [A write-ahead log, or direct segment writes](decisions/storage/write-ahead-log.md)
 
@@ -105,9 +108,12 @@ time at which it was written. [docs/](../docs) describes today's product.
 
 - [Requests that arrive after their own retry](decisions/coordinators/delayed-requests.md)
 - [Keeping coordinator state consistent with its log](decisions/coordinators/group-coordinator.md)
+- [Who lists the partitions of a returned broker](decisions/coordinators/listing-claims.md)
 - [Pairing the requests of a listing](decisions/coordinators/listing-pairs.md)
 - [Transactions of a member that has regained a partition](decisions/coordinators/regained-partitions.md)
+- [Share groups](decisions/coordinators/share-groups.md)
 - [Features that only stock brokers serve](decisions/coordinators/stock-broker-features.md)
+- [Streams groups](decisions/coordinators/streams-groups.md)
 - [The transaction coordinator](decisions/coordinators/transaction-coordinator.md)
 
 ### Platform
@@ -125,6 +131,7 @@ time at which it was written. [docs/](../docs) describes today's product.
 - [One accounting of memory, and traffic classes](decisions/platform/memory-accounting.md)
 - [Module boundaries](decisions/platform/module-boundaries.md)
 - [Monitoring without a leader](decisions/platform/monitoring-without-a-leader.md)
+- [Plug-ins, OAUTHBEARER and GSSAPI](decisions/platform/plug-ins.md)
 - [One serial executor instead of three inline paths](decisions/platform/serial-executor.md)
 - [The ports of `train` and `demo`](decisions/platform/temporary-ports.md)
 - [TLS handshakes have their own event loops](decisions/platform/tls-handshake-loops.md)
@@ -140,6 +147,7 @@ time at which it was written. [docs/](../docs) describes today's product.
 
 ## Measurements
 
+- [1,020 real brokers](measurements/1000-brokers.md)
 - [The baseline, and how it was measured](measurements/baseline.md)
 - [Measurements up to 51e5617](measurements/earlier-measurements.md)
 - [The runs on many machines](measurements/many-machines.md)
@@ -148,12 +156,14 @@ time at which it was written. [docs/](../docs) describes today's product.
 - [Floors and remaining gaps on real brokers](measurements/real-broker-rooflines.md)
 - [Relays on 300 real brokers](measurements/relays-at-300-brokers.md)
 - [Towline 0.3.0 (3a880973) beside stock 4.4.0](measurements/release-0.3.0-at-scale.md)
+- [The three scale failures with and without relays](measurements/scale-failures-with-relays.md)
 - [Metadata delivery on shaped links, before relays](measurements/shaped-link-baseline.md)
 
 ## Checks and reviews
 
 - [Adapted reproductions](checks/adapted-reproductions.md)
 - [Independent check of the balancer](checks/balancer-0.4.0.md)
+- [Tests that can fail by chance](checks/chance-failures.md)
 - [Tests that changed since 0.2.0](checks/changed-tests.md)
 - [Contradictions between the documents of 0.2.0](checks/contradictions.md)
 - [Independent test of listings, regained partitions and stock-only features](checks/groups-0.4.0.md)
@@ -166,6 +176,7 @@ time at which it was written. [docs/](../docs) describes today's product.
 - [Leads about the quorum](checks/leads-quorum.md)
 - [Leads about storage](checks/leads-storage.md)
 - [Independent test of name reuse, clocks and forwarded changes](checks/metadata-0.4.0.md)
+- [Independent test of the packed image, deferred work, listing claims and a zone's failure](checks/packed-image-and-listings-0.4.0.md)
 - [Independent test: producer state, retries, lost segments and racks](checks/producers-and-elections-0.4.0.md)
 - [Promise check](checks/promise-check.md)
 - [Independent test of the relay tree, idle polls and zone failures](checks/relays-0.4.0.md)

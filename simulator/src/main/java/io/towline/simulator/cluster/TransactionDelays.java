@@ -2,7 +2,6 @@ package io.towline.simulator.cluster;
 
 import io.towline.coordinator.transaction.TransactionCoordinator;
 import io.towline.metadata.Topic;
-import java.util.Map;
 import io.towline.protocol.message.data.InitProducerIdRequest;
 import io.towline.protocol.message.data.ProduceRequest;
 import io.towline.protocol.message.transaction.AddPartitionsToTxnRequest;
@@ -12,6 +11,7 @@ import io.towline.protocol.message.transaction.WriteTxnMarkersRequest;
 import io.towline.simulator.engine.Scheduler;
 import io.towline.simulator.engine.SimulatedNetwork;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Delays single requests of transactions, so that they arrive after their own retries. */
