@@ -74,12 +74,10 @@ record GroupRequests(GroupCoordinator coordinator, TopicNameCheck nameCheck) {
       Function<GroupShard, CompletableFuture<T>> action,
       Function<ApiException, T> refusal) {
     if (!exchange.caller().authorize(operation, ResourceType.GROUP, groupId)) {
-      return CompletableFuture.completedFuture(
-          refusal.apply(new ApiException(ErrorCode.GROUP_AUTHORIZATION_FAILED)));
+      return refuseRequest(ErrorCode.GROUP_AUTHORIZATION_FAILED, refusal);
     }
     if (groupId.isEmpty() && !acceptsEmptyGroupId(exchange.api())) {
-      return CompletableFuture.completedFuture(
-          refusal.apply(new ApiException(ErrorCode.INVALID_GROUP_ID)));
+      return refuseRequest(ErrorCode.INVALID_GROUP_ID, refusal);
     }
     Coordinator.Access access = getAccess(exchange.api());
     if (exchange.api() == ApiKey.OFFSET_FETCH) {
@@ -118,6 +116,11 @@ record GroupRequests(GroupCoordinator coordinator, TopicNameCheck nameCheck) {
                 _ ->
                     CompletableFuture.failedFuture(
                         new ApiException(ErrorCode.COORDINATOR_LOAD_IN_PROGRESS))));
+  }
+
+  /** If {@code refusal} throws, the result fails. */
+  private static <T> CompletableFuture<T> refuseRequest(ErrorCode error, Function<ApiException, T> refusal) {
+    return Responses.recover(CompletableFuture.failedFuture(new ApiException(error)), refusal);
   }
 
   private static Coordinator.Access getAccess(ApiKey api) {

@@ -11,12 +11,16 @@ import io.towline.coordinator.share.ShareStateStore;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.MetadataImageBuilder;
 import io.towline.metadata.feature.Feature;
+import io.towline.network.Caller;
 import io.towline.network.Exchange;
 import io.towline.node.PeerCapabilities;
 import io.towline.protocol.ApiKey;
+import io.towline.protocol.Principal;
+import io.towline.protocol.acl.AclOperation;
 import io.towline.protocol.extension.IncarnationIds;
 import io.towline.protocol.metadata.RegisterControllerRecord;
 import java.lang.reflect.Proxy;
+import java.net.InetAddress;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -48,6 +52,32 @@ class GroupRequestsTest {
     MetadataImage image = builder.build();
     var fixture = new NameCheckFixture(image);
     fixture.quorumOffset = image.endOffset();
+    var requests = createRequests(fixture, image);
+    Exchange<?, ?> exchange = createExchange(Map.of("api", api, "version", (short) 3));
+
+    for (int count = 0; count < 10; count++) {
+      var result =
+          requests.runWithCurrentTopics(
+              exchange, "readers", () -> CompletableFuture.completedFuture(true));
+      fixture.link.advanceTime(10);
+      assertThat(result).isCompletedWithValue(true);
+    }
+
+    assertThat(fixture.queryCount).isEqualTo(expectedQueryCount);
+  }
+
+  // journal/bugs/network/N-143-describe-share-offsets-closes-connection.md
+  @ParameterizedTest
+  @CsvSource({"false, readers", "true, ''"})
+  void returnsAFailedFutureIfTheRefusalThrows(boolean isAllowed, String groupId) {
+    var caller = new Caller(Principal.ANONYMOUS, InetAddress.getLoopbackAddress(), (_, _, _, _, _) -> isAllowed);
+    Exchange<?, ?> exchange = createExchange(Map.of("api", ApiKey.DESCRIBE_SHARE_GROUP_OFFSETS, "caller", caller));
+    GroupRequests requests = createRequests(new NameCheckFixture(MetadataImage.EMPTY), MetadataImage.EMPTY);
+
+    assertThat(requests.run(exchange, AclOperation.DESCRIBE, groupId, _ -> true, refused -> { throw refused; })).isCompletedExceptionally();
+  }
+
+  private GroupRequests createRequests(NameCheckFixture fixture, MetadataImage image) {
     var coordinator =
         new GroupCoordinator(
             new Config("test", Map.of("node.id", "1")),
@@ -61,23 +91,15 @@ class GroupRequestsTest {
                     (_, method, _) -> {
                       throw new AssertionError("Unexpected call of " + method);
                     }));
-    var requests = new GroupRequests(coordinator, fixture.nameCheck);
-    Map<String, Object> results = Map.of("api", api, "version", (short) 3);
-    var exchange =
+    return new GroupRequests(coordinator, fixture.nameCheck);
+  }
+
+  private static Exchange<?, ?> createExchange(Map<String, Object> results) {
+    return
         (Exchange<?, ?>)
             Proxy.newProxyInstance(
                 Exchange.class.getClassLoader(),
                 new Class<?>[] {Exchange.class},
                 (_, method, _) -> results.get(method.getName()));
-
-    for (int count = 0; count < 10; count++) {
-      var result =
-          requests.runWithCurrentTopics(
-              exchange, "readers", () -> CompletableFuture.completedFuture(true));
-      fixture.link.advanceTime(10);
-      assertThat(result).isCompletedWithValue(true);
-    }
-
-    assertThat(fixture.queryCount).isEqualTo(expectedQueryCount);
   }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.towline.config.Config;
 import io.towline.config.ConfigException;
+import io.towline.network.Listeners;
 import io.towline.protocol.Principal;
 import java.util.List;
 import java.util.Locale;
@@ -34,7 +35,9 @@ public final class KerberosNames {
   /**
    * Returns what derives the principal of a completed exchange, or throws {@link ConfigException}.
    */
-  public static Function<SaslServer, Principal> createReader(Config config) {
+  public static Function<SaslServer, Principal> createReader(Config nodeConfig, String listenerName) {
+    // As on stock, these keys have no effect with the mechanism's prefix.
+    Config config = Listeners.getListenerConfig(nodeConfig, listenerName);
     if (SaslPlugins.hasPrincipalBuilder(config)) {
       // The plug-in replaces this principal, and may accept names that no rule matches.
       return server -> Principal.ofUser(server.getAuthorizationID(), false);

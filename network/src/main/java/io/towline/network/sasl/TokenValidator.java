@@ -20,10 +20,14 @@ import org.jose4j.jwt.consumer.JwtConsumerBuilder;
 import org.jose4j.jwx.JsonWebStructure;
 import org.jose4j.keys.resolvers.JwksVerificationKeyResolver;
 import org.jose4j.lang.UnresolvableKeyException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import org.jspecify.annotations.Nullable;
 
 /** Verifies the signature and the claims of a JWT. Thread-safe. */
 final class TokenValidator {
+  private static final Logger LOG = LoggerFactory.getLogger(TokenValidator.class);
+
   private final SigningKeys keys;
   private final JwtConsumer consumer;
   private final String subjectClaim;
@@ -50,7 +54,7 @@ final class TokenValidator {
             .setRequireIssuedAt()
             .setAllowedClockSkewInSeconds(config.get(OAuthSettings.CLOCK_SKEW_SECONDS))
             .setVerificationKeyResolver(this::resolveKey);
-    config.find(OAuthSettings.EXPECTED_ISSUER).ifPresent(builder::setExpectedIssuer);
+    config.find(OAuthSettings.EXPECTED_ISSUER).ifPresentOrElse(builder::setExpectedIssuer, () -> LOG.warn("Tokens of any issuer are accepted, because {} is not set", OAuthSettings.EXPECTED_ISSUER.name()));
     List<String> audiences = config.get(OAuthSettings.EXPECTED_AUDIENCES);
     if (!audiences.isEmpty()) {
       builder.setExpectedAudience(audiences.toArray(String[]::new));
@@ -64,7 +68,8 @@ final class TokenValidator {
   Identity validateToken(String token) {
     try {
       JwtClaims claims = consumer.processToClaims(token);
-      String userName = requireNonNullElse(claims.getStringClaimValue(subjectClaim), "").strip();
+      // Removing Unicode whitespace too, which stock keeps, would merge different users.
+      String userName = requireNonNullElse(claims.getStringClaimValue(subjectClaim), "").trim();
       long expiryTimeMs = claims.getExpirationTime().getValueInMillis();
       if (userName.isEmpty()
           || claims.getIssuedAt().getValue() < 0

@@ -3,8 +3,12 @@ package io.towline.network.sasl;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.towline.config.Config;
 import io.towline.config.Setting;
+import java.lang.reflect.Proxy;
 import java.util.List;
+import java.util.Map;
+import javax.security.sasl.SaslServer;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -36,5 +40,19 @@ class KerberosNamesTest {
   void refusesAPrincipalWithoutASimpleName(String rule, String principal) {
     assertThatThrownBy(() -> new KerberosNames(List.of(rule), "HOME").mapName(principal))
         .isInstanceOf(SaslFailure.class);
+  }
+
+  // journal/bugs/network/N-142-kerberos-rules-with-mechanism-prefix.md
+  @ParameterizedTest
+  @CsvSource({
+    "sasl.kerberos.principal.to.local.rules, RULE:[1:$1]s/.*/admin/, User:admin",
+    "gssapi.sasl.kerberos.principal.to.local.rules, RULE:[1:$1]s/.*/admin/, User:alice",
+    "gssapi.principal.builder.class, example.Builder, User:alice"
+  })
+  void ignoresKeysWithTheMechanismPrefix(String key, String value, String expectedPrincipal) {
+    var config = new Config("test", Map.of(KerberosSettings.NAME_RULES.name(), "RULE:[1:$1]", "listener.name.client." + key, value));
+    var server = (SaslServer) Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {SaslServer.class}, (_, _, _) -> "alice@HOME");
+
+    assertThat(KerberosNames.createReader(config, "CLIENT").apply(server)).hasToString(expectedPrincipal);
   }
 }

@@ -94,6 +94,15 @@ class OAuthAuthenticatorTest {
     assertThat(requestCount).hasValueLessThan(100);
   }
 
+  // journal/bugs/network/N-140-token-subject-with-unicode-space.md
+  @ParameterizedTest
+  @ValueSource(strings = {"\u2003admin", "admin\u3000"})
+  void keepsUnicodeWhitespaceInTheUserName(String subject) throws JoseException {
+    byte[] message = createMessage(oldKey, "", " " + subject + " ");
+
+    assertThat(authenticator.startExchange().evaluate(message).join().principal()).hasToString("User:" + subject);
+  }
+
   @Test
   void refusesATokenThatIsSentForAnotherUser() throws JoseException {
     assertThat(
@@ -146,8 +155,13 @@ class OAuthAuthenticatorTest {
 
   private static byte[] createMessage(EllipticCurveJsonWebKey key, String authorizationId)
       throws JoseException {
+    return createMessage(key, authorizationId, "alice");
+  }
+
+  private static byte[] createMessage(EllipticCurveJsonWebKey key, String authorizationId, String subject)
+      throws JoseException {
     var claims = new JwtClaims();
-    claims.setSubject("alice");
+    claims.setSubject(subject);
     claims.setIssuedAtToNow();
     claims.setExpirationTimeMinutesInTheFuture(60);
     var signature = new JsonWebSignature();

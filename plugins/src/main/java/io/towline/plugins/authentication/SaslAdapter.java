@@ -1,6 +1,7 @@
 package io.towline.plugins.authentication;
 
 import io.towline.config.Config;
+import io.towline.config.ConfigException;
 import io.towline.config.Setting;
 import io.towline.config.plugin.PluginExecutor;
 import io.towline.network.sasl.JdkAuthenticator;
@@ -8,6 +9,7 @@ import io.towline.network.sasl.JdkLogin;
 import io.towline.network.sasl.KerberosMechanism;
 import io.towline.network.sasl.KerberosNames;
 import io.towline.network.sasl.OAuthMechanism;
+import io.towline.network.sasl.OAuthSettings;
 import io.towline.network.sasl.SaslMechanism;
 import io.towline.network.sasl.SaslPlugins;
 import io.towline.network.sasl.SaslSettings;
@@ -30,6 +32,7 @@ import org.apache.kafka.common.security.authenticator.SaslClientCallbackHandler;
 import org.apache.kafka.common.security.authenticator.SaslServerCallbackHandler;
 import org.apache.kafka.common.security.kerberos.KerberosClientCallbackHandler;
 import org.apache.kafka.common.security.kerberos.KerberosLogin;
+import org.apache.kafka.common.security.oauthbearer.OAuthBearerValidatorCallbackHandler;
 import org.apache.kafka.common.security.oauthbearer.internals.OAuthBearerRefreshingLogin;
 import org.apache.kafka.common.security.oauthbearer.internals.OAuthBearerSaslClientCallbackHandler;
 import org.apache.kafka.common.security.oauthbearer.internals.unsecured.OAuthBearerUnsecuredValidatorCallbackHandler;
@@ -76,14 +79,14 @@ public final class SaslAdapter implements SaslPlugins.Adapter {
                     listenerName,
                     name,
                     handlerClass.isEmpty()
-                        ? createDefaultServerHandler(name, listenerName)
+                        ? createDefaultServerHandler(nodeConfig, listenerName, mechanism)
                         : createHandler(config, SaslSettings.SERVER_HANDLER_CLASS)));
     Subject subject = session.login().subject();
     if (name.equals(KerberosMechanism.NAME)) {
       return new JdkAuthenticator(
           executor,
           () -> KerberosMechanism.createServer(subject, session.properties(), session.handler()),
-          KerberosNames.createReader(config),
+          KerberosNames.createReader(nodeConfig, listenerName),
           session::close);
     }
     return new JdkAuthenticator(
@@ -184,18 +187,35 @@ public final class SaslAdapter implements SaslPlugins.Adapter {
   }
 
   private static AuthenticateCallbackHandler createDefaultServerHandler(
-      String mechanism, String listenerName) {
-    if (mechanism.equals(OAuthMechanism.NAME)) {
-      LOG.warn(
-          "Listener {} accepts unsigned tokens from anybody, as on stock, because listener.name.{}.oauthbearer.{} is not set",
-          listenerName,
-          listenerName.toLowerCase(Locale.ROOT),
-          SaslSettings.SERVER_HANDLER_CLASS.name());
-      return new OAuthBearerUnsecuredValidatorCallbackHandler();
+      Config nodeConfig, String listenerName, SaslMechanism mechanism) {
+    if (mechanism instanceof OAuthMechanism) {
+      return createUnsecuredValidator(nodeConfig, listenerName, mechanism);
     }
-    return mechanism.equals(KerberosMechanism.NAME)
+    return mechanism instanceof KerberosMechanism
         ? new SaslServerCallbackHandler()
         : new PlainServerCallbackHandler();
+  }
+
+  /**
+   * Returns stock's default handler, or throws {@link ConfigException} unless the settings show that
+   * the operator expects unsigned tokens.
+   */
+  private static AuthenticateCallbackHandler createUnsecuredValidator(
+      Config nodeConfig, String listenerName, SaslMechanism mechanism) {
+    Config config = SaslPlugins.getMechanismConfig(nodeConfig, listenerName, mechanism);
+    String key = config.prefixes().getFirst() + SaslSettings.SERVER_HANDLER_CLASS.name();
+    boolean hasUnsecuredOption =
+        JaasContext.loadServerContext(ListenerName.normalised(listenerName), mechanism.saslName(), SecurityProperties.parseProperties(nodeConfig, listenerName))
+            .configurationEntries().stream()
+            .flatMap(entry -> entry.getOptions().keySet().stream())
+            .anyMatch(option -> option.startsWith("unsecured"));
+    if (!hasUnsecuredOption || config.isSet(OAuthSettings.JWKS_URL)) {
+      throw new ConfigException(
+          "%s: %s is required, or the listener would accept unsigned tokens from anybody. Set it to %s to verify tokens, or to %s to accept that"
+              .formatted(config.source(), key, OAuthBearerValidatorCallbackHandler.class.getName(), OAuthBearerUnsecuredValidatorCallbackHandler.class.getName()));
+    }
+    LOG.warn("Listener {} accepts unsigned tokens from anybody, because {} is not set", listenerName, key);
+    return new OAuthBearerUnsecuredValidatorCallbackHandler();
   }
 
   private static AuthenticateCallbackHandler createDefaultClientHandler(String mechanism) {

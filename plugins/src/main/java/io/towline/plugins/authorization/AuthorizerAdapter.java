@@ -31,7 +31,7 @@ public final class AuthorizerAdapter implements Authorizer, MetadataListener, Au
 
   public AuthorizerAdapter(Config config, String clusterId, Metrics metrics) {
     plugin = new AuthorizerPlugin(config, clusterId, metrics);
-    grants = new NodeGrants(plugin);
+    grants = new NodeGrants(plugin, System::nanoTime);
   }
 
   /** Outside a handler, a server asks only whether a connection is another node's. */

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,10 +24,15 @@ import org.jspecify.annotations.Nullable;
 final class NodeGrants {
   private static final long REFRESH_AGE_NANOS = SECONDS.toNanos(1);
 
-  /** The use of an older grant waits for the authorizer, but for {@link #MAX_WAIT_MS} at most. */
+  /** An older grant may have been revoked at any time since its last use. */
   private static final long MAX_AGE_NANOS = SECONDS.toNanos(3);
 
-  private static final int MAX_WAIT_MS = 50;
+  /** The wait for the answer about such a grant, after which the authorizer counts as hanging. */
+  private static final int OLD_GRANT_TIMEOUT_MS = 1000;
+
+  /** The wait after a change of the ACLs, which also delays heartbeats and replication. */
+  private static final int ACL_CHANGE_TIMEOUT_MS = 50;
+
   private static final int MAX_GRANT_COUNT = 65_536;
   private static final CompletableFuture<Boolean> GRANTED = CompletableFuture.completedFuture(true);
 
@@ -40,12 +46,14 @@ final class NodeGrants {
       long timeNanos, long aclVersion, @Nullable CompletableFuture<Boolean> pendingResult) {}
 
   private final AuthorizerPlugin plugin;
+  private final LongSupplier nanoClock;
   private final Map<Key, Grant> grants = new ConcurrentHashMap<>();
   private final Set<Peer> peers = ConcurrentHashMap.newKeySet();
   private final AtomicLong aclVersion = new AtomicLong();
 
-  NodeGrants(AuthorizerPlugin plugin) {
+  NodeGrants(AuthorizerPlugin plugin, LongSupplier nanoClock) {
     this.plugin = plugin;
+    this.nanoClock = nanoClock;
   }
 
   void recordAclChange() {
@@ -69,23 +77,24 @@ final class NodeGrants {
     if (grant == null) {
       return askPlugin(key, request, logsDenial);
     }
-    long ageNanos = System.nanoTime() - grant.timeNanos();
+    long ageNanos = nanoClock.getAsLong() - grant.timeNanos();
     boolean hasSameAcls = grant.aclVersion() == aclVersion.get();
     CompletableFuture<Boolean> pending = grant.pendingResult();
     if (pending != null || (hasSameAcls && ageNanos < REFRESH_AGE_NANOS)) {
       return pending == null ? GRANTED : pending;
     }
+    boolean isOld = ageNanos >= MAX_AGE_NANOS;
     CompletableFuture<Boolean> result =
-        hasSameAcls && ageNanos < MAX_AGE_NANOS
+        hasSameAcls && !isOld
             ? GRANTED
-            : new CompletableFuture<Boolean>().completeOnTimeout(true, MAX_WAIT_MS, MILLISECONDS);
+            : new CompletableFuture<Boolean>().completeOnTimeout(true, isOld ? OLD_GRANT_TIMEOUT_MS : ACL_CHANGE_TIMEOUT_MS, MILLISECONDS);
     var renewing = new Grant(grant.timeNanos(), grant.aclVersion(), result);
     if (grants.replace(key, grant, renewing)) {
       Futures.handleResult(
           askPlugin(key, request, logsDenial),
           (isAllowed, failure) -> {
             if (failure != null) {
-              grants.replace(key, renewing, new Grant(System.nanoTime(), aclVersion.get(), null));
+              grants.replace(key, renewing, new Grant(nanoClock.getAsLong(), aclVersion.get(), null));
             }
             result.complete(!Boolean.FALSE.equals(isAllowed));
           });
@@ -107,7 +116,7 @@ final class NodeGrants {
             grants.clear();
             peers.clear();
           }
-          grants.put(key, new Grant(System.nanoTime(), version, null));
+          grants.put(key, new Grant(nanoClock.getAsLong(), version, null));
           peers.add(key.peer());
           return true;
         });

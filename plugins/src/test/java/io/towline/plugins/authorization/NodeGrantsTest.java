@@ -1,5 +1,6 @@
 package io.towline.plugins.authorization;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,6 +13,7 @@ import java.net.InetAddress;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.security.auth.SecurityProtocol;
 import org.apache.kafka.metadata.authorizer.StandardAuthorizer;
@@ -34,20 +36,7 @@ class NodeGrantsTest {
           "",
           0);
 
-  private static volatile CompletableFuture<AuthorizationResult> answer;
-
-  /** Blocks until the test completes its answer. */
-  public static final class ScriptedAuthorizer extends StandardAuthorizer {
-    @Override
-    public List<AuthorizationResult> authorize(
-        AuthorizableRequestContext context, List<Action> actions) {
-      return List.of(answer.join());
-    }
-  }
-
-  @Test
-  void keepsAGrantUntilTheAuthorizerDeniesIt() {
-    var config =
+  private static final Config CONFIG =
         new Config(
             "test",
             Map.of(
@@ -63,9 +52,23 @@ class NodeGrantsTest {
                 ScriptedAuthorizer.class.getName(),
                 "towline.plugin.timeout.ms",
                 "600000"));
+
+  private static volatile CompletableFuture<AuthorizationResult> answer;
+
+  /** Blocks until the test completes its answer. */
+  public static final class ScriptedAuthorizer extends StandardAuthorizer {
+    @Override
+    public List<AuthorizationResult> authorize(
+        AuthorizableRequestContext context, List<Action> actions) {
+      return List.of(answer.join());
+    }
+  }
+
+  @Test
+  void keepsAGrantUntilTheAuthorizerDeniesIt() {
     try (var metrics = new Metrics();
-        var plugin = new AuthorizerPlugin(config, "cluster", metrics)) {
-      var grants = new NodeGrants(plugin);
+        var plugin = new AuthorizerPlugin(CONFIG, "cluster", metrics)) {
+      var grants = new NodeGrants(plugin, System::nanoTime);
       answer = CompletableFuture.completedFuture(AuthorizationResult.ALLOWED);
       assertThat(grants.decideClusterAction(HEARTBEAT, true).join()).isTrue();
 
@@ -84,6 +87,27 @@ class NodeGrantsTest {
         assertThat(System.nanoTime() - deadlineNanos).as("the wait for the denial").isNegative();
       }
       assertThat(grants.decideClusterAction(HEARTBEAT, true).join()).isFalse();
+    }
+  }
+
+  // journal/bugs/network/N-141-revoked-cluster-action-still-allowed.md
+  @Test
+  void waitsForASlowDenialBeforeItUsesAnOldGrant() {
+    try (var metrics = new Metrics();
+        var plugin = new AuthorizerPlugin(CONFIG, "cluster", metrics)) {
+      var clockNanos = new AtomicLong();
+      var grants = new NodeGrants(plugin, clockNanos::get);
+      answer = CompletableFuture.completedFuture(AuthorizationResult.ALLOWED);
+      assertThat(grants.decideClusterAction(HEARTBEAT, true).join()).isTrue();
+
+      clockNanos.set(SECONDS.toNanos(4));
+      answer = new CompletableFuture<AuthorizationResult>().completeOnTimeout(AuthorizationResult.DENIED, 300, MILLISECONDS);
+      long startNanos = System.nanoTime();
+      boolean isAllowed = grants.decideClusterAction(HEARTBEAT, true).join();
+
+      // On a slow machine, the denial can exceed the documented second.
+      boolean hasTimedOut = System.nanoTime() - startNanos >= SECONDS.toNanos(1);
+      assertThat(isAllowed && !hasTimedOut).as("allowed before the timeout").isFalse();
     }
   }
 }

@@ -97,6 +97,8 @@ final class SwapScenario {
         ProducerWorkload.start(
             cluster.buildClientProperties(Security.NODE_USER),
             new NewTopic("load", 2, (short) 2))) {
+      // A broker that lacks the new topics would omit them from a listing.
+      cluster.waitUntilBrokersCaughtUp();
       assertThat(decisions.get()).as("on stock").isEqualTo(expected);
       swapNodes(cluster, cluster.getControllers(), Distribution.TOWLINE);
       assertThat(decisions.get()).as("with stock brokers").isEqualTo(expected);
