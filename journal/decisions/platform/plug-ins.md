@@ -40,7 +40,7 @@ A wrong guess: a topic creation with configs is not only the topic policy's busi
 
 OAUTHBEARER with stock's two handler classes is implemented on jose4j, the library that stock uses, so that both judge a token alike. GSSAPI is on the JDK's. Neither loads Kafka's classes.
 An operator's handler runs with the SASL providers of kafka-clients. Public interfaces alone were not enough: Strimzi's principal builder casts to `OAuthBearerSaslServer`, and the providers define the order of the callbacks.
-That path also serves stock's unsigned tokens and its assertion grants, which were not worth a second implementation.
+That path also serves stock's unsigned tokens, [on request](../../bugs/network/N-144-unsigned-tokens-by-default.md), and its assertion grants, which were not worth a second implementation.
 
 Stock refuses a token with an unknown key id and then refreshes the keys. Towline waits for that refresh, so a rotation fails no login. If the endpoint is unavailable, it closes the connection, since a refusal is fatal to a Java client.
 
