@@ -15,7 +15,7 @@ Quota callbacks, config providers, metrics reporters, MBeans, TLS principals and
 ## Finds
 
 All are fixed: [N-140](../bugs/network/N-140-token-subject-with-unicode-space.md), [N-141](../bugs/network/N-141-revoked-cluster-action-still-allowed.md), [N-142](../bugs/network/N-142-kerberos-rules-with-mechanism-prefix.md),
-[N-143](../bugs/network/N-143-describe-share-offsets-closes-connection.md) and [N-144](../bugs/network/N-144-unsigned-tokens-by-default.md).
+[N-143](../bugs/network/N-143-describe-share-offsets-closes-connection.md), [N-144](../bugs/network/N-144-unsigned-tokens-by-default.md) and [N-145](../bugs/network/N-145-streams-join-closes-connection.md).
 
 ## Differences that stay
 

@@ -119,7 +119,8 @@ record GroupRequests(GroupCoordinator coordinator, TopicNameCheck nameCheck) {
   }
 
   /** If {@code refusal} throws, the result fails. */
-  private static <T> CompletableFuture<T> refuseRequest(ErrorCode error, Function<ApiException, T> refusal) {
+  private static <T> CompletableFuture<T> refuseRequest(
+      ErrorCode error, Function<ApiException, T> refusal) {
     return Responses.recover(CompletableFuture.failedFuture(new ApiException(error)), refusal);
   }
 

@@ -70,11 +70,24 @@ class GroupRequestsTest {
   @ParameterizedTest
   @CsvSource({"false, readers", "true, ''"})
   void returnsAFailedFutureIfTheRefusalThrows(boolean isAllowed, String groupId) {
-    var caller = new Caller(Principal.ANONYMOUS, InetAddress.getLoopbackAddress(), (_, _, _, _, _) -> isAllowed);
-    Exchange<?, ?> exchange = createExchange(Map.of("api", ApiKey.DESCRIBE_SHARE_GROUP_OFFSETS, "caller", caller));
-    GroupRequests requests = createRequests(new NameCheckFixture(MetadataImage.EMPTY), MetadataImage.EMPTY);
+    var caller =
+        new Caller(
+            Principal.ANONYMOUS, InetAddress.getLoopbackAddress(), (_, _, _, _, _) -> isAllowed);
+    Exchange<?, ?> exchange =
+        createExchange(Map.of("api", ApiKey.DESCRIBE_SHARE_GROUP_OFFSETS, "caller", caller));
+    GroupRequests requests =
+        createRequests(new NameCheckFixture(MetadataImage.EMPTY), MetadataImage.EMPTY);
 
-    assertThat(requests.run(exchange, AclOperation.DESCRIBE, groupId, _ -> true, refused -> { throw refused; })).isCompletedExceptionally();
+    assertThat(
+            requests.run(
+                exchange,
+                AclOperation.DESCRIBE,
+                groupId,
+                _ -> true,
+                refused -> {
+                  throw refused;
+                }))
+        .isCompletedExceptionally();
   }
 
   private GroupRequests createRequests(NameCheckFixture fixture, MetadataImage image) {
@@ -95,11 +108,10 @@ class GroupRequestsTest {
   }
 
   private static Exchange<?, ?> createExchange(Map<String, Object> results) {
-    return
-        (Exchange<?, ?>)
-            Proxy.newProxyInstance(
-                Exchange.class.getClassLoader(),
-                new Class<?>[] {Exchange.class},
-                (_, method, _) -> results.get(method.getName()));
+    return (Exchange<?, ?>)
+        Proxy.newProxyInstance(
+            Exchange.class.getClassLoader(),
+            new Class<?>[] {Exchange.class},
+            (_, method, _) -> results.get(method.getName()));
   }
 }

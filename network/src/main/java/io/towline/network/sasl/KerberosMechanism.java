@@ -38,7 +38,8 @@ public final class KerberosMechanism implements SaslMechanism {
       Config nodeConfig, String listenerName, CredentialStore credentials) {
     Config config = SaslPlugins.getMechanismConfig(nodeConfig, listenerName, this);
     Map<String, String> options = JaasOptions.loadOptions(config, this);
-    Function<SaslServer, Principal> principalReader = KerberosNames.createReader(nodeConfig, listenerName);
+    Function<SaslServer, Principal> principalReader =
+        KerberosNames.createReader(nodeConfig, listenerName);
     var executor = new PluginExecutor("gssapi-server", JdkAuthenticator.THREAD_COUNT, config);
     // An acceptor needs only its keys, which the JDK reads again when the keytab changes.
     Subject subject = logIn(config, options, executor).getSubject();

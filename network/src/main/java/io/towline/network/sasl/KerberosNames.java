@@ -35,7 +35,8 @@ public final class KerberosNames {
   /**
    * Returns what derives the principal of a completed exchange, or throws {@link ConfigException}.
    */
-  public static Function<SaslServer, Principal> createReader(Config nodeConfig, String listenerName) {
+  public static Function<SaslServer, Principal> createReader(
+      Config nodeConfig, String listenerName) {
     // As on stock, these keys have no effect with the mechanism's prefix.
     Config config = Listeners.getListenerConfig(nodeConfig, listenerName);
     if (SaslPlugins.hasPrincipalBuilder(config)) {

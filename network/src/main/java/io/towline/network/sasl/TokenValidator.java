@@ -20,9 +20,9 @@ import org.jose4j.jwt.consumer.JwtConsumerBuilder;
 import org.jose4j.jwx.JsonWebStructure;
 import org.jose4j.keys.resolvers.JwksVerificationKeyResolver;
 import org.jose4j.lang.UnresolvableKeyException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.jspecify.annotations.Nullable;
 
 /** Verifies the signature and the claims of a JWT. Thread-safe. */
 final class TokenValidator {
@@ -54,7 +54,14 @@ final class TokenValidator {
             .setRequireIssuedAt()
             .setAllowedClockSkewInSeconds(config.get(OAuthSettings.CLOCK_SKEW_SECONDS))
             .setVerificationKeyResolver(this::resolveKey);
-    config.find(OAuthSettings.EXPECTED_ISSUER).ifPresentOrElse(builder::setExpectedIssuer, () -> LOG.warn("Tokens of any issuer are accepted, because {} is not set", OAuthSettings.EXPECTED_ISSUER.name()));
+    config
+        .find(OAuthSettings.EXPECTED_ISSUER)
+        .ifPresentOrElse(
+            builder::setExpectedIssuer,
+            () ->
+                LOG.warn(
+                    "Tokens of any issuer are accepted, because {} is not set",
+                    OAuthSettings.EXPECTED_ISSUER.name()));
     List<String> audiences = config.get(OAuthSettings.EXPECTED_AUDIENCES);
     if (!audiences.isEmpty()) {
       builder.setExpectedAudience(audiences.toArray(String[]::new));

@@ -50,9 +50,22 @@ class KerberosNamesTest {
     "gssapi.principal.builder.class, example.Builder, User:alice"
   })
   void ignoresKeysWithTheMechanismPrefix(String key, String value, String expectedPrincipal) {
-    var config = new Config("test", Map.of(KerberosSettings.NAME_RULES.name(), "RULE:[1:$1]", "listener.name.client." + key, value));
-    var server = (SaslServer) Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {SaslServer.class}, (_, _, _) -> "alice@HOME");
+    var config =
+        new Config(
+            "test",
+            Map.of(
+                KerberosSettings.NAME_RULES.name(),
+                "RULE:[1:$1]",
+                "listener.name.client." + key,
+                value));
+    var server =
+        (SaslServer)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {SaslServer.class},
+                (_, _, _) -> "alice@HOME");
 
-    assertThat(KerberosNames.createReader(config, "CLIENT").apply(server)).hasToString(expectedPrincipal);
+    assertThat(KerberosNames.createReader(config, "CLIENT").apply(server))
+        .hasToString(expectedPrincipal);
   }
 }

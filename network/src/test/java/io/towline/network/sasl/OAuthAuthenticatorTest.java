@@ -100,7 +100,8 @@ class OAuthAuthenticatorTest {
   void keepsUnicodeWhitespaceInTheUserName(String subject) throws JoseException {
     byte[] message = createMessage(oldKey, "", " " + subject + " ");
 
-    assertThat(authenticator.startExchange().evaluate(message).join().principal()).hasToString("User:" + subject);
+    assertThat(authenticator.startExchange().evaluate(message).join().principal())
+        .hasToString("User:" + subject);
   }
 
   @Test
@@ -158,8 +159,8 @@ class OAuthAuthenticatorTest {
     return createMessage(key, authorizationId, "alice");
   }
 
-  private static byte[] createMessage(EllipticCurveJsonWebKey key, String authorizationId, String subject)
-      throws JoseException {
+  private static byte[] createMessage(
+      EllipticCurveJsonWebKey key, String authorizationId, String subject) throws JoseException {
     var claims = new JwtClaims();
     claims.setSubject(subject);
     claims.setIssuedAtToNow();

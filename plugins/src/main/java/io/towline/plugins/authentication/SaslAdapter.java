@@ -197,24 +197,35 @@ public final class SaslAdapter implements SaslPlugins.Adapter {
   }
 
   /**
-   * Returns stock's default handler, or throws {@link ConfigException} unless the settings show that
-   * the operator expects unsigned tokens.
+   * Returns stock's default handler, or throws {@link ConfigException} unless the settings show
+   * that the operator expects unsigned tokens.
    */
   private static AuthenticateCallbackHandler createUnsecuredValidator(
       Config nodeConfig, String listenerName, SaslMechanism mechanism) {
     Config config = SaslPlugins.getMechanismConfig(nodeConfig, listenerName, mechanism);
     String key = config.prefixes().getFirst() + SaslSettings.SERVER_HANDLER_CLASS.name();
     boolean hasUnsecuredOption =
-        JaasContext.loadServerContext(ListenerName.normalised(listenerName), mechanism.saslName(), SecurityProperties.parseProperties(nodeConfig, listenerName))
-            .configurationEntries().stream()
+        JaasContext.loadServerContext(
+                ListenerName.normalised(listenerName),
+                mechanism.saslName(),
+                SecurityProperties.parseProperties(nodeConfig, listenerName))
+            .configurationEntries()
+            .stream()
             .flatMap(entry -> entry.getOptions().keySet().stream())
             .anyMatch(option -> option.startsWith("unsecured"));
     if (!hasUnsecuredOption || config.isSet(OAuthSettings.JWKS_URL)) {
       throw new ConfigException(
           "%s: %s is required, or the listener would accept unsigned tokens from anybody. Set it to %s to verify tokens, or to %s to accept that"
-              .formatted(config.source(), key, OAuthBearerValidatorCallbackHandler.class.getName(), OAuthBearerUnsecuredValidatorCallbackHandler.class.getName()));
+              .formatted(
+                  config.source(),
+                  key,
+                  OAuthBearerValidatorCallbackHandler.class.getName(),
+                  OAuthBearerUnsecuredValidatorCallbackHandler.class.getName()));
     }
-    LOG.warn("Listener {} accepts unsigned tokens from anybody, because {} is not set", listenerName, key);
+    LOG.warn(
+        "Listener {} accepts unsigned tokens from anybody, because {} is not set",
+        listenerName,
+        key);
     return new OAuthBearerUnsecuredValidatorCallbackHandler();
   }
 

@@ -46,6 +46,7 @@ import io.towline.protocol.message.share.ShareFetchRequest;
 import io.towline.protocol.message.share.ShareGroupHeartbeatRequest;
 import io.towline.protocol.message.share.StateMessages;
 import io.towline.protocol.message.streams.StreamsGroupHeartbeatRequest;
+import io.towline.protocol.message.streams.Topology;
 import io.towline.protocol.message.topic.CreateTopicsRequest;
 import io.towline.protocol.message.topic.DeleteTopicsRequest;
 import io.towline.protocol.message.transaction.AddOffsetsToTxnRequest;
@@ -60,6 +61,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -186,11 +188,7 @@ final class ExpectedChecks {
       case ShareGroupHeartbeatRequest heartbeat ->
           addMemberChecks(heartbeat.groupId(), heartbeat.subscribedTopicNames());
       case StreamsGroupHeartbeatRequest heartbeat ->
-          addMemberChecks(
-              heartbeat.groupId(),
-              heartbeat.topology() == null
-                  ? null
-                  : List.copyOf(heartbeat.topology().listTopicNames()));
+          addStreamsChecks(heartbeat.groupId(), heartbeat.topology());
       case ShareFetchRequest fetch ->
           addShareChecks(fetch.groupId(), fetch.topics(), exchange.connection());
       case ShareAcknowledgeRequest acknowledgement ->
@@ -230,6 +228,19 @@ final class ExpectedChecks {
     addCheck(READ, GROUP, groupId);
     requireNonNullElse(topicNames, List.<String>of())
         .forEach(name -> addCheck(DESCRIBE, TOPIC, name));
+  }
+
+  /** A member that joins creates the internal topics that are missing. */
+  private void addStreamsChecks(String groupId, @Nullable Topology topology) {
+    addMemberChecks(groupId, topology == null ? null : List.copyOf(topology.listTopicNames()));
+    if (topology != null) {
+      checks.put(Check.onCluster(CREATE), false);
+      topology.subtopologies().stream()
+          .flatMap(part ->
+              Stream.concat(
+                  part.stateChangelogTopics().stream(), part.repartitionSourceTopics().stream()))
+          .forEach(topic -> checks.put(new Check(CREATE, TOPIC, topic.name()), false));
+    }
   }
 
   /** A share session reads the topics of its connection's earlier requests too. */

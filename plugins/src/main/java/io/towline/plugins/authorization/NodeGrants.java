@@ -87,14 +87,17 @@ final class NodeGrants {
     CompletableFuture<Boolean> result =
         hasSameAcls && !isOld
             ? GRANTED
-            : new CompletableFuture<Boolean>().completeOnTimeout(true, isOld ? OLD_GRANT_TIMEOUT_MS : ACL_CHANGE_TIMEOUT_MS, MILLISECONDS);
+            : new CompletableFuture<Boolean>()
+                .completeOnTimeout(
+                    true, isOld ? OLD_GRANT_TIMEOUT_MS : ACL_CHANGE_TIMEOUT_MS, MILLISECONDS);
     var renewing = new Grant(grant.timeNanos(), grant.aclVersion(), result);
     if (grants.replace(key, grant, renewing)) {
       Futures.handleResult(
           askPlugin(key, request, logsDenial),
           (isAllowed, failure) -> {
             if (failure != null) {
-              grants.replace(key, renewing, new Grant(nanoClock.getAsLong(), aclVersion.get(), null));
+              grants.replace(
+                  key, renewing, new Grant(nanoClock.getAsLong(), aclVersion.get(), null));
             }
             result.complete(!Boolean.FALSE.equals(isAllowed));
           });

@@ -19,7 +19,8 @@ class SaslAdapterTest {
   private static final String PREFIX = "listener.name.client.oauthbearer.";
   private static final String HANDLER_KEY = "sasl.server.callback.handler.class";
   private static final String PACKAGE = "org.apache.kafka.common.security.oauthbearer.";
-  private static final String UNSECURED_CLASS = PACKAGE + "internals.unsecured.OAuthBearerUnsecuredValidatorCallbackHandler";
+  private static final String UNSECURED_CLASS =
+      PACKAGE + "internals.unsecured.OAuthBearerUnsecuredValidatorCallbackHandler";
   private static final String UNSECURED_OPTION = "unsecuredLoginStringClaim_sub=node";
 
   @ParameterizedTest
@@ -35,24 +36,34 @@ class SaslAdapterTest {
   }
 
   @ParameterizedTest
-  @CsvSource({UNSECURED_OPTION + ", node.id, 1", "'', " + PREFIX + HANDLER_KEY + ", " + UNSECURED_CLASS})
+  @CsvSource({
+    UNSECURED_OPTION + ", node.id, 1",
+    "'', " + PREFIX + HANDLER_KEY + ", " + UNSECURED_CLASS
+  })
   void acceptsUnsignedTokensOnRequest(String options, String key, String value) {
     byte[] message =
         "n,,\u0001auth=Bearer %s.%s.\u0001\u0001"
-            .formatted(encodeJson("{\"alg\":\"none\"}"), encodeJson("{\"sub\":\"alice\",\"exp\":9999999999}"))
+            .formatted(
+                encodeJson("{\"alg\":\"none\"}"),
+                encodeJson("{\"sub\":\"alice\",\"exp\":9999999999}"))
             .getBytes(UTF_8);
     SaslMechanism.Authenticator authenticator = createAuthenticator(options, key, value);
     try {
-      assertThat(authenticator.startExchange().evaluate(message).join().principal()).hasToString("User:alice");
+      assertThat(authenticator.startExchange().evaluate(message).join().principal())
+          .hasToString("User:alice");
     } finally {
       authenticator.close();
     }
   }
 
-  private static SaslMechanism.Authenticator createAuthenticator(String options, String key, String value) {
+  private static SaslMechanism.Authenticator createAuthenticator(
+      String options, String key, String value) {
     var properties = new HashMap<>(Map.of(key, value, "towline.plugin.timeout.ms", "600000"));
-    properties.put(PREFIX + "sasl.jaas.config", "%sOAuthBearerLoginModule required %s;".formatted(PACKAGE, options));
-    return new SaslAdapter().createAuthenticator(new Config("test", properties), "CLIENT", new OAuthMechanism());
+    properties.put(
+        PREFIX + "sasl.jaas.config",
+        "%sOAuthBearerLoginModule required %s;".formatted(PACKAGE, options));
+    return new SaslAdapter()
+        .createAuthenticator(new Config("test", properties), "CLIENT", new OAuthMechanism());
   }
 
   private static String encodeJson(String json) {

@@ -37,21 +37,21 @@ class NodeGrantsTest {
           0);
 
   private static final Config CONFIG =
-        new Config(
-            "test",
-            Map.of(
-                "node.id",
-                "1",
-                "process.roles",
-                "controller",
-                "listeners",
-                "CONTROLLER://127.0.0.1:9093",
-                "controller.listener.names",
-                "CONTROLLER",
-                "authorizer.class.name",
-                ScriptedAuthorizer.class.getName(),
-                "towline.plugin.timeout.ms",
-                "600000"));
+      new Config(
+          "test",
+          Map.of(
+              "node.id",
+              "1",
+              "process.roles",
+              "controller",
+              "listeners",
+              "CONTROLLER://127.0.0.1:9093",
+              "controller.listener.names",
+              "CONTROLLER",
+              "authorizer.class.name",
+              ScriptedAuthorizer.class.getName(),
+              "towline.plugin.timeout.ms",
+              "600000"));
 
   private static volatile CompletableFuture<AuthorizationResult> answer;
 
@@ -101,7 +101,9 @@ class NodeGrantsTest {
       assertThat(grants.decideClusterAction(HEARTBEAT, true).join()).isTrue();
 
       clockNanos.set(SECONDS.toNanos(4));
-      answer = new CompletableFuture<AuthorizationResult>().completeOnTimeout(AuthorizationResult.DENIED, 300, MILLISECONDS);
+      answer =
+          new CompletableFuture<AuthorizationResult>()
+              .completeOnTimeout(AuthorizationResult.DENIED, 300, MILLISECONDS);
       long startNanos = System.nanoTime();
       boolean isAllowed = grants.decideClusterAction(HEARTBEAT, true).join();
 
