@@ -13,7 +13,7 @@ so the records and the requests between brokers are fixed. The leader's own stat
 | Writes of one partition | One for each request; one at a time with all changes | One at a time. Its rate is then independent of the number of consumers |
 | A deposed leader | Deliver until it learns; confirm with the followers; confirm with the share coordinator | The coordinator. A fetch with acknowledgements has that round trip anyway, and it also shows a reset |
 | The start offset of `latest` | Store it with the first acknowledgement, as stock does; store it first | First. Otherwise the next leader chooses a later offset, and skips delivered records |
-| The lock limit | The span of offsets, as stock; the locked records | The locked records. Complete ranges merge, so the state stays within twice the limit |
+| The lock limit | The span of offsets, as stock; the locked records | The locked records. Complete ranges merge, also in the stored state since T-141, so the state stays within twice the limit |
 | Threads | A lock for each partition; one event loop | One loop for sessions, partitions and the coordinator, which the simulator runs as it is |
 | Pruning | Track each key's oldest needed record; rewrite all snapshots | Rewrite them after 50,000 obsolete records. It needs no timer, and adds at most a third to the writes |
 | Memory | Two new pools; the groups' pool | The groups' pool. New ones would have assigned 86% of the heap, above the 81% that `ResourceBudgetTest` allows |

@@ -41,6 +41,9 @@ final class InFlightRecords {
     String memberId = "";
     long deadlineMs;
 
+    /** The {@link StateBatch#deliveryState} of a complete range. */
+    byte storedState;
+
     Range(long firstOffset, long lastOffset) {
       this.firstOffset = firstOffset;
       this.lastOffset = lastOffset;
@@ -67,6 +70,7 @@ final class InFlightRecords {
     for (StateBatch batch : stored) {
       for (Range range : splitRanges(batch.firstOffset(), batch.lastOffset())) {
         range.deliveryCount = batch.deliveryCount();
+        range.storedState = batch.deliveryState();
         switch (batch.deliveryState()) {
           case StateBatch.ACKNOWLEDGED, StateBatch.ARCHIVED -> setState(range, State.COMPLETE);
           case StateBatch.ARCHIVING -> addDeadLetter(range, null);
@@ -300,14 +304,29 @@ final class InFlightRecords {
         new DeadLetter(range.firstOffset, range.lastOffset, range.deliveryCount, reason));
   }
 
+  /**
+   * Records the change for all adjacent complete offsets, with their highest delivery count and
+   * state. That supersedes their stored batches, so those are no more than the ranges.
+   */
   private void completeRange(Range range, byte storedState) {
     setState(range, State.COMPLETE);
-    recordChange(range, storedState);
-    Range next = ranges.get(range.lastOffset + 1);
-    if (next != null) {
-      mergeWithPrevious(next);
+    range.storedState = storedState;
+    Range merged = range;
+    for (Range previous : ranges.headMap(range.firstOffset, false).descendingMap().values()) {
+      if (previous.state != State.COMPLETE) {
+        break;
+      }
+      merged = previous;
     }
-    mergeWithPrevious(range);
+    for (Range next = ranges.get(merged.lastOffset + 1);
+        next != null && next.state == State.COMPLETE;
+        next = ranges.get(merged.lastOffset + 1)) {
+      merged.lastOffset = next.lastOffset;
+      merged.deliveryCount = (short) Math.max(merged.deliveryCount, next.deliveryCount);
+      merged.storedState = (byte) Math.max(merged.storedState, next.storedState);
+      ranges.remove(next.firstOffset);
+    }
+    recordChange(merged, merged.storedState);
   }
 
   private void recordChange(Range range, byte storedState) {
@@ -315,17 +334,15 @@ final class InFlightRecords {
         new StateBatch(range.firstOffset, range.lastOffset, storedState, range.deliveryCount));
   }
 
-  /** Merges complete ranges, and locks that were taken together. */
+  /** Merges locks that were taken together. */
   private void mergeWithPrevious(Range range) {
     Map.Entry<Long, Range> entry = ranges.lowerEntry(range.firstOffset);
     Range previous = entry == null ? null : entry.getValue();
     if (previous != null
-        && previous.state == range.state
-        && (range.state == State.COMPLETE
-            || (range.state == State.ACQUIRED
-                && previous.memberId.equals(range.memberId)
-                && previous.deadlineMs == range.deadlineMs
-                && previous.deliveryCount == range.deliveryCount))) {
+        && previous.state == State.ACQUIRED
+        && previous.memberId.equals(range.memberId)
+        && previous.deadlineMs == range.deadlineMs
+        && previous.deliveryCount == range.deliveryCount) {
       previous.lastOffset = range.lastOffset;
       ranges.remove(range.firstOffset);
     }
@@ -361,6 +378,7 @@ final class InFlightRecords {
       var tail = new Range(offset, head.lastOffset);
       tail.state = head.state;
       tail.deliveryCount = head.deliveryCount;
+      tail.storedState = head.storedState;
       tail.memberId = head.memberId;
       tail.deadlineMs = head.deadlineMs;
       head.lastOffset = offset - 1;

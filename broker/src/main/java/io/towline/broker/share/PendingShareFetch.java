@@ -3,9 +3,11 @@ package io.towline.broker.share;
 import io.towline.broker.partition.PartitionId;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
+import io.towline.protocol.message.share.AcknowledgedTopic;
 import io.towline.protocol.message.share.ShareFetchRequest;
 import io.towline.protocol.record.RecordBatch;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
@@ -48,9 +50,19 @@ final class PendingShareFetch {
   }
 
   void start(Function<PartitionId, SharePartition> partitionGetter) {
+    var namedIds = new HashSet<PartitionId>();
+    for (AcknowledgedTopic topic : request.topics()) {
+      topic
+          .partitions()
+          .forEach(named -> namedIds.add(new PartitionId(topic.topicId(), named.partitionIndex())));
+    }
     for (PartitionId id : session.partitionIds) {
       try {
         partitions.add(partitionGetter.apply(id));
+        // A former member's session may have kept the partition loaded while the group was empty.
+        if (namedIds.contains(id)) {
+          partitions.getLast().verifyState(arrivalSequence);
+        }
       } catch (ApiException e) {
         recordError(id, e);
       }

@@ -167,6 +167,11 @@ final class SharePartition implements StateSync.Listener, ReplicaWatcher {
     return hasBatches && sync.isConfirmedAfter(sequence) ? Readiness.READY : Readiness.PREPARING;
   }
 
+  /** Detects a reset or deletion before {@code sequence}, even if there is nothing to deliver. */
+  void verifyState(long sequence) {
+    sync.requestRoundAfter(sequence);
+  }
+
   /** Returns the size of the next batches, or {@code limit} if further ones are in the log. */
   long estimateReadyBytes(int limit) {
     PartitionLog log = replica.getLog();

@@ -7,6 +7,7 @@ import static io.towline.protocol.message.share.AcknowledgementBatch.RENEW;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.towline.coordinator.sharestate.StateBatches;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.message.share.AcknowledgementBatch;
 import io.towline.protocol.message.share.AcquiredRecords;
@@ -45,6 +46,25 @@ class InFlightRecordsTest {
     acknowledge("slow", 0, 0, ACCEPT);
     assertThat(List.of(records.getStartOffset(), (long) records.getCompleteCount()))
         .containsExactly(100L, 0L);
+  }
+
+  /** T-141: the stored batches grew with each offset behind a locked one. */
+  @Test
+  void storesAdjacentCompleteOffsetsAsOneBatch() {
+    acquire("slow", 0, 0, 1, true);
+    List<StateBatch> stored = List.of();
+    for (long offset = 1; offset < 400; offset += 4) {
+      acquire("fast", offset, offset + 3, 4, true);
+      acknowledge("fast", offset, offset, RELEASE);
+      acknowledge("fast", offset + 1, offset + 1, REJECT);
+      acknowledge("fast", offset + 2, offset + 3, ACCEPT);
+      acquire("fast", offset, offset + 1, 4, true);
+      acknowledge("fast", offset, offset, ACCEPT);
+      stored = StateBatches.mergeBatches(stored, records.takeChanges(), 0);
+    }
+
+    assertThat(stored).containsExactly(new StateBatch(1, 400, StateBatch.ARCHIVED, (short) 2));
+    assertThat(records.getRangeCount()).isEqualTo(2);
   }
 
   @Test
