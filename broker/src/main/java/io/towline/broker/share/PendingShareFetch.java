@@ -17,6 +17,12 @@ final class PendingShareFetch {
   /** How long even a request without a wait lets a partition load, confirm or read. */
   private static final long PREPARATION_TIMEOUT_MS = 1_000;
 
+  /** How long ready partitions wait for the round trips of others, to share a response. */
+  private static final long GATHER_TIMEOUT_MS = 10;
+
+  /** A check visits every partition, so with more than these, changes share one. */
+  private static final int MAX_IMMEDIATE_PARTITION_COUNT = 16;
+
   private final ShareContext context;
   private final ShareSession session;
   private final ShareFetchRequest request;
@@ -28,6 +34,8 @@ final class PendingShareFetch {
   private final List<SharePartition> partitions = new ArrayList<>();
   private Runnable timerCancellation = () -> {};
   private long timerDeadlineMs = Long.MIN_VALUE;
+  private long gatherEndMs = Long.MAX_VALUE;
+  private boolean isCheckQueued;
   private boolean isRedirected;
   private boolean isDone;
 
@@ -78,8 +86,21 @@ final class PendingShareFetch {
     }
   }
 
+  /** Follows a change of one of its partitions. */
+  void handleChange() {
+    if (partitions.size() <= MAX_IMMEDIATE_PARTITION_COUNT) {
+      tryComplete();
+    } else if (!isCheckQueued) {
+      isCheckQueued = true;
+      context.scheduler.execute(() -> {
+        isCheckQueued = false;
+        tryComplete();
+      });
+    }
+  }
+
   /** Responds if records are ready, the client must go elsewhere, or the wait has ended. */
-  void tryComplete() {
+  private void tryComplete() {
     if (isDone) {
       return;
     }
@@ -89,14 +110,22 @@ final class PendingShareFetch {
     var ready = new ArrayList<SharePartition>();
     var unavailable = new ArrayList<SharePartition>();
     boolean isPreparing = false;
+    boolean isGathering = false;
     for (SharePartition partition : partitions) {
       switch (preparePartition(partition)) {
         case READY -> ready.add(partition);
         // A partition before all ready ones keeps its turn.
-        case PREPARING -> isPreparing |= ready.isEmpty() && nowMs < preparationEndMs;
+        case PREPARING -> {
+          isPreparing |= ready.isEmpty() && nowMs < preparationEndMs;
+          isGathering |= !ready.isEmpty() && nowMs < gatherEndMs;
+        }
         case UNAVAILABLE -> unavailable.add(partition);
         case EMPTY -> {}
       }
+    }
+    if (isGathering) {
+      gatherEndMs = Math.min(gatherEndMs, nowMs + GATHER_TIMEOUT_MS);
+      isPreparing = true;
     }
     boolean isOver = isRedirected || (!isPreparing && nowMs >= waitEndMs);
     if ((isOver || (!isPreparing && hasMinBytes(ready)))
@@ -110,7 +139,7 @@ final class PendingShareFetch {
       complete();
       return;
     }
-    long deadlineMs = nowMs < waitEndMs ? waitEndMs : preparationEndMs;
+    long deadlineMs = isGathering ? gatherEndMs : nowMs < waitEndMs ? waitEndMs : preparationEndMs;
     if (deadlineMs != timerDeadlineMs) {
       timerCancellation.run();
       timerDeadlineMs = deadlineMs;

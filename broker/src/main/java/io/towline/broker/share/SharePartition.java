@@ -330,7 +330,7 @@ final class SharePartition implements StateSync.Listener, ReplicaWatcher {
       if (!isClosed && records != null && records.findAvailableOffset() < 0) {
         return;
       }
-      fetch.tryComplete();
+      fetch.handleChange();
     }
   }
 

@@ -123,6 +123,11 @@ final class TieredFixture implements AutoCloseable {
   }
 
   void produceRecord(long value, long timestamp) {
+    produceRecord(id, value, timestamp);
+  }
+
+  /** {@code target} must have the same leader as the tiered partition. */
+  void produceRecord(PartitionId target, long value, long timestamp) {
     waitUntil(() -> {
       ByteBuffer batch =
           new RecordBatchBuilder()
@@ -131,8 +136,8 @@ final class TieredFixture implements AutoCloseable {
       var topic =
           new ProduceRequest.Topic(
               "",
-              id.topicId(),
-              List.of(new ProduceRequest.Partition(0, new Records.Memory(batch))));
+              target.topicId(),
+              List.of(new ProduceRequest.Partition(target.index(), new Records.Memory(batch))));
       return callLeader(new ProduceRequest(null, (short) -1, TIMEOUT_MS, List.of(topic)))
               .responses()
               .getFirst()
