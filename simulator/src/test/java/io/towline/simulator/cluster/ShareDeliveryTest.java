@@ -2,8 +2,8 @@ package io.towline.simulator.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.towline.protocol.ErrorCode;
 import io.towline.broker.partition.PartitionId;
+import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.share.AcknowledgedTopic;
 import io.towline.protocol.message.share.InitializeShareGroupStateRequest;
@@ -85,7 +85,8 @@ class ShareDeliveryTest {
         new InitializeShareGroupStateRequest.Topic(
             id.topicId(),
             List.of(
-                new InitializeShareGroupStateRequest.Partition(id.index(), stateEpoch, startOffset)));
+                new InitializeShareGroupStateRequest.Partition(
+                    id.index(), stateEpoch, startOffset)));
     var initialization = new InitializeShareGroupStateRequest("group", List.of(topic));
     fixture.waitUntil(() ->
         fixture.cluster.getBrokerNodes().stream()
