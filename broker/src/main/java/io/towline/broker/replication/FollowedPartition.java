@@ -23,6 +23,9 @@ final class FollowedPartition {
   final int leaderEpoch;
   final Backoff backoff = new Backoff();
 
+  /** The offset of the last fetch that the replica did not apply, or -1. */
+  long failedOffset = -1;
+
   /** Whether the replica has left this leader epoch, or is closed. Any thread may read it. */
   volatile boolean isRemoved;
 

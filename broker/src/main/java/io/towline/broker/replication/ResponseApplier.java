@@ -91,6 +91,11 @@ final class ResponseApplier {
       outcome = new FetchOutcome.Unapplied(e.toString());
     }
     if (outcome instanceof FetchOutcome.Unapplied(String reason)) {
+      // A restart from the remote store is progress, and its offset stays local only for a while.
+      if (position.fetchOffset() != partition.failedOffset) {
+        partition.failedOffset = position.fetchOffset();
+        partition.backoff.reset();
+      }
       recordFailure(partition, reason);
       return;
     }

@@ -18,6 +18,7 @@ import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
@@ -188,8 +189,10 @@ final class RemoteProducers {
     }
     return store
         .fetchIndex(segment, RemoteStore.IndexType.TRANSACTION)
-        // Before 4.0, stock's metadata does not tell a segment without this index from one that has
-        // lost it.
+        // The batches replace an index that is damaged or missing. Before 4.0, stock's metadata
+        // does
+        // not tell a segment without this index from one that has lost it.
+        .exceptionally(_ -> Optional.empty())
         .thenCompose(index ->
             index
                 .filter(bytes -> bytes.length > 0)

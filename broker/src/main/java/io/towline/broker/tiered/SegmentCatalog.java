@@ -121,11 +121,27 @@ final class SegmentCatalog {
     return spans;
   }
 
-  /** Returns the offset of the first local record of {@code log} that the store lacks. */
+  /**
+   * Returns the end of the longest copy that has the record at {@code offset} and no later record
+   * of another lineage, or else {@code offset}. Stock reads a copy to its end, whatever its epochs.
+   */
+  long findCopyEnd(long offset, EpochCache history) {
+    return listCopiesAt(offset).stream()
+        .filter(segment -> segment.findSharedEnd(offset, history) == segment.endOffset())
+        .mapToLong(RemoteSegment::endOffset)
+        .reduce(offset, Math::max);
+  }
+
+  /** Returns the offset of the first local record of {@code log} that is to be uploaded. */
   long findTieredEnd(PartitionLog log) {
-    long startOffset = log.getStartOffset();
-    List<Span> spans = listSpans(startOffset, log.getEndOffset(), log.getEpochHistory());
-    return spans.isEmpty() ? startOffset : Math.min(spans.getLast().endOffset, log.getEndOffset());
+    EpochCache history = log.getEpochHistory();
+    long endOffset = log.getEndOffset();
+    long offset = log.getStartOffset();
+    for (long previous = -1; previous < offset && offset < endOffset; ) {
+      previous = offset;
+      offset = findCopyEnd(offset, history);
+    }
+    return Math.min(offset, endOffset);
   }
 
   /**

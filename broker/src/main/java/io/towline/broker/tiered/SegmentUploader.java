@@ -112,7 +112,7 @@ final class SegmentUploader {
                 environment.diskExecutor()))
         .thenCompose(prepared ->
             startUpload(replica, prepared.segment())
-                .thenCompose(_ -> copySegment(replica, log, prepared)))
+                .thenCompose(_ -> copySegment(replica, log, offset, prepared)))
         .whenCompleteAsync((_, _) -> deleteDirectory(directory), environment.diskExecutor())
         .thenApply(_ -> true);
   }
@@ -194,7 +194,7 @@ final class SegmentUploader {
   }
 
   private CompletableFuture<Void> copySegment(
-      PartitionReplica replica, PartitionLog log, PreparedUpload prepared) {
+      PartitionReplica replica, PartitionLog log, long offset, PreparedUpload prepared) {
     RemoteSegment segment = prepared.segment();
     return environment
         .store()
@@ -219,26 +219,38 @@ final class SegmentUploader {
           if (PreparedUpload.countChanges(log) != prepared.changeCount()) {
             return discardCopy(finished, "the log was truncated or rewritten during the upload");
           }
-          // A deposed leader may finish too: its records are committed, and readers compare the
-          // epochs.
+          // Of two copies that start at one offset, stock reads only the one that finished last. If
+          // that were the shorter one, stock would not find the records after it.
           return metadata
-              .writeStates(replica.getId(), List.of(finished))
-              .thenCompose(catalog ->
-                  switch (catalog.getState(finished)) {
-                    case COPY_FINISHED -> {
-                      lastSuccessMs = broker.getScheduler().getNowMs();
-                      LOG.info("Uploaded the {}, {} bytes", finished, finished.sizeBytes());
-                      yield completedFuture(null);
-                    }
-                    case COPY_STARTED ->
-                        failedFuture(
-                            new IOException(
-                                "The metadata does not show the end of the " + finished));
-                    // Its deletion may have preceded the objects.
-                    case DELETE_STARTED, DELETE_FINISHED ->
-                        discardCopy(finished, "it was deleted during the upload");
-                  });
+              .readCatalog(replica.getId())
+              .thenCompose(catalog -> {
+                if (!replica.isLeader()) {
+                  return discardCopy(finished, "the leadership ended during the upload");
+                }
+                return catalog.findCopyEnd(offset, log.getEpochHistory()) > offset
+                    ? discardCopy(finished, "a former leader has finished a copy of its start")
+                    : finishUpload(replica, finished);
+              });
         });
+  }
+
+  private CompletableFuture<Void> finishUpload(PartitionReplica replica, RemoteSegment finished) {
+    return metadata
+        .writeStates(replica.getId(), List.of(finished))
+        .thenCompose(catalog ->
+            switch (catalog.getState(finished)) {
+              case COPY_FINISHED -> {
+                lastSuccessMs = broker.getScheduler().getNowMs();
+                LOG.info("Uploaded the {}, {} bytes", finished, finished.sizeBytes());
+                yield completedFuture(null);
+              }
+              case COPY_STARTED ->
+                  failedFuture(
+                      new IOException("The metadata does not show the end of the " + finished));
+              // Its deletion may have preceded the objects.
+              case DELETE_STARTED, DELETE_FINISHED ->
+                  discardCopy(finished, "it was deleted during the upload");
+            });
   }
 
   private CompletableFuture<Void> discardCopy(RemoteSegment segment, String reason) {

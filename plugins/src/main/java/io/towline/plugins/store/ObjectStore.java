@@ -1,13 +1,17 @@
 package io.towline.plugins.store;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.server.log.remote.storage.LogSegmentData;
@@ -18,8 +22,8 @@ import org.apache.kafka.server.log.remote.storage.RemoteStorageManager;
 
 /**
  * A {@link RemoteStorageManager} that keeps a segment and each of its indexes as one object, named
- * {@code TOPIC/TOPIC_ID-PARTITION/BASE_OFFSET-SEGMENT_ID.EXTENSION}. It and its subclasses use no
- * other class of Towline, so that a stock broker can load them after a rollback.
+ * {@code TOPIC/TOPIC_ID-PARTITION/BASE_OFFSET-SEGMENT_ID.EXTENSION}. This package's stores use no
+ * class of another module of Towline, so that a stock broker can load them after a rollback.
  */
 abstract class ObjectStore implements RemoteStorageManager {
   private static final String LOG_EXTENSION = "log";
@@ -48,19 +52,19 @@ abstract class ObjectStore implements RemoteStorageManager {
     var epochs = new byte[data.leaderEpochIndex().remaining()];
     data.leaderEpochIndex().duplicate().get(epochs);
     try {
-      putFile(formatName(segment, LOG_EXTENSION), data.logSegment());
-      putFile(formatName(segment, getExtension(IndexType.OFFSET)), data.offsetIndex());
-      putFile(formatName(segment, getExtension(IndexType.TIMESTAMP)), data.timeIndex());
-      putFile(
-          formatName(segment, getExtension(IndexType.PRODUCER_SNAPSHOT)),
-          data.producerSnapshotIndex());
-      putBytes(formatName(segment, getExtension(IndexType.LEADER_EPOCH)), epochs);
+      var indexes = new EnumMap<IndexType, byte[]>(IndexType.class);
+      indexes.put(IndexType.OFFSET, Files.readAllBytes(data.offsetIndex()));
+      indexes.put(IndexType.TIMESTAMP, Files.readAllBytes(data.timeIndex()));
+      indexes.put(IndexType.PRODUCER_SNAPSHOT, Files.readAllBytes(data.producerSnapshotIndex()));
+      indexes.put(IndexType.LEADER_EPOCH, epochs);
       if (data.transactionIndex().isPresent()) {
-        putFile(
-            formatName(segment, getExtension(IndexType.TRANSACTION)),
-            data.transactionIndex().get());
+        indexes.put(IndexType.TRANSACTION, Files.readAllBytes(data.transactionIndex().get()));
       }
-      return Optional.empty();
+      putFile(formatName(segment, LOG_EXTENSION), data.logSegment());
+      for (Map.Entry<IndexType, byte[]> index : indexes.entrySet()) {
+        putBytes(formatName(segment, getExtension(index.getKey())), index.getValue());
+      }
+      return Optional.of(IndexChecksums.encodeChecksums(indexes));
     } catch (IOException e) {
       throw describeFailure("write", formatName(segment, "*"), e);
     }
@@ -85,7 +89,21 @@ abstract class ObjectStore implements RemoteStorageManager {
   @Override
   public final InputStream fetchIndex(RemoteLogSegmentMetadata segment, IndexType type)
       throws RemoteStorageException {
-    return fetchObject(formatName(segment, getExtension(type)), 0, -1);
+    String name = formatName(segment, getExtension(type));
+    OptionalInt checksum = IndexChecksums.findChecksum(segment, type);
+    if (checksum.isEmpty()) {
+      return fetchObject(name, 0, -1);
+    }
+    // Stock takes RemoteResourceNotFoundException for a segment without aborted transactions.
+    try (InputStream stream = openObject(name, 0, -1)) {
+      byte[] content = stream.readAllBytes();
+      if (IndexChecksums.computeChecksum(content) != checksum.getAsInt()) {
+        throw new IOException("the object does not match its checksum");
+      }
+      return new ByteArrayInputStream(content);
+    } catch (IOException e) {
+      throw describeFailure("read", name, e);
+    }
   }
 
   @Override

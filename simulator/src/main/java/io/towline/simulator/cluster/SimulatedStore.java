@@ -28,6 +28,7 @@ final class SimulatedStore {
   private double failureProbability;
   private long maxLatencyMs = 5;
   private int readCount;
+  private CompletableFuture<Boolean> resumption = CompletableFuture.completedFuture(true);
 
   SimulatedStore(Scheduler scheduler) {
     this.scheduler = scheduler;
@@ -36,6 +37,14 @@ final class SimulatedStore {
   void setFaults(double newFailureProbability, long newMaxLatencyMs) {
     failureProbability = newFailureProbability;
     maxLatencyMs = newMaxLatencyMs;
+  }
+
+  /** Uploads that start while {@code isPaused} wait until the next call. */
+  void setPaused(boolean isPaused) {
+    resumption.complete(true);
+    if (isPaused) {
+      resumption = new CompletableFuture<>();
+    }
   }
 
   /** Returns the objects of each segment by name, which is "log" or that of an index type. */
@@ -54,7 +63,8 @@ final class SimulatedStore {
       public CompletableFuture<Optional<ByteBuffer>> copySegment(
           RemoteSegment segment, Upload upload) {
         CompletableFuture<Boolean> copy =
-            writeObject(thread, segment, LOG_NAME, () -> disk.readAll(upload.logFile()));
+            resumption.thenCompose(
+                _ -> writeObject(thread, segment, LOG_NAME, () -> disk.readAll(upload.logFile())));
         for (var index : upload.indexes().entrySet()) {
           copy =
               copy.thenCompose(

@@ -112,6 +112,13 @@ final class TieredFixture implements AutoCloseable {
     return List.copyOf(cluster.getStore().getObjects().values());
   }
 
+  /** Returns the base offset of each of {@link #listObjects}. */
+  List<Long> listBaseOffsets() {
+    return listObjects().stream()
+        .map(objects -> ByteBuffer.wrap(requireNonNull(objects.get("log"))).getLong())
+        .toList();
+  }
+
   /**
    * The value of each record is its number among all calls, and its timestamp is ten times that
    * after a base.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.towline.broker.tiered.TieredSettings;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.data.ListOffsetsRequest;
+import io.towline.protocol.message.topic.ElectLeadersRequest;
 import io.towline.simulator.quorum.QuorumNode;
 import io.towline.storage.log.RemotePrefix;
 import java.nio.file.Path;
@@ -270,10 +271,45 @@ class TieredStorageTest {
                 listValues(0, 6).stream(), listValues(RECORD_COUNT, RECORD_COUNT + 11).stream())
             .toList();
     assertThat(fixture.readValues(0)).isEqualTo(expected);
+    // Stock would read the former leader's copy of the offsets 4 to 8, unless a later one starts
+    // there.
+    assertThat(fixture.listBaseOffsets()).containsSubsequence(4L, 4L).doesNotContain(6L);
     for (int brokerId : new int[] {2, 5}) {
       fixture.reassignPartition(brokerId);
       assertThat(fixture.readValues(0)).isEqualTo(expected);
     }
+  }
+
+  @Test
+  void finishesOneCopyWhenTheLeaderChangesDuringAnUpload() {
+    fixture.reassignPartition(2, 3);
+    fixture.cluster.getStore().setPaused(true);
+    fixture.produceRecords(TieredFixture.RECORDS_PER_SEGMENT + 1);
+    fixture.scheduler.runFor(1_000);
+    fixture.reassignPartition(3, 2);
+    fixture.callController(new ElectLeadersRequest((byte) 0, null, 0));
+    fixture.waitUntil(() -> fixture.getPartition().leader() == 3);
+    fixture.scheduler.runFor(1_000);
+    fixture.cluster.getStore().setPaused(false);
+    fixture.waitUntilTiered(TieredFixture.RECORDS_PER_SEGMENT);
+    fixture.scheduler.runFor(20_000);
+    assertThat(fixture.listBaseOffsets()).containsExactly(0L);
+    assertValues(0, TieredFixture.RECORDS_PER_SEGMENT + 1);
+  }
+
+  @Test
+  void catchesUpAfterAStoreOutageWhileTheLocalStartAdvances() {
+    fixture.cluster.getQuorum().getNode(4).kill();
+    tierRecords();
+    fixture.cluster.getStore().setFaults(1, 5);
+    fixture.cluster.getQuorum().getNode(4).start();
+    fixture.scheduler.runFor(15_000);
+    fixture.cluster.getStore().setFaults(0, 5);
+    // Each poll appends a segment, which leaves the leader sooner than the longest fetch backoff.
+    fixture.waitUntil(() -> {
+      fixture.produceRecords(TieredFixture.RECORDS_PER_SEGMENT);
+      return fixture.getPartition().isr().length == 3;
+    });
   }
 
   private void tierRecords() {
