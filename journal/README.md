@@ -101,6 +101,7 @@ time at which it was written. [docs/](../docs) describes today's product.
 - [A second clock from another host](decisions/storage/second-clock.md)
 - [Repairing a damaged segment without a restart](decisions/storage/segment-repair.md)
 - [Writing 16 KB batches once](decisions/storage/shared-flushes.md)
+- [Tiered storage](decisions/storage/tiered-storage.md)
 - [Data that recovery cannot place](decisions/storage/unknown-data.md)
 - [A write-ahead log, or direct segment writes](decisions/storage/write-ahead-log.md)
 
@@ -166,6 +167,7 @@ time at which it was written. [docs/](../docs) describes today's product.
 - [Tests that can fail by chance](checks/chance-failures.md)
 - [Tests that changed since 0.2.0](checks/changed-tests.md)
 - [Contradictions between the documents of 0.2.0](checks/contradictions.md)
+- [Independent test of compaction, cold reads, full directories and the balancer's handover](checks/data-0.4.0.md)
 - [Independent test of listings, regained partitions and stock-only features](checks/groups-0.4.0.md)
 - [Known failures and their tests](checks/known-failures.md)
 - [Leads about producers, limits and security](checks/leads-clients.md)
@@ -177,11 +179,14 @@ time at which it was written. [docs/](../docs) describes today's product.
 - [Leads about storage](checks/leads-storage.md)
 - [Independent test of name reuse, clocks and forwarded changes](checks/metadata-0.4.0.md)
 - [Independent test of the packed image, deferred work, listing claims and a zone's failure](checks/packed-image-and-listings-0.4.0.md)
+- [Independent test of plug-ins, OAUTHBEARER and GSSAPI](checks/plug-ins-0.4.0.md)
 - [Independent test: producer state, retries, lost segments and racks](checks/producers-and-elections-0.4.0.md)
 - [Promise check](checks/promise-check.md)
 - [Independent test of the relay tree, idle polls and zone failures](checks/relays-0.4.0.md)
+- [Independent test of share groups and streams groups](checks/share-and-streams-0.4.0.md)
 - [Independent test of the data path](checks/storage-0.4.0.md)
 - [Independent test of swaps and rollbacks](checks/swap-0.4.0.md)
+- [Independent check of tiered storage](checks/tiered-0.4.0.md)
 
 ## Bugs
 

@@ -20,3 +20,6 @@ The `leads-*.md` files have the verdicts on the other suspicions, and [changed-t
 - `RandomFaultTest` failed twice at 07002760, at a load of over 300. One run timed out before each transactional id had been fenced. In the other, all brokers were stopped over 6 s, and a partition
   stayed offline with diverged logs, which matches R-8. The test is unchanged, and [can still fail that way](../checks/chance-failures.md#what-can-still-fail).
 - After a rollback, a stock controller did not end four reassignments. One all-stock control did not show that, although stock is known to do so after a new target ([check](../checks/relays-0.4.0.md)).
+- Three of a share consumer's acknowledgements got UNKNOWN_SERVER_ERROR in a run with kills and pauses. That was not traced.
+- A delegation-token case of `SecuredClusterTest` timed out once with an authorizer plug-in and a principal builder. That was not traced.
+- D-180, D-200 to D-202, D-204, D-205, and T-100 under a stock leader have no expected-to-fail test.

@@ -72,13 +72,20 @@ Each target is met, missed or not measured. A ratio compares with tuned stock 4.
 
 ## Features
 
-None of these is built, so their targets are not measured, and each is refused.
+Tiered storage, share groups and streams groups are refused without `unstable.api.versions.enable=true`.
 
-| Feature | Targets |
-|---|---|
-| Plug-ins, OAuth and Kerberos | Swap and rollback with unchanged files and decisions; no cost without plug-ins |
-| Tiered storage | A 95% tiered broker drains ten times as fast; catch-up reads 2x, with produce p99 within twice the quiet one |
-| Share groups and streams groups | ApiVersions equals stock's; 64 share consumers 2x; a streams rebalance 1x |
+| Target | State | Figure | Commit |
+|---|---|---|---|
+| Plug-ins, OAuth and Kerberos: swap and rollback with unchanged files and decisions; Strimzi's plug-ins; bad tokens refused | Met | Eight kinds and both mechanisms. An independent test left three differences in access | efca0d1d |
+| No cost without plug-ins; a connection storm and a policy beside stock | Not measured | One run on an overloaded machine | 5cbf339f |
+| Tiered storage: every record with stock and Towline leaders in turn | Missed | Four [cases](../../docs/known-issues.md#unfinished-features) with stock leaders remain | 2494ad43 |
+| Nothing is lost under faults, and no object outlives its topic | Missed for D-205 | 300 simulator seeds, and one run of the fault harness with four kinds of fault | ecaeefe6 |
+| A 95% tiered broker drains ten times as fast | Not measured | 0.5 to 0.9 s for 3 GiB; the run without tiering did not finish | ecaeefe6 |
+| Catch-up reads 2x | Not measured | One pair on an idle machine gave 3.3x, and one on an overloaded machine 0.75x | ecaeefe6 |
+| Produce p99 meanwhile within twice the quiet one | Missed | 2.1 to 3.2 times | ecaeefe6 |
+| Share and streams groups: ApiVersions and frames equal stock's; real clients through a swap | Met with that setting | Frames for 14 of the 15 APIs | 694e296d |
+| 64 share consumers 2x | Met, before the last fixes | 1.83 against 0.25 million records/s in three alternating runs, of 0.55 s for Towline | a6201a32 |
+| A streams rebalance no slower | Met, on a busy machine | Start and join 4.1 s against 6.1 to 6.3; leave 3.1 against 3.0 | e218d8b2 |
 
 ## The project
 
@@ -86,4 +93,5 @@ None of these is built, so their targets are not measured, and each is refused.
 |---|---|---|---|
 | `./build check` in 5 minutes | Met | 147 s | bbd5b10f |
 | `./build verify` in 15 minutes | Met | 652 s, idle | 3f0dd0d6 |
+| A rolling upgrade from 0.3.0 under load, in CI | Met | `RollingUpgradeTest` | bcfd7551 |
 | An independent check of the promises, and the other release checks | Not measured | | |
