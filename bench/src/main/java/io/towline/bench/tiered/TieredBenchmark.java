@@ -14,25 +14,25 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.HdrHistogram.ConcurrentHistogram;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.producer.KafkaProducer;
-import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
-import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /** The main class of {@code bench/tiered}, which describes its arguments. */
 public final class TieredBenchmark {
   private static final double MIB = 1 << 20;
-  private static final int THROTTLE_BYTES_PER_SECOND = 100 << 20;
-  private static final Duration QUIET_PERIOD = Duration.ofSeconds(4);
+
+  /** The throttle allows a copy of the whole topic in this time. */
+  private static final int THROTTLED_SECONDS = 30;
+
+  private static final Duration QUIET_PERIOD = Duration.ofSeconds(6);
+  private static final int SMALL_SEGMENT_BYTES = 4 << 20;
+  private static final int READ_PASS_COUNT = 2;
   private static final String JAVA_OPTIONS = "-Xms4g -Xmx4g";
 
   private TieredBenchmark() {}
@@ -40,6 +40,7 @@ public final class TieredBenchmark {
   public static void main(String[] arguments) throws Exception {
     Path directory = Files.createDirectory(Path.of(arguments[0])).toAbsolutePath();
     String mode = arguments[1];
+    int recordCount = Integer.parseInt(arguments[2]) * ((1 << 30) / ArchiveTopic.RECORD_BYTES);
     boolean isCatchUp = mode.startsWith("catch-up");
     var builder =
         new ClusterBuilder(directory)
@@ -57,7 +58,7 @@ public final class TieredBenchmark {
                 + Distribution.getOutputDirectory("bench").resolve("classes")
                 + "/");
     Stream.of(arguments)
-        .skip(2)
+        .skip(3)
         .map(setting -> setting.split("=", 2))
         .forEach(pair -> builder.setProperty(pair[0], pair[1]));
     try (Cluster cluster = builder.format()) {
@@ -78,75 +79,70 @@ public final class TieredBenchmark {
           mode
               + " "
               + switch (mode) {
-                case "catch-up", "catch-up-stock" -> measureCatchUp(cluster);
-                case "drain", "drain-untiered" -> measureDrain(cluster, mode.equals("drain"));
+                case "catch-up", "catch-up-stock" -> measureCatchUp(cluster, recordCount);
+                case "drain", "drain-untiered" ->
+                    measureDrain(cluster, recordCount, mode.equals("drain"));
                 default -> throw new IllegalArgumentException("Unknown mode=" + mode);
               });
     }
   }
 
-  private static String measureCatchUp(Cluster cluster) throws Exception {
-    var topic = new ArchiveTopic(cluster, 32, 128 << 10);
+  private static String measureCatchUp(Cluster cluster, int recordCount) throws Exception {
+    var topic = new ArchiveTopic(cluster, 32, recordCount / 32);
     var configs = new HashMap<>(TieredClusters.TOPIC_CONFIGS);
     configs.put("segment.bytes", Integer.toString(32 << 20));
     topic.createAndFill(List.of(101), configs);
     topic.waitUntilTiered(0);
-    cluster.getAdmin().createTopics(List.of(new NewTopic("tail", 1, (short) 1))).all().get();
-    var properties =
-        Map.<String, Object>of("bootstrap.servers", cluster.getBootstrapServers(), "linger.ms", 0);
-    try (var producer =
-        new KafkaProducer<>(properties, new ByteArraySerializer(), new ByteArraySerializer())) {
-      // The first of each is a warm-up. The topic is eight times as large as Towline's cache.
+    cluster
+        .getAdmin()
+        .createTopics(List.of(new NewTopic(ProduceProbe.TOPIC, 1, (short) 1)))
+        .all()
+        .get();
+    try (var probe = new ProduceProbe(cluster.getBootstrapServers())) {
+      // The warm-up. A topic of 4 GiB is eight times as large as Towline's cache.
       topic.readAll();
-      measureProduceP99Ms(producer, CompletableFuture.runAsync(() -> Waits.sleep(QUIET_PERIOD)));
-      double quietMs =
-          measureProduceP99Ms(
-              producer, CompletableFuture.runAsync(() -> Waits.sleep(QUIET_PERIOD)));
+      Waits.sleep(QUIET_PERIOD);
+      String quiet = probe.measureLatencies(() -> Waits.sleep(QUIET_PERIOD));
       long startNanos = System.nanoTime();
-      double busyMs = measureProduceP99Ms(producer, CompletableFuture.runAsync(topic::readAll));
-      return "mib_per_second=%.0f quiet_produce_p99_ms=%.2f busy_produce_p99_ms=%.2f"
-          .formatted(topic.getSizeBytes() / MIB / getSecondsSince(startNanos), quietMs, busyMs);
+      String busy =
+          probe.measureLatencies(
+              () -> IntStream.range(0, READ_PASS_COUNT).forEach(_ -> topic.readAll()));
+      return "mib_per_second=%.0f quiet_produce_ms: %s busy_produce_ms: %s"
+          .formatted(
+              READ_PASS_COUNT * topic.getSizeBytes() / MIB / getSecondsSince(startNanos),
+              quiet,
+              busy);
     }
   }
 
-  /** Sends one record each millisecond until {@code load} ends. */
-  private static double measureProduceP99Ms(
-      KafkaProducer<byte[], byte[]> producer, CompletableFuture<Void> load) {
-    var latencies = new ConcurrentHistogram(3);
-    while (!load.isDone()) {
-      long startNanos = System.nanoTime();
-      var _ =
-          producer.send(
-              new ProducerRecord<>("tail", new byte[ArchiveTopic.RECORD_BYTES]),
-              (_, _) -> latencies.recordValue(System.nanoTime() - startNanos));
-      Waits.sleep(Duration.ofMillis(1));
-    }
-    load.join();
-    producer.flush();
-    return latencies.getValueAtPercentile(99) / 1e6;
-  }
-
-  private static String measureDrain(Cluster cluster, boolean isTiered) throws Exception {
-    var topic = new ArchiveTopic(cluster, 16, 192 << 10);
+  private static String measureDrain(Cluster cluster, int recordCount, boolean isTiered)
+      throws Exception {
+    var topic = new ArchiveTopic(cluster, 16, recordCount / 16);
     var configs =
         new HashMap<>(
             Map.of(
                 "segment.bytes",
-                Integer.toString(4 << 20),
+                Integer.toString(SMALL_SEGMENT_BYTES),
                 "min.insync.replicas",
                 "1",
                 "leader.replication.throttled.replicas",
                 "*",
                 "follower.replication.throttled.replicas",
                 "*"));
+    // The local share then lies between 5% and one segment more.
+    long localRetentionBytes = topic.getSizeBytes() / topic.partitionCount() / 20;
     if (isTiered) {
       configs.putAll(
           Map.of(
-              "remote.storage.enable", "true", "local.retention.bytes", Integer.toString(8 << 20)));
+              "remote.storage.enable",
+              "true",
+              "local.retention.bytes",
+              Long.toString(localRetentionBytes)));
     }
     topic.createAndFill(List.of(101, 102), configs);
     if (isTiered) {
-      topic.waitUntilTiered(0.065);
+      topic.waitUntilTiered(
+          0.05 + (double) SMALL_SEGMENT_BYTES * topic.partitionCount() / topic.getSizeBytes());
     }
     long localBytes =
         cluster.getAdmin().describeLogDirs(List.of(101)).allDescriptions().get().values().stream()
@@ -161,7 +157,7 @@ public final class TieredBenchmark {
             cluster.getAdmin(),
             new ConfigResource(ConfigResource.Type.BROKER, Integer.toString(broker.getId())),
             role + ".replication.throttled.rate",
-            Integer.toString(THROTTLE_BYTES_PER_SECOND));
+            Long.toString(topic.getSizeBytes() / THROTTLED_SECONDS));
       }
     }
     double throttledSeconds = measureMoveSeconds(topic, List.of(102, 103));
