@@ -31,7 +31,7 @@ public final class ZoneBenchmark {
     int partitionCount = cluster.image.partitionCount();
     measurePhase("idle", () -> false, 3_000);
     long startOffset = cluster.image.endOffset();
-    cluster.isSilent = brokerId -> brokerId % 3 == 0;
+    cluster.isUnresponsive = brokerId -> brokerId % 3 == 0;
     measurePhase(
         "silence until half of the leaders have moved",
         () -> countMovedLeaders() > partitionCount / 6,
@@ -46,7 +46,7 @@ public final class ZoneBenchmark {
         "followers", () -> cluster.image.endOffset() - startOffset >= partitionCount, TIMEOUT_MS);
     measurePhase("suspected", () -> false, 3_000);
     measurePhase("fences", () -> cluster.countFencedBrokers() > brokerCount / 3, TIMEOUT_MS);
-    cluster.isSilent = _ -> false;
+    cluster.isUnresponsive = _ -> false;
     measurePhase("unfencing", () -> cluster.countFencedBrokers() == 0, TIMEOUT_MS);
     long returnOffset = cluster.image.endOffset();
     long missingCount = cluster.countPartitions(partition -> partition.isr().length < 3);
@@ -54,21 +54,21 @@ public final class ZoneBenchmark {
     measurePhase(
         "ISRs", () -> cluster.image.endOffset() - returnOffset >= missingCount, TIMEOUT_MS);
     measurePhase("leaderships", () -> countMovedLeaders() == 0, TIMEOUT_MS);
-    cluster.isSilent = _ -> true;
+    cluster.isUnresponsive = _ -> true;
     measurePhase(
         "all brokers silent", () -> cluster.countFencedBrokers() == brokerCount, TIMEOUT_MS);
     measurePhase("all brokers fenced", () -> false, 5_000);
-    cluster.isSilent = _ -> false;
+    cluster.isUnresponsive = _ -> false;
     measurePhase(
         "all brokers return",
         () -> cluster.image.countPartitions(PartitionCondition.LEADERLESS) == 0,
         TIMEOUT_MS);
-    cluster.isSilent = _ -> true;
+    cluster.isUnresponsive = _ -> true;
     measurePhase("power loss", () -> cluster.countFencedBrokers() == brokerCount, TIMEOUT_MS);
     IntStream.range(0, brokerCount).forEach(cluster::registerBroker);
     measurePhase(
         "unverified registrations", () -> cluster.core.getEngine().isIdle(), 5 * TIMEOUT_MS);
-    cluster.isSilent = _ -> false;
+    cluster.isUnresponsive = _ -> false;
     measurePhase(
         "log comparisons",
         () -> cluster.image.countPartitions(PartitionCondition.LEADERLESS) == 0,

@@ -75,7 +75,7 @@ final class ZoneCluster {
 
   final ControllerCore core;
   final ManualLog log = new ManualLog();
-  IntPredicate isSilent = _ -> false;
+  IntPredicate isUnresponsive = _ -> false;
   int shuttingDownId = -1;
 
   /** How long after its commit the heartbeats report a record as applied. */
@@ -190,7 +190,7 @@ final class ZoneCluster {
   }
 
   void killBroker(int brokerId) {
-    isSilent = isSilent.or(id -> id == brokerId);
+    isUnresponsive = isUnresponsive.or(id -> id == brokerId);
     long epoch = requireNonNull(image.getBroker(brokerId)).epoch();
     core.handleImminentExit(brokerId, epoch);
     core.handleBrokerExit(brokerId, epoch);
@@ -276,7 +276,7 @@ final class ZoneCluster {
     while (getNowMs() - startMs < timeoutMs && !condition.getAsBoolean()) {
       sendHeartbeats();
       // ScriptedLogs cannot hold back the responses of single brokers.
-      if (!IntStream.range(0, heartbeatTimesMs.length).allMatch(isSilent)) {
+      if (!IntStream.range(0, heartbeatTimesMs.length).allMatch(isUnresponsive)) {
         brokerLogs.deliverResponses();
       }
       poll();
@@ -287,7 +287,7 @@ final class ZoneCluster {
   private void sendHeartbeats() {
     for (int brokerId = 0; brokerId < heartbeatTimesMs.length; brokerId++) {
       Broker broker = getNowMs() < heartbeatTimesMs[brokerId] ? null : image.getBroker(brokerId);
-      if (broker != null && !isSilent.test(brokerId)) {
+      if (broker != null && !isUnresponsive.test(brokerId)) {
         heartbeatTimesMs[brokerId] = getNowMs() + HEARTBEAT_INTERVAL_MS;
         submitRequest(
             new BrokerHeartbeatRequestBuilder()

@@ -102,10 +102,10 @@ class ZoneFailureTest {
   @Test
   void pacesTheSmallExpansionsOfAReturningRack() {
     var large = new ZoneCluster(BROKER_COUNT, 2 * TOPIC_COUNT);
-    large.isSilent = ZoneFailureTest::isInRack;
+    large.isUnresponsive = ZoneFailureTest::isInRack;
     large.runUntil(() -> large.countFencedBrokers() == BROKER_COUNT / 3, TIMEOUT_MS);
     large.applyDelayMs = 1_000;
-    large.isSilent = _ -> false;
+    large.isUnresponsive = _ -> false;
     large.runUntil(() -> large.countFencedBrokers() == 0, TIMEOUT_MS);
     large.runFor(3_000);
 
@@ -133,7 +133,7 @@ class ZoneFailureTest {
 
   @Test
   void startsNoOperationForUnchangedSuspects() {
-    cluster.isSilent = ZoneFailureTest::isInRack;
+    cluster.isUnresponsive = ZoneFailureTest::isInRack;
     cluster.runFor(2_000);
     long countWithSuspects = countOperations(1_000);
     cluster.runFor(10_000);
@@ -144,7 +144,7 @@ class ZoneFailureTest {
 
   @Test
   void excludesSuspectsFromALaterTopic() {
-    cluster.isSilent = ZoneFailureTest::isInRack;
+    cluster.isUnresponsive = ZoneFailureTest::isInRack;
     cluster.runFor(2_000);
     cluster.createTopic("late");
     cluster.runFor(200);
@@ -155,10 +155,10 @@ class ZoneFailureTest {
 
   @Test
   void acceptsAFencedRackInItsIsrsAtOnceAndReturnsItsLeaderships() {
-    cluster.isSilent = ZoneFailureTest::isInRack;
+    cluster.isUnresponsive = ZoneFailureTest::isInRack;
     waitUntil(() -> cluster.countFencedBrokers() == BROKER_COUNT / 3);
 
-    cluster.isSilent = _ -> false;
+    cluster.isUnresponsive = _ -> false;
     waitUntil(() -> cluster.countFencedBrokers() == 0);
     IntStream.range(0, BROKER_COUNT).forEach(cluster::proposeFullIsrs);
 
@@ -168,12 +168,12 @@ class ZoneFailureTest {
 
   @Test
   void electsEveryLeaderAfterAllBrokersWereFenced() {
-    cluster.isSilent = _ -> true;
+    cluster.isUnresponsive = _ -> true;
     waitUntil(() -> cluster.countFencedBrokers() == BROKER_COUNT);
     assertThat(cluster.countPartitions(partition -> partition.elr().length == 3))
         .isEqualTo(PARTITION_COUNT);
 
-    cluster.isSilent = ZoneFailureTest::isInRack;
+    cluster.isUnresponsive = ZoneFailureTest::isInRack;
     waitUntil(() -> cluster.image.countPartitions(PartitionCondition.LEADERLESS) == 0);
     assertThat(countIsrsWithRack()).isZero();
   }
@@ -183,23 +183,23 @@ class ZoneFailureTest {
 
     for (int maxStallMs = 400; maxStallMs < 3_000; maxStallMs += 200) {
       int remainder = maxStallMs / 200 % 5;
-      cluster.isSilent = brokerId -> brokerId % 5 == remainder;
+      cluster.isUnresponsive = brokerId -> brokerId % 5 == remainder;
       cluster.runFor(maxStallMs);
     }
     assertThat(cluster.core.getFailureDetector().getSuspicionCount()).isZero();
 
-    cluster.isSilent = _ -> false;
+    cluster.isUnresponsive = _ -> false;
     cluster.runFor(16_000);
-    cluster.isSilent = brokerId -> brokerId == 1;
+    cluster.isUnresponsive = brokerId -> brokerId == 1;
     cluster.runFor(700);
     assertThat(cluster.core.getFailureDetector().getSuspicions()).containsOnlyKeys(1);
   }
 
   @Test
   void suspectsASilentBrokerWithoutDelayAfterOneRackWasLate() {
-    cluster.isSilent = ZoneFailureTest::isInRack;
+    cluster.isUnresponsive = ZoneFailureTest::isInRack;
     cluster.runFor(400);
-    cluster.isSilent = brokerId -> brokerId == 1;
+    cluster.isUnresponsive = brokerId -> brokerId == 1;
     cluster.runFor(700);
 
     assertThat(cluster.core.getFailureDetector().getSuspicions()).containsOnlyKeys(1);
@@ -221,7 +221,7 @@ class ZoneFailureTest {
   void returnsNoLeadershipToABrokerThatLeadersStillRemove() {
     cluster.killBroker(0);
     waitUntil(() -> cluster.countFencedBrokers() == 1);
-    cluster.isSilent = _ -> false;
+    cluster.isUnresponsive = _ -> false;
     waitUntil(() -> cluster.countFencedBrokers() == 0);
     IntStream.range(0, BROKER_COUNT).forEach(cluster::proposeFullIsrs);
     cluster.runFor(200);
@@ -234,7 +234,7 @@ class ZoneFailureTest {
 
   @Test
   void completesAControlledShutdownWhileARackIsSilent() {
-    cluster.isSilent = ZoneFailureTest::isInRack;
+    cluster.isUnresponsive = ZoneFailureTest::isInRack;
     cluster.runFor(2_000);
     cluster.shuttingDownId = 1;
     waitUntil(() -> cluster.countFencedBrokers() > 0);
@@ -248,15 +248,15 @@ class ZoneFailureTest {
   @Test
   void comparesTheLogsOfMorePartitionsThanItHoldsAtOnceAfterAPowerLoss() {
     var large = new ZoneCluster(BROKER_COUNT, 1_100);
-    large.isSilent = _ -> true;
+    large.isUnresponsive = _ -> true;
     large.runUntil(() -> large.countFencedBrokers() == BROKER_COUNT, TIMEOUT_MS);
     IntStream.range(0, BROKER_COUNT).forEach(large::registerBroker);
     large.runFor(2_000);
-    large.isSilent = brokerId -> !isInRack(brokerId);
+    large.isUnresponsive = brokerId -> !isInRack(brokerId);
     large.runFor(2_000);
     assertThat(large.image.countPartitions(PartitionCondition.LEADERLESS)).isEqualTo(110_000);
 
-    large.isSilent = brokerId -> brokerId % 3 == 2;
+    large.isUnresponsive = brokerId -> brokerId % 3 == 2;
     large.runUntil(
         () -> large.image.countPartitions(PartitionCondition.LEADERLESS) == 0, TIMEOUT_MS);
     assertThat(large.image.countPartitions(PartitionCondition.LEADERLESS)).isZero();
@@ -266,7 +266,7 @@ class ZoneFailureTest {
   void takesItsOwnLongStepForNoOverload() {
     cluster.pause(260);
     cluster.runFor(200);
-    cluster.isSilent = brokerId -> brokerId == 1;
+    cluster.isUnresponsive = brokerId -> brokerId == 1;
     cluster.runFor(700);
 
     assertThat(cluster.core.getFailureDetector().getSuspicions()).containsOnlyKeys(1);
@@ -278,7 +278,7 @@ class ZoneFailureTest {
           .filter(ZoneFailureTest::isInRack)
           .forEach(cluster::killBroker);
     } else {
-      cluster.isSilent = ZoneFailureTest::isInRack;
+      cluster.isUnresponsive = ZoneFailureTest::isInRack;
     }
   }
 

@@ -229,11 +229,11 @@ public final class GroupShard implements Shard {
   }
 
   /** Checks whether {@code request} could undo a later heartbeat of its member. */
-  public RequestOrder.Verdict checkHeartbeatOrder(
+  public RequestOrder.Decision checkHeartbeatOrder(
       ConsumerGroupHeartbeatRequest request, RequestOrder.Origin origin) {
     return groups.get(request.groupId()) instanceof ConsumerGroup consumer
         ? heartbeatOrder.checkHeartbeat(consumer, request, origin)
-        : RequestOrder.Verdict.ADMIT;
+        : RequestOrder.Decision.ADMIT;
   }
 
   /** Handles a heartbeat, and records {@code origin} for {@link #checkHeartbeatOrder}. */
@@ -248,7 +248,7 @@ public final class GroupShard implements Shard {
   }
 
   /** Checks whether {@code request} could undo a later commit of its sender. */
-  public RequestOrder.Verdict checkCommitOrder(
+  public RequestOrder.Decision checkCommitOrder(
       OffsetCommitRequest request, RequestOrder.Origin origin) {
     return context
         .getHost()

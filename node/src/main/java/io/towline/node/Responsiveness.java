@@ -8,7 +8,7 @@ import java.util.function.IntFunction;
 public enum Responsiveness {
   NORMAL,
   SLOW,
-  SILENT;
+  UNRESPONSIVE;
 
   /** A suspicion can be wrong, so it never leaves acknowledged records with a single copy. */
   private static final int MIN_COPY_COUNT = 2;

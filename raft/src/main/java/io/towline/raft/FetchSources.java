@@ -1,7 +1,7 @@
 package io.towline.raft;
 
 import io.towline.protocol.Uuid;
-import io.towline.raft.core.model.Endpoint;
+import io.towline.raft.core.model.RaftEndpoint;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -39,5 +39,5 @@ public record FetchSources(
   }
 
   /** A broker and its inter-broker listener. */
-  public record Relay(int nodeId, Endpoint endpoint) {}
+  public record Relay(int nodeId, RaftEndpoint endpoint) {}
 }

@@ -133,7 +133,7 @@ public final class AdminApis implements AutoCloseable {
   /** Registers the forwarded APIs that the broker checks first. */
   private void registerCheckedApis(ApiRegistry registry) {
     var configs =
-        new AlterConfigsHandler(
+        new ConfigChangeHandler(
             images,
             new BrokerConfigChecks(config, network, localAdmin.getSettings()),
             new StockConfigCheck(network, brokerId),

@@ -58,7 +58,7 @@ public final class ConsumerConfirmations {
 
   /** Counts the confirmed partitions in {@code memory} while the request waits. */
   synchronized void recordRequest(long nowMs, RequestMemory memory) {
-    forgetIfIdle(nowMs);
+    clearIfIdle(nowMs);
     hasWaitingRequest = true;
     try {
       memory.reserve(confirmedIds.size() * ID_BYTES);
@@ -78,7 +78,7 @@ public final class ConsumerConfirmations {
   private synchronized void handleTimer() {
     Scheduler scheduler = requireNonNull(timerScheduler);
     if (!hasWaitingRequest) {
-      forgetIfIdle(scheduler.getNowMs());
+      clearIfIdle(scheduler.getNowMs());
       armTimer(scheduler);
     }
   }
@@ -91,7 +91,7 @@ public final class ConsumerConfirmations {
   }
 
   @GuardedBy("this")
-  private void forgetIfIdle(long nowMs) {
+  private void clearIfIdle(long nowMs) {
     if (nowMs - lastResponseMs > MAX_IDLE_MS) {
       confirmedIds = new HashSet<>();
     }

@@ -45,7 +45,7 @@ final class FetchSession implements FollowerSession {
   /**
    * A review of {@code outsideIsr} at every request would saturate the leaders when a rack returns.
    */
-  private static final long OUTSIDE_ISR_REVIEW_INTERVAL_MS = 200;
+  private static final long OUTSIDE_ISR_CHECK_INTERVAL_MS = 200;
 
   /** Smaller tables are not worth replacing. */
   private static final int MAX_UNUSED_ENTRY_COUNT = 8;
@@ -125,7 +125,7 @@ final class FetchSession implements FollowerSession {
   private long shortPollsUntilMs = Long.MIN_VALUE;
 
   @GuardedBy("this")
-  private long nextOutsideIsrReviewMs = Long.MIN_VALUE;
+  private long nextOutsideIsrCheckMs = Long.MIN_VALUE;
 
   FetchSession(
       int id,
@@ -281,8 +281,8 @@ final class FetchSession implements FollowerSession {
       // Progress is recorded only on arrival: a waiting request says nothing about the present.
       candidates.addAll(joining);
       joining.clear();
-      if (nowMs >= nextOutsideIsrReviewMs) {
-        nextOutsideIsrReviewMs = nowMs + OUTSIDE_ISR_REVIEW_INTERVAL_MS;
+      if (nowMs >= nextOutsideIsrCheckMs) {
+        nextOutsideIsrCheckMs = nowMs + OUTSIDE_ISR_CHECK_INTERVAL_MS;
         candidates.addAll(outsideIsr);
         outsideIsr.clear();
       }
@@ -452,7 +452,7 @@ final class FetchSession implements FollowerSession {
         // The leader treats the position as if the request had arrived after the metadata.
         recordProgress(entry, current.request);
       } else if (entry.isProgressStale()) {
-        reviewStaleEntry(entry);
+        checkStaleEntry(entry);
       }
       ReadPlan plan = entry.planRead(replicas, current.fetcher, current.request, canWithhold);
       if (plan == null) {
@@ -466,7 +466,7 @@ final class FetchSession implements FollowerSession {
 
   /** A leader keeps a member's progress within an epoch, and a new epoch refuses its position. */
   @GuardedBy("this")
-  private void reviewStaleEntry(SessionEntry entry) {
+  private void checkStaleEntry(SessionEntry entry) {
     boolean wasOutsideIsr = outsideIsr.contains(entry);
     boolean isOutsideIsr = !entry.isInIsr(replicas);
     if (wasOutsideIsr || isOutsideIsr) {

@@ -20,7 +20,7 @@ final class Attempt<R extends Response> {
   private static final int UNFENCED_POLL_INTERVAL_MS = 100;
 
   /** Half of clients' default request timeout, after which they resend the request themselves. */
-  static final int VERDICT_TIMEOUT_MS = 15_000;
+  static final int OUTCOME_TIMEOUT_MS = 15_000;
 
   /** A deposed leader learns the outcome from the same log, and its answer is more exact. */
   static final int ANSWER_TIMEOUT_MS = 1_000;
@@ -45,8 +45,8 @@ final class Attempt<R extends Response> {
   private final CompletableFuture<R> response;
   private final CompletableFuture<Outcome> outcome = new CompletableFuture<>();
   private Outcome outcomeWithoutEffect = Outcome.UNANSWERED;
-  private boolean isInDoubt;
-  private int remainingMs = VERDICT_TIMEOUT_MS;
+  private boolean isOutcomeUnknown;
+  private int remainingMs = OUTCOME_TIMEOUT_MS;
 
   /** Sends {@code change} on the connection of {@code lease}. */
   Attempt(
@@ -100,8 +100,8 @@ final class Attempt<R extends Response> {
   }
 
   private void beginCheck() {
-    if (!isInDoubt) {
-      isInDoubt = true;
+    if (!isOutcomeUnknown) {
+      isOutcomeUnknown = true;
       pollCheck();
     }
   }
@@ -110,12 +110,12 @@ final class Attempt<R extends Response> {
     if (outcome.isDone()) {
       return;
     }
-    OutcomeCheck.Verdict verdict =
+    OutcomeCheck.Result result =
         WriteSet.isReadOnly(change.content())
-            ? OutcomeCheck.Verdict.NOT_APPLIED
-            : check.pollVerdict();
-    boolean hasNoEffect = verdict == OutcomeCheck.Verdict.NOT_APPLIED;
-    if (verdict != OutcomeCheck.Verdict.UNDECIDED) {
+            ? OutcomeCheck.Result.NOT_APPLIED
+            : check.pollResult();
+    boolean hasNoEffect = result == OutcomeCheck.Result.NOT_APPLIED;
+    if (result != OutcomeCheck.Result.UNDECIDED) {
       boolean needsAnswer =
           !response.isDone() && (!hasNoEffect || change.cost() == RequestCost.UNBOUNDED);
       remainingMs = Math.min(remainingMs, needsAnswer ? ANSWER_TIMEOUT_MS : 0);

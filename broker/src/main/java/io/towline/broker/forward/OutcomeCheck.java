@@ -28,7 +28,7 @@ final class OutcomeCheck {
   private static final int QUERY_TIMEOUT_MS = 2_000;
 
   /** What the log shows so far. */
-  enum Verdict {
+  enum Result {
     UNDECIDED,
     NOT_APPLIED,
     MAYBE_APPLIED
@@ -92,7 +92,7 @@ final class OutcomeCheck {
   }
 
   /** Reads the new commits. An undecided check must be polled again. */
-  Verdict pollVerdict() {
+  Result pollResult() {
     Optional<List<RecordBatch>> batches = reader.readBatches();
     if (writeSet == null) {
       writeSet = new WriteSet(change, reader.getStartImage());
@@ -101,14 +101,14 @@ final class OutcomeCheck {
         || batches.isEmpty()
         || batches.get().stream().anyMatch(writeSet::intersects)) {
       mayHaveApplied = true;
-      return Verdict.MAYBE_APPLIED;
+      return Result.MAYBE_APPLIED;
     }
     if (!batches.get().isEmpty()) {
       lastBatch = batches.get().getLast();
     }
     boolean isLogComplete =
         isFenced() ? lastBatch != null && lastBatch.leaderEpoch() > target.epoch() : pollBarrier();
-    return isLogComplete ? Verdict.NOT_APPLIED : Verdict.UNDECIDED;
+    return isLogComplete ? Result.NOT_APPLIED : Result.UNDECIDED;
   }
 
   void close() {

@@ -203,7 +203,7 @@ record CommitHandlers(
         });
   }
 
-  private static RequestOrder.Verdict checkTransactionalOrder(
+  private static RequestOrder.Decision checkTransactionalOrder(
       Exchange<?, ?> exchange,
       RequestOrder.Origin origin,
       RequestOrder order,
@@ -215,7 +215,7 @@ record CommitHandlers(
         && order.precedesElection(origin)
         && lowersOffset.getAsBoolean()) {
       exchange.connection().close();
-      return RequestOrder.Verdict.REFUSE;
+      return RequestOrder.Decision.REFUSE;
     }
     return order.admitRequest(origin);
   }

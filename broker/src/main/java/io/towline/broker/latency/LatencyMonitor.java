@@ -83,7 +83,7 @@ public final class LatencyMonitor {
   private final Queue<BrokerLatency> newlyTracked = new ConcurrentLinkedQueue<>();
 
   /** It holds each leader with a waiting probe once, so idle partitions cost nothing. */
-  private final Queue<BooleanSupplier> reviews = new ConcurrentLinkedQueue<>();
+  private final Queue<BooleanSupplier> periodicChecks = new ConcurrentLinkedQueue<>();
 
   private volatile BooleanSupplier rejoinCapacityCheck = () -> true;
   private volatile long lastCheckMs;
@@ -141,12 +141,12 @@ public final class LatencyMonitor {
     return rejoinCapacityCheck.getAsBoolean();
   }
 
-  /** Runs {@code review} at each check, until it returns false. */
-  public void addReview(BooleanSupplier review) {
-    reviews.add(review);
+  /** Runs {@code check} at each interval, until it returns false. */
+  public void addCheck(BooleanSupplier check) {
+    periodicChecks.add(check);
   }
 
-  /** Updates the thresholds and runs the reviews. One thread calls it. */
+  /** Updates the thresholds and runs the periodicChecks. One thread calls it. */
   public void checkLatencies(long nowMs) {
     if (nowMs - lastCheckMs > MAX_CHECK_GAP_MS) {
       resumeMs = nowMs;
@@ -158,10 +158,10 @@ public final class LatencyMonitor {
       updateNetworkRoundTrips(nowMs);
     }
     compareBrokers(nowMs);
-    for (int count = reviews.size(); count > 0; count--) {
-      BooleanSupplier review = reviews.remove();
-      if (review.getAsBoolean()) {
-        reviews.add(review);
+    for (int count = periodicChecks.size(); count > 0; count--) {
+      BooleanSupplier check = periodicChecks.remove();
+      if (check.getAsBoolean()) {
+        periodicChecks.add(check);
       }
     }
     BrokerCondition next = computeCondition(nowMs);

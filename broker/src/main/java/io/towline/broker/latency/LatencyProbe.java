@@ -94,7 +94,7 @@ public final class LatencyProbe {
   /** Classifies a follower, given the latency of the partition's fastest follower. */
   public Responsiveness getResponsiveness(long fastestLatencyMs, long nowMs) {
     if (monitor.isStalled(broker.getExcessMs(getWaitMs(nowMs)), fastestLatencyMs)) {
-      return Responsiveness.SILENT;
+      return Responsiveness.UNRESPONSIVE;
     }
     return broker.isSlow() ? Responsiveness.SLOW : Responsiveness.NORMAL;
   }

@@ -44,7 +44,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class DataPlane {
   private static final Logger LOG = LoggerFactory.getLogger(DataPlane.class);
-  private static final long MAX_REVIEW_INTERVAL_MS = 1_000;
+  private static final long MAX_CHECK_INTERVAL_MS = 1_000;
   private static final long CONFIRMATION_INTERVAL_MS = 1_000;
   private static final long SESSION_EXPIRY_INTERVAL_MS = 60_000;
   private static final long PRODUCER_EXPIRY_INTERVAL_MS = 600_000;
@@ -140,8 +140,8 @@ public final class DataPlane {
     broker.setEpoch(brokerEpoch);
     Scheduler scheduler = broker.getScheduler();
     scheduler.repeat(
-        () -> replicas.getAll().forEach(replica -> replica.getLeadership().reviewIsr()),
-        Math.clamp(broker.getMaxLagMs() / 2, 1, MAX_REVIEW_INTERVAL_MS));
+        () -> replicas.getAll().forEach(replica -> replica.getLeadership().checkIsrMembership()),
+        Math.clamp(broker.getMaxLagMs() / 2, 1, MAX_CHECK_INTERVAL_MS));
     scheduler.repeat(replicas::confirmConsumedLeaders, CONFIRMATION_INTERVAL_MS);
     if (broker.getLatencies().isEnabled()) {
       scheduler.repeat(
@@ -150,14 +150,14 @@ public final class DataPlane {
     }
     scheduler.repeat(fetchHandler::removeIdleSessions, SESSION_EXPIRY_INTERVAL_MS);
     scheduler.repeat(
-        new ProducerMemory(replicas, directories.getProducerPool())::reviewUsage,
-        MAX_REVIEW_INTERVAL_MS);
+        new ProducerMemory(replicas, directories.getProducerPool())::checkUsage,
+        MAX_CHECK_INTERVAL_MS);
     minClockOffsetMs = broker.getScheduler().getWallClockMs() - broker.getScheduler().getNowMs();
     scheduler.repeat(
         this::expireProducers,
         Math.clamp(
             (long) config.get(ReplicaSettings.PRODUCER_ID_EXPIRATION_MS),
-            MAX_REVIEW_INTERVAL_MS,
+            MAX_CHECK_INTERVAL_MS,
             PRODUCER_EXPIRY_INTERVAL_MS));
   }
 

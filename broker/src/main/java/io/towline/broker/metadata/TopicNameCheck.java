@@ -157,7 +157,7 @@ public final class TopicNameCheck {
     var result = new CompletableFuture<Boolean>();
     scheduler.execute(() -> {
       nextRound.add(new Caller(maxLagRecordCount, result));
-      if (isQuorumSilent()) {
+      if (isQuorumUnresponsive()) {
         waitForImage(takeNextRound(), 0);
       } else if (!isRoundActive) {
         startRound();
@@ -166,7 +166,7 @@ public final class TopicNameCheck {
     return result;
   }
 
-  private boolean isQuorumSilent() {
+  private boolean isQuorumUnresponsive() {
     return image.getImage().endOffset() == unansweredOffset
         && scheduler.getNowMs() < silenceExpiryMs;
   }
@@ -218,7 +218,7 @@ public final class TopicNameCheck {
     }
     // A query that timed out during a pause proves nothing for the callers that came after it.
     silenceExpiryMs = nowMs - startMs < SILENCE_VALIDITY_MS ? nowMs + SILENCE_VALIDITY_MS : nowMs;
-    if (isQuorumSilent()) {
+    if (isQuorumUnresponsive()) {
       round.addAll(takeNextRound());
     }
     waitForImage(round, TIMEOUT_MS);
@@ -229,7 +229,7 @@ public final class TopicNameCheck {
   private void endRound() {
     isRoundActive = false;
     // The quorum may return without sending metadata to this broker.
-    if (!nextRound.isEmpty() || isQuorumSilent()) {
+    if (!nextRound.isEmpty() || isQuorumUnresponsive()) {
       startRound();
     }
   }

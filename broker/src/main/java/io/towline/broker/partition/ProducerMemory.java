@@ -20,11 +20,11 @@ public final class ProducerMemory {
   private static final long WARNING_INTERVAL_MS = 60_000;
 
   /** A review visits every replica, and only releases memory while little is in use. */
-  private static final long LOW_USAGE_REVIEW_INTERVAL_MS = 30_000;
+  private static final long LOW_USAGE_CHECK_INTERVAL_MS = 30_000;
 
   private final Replicas replicas;
   private final MemoryPool pool;
-  private long nextLowUsageReviewMs = Long.MIN_VALUE;
+  private long nextLowUsageCheckMs = Long.MIN_VALUE;
   private long nextWarningMs = Long.MIN_VALUE;
 
   public ProducerMemory(Replicas replicas, MemoryPool pool) {
@@ -33,14 +33,14 @@ public final class ProducerMemory {
   }
 
   /** Releases the memory of deleted logs, and evicts entries if necessary. */
-  public void reviewUsage() {
+  public void checkUsage() {
     long nowMs = replicas.getBroker().getScheduler().getNowMs();
     boolean isUsageLow = pool.getUsedBytes() < pool.getLimitBytes() / 4;
-    if (isUsageLow && nowMs < nextLowUsageReviewMs) {
+    if (isUsageLow && nowMs < nextLowUsageCheckMs) {
       return;
     }
     // A review that follows high usage may have to lift the limit on transactions.
-    nextLowUsageReviewMs = isUsageLow ? nowMs + LOW_USAGE_REVIEW_INTERVAL_MS : Long.MIN_VALUE;
+    nextLowUsageCheckMs = isUsageLow ? nowMs + LOW_USAGE_CHECK_INTERVAL_MS : Long.MIN_VALUE;
     long usedBytes = Arrays.stream(mapProducers(ProducerStates::getSizeBytes)).sum();
     long[] transactionSizes =
         replicas.getAll().stream().mapToLong(ProducerMemory::countTransactionBytes).toArray();

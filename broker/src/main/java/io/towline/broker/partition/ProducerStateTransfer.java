@@ -106,7 +106,7 @@ public final class ProducerStateTransfer {
   }
 
   /** Handles a restart of the log, which has replaced the merged state. */
-  public void forgetSources() {
+  public void clearSources() {
     mergedOffsets.clear();
   }
 

@@ -101,7 +101,7 @@ public final class ReplicaFetches {
       ProducerStates producers = state.getReplicaLog().getProducers();
       FetchOutcome outcome = applyResponse(position, response, batches);
       if (!producers.equals(state.getReplicaLog().getProducers())) {
-        replica.getStateTransfer().forgetSources();
+        replica.getStateTransfer().clearSources();
       }
       return outcome;
     }

@@ -60,13 +60,13 @@ public final class ReplicaLeadership implements LeaderEffects {
    * Proposes to remove lagging followers, and stops waiting for those that did not join. A follower
    * that is out of sync sends its consumers to the leader.
    */
-  public void reviewIsr() {
+  public void checkIsrMembership() {
     synchronized (replica) {
       LeaderRole leader = replica.getLeaderRole();
       if (leader != null) {
-        leader.reviewIsr();
+        leader.checkIsrMembership();
       } else {
-        follower.reviewConsumers();
+        follower.checkConsumerPolls();
       }
     }
   }
@@ -119,11 +119,11 @@ public final class ReplicaLeadership implements LeaderEffects {
   }
 
   public void recordConfirmation(
-      int epoch, LeadershipClaim.Verdict verdict, Set<Integer> missingFollowerIds) {
+      int epoch, LeadershipClaim.CheckResult result, Set<Integer> missingFollowerIds) {
     synchronized (replica) {
       LeaderRole leader = replica.getLeaderRole();
       if (leader != null && epoch == state.getLeaderEpoch()) {
-        leader.recordConfirmation(verdict, missingFollowerIds);
+        leader.recordConfirmation(result, missingFollowerIds);
       }
     }
   }
@@ -163,21 +163,21 @@ public final class ReplicaLeadership implements LeaderEffects {
   }
 
   @Override
-  public void scheduleLatencyReview() {
+  public void scheduleLatencyCheck() {
     if (!isLatencyReviewed && broker.getLatencies().isEnabled()) {
       isLatencyReviewed = true;
-      broker.getLatencies().addReview(this::reviewLatency);
+      broker.getLatencies().addCheck(this::checkFollowerLatency);
     }
   }
 
   /** Proposes to remove slow followers, and returns whether records still wait for any replica. */
-  private boolean reviewLatency() {
+  private boolean checkFollowerLatency() {
     synchronized (replica) {
       LeaderRole leader = replica.getLeaderRole();
       isLatencyReviewed =
           leader != null && replica.getLog().getHighWatermark() < replica.getLog().getEndOffset();
       if (isLatencyReviewed) {
-        requireNonNull(leader).reviewLatency();
+        requireNonNull(leader).checkFollowerLatency();
       }
       return isLatencyReviewed;
     }

@@ -40,7 +40,7 @@ public final class ProducerStates {
   private PartitionTransactions transactions = new PartitionTransactions();
 
   /** The largest marker offset among the entries that were evicted or have expired. */
-  private long forgottenMarkerOffset = -1;
+  private long droppedMarkerOffset = -1;
 
   /** Null if the entries count every sequence in the log. */
   private @Nullable SequenceScan sequenceScan;
@@ -134,7 +134,7 @@ public final class ProducerStates {
 
   private boolean hasMarkerAfter(PartitionTransactions.Open open) {
     ProducerEntry entry = entries.get(open.producerId());
-    return (entry == null ? forgottenMarkerOffset : entry.getMarkerOffset()) > open.firstOffset();
+    return (entry == null ? droppedMarkerOffset : entry.getMarkerOffset()) > open.firstOffset();
   }
 
   public long getSizeBytes() {
@@ -319,7 +319,7 @@ public final class ProducerStates {
   public boolean mayHaveEndedSince(long producerId, short epoch, long offset) {
     ProducerEntry entry = entries.get(producerId);
     return entry == null
-        ? forgottenMarkerOffset >= offset
+        ? droppedMarkerOffset >= offset
         : entry.getEpoch() >= epoch && entry.getTransactionEndOffset() >= offset;
   }
 
@@ -390,7 +390,7 @@ public final class ProducerStates {
   public void truncate(long endOffset) {
     transactions.truncate(endOffset);
     missing = missing.limitTo(endOffset);
-    forgottenMarkerOffset = Math.min(forgottenMarkerOffset, endOffset - 1);
+    droppedMarkerOffset = Math.min(droppedMarkerOffset, endOffset - 1);
     entries.values().removeIf(entry -> !entry.truncate(endOffset));
     recountBytes();
   }
@@ -472,7 +472,7 @@ public final class ProducerStates {
     if (transactions.findOpen(producerId) != null) {
       return false;
     }
-    forgottenMarkerOffset = Math.max(forgottenMarkerOffset, entry.getMarkerOffset());
+    droppedMarkerOffset = Math.max(droppedMarkerOffset, entry.getMarkerOffset());
     return true;
   }
 

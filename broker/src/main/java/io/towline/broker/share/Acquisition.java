@@ -35,7 +35,7 @@ final class Acquisition {
   }
 
   /** The first batch is exempt from the size limit, so that the member makes progress. */
-  boolean hasRoomFor(int sizeBytes) {
+  boolean hasCapacityFor(int sizeBytes) {
     return !isFull() && (!hasRecords || sizeBytes <= remainingBytes);
   }
 

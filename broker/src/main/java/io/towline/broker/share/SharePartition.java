@@ -195,7 +195,7 @@ final class SharePartition implements StateSync.Listener, ReplicaWatcher {
     long offset = readyOffset;
     for (ReadAheadBuffer.Entry entry : buffer.listBatches(offset)) {
       RecordBatch batch = entry.batch();
-      if (offset < 0 || !acquisition.hasRoomFor(batch.sizeBytes())) {
+      if (offset < 0 || !acquisition.hasCapacityFor(batch.sizeBytes())) {
         break;
       }
       if (offset >= batch.endOffset()) {
@@ -273,12 +273,12 @@ final class SharePartition implements StateSync.Listener, ReplicaWatcher {
   @Override
   public void handleChange(Change change) {
     if (change != Change.APPENDED && isChangeQueued.compareAndSet(false, true)) {
-      context.scheduler.execute(this::reviewReplica);
+      context.scheduler.execute(this::checkLeadership);
     }
   }
 
   /** The locks outlast a new leader epoch that directly follows this broker's. */
-  private void reviewReplica() {
+  private void checkLeadership() {
     isChangeQueued.set(false);
     int currentEpoch = replica.getLeaderEpoch();
     if (!replica.isLeader() || currentEpoch > leaderEpoch + 1) {

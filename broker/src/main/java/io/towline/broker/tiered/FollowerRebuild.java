@@ -166,7 +166,7 @@ final class FollowerRebuild {
                                 StockProducers.listOpenTransactions(state)),
                             state,
                             broker.getScheduler().getWallClockMs());
-                    replica.getStateTransfer().forgetSources();
+                    replica.getStateTransfer().clearSources();
                   }
                 }
               });

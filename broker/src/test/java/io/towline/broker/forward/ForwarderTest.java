@@ -214,7 +214,7 @@ final class ForwarderTest {
 
     commitRecord(2, record);
     electLeader(1, 3);
-    assertThat(link.takeRequests(Attempt.VERDICT_TIMEOUT_MS)).isEmpty();
+    assertThat(link.takeRequests(Attempt.OUTCOME_TIMEOUT_MS)).isEmpty();
     assertTimedOut(response);
   }
 
@@ -234,7 +234,7 @@ final class ForwarderTest {
     var response = forwardRequest(DELETION);
     resetConnection();
     commitRecord(1, new NoOpRecord());
-    assertThat(link.takeRequests(Attempt.VERDICT_TIMEOUT_MS)).isEmpty();
+    assertThat(link.takeRequests(Attempt.OUTCOME_TIMEOUT_MS)).isEmpty();
     assertTimedOut(response);
   }
 
@@ -291,7 +291,7 @@ final class ForwarderTest {
     var response = forwardRequest(DELETION);
     var _ = takeRequest();
     electLeader(1, 3);
-    assertThat(link.takeRequests(Attempt.VERDICT_TIMEOUT_MS))
+    assertThat(link.takeRequests(Attempt.OUTCOME_TIMEOUT_MS))
         .noneMatch(sent -> sent.request() instanceof EnvelopeRequest);
     assertTimedOut(response);
   }
@@ -312,7 +312,7 @@ final class ForwarderTest {
     electLeader(1, 3);
 
     boolean isResent =
-        link.takeRequests(Attempt.VERDICT_TIMEOUT_MS).stream()
+        link.takeRequests(Attempt.OUTCOME_TIMEOUT_MS).stream()
             .anyMatch(sent -> sent.request() instanceof EnvelopeRequest);
     assertThat(isResent).isEqualTo(isTowline);
   }

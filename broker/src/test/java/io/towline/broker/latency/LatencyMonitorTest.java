@@ -50,7 +50,7 @@ final class LatencyMonitorTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"100, NORMAL", "2, SILENT"})
+  @CsvSource({"100, NORMAL", "2, UNRESPONSIVE"})
   void findsAStallAmongSlowLinksButNotAmongSlowDisks(int localLatencyMs, Responsiveness expected) {
     runLoad(5_000, 0, localLatencyMs, 100, 100, 100);
     runLoad(5_000, 0, localLatencyMs, 10_000, 100, 100);
@@ -121,7 +121,7 @@ final class LatencyMonitorTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"70, 140, NORMAL", "70, 280, SLOW", "70, 10000, SILENT", "250, 500, NORMAL"})
+  @CsvSource({"70, 140, NORMAL", "70, 280, SLOW", "70, 10000, UNRESPONSIVE", "250, 500, NORMAL"})
   void comparesADistantFollowerWithItsOwnHistory(
       int roundTripMs, int latencyMs, Responsiveness expected) {
     Arrays.fill(racks, null);

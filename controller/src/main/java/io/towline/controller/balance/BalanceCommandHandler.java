@@ -38,7 +38,7 @@ public record BalanceCommandHandler(Balancer balancer)
     } else {
       LOG.info("Accepted {} from {}", command, context.caller().principal());
       BalanceTerm term = balancer.getTerm(changes);
-      term.reviewDemand(changes);
+      term.updateDemand(changes);
       if (command instanceof BalanceCommand.Cancel) {
         term.cancelMoves(changes);
       }

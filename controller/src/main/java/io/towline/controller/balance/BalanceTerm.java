@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
 final class BalanceTerm {
   private static final Logger LOG = LoggerFactory.getLogger(BalanceTerm.class);
 
-  private static final long REVIEW_INTERVAL_MS = 1_000;
+  private static final long CHECK_INTERVAL_MS = 1_000;
   private static final long BUSY_SAMPLE_INTERVAL_MS = 2_000;
   private static final long IDLE_SAMPLE_INTERVAL_MS = 10_000;
 
@@ -62,7 +62,7 @@ final class BalanceTerm {
   private final ImbalanceMonitor imbalance;
   private final long maxDelayMs;
   private Demand demand = Demand.NONE;
-  private long nextReviewMs;
+  private long nextCheckMs;
   private long sampleEndMs = Long.MIN_VALUE;
   private long watchEndMs = Long.MIN_VALUE;
   private long nextPlanMs;
@@ -97,13 +97,13 @@ final class BalanceTerm {
     scheduler = new MoveScheduler(executor, pacer, changes.getImage());
     brokerRoles = new BrokerRoles(config.get(BalanceSettings.ABSENCE_TIMEOUT_MS), changes);
     imbalance = new ImbalanceMonitor(config.get(BalanceSettings.IMBALANCE_TIMEOUT_MS));
-    nextReviewMs = changes.getMonotonicMs();
-    nextPlanMs = nextReviewMs;
+    nextCheckMs = changes.getMonotonicMs();
+    nextPlanMs = nextCheckMs;
   }
 
   void runStep(ChangeSet changes) {
     long nowMs = changes.getMonotonicMs();
-    reviewDemandIfDue(changes);
+    updateDemandIfDue(changes);
     if (nowMs < sampleEndMs) {
       boolean isBusy = demand.hasWork() || scheduler.isBusy() || nowMs < watchEndMs;
       collector.sendRequests(
@@ -132,18 +132,18 @@ final class BalanceTerm {
     watchEndMs = nowMs + IDLE_SAMPLE_INTERVAL_MS;
   }
 
-  void reviewDemandIfDue(ChangeSet changes) {
+  void updateDemandIfDue(ChangeSet changes) {
     changes.allowSplit();
-    if (changes.getMonotonicMs() >= nextReviewMs) {
-      reviewDemand(changes);
+    if (changes.getMonotonicMs() >= nextCheckMs) {
+      updateDemand(changes);
     }
   }
 
   /** Updates the demand from the state of {@code changes}, and discards a plan that it outdates. */
-  void reviewDemand(ChangeSet changes) {
+  void updateDemand(ChangeSet changes) {
     MetadataView image = changes.getImage();
     long nowMs = changes.getMonotonicMs();
-    nextReviewMs = nowMs + capDelay(REVIEW_INTERVAL_MS);
+    nextCheckMs = nowMs + capDelay(CHECK_INTERVAL_MS);
     brokerRoles.updateAbsences(changes);
     if (!scheduler.isBusy()) {
       Demand.removeCompletedGoals(changes);
@@ -153,7 +153,7 @@ final class BalanceTerm {
     if (BalanceStore.isEnabled(image)
         && next.run() == Run.NONE
         && (hasNewBroker
-            || next.hasNewEvacuee(demand)
+            || next.hasNewEvacuation(demand)
             || imbalance.checkLoads(getAvailableLoads(next), nowMs))) {
       changes.append(BalanceStore.createRunRecord(Run.AUTOMATIC));
       imbalance.restartTimeouts();
@@ -281,7 +281,7 @@ final class BalanceTerm {
                 "Cannot compute a plan; retrying in {} ms", capDelay(MAX_RETRY_DELAY_MS), failure);
             pendingPlanToken = null;
             retryDelayMs = capDelay(MAX_RETRY_DELAY_MS);
-            nextPlanMs = nextReviewMs + retryDelayMs;
+            nextPlanMs = nextCheckMs + retryDelayMs;
           }
           computedPlan = plan;
         });
@@ -322,7 +322,7 @@ final class BalanceTerm {
       if (remainingMs > 0) {
         imbalance.scheduleRecheck(nowMs + remainingMs);
       }
-      reviewDemand(changes);
+      updateDemand(changes);
     }
   }
 

@@ -82,7 +82,7 @@ public final class Balancer {
     return switch (query) {
       case Query.Status _ -> {
         // A new controller must not report that it is idle before its first step.
-        current.reviewDemandIfDue(changes);
+        current.updateDemandIfDue(changes);
         BalanceStatus status = BalanceReports.describeStatus(current, changes.getImage(), nowMs);
         yield () -> status;
       }

@@ -26,7 +26,7 @@ import java.util.stream.Collectors;
  * broker count.
  *
  * @param isRepairing whether cordons, absences, racks and disks are acted on
- * @param evacueeIds the draining and lost brokers that have replicas
+ * @param evacuatedBrokerIds the draining and lost brokers that have replicas
  * @param fillingIds the available brokers whose disks need a repair
  * @param stoppedIds the brokers with replicas that are expected back, for which balancing waits
  */
@@ -36,7 +36,7 @@ record Demand(
     Map<Integer, BrokerRole> roles,
     BrokerRole unregisteredRole,
     Map<Uuid, Integer> replicationFactors,
-    Set<Integer> evacueeIds,
+    Set<Integer> evacuatedBrokerIds,
     Set<Integer> fillingIds,
     Set<Integer> stoppedIds) {
 
@@ -61,7 +61,7 @@ record Demand(
       Map<Integer, BrokerLoad> loads,
       int maxDiskPercent) {
     boolean isRepairing = BrokerRoles.isRepairing(image);
-    var evacueeIds = new TreeSet<Integer>();
+    var evacuatedBrokerIds = new TreeSet<Integer>();
     var fillingIds = new TreeSet<Integer>();
     var stoppedIds = new TreeSet<Integer>();
     roles.forEach((brokerId, role) -> {
@@ -71,7 +71,7 @@ record Demand(
       Broker broker = image.getBroker(brokerId);
       BrokerLoad load = loads.get(brokerId);
       if (role.isEvacuated()) {
-        evacueeIds.add(brokerId);
+        evacuatedBrokerIds.add(brokerId);
       } else if (broker == null || !broker.isActive()) {
         stoppedIds.add(brokerId);
       } else if (isRepairing
@@ -86,7 +86,7 @@ record Demand(
         roles,
         unregisteredRole,
         BalanceStore.listReplicationFactors(image),
-        evacueeIds,
+        evacuatedBrokerIds,
         fillingIds,
         stoppedIds);
   }
@@ -114,7 +114,7 @@ record Demand(
   }
 
   boolean needsRepair() {
-    return !evacueeIds.isEmpty() || !fillingIds.isEmpty() || !replicationFactors.isEmpty();
+    return !evacuatedBrokerIds.isEmpty() || !fillingIds.isEmpty() || !replicationFactors.isEmpty();
   }
 
   boolean isBalancing() {
@@ -136,7 +136,7 @@ record Demand(
         roles,
         unregisteredRole,
         replicationFactors,
-        evacueeIds,
+        evacuatedBrokerIds,
         fillingIds,
         stoppedIds);
   }
@@ -154,8 +154,8 @@ record Demand(
                     && image.countPartitionsOfBroker(id) < meanCount / 2);
   }
 
-  boolean hasNewEvacuee(Demand previous) {
-    return !previous.evacueeIds.containsAll(evacueeIds);
+  boolean hasNewEvacuation(Demand previous) {
+    return !previous.evacuatedBrokerIds.containsAll(evacuatedBrokerIds);
   }
 
   /** Returns whether moves that were planned for {@code previous} may be wrong or incomplete. */
@@ -165,8 +165,8 @@ record Demand(
         || isBalancing() != previous.isBalancing()
         || !replicationFactors.equals(previous.replicationFactors)
         || !previous.fillingIds.containsAll(fillingIds)
-        || hasNewEvacuee(previous)
-        || previous.evacueeIds.stream()
+        || hasNewEvacuation(previous)
+        || previous.evacuatedBrokerIds.stream()
             .anyMatch(id -> !roles.getOrDefault(id, BrokerRole.LOST).isEvacuated());
   }
 

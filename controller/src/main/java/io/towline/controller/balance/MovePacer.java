@@ -23,7 +23,7 @@ final class MovePacer {
   private final int maxLimit;
   private final BrokerSignals signals;
   private final Map<Integer, Integer> weights = new HashMap<>();
-  private final Map<Integer, Long> distressTimesMs = new HashMap<>();
+  private final Map<Integer, Long> overloadTimesMs = new HashMap<>();
   private Map<Integer, BrokerLoad> loads = Map.of();
   private long nowMs;
 
@@ -37,7 +37,7 @@ final class MovePacer {
     loads = latestLoads;
     nowMs = stepMs;
     weights.clear();
-    distressTimesMs.values().removeIf(timeMs -> nowMs - timeMs > maxLimit * RECOVERY_MS_PER_WEIGHT);
+    overloadTimesMs.values().removeIf(timeMs -> nowMs - timeMs > maxLimit * RECOVERY_MS_PER_WEIGHT);
   }
 
   boolean hasCapacity(Move move, Partition partition) {
@@ -64,13 +64,13 @@ final class MovePacer {
     if (isSuspected
         || signals.isOverloaded(brokerId)
         || (load != null && load.totals().laggingCount() > 0)) {
-      distressTimesMs.put(brokerId, nowMs);
+      overloadTimesMs.put(brokerId, nowMs);
     }
-    Long distressMs = distressTimesMs.get(brokerId);
+    Long overloadMs = overloadTimesMs.get(brokerId);
     long limit =
-        distressMs == null
+        overloadMs == null
             ? maxLimit
-            : Math.min(maxLimit, 1 + (nowMs - distressMs) / RECOVERY_MS_PER_WEIGHT);
+            : Math.min(maxLimit, 1 + (nowMs - overloadMs) / RECOVERY_MS_PER_WEIGHT);
     return weights.getOrDefault(brokerId, 0) < limit
         && !(isSuspected && move.reason() == MoveReason.BALANCE);
   }

@@ -132,7 +132,7 @@ final class MoveScheduler {
     copyingCount = 0;
     running.replaceAll(
         (_, move) -> move.sizeBytes() < 0 ? measureMove(changes.getImage(), move, loads) : move);
-    running.values().removeIf(move -> reviewMove(changes, move, roles));
+    running.values().removeIf(move -> checkMoveProgress(changes, move, roles));
     int remainingStartCount = MAX_STARTS_PER_STEP;
     for (ArrayDeque<Move> queue : queues.values()) {
       for (int visitCount = Math.min(queue.size(), MAX_VISITS_PER_STEP);
@@ -186,7 +186,7 @@ final class MoveScheduler {
   }
 
   /** Returns whether {@code move} has ended. */
-  private boolean reviewMove(ChangeSet changes, Move move, Map<Integer, BrokerRole> roles) {
+  private boolean checkMoveProgress(ChangeSet changes, Move move, Map<Integer, BrokerRole> roles) {
     return switch (MoveExecutor.getState(changes.getImage(), move, roles)) {
       case COPYING -> {
         copyingCount++;

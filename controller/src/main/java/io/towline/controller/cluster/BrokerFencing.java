@@ -146,7 +146,8 @@ public final class BrokerFencing {
           entry,
           brokerId -> isFailed(image, brokerId),
           brokerId ->
-              sessions.isSilent(brokerId, changes.getMonotonicMs()) && isUnfenced(image, brokerId));
+              sessions.isUnresponsive(brokerId, changes.getMonotonicMs())
+                  && isUnfenced(image, brokerId));
     }
 
     @Override

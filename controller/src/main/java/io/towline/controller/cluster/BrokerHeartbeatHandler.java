@@ -209,7 +209,8 @@ public final class BrokerHeartbeatHandler
         .brokers()
         .streamValues()
         .filter(Broker::isActive)
-        .filter(broker -> failureDetector.getResponsiveness(broker.id()) != Responsiveness.SILENT)
+        .filter(
+            broker -> failureDetector.getResponsiveness(broker.id()) != Responsiveness.UNRESPONSIVE)
         .allMatch(broker -> sessions.getSession(broker).appliedOffset >= offset);
   }
 

@@ -98,7 +98,7 @@ public final class BrokerSessions {
    * Returns whether {@code brokerId} has sent this controller no heartbeat, or none for three
    * quarters of a lease. Brokers that fail together are then about to lose their leases too.
    */
-  boolean isSilent(int brokerId, long nowMs) {
+  boolean isUnresponsive(int brokerId, long nowMs) {
     BrokerSession session = sessions.get(brokerId);
     return session == null
         || session.hasExited

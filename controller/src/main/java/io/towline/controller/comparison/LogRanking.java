@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * journal/decisions/controller/log-comparison.md.
  */
 final class LogRanking {
-  private enum Verdict {
+  private enum Comparison {
     SUPERSEDES,
     LACKS_RECORDS,
     UNKNOWN
@@ -118,81 +118,85 @@ final class LogRanking {
             .thenComparingLong(probe -> probe.startOffset)
             .reversed());
     for (int index = 0; index < ranked.size(); index++) {
-      Verdict verdict = Verdict.SUPERSEDES;
-      for (int next = index + 1; next < ranked.size() && verdict == Verdict.SUPERSEDES; next++) {
-        verdict = compareLogs(ranked.get(index), ranked.get(next));
+      Comparison comparison = Comparison.SUPERSEDES;
+      for (int next = index + 1;
+          next < ranked.size() && comparison == Comparison.SUPERSEDES;
+          next++) {
+        comparison = compareLogs(ranked.get(index), ranked.get(next));
       }
-      if (verdict != Verdict.LACKS_RECORDS) {
-        return verdict == Verdict.SUPERSEDES ? ranked.get(index) : null;
+      if (comparison != Comparison.LACKS_RECORDS) {
+        return comparison == Comparison.SUPERSEDES ? ranked.get(index) : null;
       }
     }
     return null;
   }
 
-  private Verdict compareLogs(LogProbe later, LogProbe earlier) {
+  private Comparison compareLogs(LogProbe later, LogProbe earlier) {
     long earlierEndOffset = earlier.getEnd().endOffset();
     if (later.getHighWatermark() >= earlierEndOffset) {
       // An emptied log has no epoch, so it is ranked after one with the same end.
       boolean isDeleted =
           earlier.startOffset > later.startOffset
               && earlier.startOffset >= later.getEnd().endOffset();
-      return isDeleted ? Verdict.LACKS_RECORDS : Verdict.SUPERSEDES;
+      return isDeleted ? Comparison.LACKS_RECORDS : Comparison.SUPERSEDES;
     }
     if (earlier.getEnd().epoch() == LogProbe.NO_EPOCH && !earlier.lacksSegments) {
       return compareWithEmptiedLog(later, earlier);
     }
     long commonEndOffset = findCommonEnd(later, earlier);
     if (commonEndOffset == UNKNOWN_OFFSET) {
-      return Verdict.UNKNOWN;
+      return Comparison.UNKNOWN;
     }
     // If the logs differ from commonEndOffset on, at most one has committed records there.
     if (commonEndOffset >= earlierEndOffset || findCommittedEnd(later) > commonEndOffset) {
-      return Verdict.SUPERSEDES;
+      return Comparison.SUPERSEDES;
     }
     if (findCommittedEnd(earlier) > commonEndOffset) {
-      return Verdict.LACKS_RECORDS;
+      return Comparison.LACKS_RECORDS;
     }
     // Only a leader after the later log's last epoch can have committed the earlier one's tail.
     // If the earlier one had left the ISR by then, that leader's members have the tail too.
     if (later.getEnd().epoch() == later.leaderEpoch - 1
         || (!isComplete(earlier) && earlier.lastIsrEpoch <= later.getEnd().epoch())
         || isUncommitted(earlier, commonEndOffset)) {
-      return Verdict.SUPERSEDES;
+      return Comparison.SUPERSEDES;
     }
     if (isUncommitted(later, commonEndOffset)) {
-      return Verdict.LACKS_RECORDS;
+      return Comparison.LACKS_RECORDS;
     }
     if (!isUnclean) {
-      return Verdict.UNKNOWN;
+      return Comparison.UNKNOWN;
     }
-    return isComplete(earlier) && !isComplete(later) ? Verdict.LACKS_RECORDS : Verdict.SUPERSEDES;
+    return isComplete(earlier) && !isComplete(later)
+        ? Comparison.LACKS_RECORDS
+        : Comparison.SUPERSEDES;
   }
 
   /**
    * Compares {@code log} with one whose deleted records reach beyond its high watermark, so that
    * {@code log} may have diverged from them.
    */
-  private Verdict compareWithEmptiedLog(LogProbe log, LogProbe emptied) {
+  private Comparison compareWithEmptiedLog(LogProbe log, LogProbe emptied) {
     long endOffset = emptied.getEnd().endOffset();
     if (log.getEnd().endOffset() <= endOffset) {
-      return Verdict.LACKS_RECORDS;
+      return Comparison.LACKS_RECORDS;
     }
     if (log.getEnd().epoch() == log.leaderEpoch - 1 || isCommittedPrefix(log, endOffset)) {
-      return Verdict.SUPERSEDES;
+      return Comparison.SUPERSEDES;
     }
     if (isUncommitted(log, endOffset)) {
-      return Verdict.LACKS_RECORDS;
+      return Comparison.LACKS_RECORDS;
     }
     if (log.getEnd().epoch() < emptied.deletedEpoch) {
-      return Verdict.LACKS_RECORDS;
+      return Comparison.LACKS_RECORDS;
     }
     if (hasLastDeletedRecord(log, emptied)) {
-      return Verdict.SUPERSEDES;
+      return Comparison.SUPERSEDES;
     }
     if (isComplete(log) && (isUnclean || !isComplete(emptied))) {
-      return Verdict.SUPERSEDES;
+      return Comparison.SUPERSEDES;
     }
-    return isUnclean ? Verdict.LACKS_RECORDS : Verdict.UNKNOWN;
+    return isUnclean ? Comparison.LACKS_RECORDS : Comparison.UNKNOWN;
   }
 
   /**

@@ -27,7 +27,7 @@ public interface ElectionInputs {
   boolean isFull(MetadataView image, Partition partition, int brokerId);
 
   /** Returns whether no clean election chooses {@code brokerId} before its next heartbeat. */
-  boolean isSilent(int brokerId);
+  boolean isUnresponsive(int brokerId);
 
   /** Returns the live broker with the latest log of a leaderless partition, or -1 if unknown. */
   int findLatestLog(MetadataView image, PartitionEntry entry);

@@ -42,9 +42,9 @@ final class LeaderChoice {
         && !allowsAnyReplica(election)) {
       candidates = new int[] {backlogBrokerId};
     }
-    if (Arrays.stream(candidates).anyMatch(inputs::isSilent) && !allowsAnyReplica(election)) {
+    if (Arrays.stream(candidates).anyMatch(inputs::isUnresponsive) && !allowsAnyReplica(election)) {
       candidates =
-          ReplicaLists.filter(candidates, id -> !inputs.isSilent(id) || keepsLeadership(id));
+          ReplicaLists.filter(candidates, id -> !inputs.isUnresponsive(id) || keepsLeadership(id));
     }
     if (next.elr.length > 0 && !allowsAnyReplica(election)) {
       candidates = deferUnconfirmedCandidates(candidates);
@@ -91,7 +91,7 @@ final class LeaderChoice {
   /** A silent leader may still hold its lease, so it is deposed only if the whole ISR is silent. */
   private boolean keepsLeadership(int brokerId) {
     return brokerId == current.leader()
-        && Arrays.stream(next.isr).anyMatch(id -> !inputs.isSilent(id));
+        && Arrays.stream(next.isr).anyMatch(id -> !inputs.isUnresponsive(id));
   }
 
   private boolean allowsAnyReplica(Election election) {

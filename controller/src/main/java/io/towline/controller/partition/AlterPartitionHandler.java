@@ -145,7 +145,7 @@ public final class AlterPartitionHandler
     int[] isr = getProposedIsr(proposal);
     ErrorCode error = validateProposal(image, senderId, partition, proposal, isr);
     if (error == ErrorCode.NONE) {
-      error = reviewProposal(changes, topic, partition, isr);
+      error = checkProposal(changes, topic, partition, isr);
     }
     Broker sender = requireNonNull(image.getBroker(senderId));
     if (error != ErrorCode.NONE) {
@@ -203,14 +203,14 @@ public final class AlterPartitionHandler
   }
 
   /** Returns the reason to refuse a valid proposal of {@code isr} for now, or NONE. */
-  private ErrorCode reviewProposal(ChangeSet changes, Topic topic, Partition partition, int[] isr) {
+  private ErrorCode checkProposal(ChangeSet changes, Topic topic, Partition partition, int[] isr) {
     if (extendsElr(changes.getImage(), topic, partition, isr)
         && !minIsrChanges.isAppliedBy(topic, partition.leader())) {
       // A stock or 0.2.0 leader adopts the ISR of the response, and would commit under an earlier
       // minimum.
       return ErrorCode.OPERATION_NOT_ATTEMPTED;
     }
-    return suspectPartitions.reviewProposal(changes, topic, partition, isr)
+    return suspectPartitions.checkProposal(changes, topic, partition, isr)
         ? ErrorCode.NONE
         : ErrorCode.INELIGIBLE_REPLICA;
   }

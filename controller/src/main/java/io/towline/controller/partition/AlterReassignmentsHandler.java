@@ -89,7 +89,7 @@ public final class AlterReassignmentsHandler
                   index, e.error().code(), e.getMessage()));
         }
       }
-      ReplicaExpansions.reviewTopic(changes, topic.name(), isFixed);
+      ReplicaExpansions.unlistIfSettled(changes, topic.name(), isFixed);
       topics.add(new AlterPartitionReassignmentsResponse.Topic(topic.name(), results));
     }
     manualAssignments.appendRecords(changes);

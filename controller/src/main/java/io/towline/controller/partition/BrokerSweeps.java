@@ -107,7 +107,7 @@ public final class BrokerSweeps {
   }
 
   /** Schedules a visit of each partition of {@code brokerId}, after all failed leaders. */
-  public void addReview(int brokerId) {
+  public void addSweep(int brokerId) {
     followers.waitingIds.add(brokerId);
   }
 

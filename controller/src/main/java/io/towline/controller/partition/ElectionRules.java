@@ -30,7 +30,7 @@ public final class ElectionRules implements ElectionInputs {
   private final UnverifiedReplicas unverifiedReplicas = new UnverifiedReplicas();
   private final LastIsrEpochs departures = new LastIsrEpochs();
   private final FullLeaders fullLeaders = new FullLeaders(this);
-  private final Set<Integer> silentBrokerIds = new HashSet<>();
+  private final Set<Integer> unresponsiveBrokerIds = new HashSet<>();
   private final Set<Integer> deferredLeaderIds = new HashSet<>();
   private ToIntBiFunction<PartitionKey, MetadataView> latestLogFinder =
       (_, _) -> Partition.NO_LEADER;
@@ -92,8 +92,8 @@ public final class ElectionRules implements ElectionInputs {
   }
 
   @Override
-  public boolean isSilent(int brokerId) {
-    return !silentBrokerIds.isEmpty() && silentBrokerIds.contains(brokerId);
+  public boolean isUnresponsive(int brokerId) {
+    return !unresponsiveBrokerIds.isEmpty() && unresponsiveBrokerIds.contains(brokerId);
   }
 
   @Override
@@ -114,8 +114,8 @@ public final class ElectionRules implements ElectionInputs {
    * Returns the modifiable set of brokers that no clean election chooses before their next
    * heartbeat.
    */
-  Set<Integer> getSilentBrokerIds() {
-    return silentBrokerIds;
+  Set<Integer> getUnresponsiveBrokerIds() {
+    return unresponsiveBrokerIds;
   }
 
   /**

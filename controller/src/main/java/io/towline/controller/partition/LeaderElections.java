@@ -84,15 +84,15 @@ public final class LeaderElections {
    * Takes the brokers that match {@code isFailed} out of the ISR of {@code entry}, and elects none
    * of them.
    *
-   * <p>An ISR whose members all match {@code isSilent} goes below its minimum in one record, so
-   * that all of them stay eligible. Removing them one by one would keep only the last {@code
+   * <p>An ISR whose members all match {@code isUnresponsive} goes below its minimum in one record,
+   * so that all of them stay eligible. Removing them one by one would keep only the last {@code
    * min.insync.replicas}, and a broker that does not return is always among those.
    *
    * <p>The partition stays leaderless until a member sends a heartbeat, so that all of them count
    * in a log comparison. A leader may commit alone, and clears the {@code lastKnownElr}.
    */
   public void removeFailedBrokers(
-      ChangeSet changes, PartitionEntry entry, IntPredicate isFailed, IntPredicate isSilent) {
+      ChangeSet changes, PartitionEntry entry, IntPredicate isFailed, IntPredicate isUnresponsive) {
     int[] isr = entry.partition().isr();
     int[] failedIds = ReplicaLists.filter(isr, isFailed);
     if (failedIds.length == 0) {
@@ -100,8 +100,8 @@ public final class LeaderElections {
     }
     // Leadership must not pass through a broker that is fenced a few steps later.
     int[] departingIds = ReplicaLists.filter(entry.partition().replicas(), isFailed);
-    if (ReplicaLists.filter(isr, isSilent).length == isr.length) {
-      Arrays.stream(isr).forEach(rules.getSilentBrokerIds()::add);
+    if (ReplicaLists.filter(isr, isUnresponsive).length == isr.length) {
+      Arrays.stream(isr).forEach(rules.getUnresponsiveBrokerIds()::add);
       MetadataView image = changes.getImage();
       if (image.features().isElrEnabled() && rules.getMinIsr(image, entry.topic()) > 1) {
         PartitionWriter.applyEvent(
@@ -169,7 +169,8 @@ public final class LeaderElections {
   public void recordHeartbeat(ChangeSet changes, Broker broker, BrokerHeartbeatRequest request) {
     rules.getFullLeaders().recordHeartbeat(request, changes.getMonotonicMs());
     boolean isDeferred = rules.getDeferredLeaderIds().remove(broker.id());
-    if ((rules.getSilentBrokerIds().remove(broker.id()) || isDeferred) && !broker.isFenced()) {
+    if ((rules.getUnresponsiveBrokerIds().remove(broker.id()) || isDeferred)
+        && !broker.isFenced()) {
       electAfterUnfencing(changes, broker.id());
     }
   }
@@ -183,7 +184,8 @@ public final class LeaderElections {
         .filter(Broker::isActive)
         .map(Broker::id)
         .anyMatch(id ->
-            rules.getDeferredLeaderIds().contains(id) || rules.getSilentBrokerIds().contains(id));
+            rules.getDeferredLeaderIds().contains(id)
+                || rules.getUnresponsiveBrokerIds().contains(id));
   }
 
   /** Elects for the leaderless partitions of a broker that has just been unfenced. */
@@ -244,7 +246,7 @@ public final class LeaderElections {
         if (broker != null
             && entry.partition().hasReplica(brokerId)
             && broker.canLeadReplica(entry.partition().getDirectory(brokerId))) {
-          rules.getSilentBrokerIds().add(brokerId);
+          rules.getUnresponsiveBrokerIds().add(brokerId);
         }
       }
     }
@@ -255,7 +257,7 @@ public final class LeaderElections {
     missingLeaderScan = null;
     rules.getUnverifiedReplicas().clear();
     rules.getDepartures().removeTopics(_ -> true);
-    rules.getSilentBrokerIds().clear();
+    rules.getUnresponsiveBrokerIds().clear();
     rules.getDeferredLeaderIds().clear();
   }
 

@@ -28,7 +28,7 @@ public record Reassignments(ElectionRules rules, AutomaticMinIsr automaticMinIsr
     Partition next = startReassignment(changes, entry, target);
     if (target.length != entry.partition().replicas().length) {
       ReplicaExpansions.recordReassignment(changes, entry.topic(), target);
-      ReplicaExpansions.reviewTopic(changes, entry.topic().name(), /* isFixed= */ true);
+      ReplicaExpansions.unlistIfSettled(changes, entry.topic().name(), /* isFixed= */ true);
     }
     return next;
   }

@@ -52,7 +52,7 @@ public final class ReplicaExpansions {
   }
 
   /** Unlists a reassigned topic if it is fully expanded, or if {@code isFixed} by an operator. */
-  static void reviewTopic(ChangeSet changes, String topicName, boolean isFixed) {
+  static void unlistIfSettled(ChangeSet changes, String topicName, boolean isFixed) {
     Topic topic = changes.getImage().getTopic(topicName);
     if (topic != null
         && ExpandableTopics.isListed(changes.getImage(), topic.id())

@@ -81,7 +81,7 @@ public final class SuspectPartitions {
    * Reports a leader's valid proposal of {@code isr} to the failure detector, and returns false if
    * it adds a suspect that the partition does not need.
    */
-  boolean reviewProposal(ChangeSet changes, Topic topic, Partition partition, int[] isr) {
+  boolean checkProposal(ChangeSet changes, Topic topic, Partition partition, int[] isr) {
     int leaderId = partition.leader();
     for (int brokerId : partition.isr()) {
       if (!BrokerIds.contains(isr, brokerId)) {

@@ -94,7 +94,7 @@ final class BrokerHealth {
   private IntSet excludingLeaderIds = IntSets.emptySet();
 
   private @Nullable Suspicion suspicion;
-  private long evidenceMs = NEVER_MS;
+  private long reportMs = NEVER_MS;
   private long readmissionDelayMs;
 
   BrokerHealth(int brokerId, long brokerEpoch) {
@@ -115,7 +115,7 @@ final class BrokerHealth {
   }
 
   /** Discards the removals and proposals that have exceeded their maximum age. */
-  void expireEvidence(long nowMs) {
+  void expireReports(long nowMs) {
     removeEntriesBefore(removalTimesMs, nowMs - MAX_REMOVAL_AGE_MS);
     removeEntriesBefore(proposalTimesMs, nowMs - MAX_PROPOSAL_AGE_MS);
   }
@@ -150,7 +150,7 @@ final class BrokerHealth {
   /**
    * Returns whether the broker itself, or at least {@code minRemovalCount} leaders, find it slow.
    */
-  boolean hasSlownessEvidence(int minRemovalCount) {
+  boolean hasSlownessReport(int minRemovalCount) {
     return condition == BrokerCondition.SLOW_DISK || removalTimesMs.size() >= minRemovalCount;
   }
 
@@ -190,12 +190,12 @@ final class BrokerHealth {
   void setSuspicion(Suspicion next, long nowMs) {
     if (suspicion == null) {
       readmissionDelayMs =
-          nowMs - evidenceMs > DELAY_RESET_MS
+          nowMs - reportMs > DELAY_RESET_MS
               ? MIN_READMISSION_DELAY_MS
               : Math.min(2 * readmissionDelayMs, MAX_READMISSION_DELAY_MS);
     }
     suspicion = next;
-    evidenceMs = nowMs;
+    reportMs = nowMs;
   }
 
   /** Ends the suspicion if its delay has passed and the leaders agree. Returns whether it did. */
@@ -213,7 +213,7 @@ final class BrokerHealth {
    */
   void recordFence() {
     isFenced = true;
-    if (getResponsiveness() == Responsiveness.SILENT
+    if (getResponsiveness() == Responsiveness.UNRESPONSIVE
         && readmissionDelayMs == MIN_READMISSION_DELAY_MS) {
       endSuspicion();
     }
@@ -226,7 +226,7 @@ final class BrokerHealth {
   }
 
   private boolean hasPassedDelay(long nowMs) {
-    return nowMs - evidenceMs >= readmissionDelayMs;
+    return nowMs - reportMs >= readmissionDelayMs;
   }
 
   /** A leader proposes a follower only once it has caught up and is no longer slow. */

@@ -86,7 +86,8 @@ public final class FailureDetector implements Suspects {
 
     this.timeoutMs = timeoutMs;
     partitions = new SuspectPartitions(rules, this);
-    silence = new Suspicion(Responsiveness.SILENT, "no heartbeat for %d ms".formatted(timeoutMs));
+    silence =
+        new Suspicion(Responsiveness.UNRESPONSIVE, "no heartbeat for %d ms".formatted(timeoutMs));
     returns = new LeadershipReturns(engine, partitions);
     exclusion = new SuspectExclusion(engine, partitions, returns);
     if (timeoutMs > 0) {
@@ -248,7 +249,7 @@ public final class FailureDetector implements Suspects {
   private void checkBrokers(ChangeSet changes) {
     long nowMs = changes.getMonotonicMs();
     List<BrokerHealth> monitored = listMonitoredBrokers(changes);
-    monitored.forEach(health -> health.expireEvidence(nowMs));
+    monitored.forEach(health -> health.expireReports(nowMs));
     isAnyBrokerExempt = monitored.stream().anyMatch(this::isExempt);
     int minRemovalCount =
         Math.clamp(monitored.size() / BROKERS_PER_REMOVAL, MIN_REMOVAL_COUNT, MAX_REMOVAL_COUNT);
@@ -257,7 +258,7 @@ public final class FailureDetector implements Suspects {
             .filter(health ->
                 nowMs - health.heartbeatMs > timeoutMs / 2
                     || health.findSuspicion() != null
-                    || health.hasSlownessEvidence(minRemovalCount))
+                    || health.hasSlownessReport(minRemovalCount))
             .count();
     boolean isReliable =
         controller.checkReliability(changes, 2 * unresponsiveCount >= monitored.size());
@@ -272,7 +273,7 @@ public final class FailureDetector implements Suspects {
         monitored.stream()
             .filter(health ->
                 nowMs - health.heartbeatMs <= timeoutMs / 2
-                    && health.hasSlownessEvidence(minRemovalCount))
+                    && health.hasSlownessReport(minRemovalCount))
             .map(health -> requireNonNull(changes.getImage().getBroker(health.brokerId)))
             .toList(),
         monitored.size(),
@@ -346,10 +347,10 @@ public final class FailureDetector implements Suspects {
     Responsiveness state = health.getResponsiveness();
     if (nowMs - health.heartbeatMs > timeoutMs) {
       if ((isReliable && nowMs - health.heartbeatMs > silenceTimeoutMs)
-          || state == Responsiveness.SILENT) {
+          || state == Responsiveness.UNRESPONSIVE) {
         suspectBroker(health, silence, nowMs);
       }
-    } else if (state == Responsiveness.SILENT) {
+    } else if (state == Responsiveness.UNRESPONSIVE) {
       String reason =
           "it was silent, and must respond for %d ms and catch up"
               .formatted(health.getReadmissionDelayMs());
@@ -359,7 +360,7 @@ public final class FailureDetector implements Suspects {
         && !overload.isOverloaded(nowMs)
         && silenceTimeoutMs == timeoutMs
         && health.condition != BrokerCondition.CPU_BOUND
-        && health.hasSlownessEvidence(minRemovalCount)) {
+        && health.hasSlownessReport(minRemovalCount)) {
       List<Integer> leaderIds = health.listExcludingLeaders(bursts.hasRecentBurst(nowMs), nowMs);
       if (health.condition == BrokerCondition.SLOW_DISK) {
         String reason = "its disk syncs much more slowly than its followers";

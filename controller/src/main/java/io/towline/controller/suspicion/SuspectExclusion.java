@@ -75,7 +75,7 @@ final class SuspectExclusion implements BrokerSweeps.Visitor {
         }
       } else if (state.isBetterThan(health.sweptState) && !excludedBrokers.isEmpty()) {
         // Its partitions may no longer need another suspect.
-        sweeps.addReview(health.brokerId);
+        sweeps.addSweep(health.brokerId);
       }
       health.sweptState = state;
     }
@@ -102,7 +102,7 @@ final class SuspectExclusion implements BrokerSweeps.Visitor {
 
   /** Notes a change that may concern every partition. */
   void recordClusterChange() {
-    excludedBrokers.keySet().forEach(sweeps::addReview);
+    excludedBrokers.keySet().forEach(sweeps::addSweep);
   }
 
   @Override

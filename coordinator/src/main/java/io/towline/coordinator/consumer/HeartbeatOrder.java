@@ -1,7 +1,7 @@
 package io.towline.coordinator.consumer;
 
 import io.towline.coordinator.shard.RequestOrder;
-import io.towline.coordinator.shard.RequestOrder.Verdict;
+import io.towline.coordinator.shard.RequestOrder.Decision;
 import io.towline.protocol.message.group.ConsumerGroupHeartbeatRequest;
 
 /**
@@ -11,29 +11,29 @@ import io.towline.protocol.message.group.ConsumerGroupHeartbeatRequest;
  * @param loadStartMs until this time, another load may have served a later heartbeat
  */
 public record HeartbeatOrder(long loadStartMs) {
-  public Verdict checkHeartbeat(
+  public Decision checkHeartbeat(
       ConsumerGroup group, ConsumerGroupHeartbeatRequest request, RequestOrder.Origin origin) {
     ConsumerMember member = group.members.find(request.memberId(), null);
     if (member == null) {
-      return Verdict.ADMIT;
+      return Decision.ADMIT;
     }
     long minSendTimeMs = origin.getMinSendTimeMs();
     if (minSendTimeMs < member.minSendTimeMs) {
-      return Verdict.REFUSE;
+      return Decision.REFUSE;
     }
     if (minSendTimeMs >= loadStartMs) {
-      return Verdict.ADMIT;
+      return Decision.ADMIT;
     }
     if (request.memberEpoch() > 0 && member.assignment.isRevoking() && origin.isRetried()) {
-      return Verdict.REFUSE;
+      return Decision.REFUSE;
     }
     // A client does not repeat a refused leave.
     return request.memberEpoch() <= 0
             || member.assignment.isRevoking()
             || request.subscribedTopicNames() != null
             || request.subscribedTopicRegex() != null
-        ? Verdict.HOLD
-        : Verdict.ADMIT;
+        ? Decision.HOLD
+        : Decision.ADMIT;
   }
 
   /** Records a heartbeat that was served. One from before the load proves nothing. */

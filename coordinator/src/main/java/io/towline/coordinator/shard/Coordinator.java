@@ -200,7 +200,7 @@ public class Coordinator<S extends Shard> {
   public <T> CompletableFuture<T> runInOrder(
       String key,
       RequestOrder.Origin origin,
-      BiFunction<S, RequestOrder, RequestOrder.Verdict> check,
+      BiFunction<S, RequestOrder, RequestOrder.Decision> check,
       Function<S, CompletableFuture<T>> operation) {
     var response = new CompletableFuture<T>();
     environment.execute(
@@ -211,7 +211,7 @@ public class Coordinator<S extends Shard> {
   private <T> void checkOrder(
       String key,
       RequestOrder.Origin origin,
-      BiFunction<S, RequestOrder, RequestOrder.Verdict> check,
+      BiFunction<S, RequestOrder, RequestOrder.Decision> check,
       Function<S, CompletableFuture<T>> operation,
       CompletableFuture<T> response,
       boolean wasHeld) {
@@ -220,12 +220,12 @@ public class Coordinator<S extends Shard> {
       return;
     }
     LedPartition partition = findPartition(key);
-    RequestOrder.Verdict verdict =
+    RequestOrder.Decision decision =
         partition == null || partition.runtime == null
-            ? RequestOrder.Verdict.ADMIT
+            ? RequestOrder.Decision.ADMIT
             : check.apply(partition.runtime.getShard(), partition.order);
     long nowMs = environment.getNowMs();
-    switch (verdict) {
+    switch (decision) {
       case ADMIT -> runOn(partition, key, Access.WRITE, operation, response);
       case REFUSE ->
           response.completeExceptionally(

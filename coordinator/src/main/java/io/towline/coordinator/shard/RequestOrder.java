@@ -24,7 +24,7 @@ public final class RequestOrder {
   private static final int MAX_CORRELATION_ID_GAP = 16;
 
   /** What to do with a request, the strictest last. */
-  public enum Verdict {
+  public enum Decision {
     ADMIT,
     /** Admit it if its connection stays open for a while. */
     HOLD,
@@ -84,25 +84,25 @@ public final class RequestOrder {
   }
 
   /** Checks a producer's request, and records it if it is admitted. */
-  public Verdict admitRequest(Origin origin) {
+  public Decision admitRequest(Origin origin) {
     long minSendTimeMs = origin.getMinSendTimeMs();
     Long latestMs = minSendTimesMs.get(origin.sender);
     if (latestMs != null && minSendTimeMs < latestMs) {
-      return Verdict.REFUSE;
+      return Decision.REFUSE;
     }
     boolean mayHaveRetried =
         latestMs != null || Math.max(electionTimeMs, evictedSendTimeMs) > Long.MIN_VALUE;
     if (precedesElection(origin)
         || (latestMs == null && minSendTimeMs < evictedSendTimeMs)
         || (mayHaveRetried && origin.mayPrecedeAccept && !origin.connection.isConfirmed())) {
-      return origin.isRetried ? Verdict.REFUSE : Verdict.HOLD;
+      return origin.isRetried ? Decision.REFUSE : Decision.HOLD;
     }
     minSendTimesMs.putLast(origin.sender, minSendTimeMs);
     if (minSendTimesMs.size() > MAX_SENDER_COUNT) {
       evictedSendTimeMs =
           Math.max(evictedSendTimeMs, requireNonNull(minSendTimesMs.pollFirstEntry()).getValue());
     }
-    return Verdict.ADMIT;
+    return Decision.ADMIT;
   }
 
   /** Returns whether another coordinator may have served a retry of the request. */
@@ -111,7 +111,7 @@ public final class RequestOrder {
   }
 
   /** Checks an OffsetCommit, given how each of its offsets compares with the stored one. */
-  public Verdict checkCommit(
+  public Decision checkCommit(
       Origin origin, boolean hasMemberId, Map<OffsetKey, Integer> comparisons) {
     long minSendTimeMs = origin.getMinSendTimeMs();
     return comparisons.entrySet().stream()
@@ -124,10 +124,10 @@ public final class RequestOrder {
                 latestCommits.get(entry.getKey()),
                 entry.getValue() < 0))
         .max(Comparator.naturalOrder())
-        .orElse(Verdict.ADMIT);
+        .orElse(Decision.ADMIT);
   }
 
-  private Verdict checkChange(
+  private Decision checkChange(
       Origin origin,
       boolean hasMemberId,
       long minSendTimeMs,
@@ -135,23 +135,23 @@ public final class RequestOrder {
       boolean lowersOffset) {
     SenderConnection connection = origin.connection;
     // Unread requests can hide the FIN for which a hold waits.
-    Verdict hold = (lowersOffset && connection.hasPipelined()) ? Verdict.REFUSE : Verdict.HOLD;
+    Decision hold = (lowersOffset && connection.hasPipelined()) ? Decision.REFUSE : Decision.HOLD;
     if (latest != null
         && latest.sender.equals(origin.sender)
         && minSendTimeMs < latest.minSendTimeMs) {
       if (lowersOffset || minSendTimeMs < latest.rewindSendTimeMs) {
         // A client that has committed on a newer connection no longer waits on this one.
         return (origin.isRetried || hasMemberId || continuesCorrelationIds(origin, latest))
-            ? Verdict.REFUSE
+            ? Decision.REFUSE
             : hold;
       }
       if (!connection.isConfirmed()) {
         // It may belong to a connection pool.
-        return Verdict.HOLD;
+        return Decision.HOLD;
       }
     }
     if (precedesElection(origin)) {
-      return (lowersOffset && origin.isRetried) ? Verdict.REFUSE : hold;
+      return (lowersOffset && origin.isRetried) ? Decision.REFUSE : hold;
     }
     // A higher offset can undo a rewind, which another coordinator may have served.
     boolean mayUndoCommit =
@@ -160,8 +160,8 @@ public final class RequestOrder {
             || (latest != null && latest.rewindSendTimeMs > Long.MIN_VALUE);
     // After a refusal, the client's next connection would be as uncertain as this one.
     return (mayUndoCommit && origin.mayPrecedeAccept && !connection.isConfirmed())
-        ? Verdict.HOLD
-        : Verdict.ADMIT;
+        ? Decision.HOLD
+        : Decision.ADMIT;
   }
 
   /** Returns whether correlation ids show that {@code latest} came from the same client. */

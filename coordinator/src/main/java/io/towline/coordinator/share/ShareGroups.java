@@ -147,7 +147,7 @@ public final class ShareGroups {
     for (Group group : groups.values()) {
       if (group instanceof ShareGroup share) {
         context.getHost().flushIfFull();
-        share.stateChanges.forgetTopics(topicIds);
+        share.stateChanges.removeDeletedTopics(topicIds);
       }
     }
   }

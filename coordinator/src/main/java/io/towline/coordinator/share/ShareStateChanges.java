@@ -157,7 +157,7 @@ final class ShareStateChanges {
         .thenApply(ShareStateChanges::findFailures);
   }
 
-  void forgetTopics(List<Uuid> deletedIds) {
+  void removeDeletedTopics(List<Uuid> deletedIds) {
     if (topics.getTopicIds().removeIf(deletedIds::contains)) {
       saveTopics();
     }

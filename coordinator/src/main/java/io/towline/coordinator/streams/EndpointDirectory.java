@@ -43,7 +43,7 @@ final class EndpointDirectory {
           members.stream()
               .filter(member -> member.description.userEndpoint() != null)
               .map(member -> {
-                TaskAssignment tasks = Task.groupByRole(member.tasks.assigned);
+                TaskAssignment tasks = StreamsTask.groupByRole(member.tasks.assigned);
                 return new StreamsGroupHeartbeatResponse.EndpointPartitions(
                     requireNonNull(member.description.userEndpoint()),
                     topology.listPartitions(tasks.activeTasks()),

@@ -22,22 +22,22 @@ final class HeldTasks {
   private static final byte REVOKING = 2;
   private static final byte AWAITING_RELEASE = 3;
 
-  final SortedMap<Task, Task.Role> assigned = new TreeMap<>();
+  final SortedMap<StreamsTask, StreamsTask.Role> assigned = new TreeMap<>();
 
-  private final SortedMap<Task, Task.Role> revoking = new TreeMap<>();
+  private final SortedMap<StreamsTask, StreamsTask.Role> revoking = new TreeMap<>();
 
   /** The member epoch at which each held active task was assigned. */
-  private final Map<Task, Integer> activeEpochs = new HashMap<>();
+  private final Map<StreamsTask, Integer> activeEpochs = new HashMap<>();
 
   /** The members of the group that hold each task or have not yet confirmed giving it up. */
-  private final Map<Task, Set<HeldTasks>> holdersByTask;
+  private final Map<StreamsTask, Set<HeldTasks>> holdersByTask;
 
   private final Supplier<String> processId;
   private int epoch;
   private int previousEpoch = -1;
   private boolean isAwaitingRelease;
 
-  HeldTasks(Map<Task, Set<HeldTasks>> holdersByTask, Supplier<String> processId) {
+  HeldTasks(Map<StreamsTask, Set<HeldTasks>> holdersByTask, Supplier<String> processId) {
     this.holdersByTask = holdersByTask;
     this.processId = processId;
   }
@@ -46,12 +46,12 @@ final class HeldTasks {
     epoch = value.memberEpoch();
     previousEpoch = value.previousMemberEpoch();
     isAwaitingRelease = value.state() != STABLE;
-    restoreTasks(value.warmupTasks(), Task.Role.WARMUP, assigned);
-    restoreTasks(value.standbyTasks(), Task.Role.STANDBY, assigned);
-    restoreTasks(value.activeTasks(), Task.Role.ACTIVE, assigned);
-    restoreTasks(value.revokingWarmupTasks(), Task.Role.WARMUP, revoking);
-    restoreTasks(value.revokingStandbyTasks(), Task.Role.STANDBY, revoking);
-    restoreTasks(value.revokingActiveTasks(), Task.Role.ACTIVE, revoking);
+    restoreTasks(value.warmupTasks(), StreamsTask.Role.WARMUP, assigned);
+    restoreTasks(value.standbyTasks(), StreamsTask.Role.STANDBY, assigned);
+    restoreTasks(value.activeTasks(), StreamsTask.Role.ACTIVE, assigned);
+    restoreTasks(value.revokingWarmupTasks(), StreamsTask.Role.WARMUP, revoking);
+    restoreTasks(value.revokingStandbyTasks(), StreamsTask.Role.STANDBY, revoking);
+    restoreTasks(value.revokingActiveTasks(), StreamsTask.Role.ACTIVE, revoking);
   }
 
   StreamsAssignmentValue toValue() {
@@ -59,12 +59,12 @@ final class HeldTasks {
         epoch,
         previousEpoch,
         isRevoking() ? REVOKING : isAwaitingRelease ? AWAITING_RELEASE : STABLE,
-        listTasks(assigned, Task.Role.ACTIVE),
-        listTasks(assigned, Task.Role.STANDBY),
-        listTasks(assigned, Task.Role.WARMUP),
-        listTasks(revoking, Task.Role.ACTIVE),
-        listTasks(revoking, Task.Role.STANDBY),
-        listTasks(revoking, Task.Role.WARMUP));
+        listTasks(assigned, StreamsTask.Role.ACTIVE),
+        listTasks(assigned, StreamsTask.Role.STANDBY),
+        listTasks(assigned, StreamsTask.Role.WARMUP),
+        listTasks(revoking, StreamsTask.Role.ACTIVE),
+        listTasks(revoking, StreamsTask.Role.STANDBY),
+        listTasks(revoking, StreamsTask.Role.WARMUP));
   }
 
   int getEpoch() {
@@ -80,18 +80,18 @@ final class HeldTasks {
   }
 
   /** The previous epoch is accepted from a member that missed a response and runs nothing else. */
-  boolean acceptsEpoch(int claimedEpoch, @Nullable Map<Task, Task.Role> owned) {
+  boolean acceptsEpoch(int claimedEpoch, @Nullable Map<StreamsTask, StreamsTask.Role> owned) {
     return claimedEpoch == epoch
         || (claimedEpoch == previousEpoch
             && owned != null
             && owned.entrySet().stream()
                 .allMatch(entry ->
-                    entry.getValue() == Task.Role.ACTIVE
+                    entry.getValue() == StreamsTask.Role.ACTIVE
                         ? activeEpochs.containsKey(entry.getKey())
                         : assigned.containsKey(entry.getKey())));
   }
 
-  boolean hasRunSince(Task task, int claimedEpoch) {
+  boolean hasRunSince(StreamsTask task, int claimedEpoch) {
     return activeEpochs.getOrDefault(task, Integer.MAX_VALUE) <= claimedEpoch;
   }
 
@@ -102,14 +102,17 @@ final class HeldTasks {
    * @param owned what the member reports that it runs, or null if it did not say
    */
   boolean reconcile(
-      int targetEpoch, Map<Task, Task.Role> target, @Nullable Map<Task, Task.Role> owned) {
+      int targetEpoch,
+      Map<StreamsTask, StreamsTask.Role> target,
+      @Nullable Map<StreamsTask, StreamsTask.Role> owned) {
     if (isReconciled(targetEpoch) || mayStillRun(owned)) {
       return false;
     }
     boolean hasChanged = releaseRevoked();
-    for (Task task : List.copyOf(assigned.keySet())) {
+    for (StreamsTask task : List.copyOf(assigned.keySet())) {
       if (!target.containsKey(task)
-          || (assigned.get(task) == Task.Role.ACTIVE && target.get(task) != Task.Role.ACTIVE)) {
+          || (assigned.get(task) == StreamsTask.Role.ACTIVE
+              && target.get(task) != StreamsTask.Role.ACTIVE)) {
         revoking.put(task, assigned.remove(task));
       }
     }
@@ -122,7 +125,7 @@ final class HeldTasks {
       epoch = targetEpoch;
       hasChanged = true;
     }
-    for (Map.Entry<Task, Task.Role> entry : target.entrySet()) {
+    for (Map.Entry<StreamsTask, StreamsTask.Role> entry : target.entrySet()) {
       if (assigned.get(entry.getKey()) != entry.getValue()
           && isFree(entry.getKey(), entry.getValue())) {
         addTask(entry.getKey(), entry.getValue(), epoch, assigned);
@@ -147,15 +150,15 @@ final class HeldTasks {
   }
 
   /** A task has one active copy, and one copy in each process, whose members share a directory. */
-  private boolean isFree(Task task, Task.Role role) {
+  private boolean isFree(StreamsTask task, StreamsTask.Role role) {
     return holdersByTask.getOrDefault(task, Set.of()).stream()
         .filter(holder -> !holder.equals(this))
         .noneMatch(holder ->
-            (role == Task.Role.ACTIVE && holder.activeEpochs.containsKey(task))
+            (role == StreamsTask.Role.ACTIVE && holder.activeEpochs.containsKey(task))
                 || holder.processId.get().equals(processId.get()));
   }
 
-  private boolean mayStillRun(@Nullable Map<Task, Task.Role> owned) {
+  private boolean mayStillRun(@Nullable Map<StreamsTask, StreamsTask.Role> owned) {
     return isRevoking()
         && (owned == null
             || revoking.entrySet().stream()
@@ -164,8 +167,8 @@ final class HeldTasks {
 
   private boolean releaseRevoked() {
     boolean wasRevoking = isRevoking();
-    for (Task task : revoking.keySet()) {
-      if (assigned.get(task) != Task.Role.ACTIVE) {
+    for (StreamsTask task : revoking.keySet()) {
+      if (assigned.get(task) != StreamsTask.Role.ACTIVE) {
         activeEpochs.remove(task);
       }
       if (!assigned.containsKey(task)) {
@@ -177,21 +180,27 @@ final class HeldTasks {
     return wasRevoking;
   }
 
-  private void addTask(Task task, Task.Role role, int assignmentEpoch, Map<Task, Task.Role> roles) {
+  private void addTask(
+      StreamsTask task,
+      StreamsTask.Role role,
+      int assignmentEpoch,
+      Map<StreamsTask, StreamsTask.Role> roles) {
     roles.put(task, role);
     holdersByTask.computeIfAbsent(task, _ -> new HashSet<>(2)).add(this);
-    if (role == Task.Role.ACTIVE) {
+    if (role == StreamsTask.Role.ACTIVE) {
       activeEpochs.put(task, assignmentEpoch);
     }
   }
 
   private void restoreTasks(
-      List<StreamsAssignmentValue.Tasks> stored, Task.Role role, Map<Task, Task.Role> roles) {
+      List<StreamsAssignmentValue.Tasks> stored,
+      StreamsTask.Role role,
+      Map<StreamsTask, StreamsTask.Role> roles) {
     for (StreamsAssignmentValue.Tasks tasks : stored) {
       int[] epochs = tasks.assignmentEpochs();
       for (int index = 0; index < tasks.partitions().length; index++) {
         addTask(
-            new Task(tasks.subtopologyId(), tasks.partitions()[index]),
+            new StreamsTask(tasks.subtopologyId(), tasks.partitions()[index]),
             role,
             epochs == null || index >= epochs.length ? epoch : epochs[index],
             roles);
@@ -200,17 +209,17 @@ final class HeldTasks {
   }
 
   private List<StreamsAssignmentValue.Tasks> listTasks(
-      SortedMap<Task, Task.Role> roles, Task.Role role) {
-    return Task.listIds(roles, role).stream()
+      SortedMap<StreamsTask, StreamsTask.Role> roles, StreamsTask.Role role) {
+    return StreamsTask.listIds(roles, role).stream()
         .map(ids ->
             new StreamsAssignmentValue.Tasks(
                 ids.subtopologyId(),
                 ids.partitions(),
-                role == Task.Role.ACTIVE
+                role == StreamsTask.Role.ACTIVE
                     ? Arrays.stream(ids.partitions())
                         .map(partition ->
                             activeEpochs.getOrDefault(
-                                new Task(ids.subtopologyId(), partition), epoch))
+                                new StreamsTask(ids.subtopologyId(), partition), epoch))
                         .toArray()
                     : null))
         .toList();

@@ -48,12 +48,12 @@ final class ResolvedTopology {
     return missingTopics;
   }
 
-  List<Task> listTasks(boolean onlyStateful) {
+  List<StreamsTask> listTasks(boolean onlyStateful) {
     return topology.subtopologies().stream()
         .filter(part -> problem == null && !(onlyStateful && part.stateChangelogTopics().isEmpty()))
         .flatMap(part ->
             IntStream.range(0, Topologies.countTasks(part, partitionCounts))
-                .mapToObj(partition -> new Task(part.subtopologyId(), partition)))
+                .mapToObj(partition -> new StreamsTask(part.subtopologyId(), partition)))
         .toList();
   }
 

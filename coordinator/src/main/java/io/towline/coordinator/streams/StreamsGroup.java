@@ -61,7 +61,7 @@ public final class StreamsGroup implements Group {
   private final Topology topology;
   private final SortedSet<String> topicNames;
   private final Map<String, String> subtopologyIdsByInput = new HashMap<>();
-  private final Map<Task, Set<HeldTasks>> holdersByTask = new HashMap<>();
+  private final Map<StreamsTask, Set<HeldTasks>> holdersByTask = new HashMap<>();
   private final long topologyBytes;
   private StreamsEpochValue state = new StreamsEpochValueBuilder().setEpoch(1).build();
   private int targetEpoch = 1;
@@ -207,8 +207,8 @@ public final class StreamsGroup implements Group {
     if (!isAssigning() || context.getNowMs() < nextAssignmentMs) {
       return;
     }
-    List<Task> tasks = current.listTasks(/* onlyStateful= */ false);
-    List<Task> statefulTasks = current.listTasks(/* onlyStateful= */ true);
+    List<StreamsTask> tasks = current.listTasks(/* onlyStateful= */ false);
+    List<StreamsTask> statefulTasks = current.listTasks(/* onlyStateful= */ true);
     int standbyCount = context.getGroupConfig(groupId, "streams.num.standby.replicas");
     context
         .getMemory()
@@ -247,7 +247,7 @@ public final class StreamsGroup implements Group {
     context.write(
         RecordType.STREAMS_TARGET,
         new MemberKey(groupId, member.id),
-        Task.groupByRole(member.target));
+        StreamsTask.groupByRole(member.target));
   }
 
   private void saveTargetEpoch() {
@@ -372,7 +372,7 @@ public final class StreamsGroup implements Group {
       String subtopologyId = topic == null ? null : subtopologyIdsByInput.get(topic.name());
       if (claimedEpoch > member.tasks.getEpoch()
           || subtopologyId == null
-          || !member.tasks.hasRunSince(new Task(subtopologyId, partition), claimedEpoch)) {
+          || !member.tasks.hasRunSince(new StreamsTask(subtopologyId, partition), claimedEpoch)) {
         throw new ApiException(ErrorCode.STALE_MEMBER_EPOCH);
       }
     };

@@ -103,7 +103,9 @@ public final class StreamsGroups {
     records.forEach(
         RecordType.STREAMS_TARGET,
         (key, value) ->
-            memberFinder.apply(key).ifPresent(member -> member.target = Task.flatten(value)));
+            memberFinder
+                .apply(key)
+                .ifPresent(member -> member.target = StreamsTask.flatten(value)));
     records.forEach(
         RecordType.STREAMS_ASSIGNMENT,
         (key, value) ->
@@ -125,10 +127,10 @@ public final class StreamsGroups {
     if (request.memberEpoch() < JOIN_EPOCH) {
       return new Heartbeat(handleLeave(requireGroup(request.groupId()), request), List.of());
     }
-    Map<Task, Task.Role> owned =
+    Map<StreamsTask, StreamsTask.Role> owned =
         request.activeTasks() == null
             ? null
-            : Task.flatten(
+            : StreamsTask.flatten(
                 new TaskAssignment(
                     request.activeTasks(),
                     requireNonNull(request.standbyTasks()),
@@ -194,7 +196,7 @@ public final class StreamsGroups {
   }
 
   private StreamsMember requireMember(
-      StreamsGroupHeartbeatRequest request, @Nullable Map<Task, Task.Role> owned) {
+      StreamsGroupHeartbeatRequest request, @Nullable Map<StreamsTask, StreamsTask.Role> owned) {
     if (!groups.containsKey(request.groupId())) {
       // The group has expired with this member, for which GROUP_ID_NOT_FOUND is fatal.
       throw new ApiException(ErrorCode.UNKNOWN_MEMBER_ID);
@@ -375,7 +377,7 @@ public final class StreamsGroups {
             .setStatus(listStatuses(group, member, problem))
             .setEndpointInformationEpoch(group.endpoints.getEpoch());
     if (includesTasks) {
-      TaskAssignment tasks = Task.groupByRole(member.tasks.assigned);
+      TaskAssignment tasks = StreamsTask.groupByRole(member.tasks.assigned);
       response
           .setActiveTasks(tasks.activeTasks())
           .setStandbyTasks(tasks.standbyTasks())

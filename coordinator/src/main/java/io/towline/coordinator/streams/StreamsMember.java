@@ -26,7 +26,7 @@ final class StreamsMember implements MemberIndex.Member {
   final Timers.Timer rebalanceTimer;
   String id;
   StreamsMemberValue description = NO_DESCRIPTION;
-  SortedMap<Task, Task.Role> target = new TreeMap<>();
+  SortedMap<StreamsTask, StreamsTask.Role> target = new TreeMap<>();
 
   /** The state that its process has on disk. It is not stored. */
   List<TaskOffset> taskOffsets = List.of();
@@ -38,7 +38,7 @@ final class StreamsMember implements MemberIndex.Member {
 
   StreamsMember(
       String id,
-      Map<Task, Set<HeldTasks>> holdersByTask,
+      Map<StreamsTask, Set<HeldTasks>> holdersByTask,
       Timers timers,
       BiConsumer<StreamsMember, String> evictor) {
     this.id = id;
@@ -104,8 +104,8 @@ final class StreamsMember implements MemberIndex.Member {
         description.clientTags(),
         taskOffsets,
         taskEndOffsets,
-        Task.groupByRole(tasks.assigned),
-        Task.groupByRole(target),
+        StreamsTask.groupByRole(tasks.assigned),
+        StreamsTask.groupByRole(target),
         false);
   }
 }

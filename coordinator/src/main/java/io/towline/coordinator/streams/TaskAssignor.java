@@ -21,11 +21,12 @@ import java.util.function.Predicate;
  */
 final class TaskAssignor {
   private final List<StreamsMember> members;
-  private final Map<StreamsMember, SortedMap<Task, Task.Role>> targets = new HashMap<>();
-  private final Map<Task, List<StreamsMember>> copies = new HashMap<>();
+  private final Map<StreamsMember, SortedMap<StreamsTask, StreamsTask.Role>> targets =
+      new HashMap<>();
+  private final Map<StreamsTask, List<StreamsMember>> copies = new HashMap<>();
 
   /** By task, its previous active member, then its standby members, then those with its files. */
-  private final Map<Task, List<StreamsMember>> formerHosts = new HashMap<>();
+  private final Map<StreamsTask, List<StreamsMember>> formerHosts = new HashMap<>();
 
   private TaskAssignor(List<StreamsMember> members) {
     this.members = members;
@@ -33,23 +34,24 @@ final class TaskAssignor {
       targets.put(member, new TreeMap<>());
       member.target.forEach((task, role) -> {
         List<StreamsMember> hosts = formerHosts.computeIfAbsent(task, _ -> new ArrayList<>());
-        hosts.add(role == Task.Role.ACTIVE ? 0 : hosts.size(), member);
+        hosts.add(role == StreamsTask.Role.ACTIVE ? 0 : hosts.size(), member);
       });
     }
     for (StreamsMember member : members) {
       member.taskOffsets.forEach(offset ->
           formerHosts
               .computeIfAbsent(
-                  new Task(offset.subtopologyId(), offset.partition()), _ -> new ArrayList<>())
+                  new StreamsTask(offset.subtopologyId(), offset.partition()),
+                  _ -> new ArrayList<>())
               .add(member));
     }
   }
 
   /** Copies of a task avoid members with an equal value of any of {@code spreadTags}. */
-  static Map<StreamsMember, SortedMap<Task, Task.Role>> assignTasks(
+  static Map<StreamsMember, SortedMap<StreamsTask, StreamsTask.Role>> assignTasks(
       List<StreamsMember> members,
-      List<Task> tasks,
-      List<Task> statefulTasks,
+      List<StreamsTask> tasks,
+      List<StreamsTask> statefulTasks,
       int standbyCount,
       List<String> spreadTags) {
     var assignor = new TaskAssignor(members);
@@ -64,21 +66,21 @@ final class TaskAssignor {
     return assignor.targets;
   }
 
-  private void assignActiveTasks(List<Task> tasks) {
+  private void assignActiveTasks(List<StreamsTask> tasks) {
     int minLoad = tasks.size() / members.size();
     int extraCount = tasks.size() % members.size();
     // Partitions before subtopologies, so that a member keeps some tasks of each subtopology.
     var unassigned =
         new LinkedHashSet<>(
-            tasks.stream().sorted(Comparator.comparingInt(Task::partition)).toList());
+            tasks.stream().sorted(Comparator.comparingInt(StreamsTask::partition)).toList());
     for (boolean onlyActive : List.of(true, false)) {
-      for (Task task : List.copyOf(unassigned)) {
+      for (StreamsTask task : List.copyOf(unassigned)) {
         for (StreamsMember host : formerHosts.getOrDefault(task, List.of())) {
           int load = getLoad(host);
-          if ((!onlyActive || host.target.get(task) == Task.Role.ACTIVE)
+          if ((!onlyActive || host.target.get(task) == StreamsTask.Role.ACTIVE)
               && (load < minLoad || (load == minLoad && extraCount > 0))) {
             extraCount -= load == minLoad ? 1 : 0;
-            addCopy(host, task, Task.Role.ACTIVE);
+            addCopy(host, task, StreamsTask.Role.ACTIVE);
             unassigned.remove(task);
             break;
           }
@@ -89,20 +91,20 @@ final class TaskAssignor {
         new PriorityQueue<>(
             Comparator.comparingInt(this::getLoad).thenComparing(StreamsMember::getId));
     queue.addAll(members);
-    for (Task task : new TreeSet<>(unassigned)) {
+    for (StreamsTask task : new TreeSet<>(unassigned)) {
       StreamsMember member = queue.remove();
-      addCopy(member, task, Task.Role.ACTIVE);
+      addCopy(member, task, StreamsTask.Role.ACTIVE);
       queue.add(member);
     }
   }
 
-  private void addStandbyCopies(List<Task> tasks, int maxLoad, List<String> spreadTags) {
+  private void addStandbyCopies(List<StreamsTask> tasks, int maxLoad, List<String> spreadTags) {
     var byLoad =
         new TreeSet<>(Comparator.comparingInt(this::getLoad).thenComparing(StreamsMember::getId));
     byLoad.addAll(members);
     var unassigned = new LinkedHashSet<>(tasks);
     for (boolean onlyFormer : List.of(true, false)) {
-      for (Task task : List.copyOf(unassigned)) {
+      for (StreamsTask task : List.copyOf(unassigned)) {
         Predicate<StreamsMember> isAllowed =
             member ->
                 getCopies(task).stream()
@@ -126,7 +128,7 @@ final class TaskAssignor {
                     .or(() -> byLoad.stream().filter(isAllowed).findFirst());
         host.ifPresent(member -> {
           byLoad.remove(member);
-          addCopy(member, task, Task.Role.STANDBY);
+          addCopy(member, task, StreamsTask.Role.STANDBY);
           byLoad.add(member);
           unassigned.remove(task);
         });
@@ -134,12 +136,12 @@ final class TaskAssignor {
     }
   }
 
-  private void addCopy(StreamsMember member, Task task, Task.Role role) {
+  private void addCopy(StreamsMember member, StreamsTask task, StreamsTask.Role role) {
     requireNonNull(targets.get(member)).put(task, role);
     getCopies(task).add(member);
   }
 
-  private List<StreamsMember> getCopies(Task task) {
+  private List<StreamsMember> getCopies(StreamsTask task) {
     return copies.computeIfAbsent(task, _ -> new ArrayList<>());
   }
 

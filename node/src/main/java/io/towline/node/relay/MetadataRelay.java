@@ -20,7 +20,7 @@ import io.towline.protocol.metadata.RegisterControllerRecord;
 import io.towline.protocol.metadata.RegisteredEndpoint;
 import io.towline.raft.FetchSources;
 import io.towline.raft.RelayedLog;
-import io.towline.raft.core.model.Endpoint;
+import io.towline.raft.core.model.RaftEndpoint;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -125,7 +125,7 @@ public final class MetadataRelay implements MetadataListener {
       if (endpoint != null) {
         relays.add(
             new FetchSources.Relay(
-                relay.id(), new Endpoint(listenerName, endpoint.host(), endpoint.port())));
+                relay.id(), new RaftEndpoint(listenerName, endpoint.host(), endpoint.port())));
       }
     }
     Set<Integer> voterIds =

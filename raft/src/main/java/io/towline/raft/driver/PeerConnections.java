@@ -15,7 +15,7 @@ import io.towline.protocol.message.quorum.VoteRequest;
 import io.towline.protocol.message.quorum.VoteResponse;
 import io.towline.raft.MonotonicClock;
 import io.towline.raft.core.io.OutboundRequest;
-import io.towline.raft.core.model.Endpoint;
+import io.towline.raft.core.model.RaftEndpoint;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -34,7 +34,7 @@ final class PeerConnections {
 
   private static final long RECONNECT_INTERVAL_MS = 1000;
 
-  private record Key(int nodeId, Endpoint endpoint, OutboundRequest.Lane lane) {}
+  private record Key(int nodeId, RaftEndpoint endpoint, OutboundRequest.Lane lane) {}
 
   private static final class Peer {
     RequestSender sender;
@@ -46,12 +46,12 @@ final class PeerConnections {
     }
   }
 
-  private final Function<Endpoint, Client> clients;
+  private final Function<RaftEndpoint, Client> clients;
   private final RaftThread raftThread;
   private final Map<Key, Peer> peers = new HashMap<>();
 
   /** {@code clients} returns the client with the security of an endpoint's listener. */
-  PeerConnections(Function<Endpoint, Client> clients, RaftThread raftThread) {
+  PeerConnections(Function<RaftEndpoint, Client> clients, RaftThread raftThread) {
     this.clients = clients;
     this.raftThread = raftThread;
   }
@@ -75,13 +75,13 @@ final class PeerConnections {
             });
   }
 
-  boolean isReceivingFetchResponse(int nodeId, Endpoint endpoint, int maxAgeMs) {
+  boolean isReceivingFetchResponse(int nodeId, RaftEndpoint endpoint, int maxAgeMs) {
     Peer peer = peers.get(new Key(nodeId, endpoint, OutboundRequest.Lane.FETCH));
     return peer != null && peer.sender.isReceivingResponse(maxAgeMs);
   }
 
   /** Closes the connections whose endpoint satisfies {@code isObsolete}. Their requests fail. */
-  void closePeers(Predicate<Endpoint> isObsolete) {
+  void closePeers(Predicate<RaftEndpoint> isObsolete) {
     for (Key key : peers.keySet().stream().filter(key -> isObsolete.test(key.endpoint)).toList()) {
       Objects.requireNonNull(peers.remove(key)).sender.close();
     }
@@ -92,7 +92,7 @@ final class PeerConnections {
   }
 
   private Peer getPeer(OutboundRequest outbound) {
-    Endpoint endpoint = outbound.endpoint();
+    RaftEndpoint endpoint = outbound.endpoint();
     var key = new Key(outbound.nodeId(), endpoint, outbound.lane());
     long nowMs = MonotonicClock.getMs();
     Peer peer = peers.get(key);
@@ -105,7 +105,7 @@ final class PeerConnections {
     return peer;
   }
 
-  private RequestSender createSender(Endpoint endpoint) {
+  private RequestSender createSender(RaftEndpoint endpoint) {
     // A follower always has a Fetch in flight or about to leave, so its failure is signal enough.
     return clients
         .apply(endpoint)
@@ -113,7 +113,7 @@ final class PeerConnections {
   }
 
   /** Replaces a connection that may lead to another node, so that its address is resolved again. */
-  private void reconnect(Peer peer, Endpoint endpoint) {
+  private void reconnect(Peer peer, RaftEndpoint endpoint) {
     if (MonotonicClock.getMs() >= peer.nextReconnectMs) {
       peer.nextReconnectMs = MonotonicClock.getMs() + RECONNECT_INTERVAL_MS;
       RequestSender previous = peer.sender;

@@ -5,8 +5,8 @@ import io.towline.config.ConfigException;
 import io.towline.config.NodeSettings;
 import io.towline.network.Listeners;
 import io.towline.raft.QuorumSettings;
-import io.towline.raft.core.model.Endpoint;
 import io.towline.raft.core.model.RaftConfig;
+import io.towline.raft.core.model.RaftEndpoint;
 import io.towline.raft.core.model.ReplicaKey;
 import io.towline.raft.core.model.Voter;
 import io.towline.raft.core.model.VoterSet;
@@ -41,8 +41,8 @@ public final class RaftConfigs {
         identity.clusterId(),
         new ReplicaKey(identity.nodeId(), identity.directoryId()),
         listeners.getAdvertised(NodeSettings.Role.CONTROLLER).stream()
-            .map(
-                endpoint -> new Endpoint(endpoint.listenerName(), endpoint.host(), endpoint.port()))
+            .map(endpoint ->
+                new RaftEndpoint(endpoint.listenerName(), endpoint.host(), endpoint.port()))
             .toList(),
         listenerName,
         new VoterSet(
@@ -70,7 +70,7 @@ public final class RaftConfigs {
             config.get(QuorumSettings.SLOW_LEADER_THRESHOLD_MS)));
   }
 
-  private static Endpoint toEndpoint(String listenerName, InetSocketAddress address) {
-    return new Endpoint(listenerName, address.getHostString(), address.getPort());
+  private static RaftEndpoint toEndpoint(String listenerName, InetSocketAddress address) {
+    return new RaftEndpoint(listenerName, address.getHostString(), address.getPort());
   }
 }

@@ -32,16 +32,16 @@ import io.towline.raft.core.io.OutboundRequest;
 import io.towline.raft.core.io.RaftEffects;
 import io.towline.raft.core.io.StoredState;
 import io.towline.raft.core.model.ElectionState;
-import io.towline.raft.core.model.Endpoint;
 import io.towline.raft.core.model.QuorumView;
 import io.towline.raft.core.model.RaftConfig;
+import io.towline.raft.core.model.RaftEndpoint;
 import io.towline.raft.core.model.RecoveryPhase;
 import io.towline.raft.core.model.RoleName;
 import io.towline.raft.core.model.SnapshotFile;
 import io.towline.raft.core.model.Voter;
 import io.towline.raft.core.model.VoterHistory;
 import io.towline.raft.core.model.VoterSet;
-import io.towline.raft.core.wire.Listeners;
+import io.towline.raft.core.wire.EndpointCodec;
 import io.towline.raft.core.wire.QuorumRequests;
 import io.towline.raft.disk.BootstrapSnapshot;
 import io.towline.raft.disk.DirectoryConfig;
@@ -219,7 +219,8 @@ public final class RaftDriver implements RaftNode {
 
   @Override
   public void setFetchSources(FetchSources sources) {
-    List<Endpoint> relays = sources.relays().stream().map(FetchSources.Relay::endpoint).toList();
+    List<RaftEndpoint> relays =
+        sources.relays().stream().map(FetchSources.Relay::endpoint).toList();
     raftThread.submit(replica -> {
       replica.setFetchSources(sources);
       // A broker changes its relays many times while a cluster starts.
@@ -319,7 +320,7 @@ public final class RaftDriver implements RaftNode {
     if (cached.voterSet() != voterSet) {
       var byNodeId = new TreeMap<Integer, List<Listener>>();
       for (Voter voter : voterSet.voters()) {
-        byNodeId.put(voter.nodeId(), Listeners.toListeners(voter.endpoints()));
+        byNodeId.put(voter.nodeId(), EndpointCodec.toListeners(voter.endpoints()));
       }
       cached = new VoterListeners(voterSet, Collections.unmodifiableMap(byNodeId));
       voterListeners = cached;
@@ -411,7 +412,7 @@ public final class RaftDriver implements RaftNode {
     }
 
     @Override
-    public boolean isReceivingFetchResponse(int nodeId, Endpoint endpoint, int maxAgeMs) {
+    public boolean isReceivingFetchResponse(int nodeId, RaftEndpoint endpoint, int maxAgeMs) {
       return peers.isReceivingFetchResponse(nodeId, endpoint, maxAgeMs);
     }
 

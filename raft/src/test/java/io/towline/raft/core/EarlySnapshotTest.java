@@ -13,11 +13,11 @@ import io.towline.raft.core.fetch.FetchCall;
 import io.towline.raft.core.fetch.FetchDecision;
 import io.towline.raft.core.fetch.FetchPolicy;
 import io.towline.raft.core.model.ElectionState;
-import io.towline.raft.core.model.Endpoint;
 import io.towline.raft.core.model.LogTail;
 import io.towline.raft.core.model.LogView;
 import io.towline.raft.core.model.QuorumView;
 import io.towline.raft.core.model.RaftConfig;
+import io.towline.raft.core.model.RaftEndpoint;
 import io.towline.raft.core.model.RecoveryPhase;
 import io.towline.raft.core.model.ReplicaKey;
 import io.towline.raft.core.model.RoleName;
@@ -33,8 +33,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Which observers get a snapshot although the leader still has the log. */
 class EarlySnapshotTest {
-  private static final List<Endpoint> ENDPOINTS =
-      List.of(new Endpoint(ScriptedReplica.LISTENER_NAME, "localhost", 1));
+  private static final List<RaftEndpoint> ENDPOINTS =
+      List.of(new RaftEndpoint(ScriptedReplica.LISTENER_NAME, "localhost", 1));
   private static final VoterSet VOTERS =
       new VoterSet(List.of(Voter.createStatic(1, ENDPOINTS.getFirst())));
 

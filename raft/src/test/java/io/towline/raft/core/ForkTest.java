@@ -19,8 +19,8 @@ import io.towline.raft.core.io.DiskTask;
 import io.towline.raft.core.log.VoterRecords;
 import io.towline.raft.core.model.CommittedVoters;
 import io.towline.raft.core.model.ElectionState;
-import io.towline.raft.core.model.Endpoint;
 import io.towline.raft.core.model.RaftConfig;
+import io.towline.raft.core.model.RaftEndpoint;
 import io.towline.raft.core.model.ReplicaKey;
 import io.towline.raft.core.model.RoleName;
 import io.towline.raft.core.model.SnapshotFile;
@@ -275,7 +275,7 @@ class ForkTest {
   }
 
   private static Voter createVoter(int nodeId) {
-    var endpoint = new Endpoint(ScriptedReplica.LISTENER_NAME, "node" + nodeId, 9093);
+    var endpoint = new RaftEndpoint(ScriptedReplica.LISTENER_NAME, "node" + nodeId, 9093);
     return new Voter(
         new ReplicaKey(nodeId, new Uuid(1, nodeId)), List.of(endpoint), (short) 0, (short) 1);
   }

@@ -25,8 +25,8 @@ import io.towline.raft.core.fetch.FetchCall;
 import io.towline.raft.core.fetch.FetchPolicy;
 import io.towline.raft.core.io.DiskTask;
 import io.towline.raft.core.model.ElectionState;
-import io.towline.raft.core.model.Endpoint;
 import io.towline.raft.core.model.RaftConfig;
+import io.towline.raft.core.model.RaftEndpoint;
 import io.towline.raft.core.model.ReplicaKey;
 import io.towline.raft.core.model.RoleName;
 import io.towline.raft.core.model.SnapshotFile;
@@ -483,8 +483,8 @@ class ReplicationTest {
         RaftConfig.Timeouts.DEFAULTS);
   }
 
-  private static Endpoint createEndpoint(int nodeId) {
-    return new Endpoint(ScriptedReplica.LISTENER_NAME, "node" + nodeId, 9093);
+  private static RaftEndpoint createEndpoint(int nodeId) {
+    return new RaftEndpoint(ScriptedReplica.LISTENER_NAME, "node" + nodeId, 9093);
   }
 
   private static FetchRequest createFetch(

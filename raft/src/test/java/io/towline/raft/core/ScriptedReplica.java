@@ -27,11 +27,11 @@ import io.towline.raft.core.io.RaftEffects;
 import io.towline.raft.core.io.StoredState;
 import io.towline.raft.core.model.CommittedVoters;
 import io.towline.raft.core.model.ElectionState;
-import io.towline.raft.core.model.Endpoint;
 import io.towline.raft.core.model.LogTail;
 import io.towline.raft.core.model.LogView;
 import io.towline.raft.core.model.QuorumView;
 import io.towline.raft.core.model.RaftConfig;
+import io.towline.raft.core.model.RaftEndpoint;
 import io.towline.raft.core.model.ReplicaKey;
 import io.towline.raft.core.model.SnapshotFile;
 import io.towline.raft.core.model.Witness;
@@ -294,7 +294,7 @@ public final class ScriptedReplica implements RaftEffects, RaftListener {
   }
 
   @Override
-  public boolean isReceivingFetchResponse(int nodeId, Endpoint endpoint, int maxAgeMs) {
+  public boolean isReceivingFetchResponse(int nodeId, RaftEndpoint endpoint, int maxAgeMs) {
     return isReceivingResponse;
   }
 

@@ -13,10 +13,10 @@ import io.towline.raft.core.io.StoredState;
 import io.towline.raft.core.io.WitnessCheck;
 import io.towline.raft.core.model.CommittedVoters;
 import io.towline.raft.core.model.ElectionState;
-import io.towline.raft.core.model.Endpoint;
 import io.towline.raft.core.model.LogMark;
 import io.towline.raft.core.model.LogView;
 import io.towline.raft.core.model.RaftConfig;
+import io.towline.raft.core.model.RaftEndpoint;
 import io.towline.raft.core.model.ReplicaKey;
 import io.towline.raft.core.model.SnapshotFile;
 import io.towline.raft.core.model.Voter;
@@ -379,7 +379,7 @@ class MetadataDirectoryTest {
   private VoterSet createVoters() {
     return new VoterSet(
         IntStream.rangeClosed(1, voterCount)
-            .mapToObj(id -> Voter.createStatic(id, new Endpoint("CONTROLLER", "localhost", id)))
+            .mapToObj(id -> Voter.createStatic(id, new RaftEndpoint("CONTROLLER", "localhost", id)))
             .toList());
   }
 

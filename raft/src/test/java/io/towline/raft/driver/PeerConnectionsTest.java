@@ -18,7 +18,7 @@ import io.towline.protocol.message.fetch.FetchRequestBuilder;
 import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.message.fetch.FetchResponseBuilder;
 import io.towline.raft.core.io.OutboundRequest;
-import io.towline.raft.core.model.Endpoint;
+import io.towline.raft.core.model.RaftEndpoint;
 import io.towline.raft.core.wire.QuorumRequests;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,7 +41,7 @@ class PeerConnectionsTest {
           new OutboundRequest(
               0,
               1,
-              new Endpoint("CONTROLLER", host, 9093),
+              new RaftEndpoint("CONTROLLER", host, 9093),
               OutboundRequest.Lane.FETCH,
               QuorumRequests.DESCRIBE_QUORUM,
               2000));
@@ -55,7 +55,7 @@ class PeerConnectionsTest {
     var peers =
         new PeerConnections(_ -> new RecordingClient(), new RaftThread(null, null, () -> {}));
     for (String host : List.of("former", "current")) {
-      var endpoint = new Endpoint("INTERNAL", host, 9092);
+      var endpoint = new RaftEndpoint("INTERNAL", host, 9092);
       peers.send(
           new OutboundRequest(
               0,
@@ -86,7 +86,7 @@ class PeerConnectionsTest {
         new OutboundRequest(
             0,
             1,
-            new Endpoint("CONTROLLER", "leader", 9093),
+            new RaftEndpoint("CONTROLLER", "leader", 9093),
             OutboundRequest.Lane.FETCH,
             new FetchRequestBuilder().build(),
             2000));

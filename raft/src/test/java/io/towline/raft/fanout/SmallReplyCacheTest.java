@@ -10,11 +10,11 @@ import io.towline.raft.LogPosition;
 import io.towline.raft.core.fetch.FetchCall;
 import io.towline.raft.core.fetch.FetchPolicy;
 import io.towline.raft.core.model.ElectionState;
-import io.towline.raft.core.model.Endpoint;
 import io.towline.raft.core.model.LogTail;
 import io.towline.raft.core.model.LogView;
 import io.towline.raft.core.model.QuorumView;
 import io.towline.raft.core.model.RaftConfig;
+import io.towline.raft.core.model.RaftEndpoint;
 import io.towline.raft.core.model.RecoveryPhase;
 import io.towline.raft.core.model.ReplicaKey;
 import io.towline.raft.core.model.RoleName;
@@ -27,8 +27,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class SmallReplyCacheTest {
-  private static final List<Endpoint> ENDPOINTS =
-      List.of(new Endpoint("FIRST", "localhost", 1), new Endpoint("SECOND", "localhost", 2));
+  private static final List<RaftEndpoint> ENDPOINTS =
+      List.of(
+          new RaftEndpoint("FIRST", "localhost", 1), new RaftEndpoint("SECOND", "localhost", 2));
   private static final FetchPolicy POLICY =
       new FetchPolicy(
           new RaftConfig(

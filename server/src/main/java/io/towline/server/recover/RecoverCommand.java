@@ -9,8 +9,8 @@ import io.towline.metadata.MetadataImage;
 import io.towline.metadata.config.BrokerConfigs;
 import io.towline.metadata.log.SnapshotBatches;
 import io.towline.raft.QuorumSettings;
-import io.towline.raft.core.model.Endpoint;
 import io.towline.raft.core.model.RaftConfig;
+import io.towline.raft.core.model.RaftEndpoint;
 import io.towline.raft.core.model.ReplicaKey;
 import io.towline.raft.core.model.Voter;
 import io.towline.raft.core.model.VoterHistory;
@@ -215,7 +215,7 @@ public final class RecoverCommand implements Callable<Integer> {
       }
       // Each voter reports its other listeners once it runs.
       var endpoint =
-          new Endpoint(config.listenerName(), address.getHostString(), address.getPort());
+          new RaftEndpoint(config.listenerName(), address.getHostString(), address.getPort());
       ReplicaKey key =
           nodeId == config.localId() ? config.localKey() : requireNonNull(listed).key();
       voters.add(new Voter(key, List.of(endpoint), (short) 0, (short) 1));
@@ -226,7 +226,7 @@ public final class RecoverCommand implements Callable<Integer> {
   private static String formatVoters(VoterSet voterSet, RaftConfig config) {
     return voterSet.voters().stream()
         .map(voter -> {
-          Endpoint endpoint = Endpoint.find(voter.endpoints(), config.listenerName());
+          RaftEndpoint endpoint = RaftEndpoint.find(voter.endpoints(), config.listenerName());
           return voter.nodeId()
               + (endpoint == null ? "" : "@" + endpoint.host() + ":" + endpoint.port());
         })

@@ -5,7 +5,7 @@ import io.towline.protocol.message.quorum.AddRaftVoterRequest;
 import io.towline.protocol.message.quorum.EndQuorumEpochRequest;
 import io.towline.protocol.message.quorum.RemoveRaftVoterRequest;
 import io.towline.raft.core.model.ReplicaKey;
-import io.towline.raft.core.wire.Listeners;
+import io.towline.raft.core.wire.EndpointCodec;
 import io.towline.raft.core.wire.MetadataPartition;
 import java.util.List;
 
@@ -19,7 +19,7 @@ public final class AdminRequests {
         0,
         node.getId(),
         node.getKey().directoryId(),
-        Listeners.toListeners(List.of(node.getEndpoint())),
+        EndpointCodec.toListeners(List.of(node.getEndpoint())),
         true);
   }
 

@@ -3,9 +3,9 @@ package io.towline.simulator.quorum;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
 import io.towline.raft.RaftListener;
-import io.towline.raft.core.model.Endpoint;
 import io.towline.raft.core.model.QuorumView;
 import io.towline.raft.core.model.RaftConfig;
+import io.towline.raft.core.model.RaftEndpoint;
 import io.towline.raft.core.model.RecoveryPhase;
 import io.towline.raft.core.model.RoleName;
 import io.towline.raft.core.model.Voter;
@@ -194,7 +194,7 @@ public final class QuorumCluster {
   }
 
   RaftConfig createRaftConfig(QuorumNode node) {
-    List<Endpoint> controllers =
+    List<RaftEndpoint> controllers =
         nodes.stream().filter(QuorumNode::isController).map(QuorumNode::getEndpoint).toList();
     return new RaftConfig(
         CLUSTER_ID,

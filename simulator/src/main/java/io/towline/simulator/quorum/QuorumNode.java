@@ -7,9 +7,9 @@ import io.towline.protocol.Uuid;
 import io.towline.protocol.record.RecordBatchBuilder;
 import io.towline.raft.LogPosition;
 import io.towline.raft.core.log.VoterRecords;
-import io.towline.raft.core.model.Endpoint;
 import io.towline.raft.core.model.QuorumView;
 import io.towline.raft.core.model.RaftConfig;
+import io.towline.raft.core.model.RaftEndpoint;
 import io.towline.raft.core.model.ReplicaKey;
 import io.towline.raft.core.model.Voter;
 import io.towline.raft.core.model.VoterSet;
@@ -63,8 +63,8 @@ public final class QuorumNode {
     return new ReplicaKey(getId(), directoryId);
   }
 
-  public Endpoint getEndpoint() {
-    return new Endpoint(QuorumCluster.LISTENER_NAME, hostName, 9093);
+  public RaftEndpoint getEndpoint() {
+    return new RaftEndpoint(QuorumCluster.LISTENER_NAME, hostName, 9093);
   }
 
   /** Gives this stopped node another address. Its former one refuses connections. */

@@ -16,9 +16,9 @@ import io.towline.raft.core.io.ObserverRegistry;
 import io.towline.raft.core.io.OutboundRequest;
 import io.towline.raft.core.io.RaftEffects;
 import io.towline.raft.core.io.StoredState;
-import io.towline.raft.core.model.Endpoint;
 import io.towline.raft.core.model.QuorumView;
 import io.towline.raft.core.model.RaftConfig;
+import io.towline.raft.core.model.RaftEndpoint;
 import io.towline.raft.core.model.ReplicaKey;
 import io.towline.raft.core.model.Voter;
 import io.towline.raft.core.model.VoterSet;
@@ -220,7 +220,7 @@ final class VoterProcess implements RaftEffects, RaftListener {
             /* slowLeaderMs= */ Integer.MAX_VALUE));
   }
 
-  private static Endpoint createEndpoint(int nodeId) {
-    return new Endpoint(QuorumCluster.LISTENER_NAME, "node" + nodeId, 9093);
+  private static RaftEndpoint createEndpoint(int nodeId) {
+    return new RaftEndpoint(QuorumCluster.LISTENER_NAME, "node" + nodeId, 9093);
   }
 }

@@ -13,16 +13,16 @@ import io.towline.protocol.message.quorum.VoteResponse;
 import io.towline.raft.LogPosition;
 import io.towline.raft.core.io.OutboundRequest;
 import io.towline.raft.core.model.ElectionState;
-import io.towline.raft.core.model.Endpoint;
 import io.towline.raft.core.model.QuorumView;
+import io.towline.raft.core.model.RaftEndpoint;
 import io.towline.raft.core.model.ReplicaKey;
 import io.towline.raft.core.model.RoleName;
 import io.towline.raft.core.model.Voter;
 import io.towline.raft.core.model.VoterSet;
 import io.towline.raft.core.state.ReplicaContext;
+import io.towline.raft.core.wire.EndpointCodec;
 import io.towline.raft.core.wire.EpochResponses;
 import io.towline.raft.core.wire.LeaderHint;
-import io.towline.raft.core.wire.Listeners;
 import io.towline.raft.core.wire.MetadataPartition;
 import io.towline.raft.core.wire.RequestChecks;
 import java.util.Arrays;
@@ -113,7 +113,7 @@ final class StockElections {
   private ErrorCode adoptSender(int epoch, int leaderId, List<Listener> listeners) {
     ErrorCode error = RequestChecks.checkSender(state.getEpoch(), epoch, leaderId);
     if (error == ErrorCode.NONE) {
-      state.adoptLeaderHint(new LeaderHint(epoch, leaderId, Listeners.toEndpoints(listeners)));
+      state.adoptLeaderHint(new LeaderHint(epoch, leaderId, EndpointCodec.toEndpoints(listeners)));
     }
     return error;
   }
@@ -160,7 +160,7 @@ final class StockElections {
   }
 
   private void sendWhenReady(Voter voter) {
-    Endpoint endpoint = context.findPeerEndpoint(voter);
+    RaftEndpoint endpoint = context.findPeerEndpoint(voter);
     int voterId = voter.nodeId();
     if (endpoint == null
         || state.answeredIds.contains(voterId)

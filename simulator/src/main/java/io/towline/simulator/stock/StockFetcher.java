@@ -11,8 +11,8 @@ import io.towline.protocol.message.quorum.FetchSnapshotResponse;
 import io.towline.raft.LogPosition;
 import io.towline.raft.core.fetch.SnapshotDownload;
 import io.towline.raft.core.log.CommitDelivery;
-import io.towline.raft.core.log.ReplicaLog;
-import io.towline.raft.core.model.Endpoint;
+import io.towline.raft.core.log.RaftLog;
+import io.towline.raft.core.model.RaftEndpoint;
 import io.towline.raft.core.model.RoleName;
 import io.towline.raft.core.state.ReplicaContext;
 import io.towline.raft.core.wire.LeaderHint;
@@ -27,7 +27,7 @@ final class StockFetcher {
 
   private final StockState state;
   private final ReplicaContext context;
-  private final ReplicaLog log;
+  private final RaftLog log;
   private final CommitDelivery delivery;
   private final SnapshotDownload download;
   private int generation;
@@ -76,7 +76,7 @@ final class StockFetcher {
   }
 
   private void sendToBootstrapServer() {
-    List<Endpoint> servers = state.config.bootstrapServers();
+    List<RaftEndpoint> servers = state.config.bootstrapServers();
     if (servers.isEmpty()) {
       servers = context.getVoterSet().voters().stream().map(v -> v.endpoints().getFirst()).toList();
     }
@@ -84,7 +84,7 @@ final class StockFetcher {
     sendFetch(-2 - index, servers.get(index));
   }
 
-  private void sendFetch(int nodeId, Endpoint endpoint) {
+  private void sendFetch(int nodeId, RaftEndpoint endpoint) {
     long highWatermark = state.isRelease4 ? log.getHighWatermark() : Long.MAX_VALUE;
     FetchRequest request =
         context
@@ -94,7 +94,7 @@ final class StockFetcher {
   }
 
   private <R extends Response> void send(
-      int nodeId, Endpoint endpoint, Request<R> request, Class<R> type, Predicate<R> handler) {
+      int nodeId, RaftEndpoint endpoint, Request<R> request, Class<R> type, Predicate<R> handler) {
     isInFlight = true;
     state.requests.send(
         nodeId,

@@ -13,11 +13,11 @@ import io.towline.protocol.message.quorum.FetchSnapshotRequest;
 import io.towline.raft.core.fetch.FetchCall;
 import io.towline.raft.core.fetch.FetchDecision;
 import io.towline.raft.core.fetch.FetchPolicy;
-import io.towline.raft.core.fetch.ResponseReader;
+import io.towline.raft.core.fetch.QuorumResponseReader;
 import io.towline.raft.core.io.InboundRequest;
 import io.towline.raft.core.model.ElectionState;
-import io.towline.raft.core.model.Endpoint;
 import io.towline.raft.core.model.QuorumView;
+import io.towline.raft.core.model.RaftEndpoint;
 import io.towline.raft.core.model.RoleName;
 import io.towline.raft.core.model.Voter;
 import io.towline.raft.core.model.VoterSet;
@@ -44,7 +44,7 @@ final class StockLeader {
   private final StockState state;
   private final ReplicaContext context;
   private final FetchPolicy fetchPolicy;
-  private final ResponseReader reader;
+  private final QuorumResponseReader reader;
   private final Map<Integer, Long> matchOffsets = new HashMap<>();
   private final Set<Integer> contactIds = new HashSet<>();
   private final List<ParkedFetch> parked = new ArrayList<>();
@@ -54,7 +54,7 @@ final class StockLeader {
     this.state = state;
     context = state.context;
     fetchPolicy = new FetchPolicy(state.config);
-    reader = new ResponseReader(context);
+    reader = new QuorumResponseReader(context);
   }
 
   long getEpochStartOffset() {
@@ -201,7 +201,7 @@ final class StockLeader {
   }
 
   private void announceWhenReady(Voter voter) {
-    Endpoint endpoint = context.findPeerEndpoint(voter);
+    RaftEndpoint endpoint = context.findPeerEndpoint(voter);
     if (endpoint != null && state.requests.isReady(voter.nodeId())) {
       state.requests.send(
           voter.nodeId(),

@@ -3,11 +3,11 @@ package io.towline.simulator.stock;
 import io.towline.protocol.ErrorCode;
 import io.towline.raft.core.io.DiskTask;
 import io.towline.raft.core.io.OutboundRequest;
-import io.towline.raft.core.log.ReplicaLog;
+import io.towline.raft.core.log.RaftLog;
 import io.towline.raft.core.model.ElectionState;
-import io.towline.raft.core.model.Endpoint;
 import io.towline.raft.core.model.QuorumView;
 import io.towline.raft.core.model.RaftConfig;
+import io.towline.raft.core.model.RaftEndpoint;
 import io.towline.raft.core.model.RecoveryPhase;
 import io.towline.raft.core.model.ReplicaKey;
 import io.towline.raft.core.model.RoleName;
@@ -26,14 +26,14 @@ import java.util.Set;
 final class StockState {
   final ReplicaContext context;
   final RaftConfig config;
-  final ReplicaLog log;
+  final RaftLog log;
   final ReplicaClock clock;
   final boolean isRelease4;
   final Set<Integer> grantingIds = new HashSet<>();
   final Set<Integer> answeredIds = new HashSet<>();
   ElectionState election;
   RoleName role = RoleName.UNATTACHED;
-  List<Endpoint> leaderEndpoints = List.of();
+  List<RaftEndpoint> leaderEndpoints = List.of();
   RequestTracker requests;
   long deadlineMs;
   boolean hasFetched;
@@ -81,7 +81,7 @@ final class StockState {
     deadlineMs = clock.getNowMs() + config.timeouts().fetchMs();
   }
 
-  void enterRole(RoleName next, ElectionState nextElection, List<Endpoint> endpoints) {
+  void enterRole(RoleName next, ElectionState nextElection, List<RaftEndpoint> endpoints) {
     if (!nextElection.equals(election)) {
       VoterHistory history = log.getVoterHistory();
       context
@@ -111,7 +111,7 @@ final class StockState {
     enterRole(RoleName.UNATTACHED, new ElectionState(epoch, -1, null), List.of());
   }
 
-  void becomeFollower(int epoch, int leaderId, List<Endpoint> endpoints) {
+  void becomeFollower(int epoch, int leaderId, List<RaftEndpoint> endpoints) {
     ReplicaKey vote = epoch == getEpoch() && isRelease4 ? election.votedKey() : null;
     enterRole(RoleName.FOLLOWER, new ElectionState(epoch, leaderId, vote), endpoints);
     restartFetchTimer();
@@ -140,7 +140,7 @@ final class StockState {
       becomeUnattached(hint.epoch());
     } else if (leaderId >= 0 && (!isSameEpoch || leaderEndpoints.isEmpty())) {
       Voter voter = context.getVoterSet().find(leaderId);
-      List<Endpoint> endpoints =
+      List<RaftEndpoint> endpoints =
           hint.endpoints().isEmpty() && voter != null ? voter.endpoints() : hint.endpoints();
       if (endpoints.isEmpty()) {
         throw createFatalError("leader %d has no address".formatted(leaderId));

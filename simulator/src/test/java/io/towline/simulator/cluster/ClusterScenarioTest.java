@@ -27,7 +27,7 @@ class ClusterScenarioTest {
             "SLOW_DISK",
             "SLOW_LINK",
             "flapping machine",
-            "broker suspected: SILENT",
+            "broker suspected: UNRESPONSIVE",
             "broker suspected: SLOW",
             "controlled shutdown completed",
             "data directory wiped",

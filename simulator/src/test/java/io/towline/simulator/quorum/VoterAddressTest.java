@@ -14,7 +14,7 @@ import io.towline.protocol.message.quorum.UpdateRaftVoterRequest;
 import io.towline.protocol.message.quorum.UpdateRaftVoterResponse;
 import io.towline.raft.core.model.RecoveryPhase;
 import io.towline.raft.core.model.ReplicaKey;
-import io.towline.raft.core.wire.Listeners;
+import io.towline.raft.core.wire.EndpointCodec;
 import io.towline.raft.core.wire.QuorumRequests;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -302,7 +302,7 @@ class VoterAddressTest {
             quorum.getEpoch(),
             secondKey.nodeId(),
             secondKey.directoryId(),
-            Listeners.toListeners(List.of(voter.getEndpoint())),
+            EndpointCodec.toListeners(List.of(voter.getEndpoint())),
             new UpdateRaftVoterRequest.VersionRange((short) 0, (short) 1));
     assertThat(quorum.call(leader, report, UpdateRaftVoterResponse.class).errorCode()).isZero();
     quorum.runFor(100);

@@ -152,22 +152,22 @@ final class LogReplay {
     }
     var log = new PartitionLog(files, directory, identity, loader, null);
     log.truncate(loader.getSuspectOffset());
-    var salvage = new QuarantineWriter(files.getDisk(), directory);
+    var quarantine = new QuarantineWriter(files.getDisk(), directory);
     if (flushed == null || (isUnchangedSinceClose() && log.getEndOffset() > keptEndOffset)) {
       adoptSegments(log);
-      salvage.saveRemovedBytes(log, loader.getSegmentFiles());
-      salvage.saveBatches(files, batches);
+      quarantine.saveRemovedBytes(log, loader.getSegmentFiles());
+      quarantine.saveBatches(files, batches);
     } else {
       boolean isForeign = hasForeignRecords(files, log);
       truncateSegments(log);
       if (damage != null || isForeign || !isHistoryComplete) {
-        salvage.saveRemovedBytes(log, loader.getSegmentFiles());
+        quarantine.saveRemovedBytes(log, loader.getSegmentFiles());
       }
       log.setRewriting(hasOnlyAppends() && damage == null && !isForeign);
       if (log.getEndOffset() == keptEndOffset) {
         appendBatches(files, log);
       } else {
-        salvage.saveBatches(files, batches);
+        quarantine.saveBatches(files, batches);
       }
     }
     if (missingSegments.hasMarker()) {

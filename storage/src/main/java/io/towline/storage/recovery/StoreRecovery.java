@@ -167,11 +167,11 @@ public final class StoreRecovery {
         || !listLogDirectories(disk, directory).isEmpty()) {
       damage.add("%s has no valid %s".formatted(directory, Checkpoint.FILE_NAME));
     }
-    var salvage = new QuarantineWriter(disk, directory.resolve("towline-wal"));
+    var quarantine = new QuarantineWriter(disk, directory.resolve("towline-wal"));
     for (int index = 0; index < WalPosition.FILE_COUNT; index++) {
       Path path = WalPosition.getPath(directory, index);
       if (disk.exists(path)) {
-        salvage.copyFile(path, 0, path.getFileName().toString());
+        quarantine.copyFile(path, 0, path.getFileName().toString());
       }
     }
   }

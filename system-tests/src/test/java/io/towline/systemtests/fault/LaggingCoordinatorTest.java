@@ -51,7 +51,7 @@ class LaggingCoordinatorTest {
         new RecreatedTopicFixture(directory, Distribution.TOWLINE, Distribution.STOCK_4_4, true)) {
       topic.recreateOnOtherBroker();
 
-      assertThat(topic.writeUntilVerdict()).isEqualTo(ErrorCode.NOT_ENOUGH_REPLICAS);
+      assertThat(topic.writeUntilDecided()).isEqualTo(ErrorCode.NOT_ENOUGH_REPLICAS);
       long startNanos = System.nanoTime();
       if (!topic.commitOffset(15).isRetriable()) {
         // KnownMetadataLagBugsTest: a busy machine delayed the peer's response beyond its timeout.

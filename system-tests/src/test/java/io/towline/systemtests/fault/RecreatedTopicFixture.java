@@ -151,7 +151,7 @@ final class RecreatedTopicFixture implements AutoCloseable {
   }
 
   /** Repeats the write until the new topic's leader accepts it, or its verification fails. */
-  ErrorCode writeUntilVerdict() {
+  ErrorCode writeUntilDecided() {
     return Waits.retryUntilSuccess(
         "the leader's verification",
         () ->

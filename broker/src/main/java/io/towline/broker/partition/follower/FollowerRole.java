@@ -200,7 +200,7 @@ public final class FollowerRole {
   }
 
   /** Ends the polls of the consumers if this replica may no longer receive new records. */
-  public void reviewConsumers() {
+  public void checkConsumerPolls() {
     if (hasServedConsumer && !isCurrent()) {
       hasServedConsumer = false;
       replica.notifyWatchers(ReplicaWatcher.Change.STATE);

@@ -2,7 +2,7 @@ package io.towline.broker.partition.leader;
 
 import io.towline.broker.partition.LocalBroker;
 import io.towline.broker.partition.PartitionId;
-import io.towline.broker.partition.leader.LeadershipClaim.Verdict;
+import io.towline.broker.partition.leader.LeadershipClaim.CheckResult;
 import io.towline.metadata.BrokerIds;
 import io.towline.metadata.Partition;
 import io.towline.network.Futures;
@@ -37,9 +37,9 @@ record ControllerProbe(LocalBroker broker, ControllerChannel controller) {
   /** The controller paces a request of 1,000 partitions as bulk work. */
   static final int MAX_CLAIM_COUNT = 999;
 
-  /** Calls back, on any thread, with the verdict on each of {@code claims}. */
+  /** Calls back, on any thread, with the result on each of {@code claims}. */
   void verifyClaims(
-      List<LeadershipClaim> claims, Consumer<Function<LeadershipClaim, Verdict>> callback) {
+      List<LeadershipClaim> claims, Consumer<Function<LeadershipClaim, CheckResult>> callback) {
     if (PeerCapabilities.hasOnlyTowlineControllers(broker.getImage().cluster())) {
       sendProbe(claims, callback);
       return;
@@ -55,13 +55,13 @@ record ControllerProbe(LocalBroker broker, ControllerChannel controller) {
           if (response != null && response.errorCode() == ErrorCode.NONE.code()) {
             sendProbe(claims, callback);
           } else {
-            callback.accept(_ -> Verdict.UNKNOWN);
+            callback.accept(_ -> CheckResult.UNKNOWN);
           }
         });
   }
 
   private void sendProbe(
-      List<LeadershipClaim> claims, Consumer<Function<LeadershipClaim, Verdict>> callback) {
+      List<LeadershipClaim> claims, Consumer<Function<LeadershipClaim, CheckResult>> callback) {
     Map<PartitionId, Integer> epochs = new LinkedHashMap<>();
     claims.forEach(claim -> epochs.merge(claim.replica().getId(), claim.leaderEpoch(), Math::max));
     Futures.handleResult(
@@ -70,12 +70,13 @@ record ControllerProbe(LocalBroker broker, ControllerChannel controller) {
             ControllerResponse::isNotController,
             LeadershipConfirmer.TIMEOUT_MS),
         (response, _) -> {
-          Map<PartitionId, Verdict> verdicts = response == null ? Map.of() : readVerdicts(response);
+          Map<PartitionId, CheckResult> results =
+              response == null ? Map.of() : readVerdicts(response);
           callback.accept(claim -> {
             PartitionId id = claim.replica().getId();
             return Objects.equals(epochs.get(id), claim.leaderEpoch())
-                ? verdicts.getOrDefault(id, Verdict.UNKNOWN)
-                : Verdict.REFUTED;
+                ? results.getOrDefault(id, CheckResult.UNKNOWN)
+                : CheckResult.REFUTED;
           });
         });
   }
@@ -100,19 +101,19 @@ record ControllerProbe(LocalBroker broker, ControllerChannel controller) {
         broker.getId(), broker.getEpoch(), List.copyOf(topics.values()));
   }
 
-  private static Map<PartitionId, Verdict> readVerdicts(AlterPartitionResponse response) {
-    Map<PartitionId, Verdict> verdicts = new HashMap<>();
+  private static Map<PartitionId, CheckResult> readVerdicts(AlterPartitionResponse response) {
+    Map<PartitionId, CheckResult> results = new HashMap<>();
     for (AlterPartitionResponse.Topic topic : response.topics()) {
       for (AlterPartitionResponse.Partition result : topic.partitions()) {
-        verdicts.put(
+        results.put(
             new PartitionId(topic.topicId(), result.partitionIndex()),
             switch (ErrorCode.forCode(result.errorCode())) {
-              case INVALID_UPDATE_VERSION -> Verdict.SUPPORTED;
-              case FENCED_LEADER_EPOCH, UNKNOWN_TOPIC_ID -> Verdict.REFUTED;
-              default -> Verdict.UNKNOWN;
+              case INVALID_UPDATE_VERSION -> CheckResult.SUPPORTED;
+              case FENCED_LEADER_EPOCH, UNKNOWN_TOPIC_ID -> CheckResult.REFUTED;
+              default -> CheckResult.UNKNOWN;
             });
       }
     }
-    return verdicts;
+    return results;
   }
 }

@@ -30,7 +30,7 @@ final class LeaderAppender {
   private final ReplicaState replica;
   private final LocalBroker broker;
   private final LeaderEffects effects;
-  private final Leadership leadership;
+  private final ReplicationTracker leadership;
   private final int leaderEpoch;
   private final long electionTimeMs;
 
@@ -38,7 +38,10 @@ final class LeaderAppender {
   private final LongSet addedProducerIds = new LongOpenHashSet(0);
 
   LeaderAppender(
-      ReplicaState replica, LocalBroker broker, Leadership leadership, LeaderEffects effects) {
+      ReplicaState replica,
+      LocalBroker broker,
+      ReplicationTracker leadership,
+      LeaderEffects effects) {
     this.replica = replica;
     this.broker = broker;
     this.effects = effects;
@@ -178,7 +181,7 @@ final class LeaderAppender {
         .getReplicaLog()
         .append(batch, getLog().getHighWatermark(), broker.getScheduler().getWallClockMs());
     leadership.recordAppend(result.baseOffset(), nowMs);
-    effects.scheduleLatencyReview();
+    effects.scheduleLatencyCheck();
     replica.notifyWatchers(ReplicaWatcher.Change.APPENDED);
     return result;
   }

@@ -7,8 +7,8 @@ public interface LeaderEffects {
   /** Sends {@code proposal} to the controller, unless it is null. */
   void sendProposal(@Nullable IsrProposal proposal);
 
-  /** Has {@link LeaderRole#reviewLatency} called until the log is committed. */
-  void scheduleLatencyReview();
+  /** Has {@link LeaderRole#checkFollowerLatency} called until the log is committed. */
+  void scheduleLatencyCheck();
 
   /** Throws a retriable error while the producer state is being loaded from other replicas. */
   void requireProducerState();

@@ -11,7 +11,7 @@ import io.towline.broker.partition.ReplicaReads;
 import io.towline.broker.partition.ReplicaState;
 import io.towline.broker.partition.ReplicaWaiters;
 import io.towline.broker.partition.ReplicaWatcher;
-import io.towline.broker.partition.leader.LeadershipClaim.Verdict;
+import io.towline.broker.partition.leader.LeadershipClaim.CheckResult;
 import io.towline.broker.producer.AppendResult;
 import io.towline.broker.producer.ProducerStates;
 import io.towline.metadata.Partition;
@@ -42,7 +42,7 @@ public final class LeaderRole {
   private final LeaderEffects effects;
   private final ReplicaWaiters waiters;
   private final int leaderEpoch;
-  private final Leadership leadership;
+  private final ReplicationTracker leadership;
   private final LeaderAppender appender;
 
   public LeaderRole(
@@ -52,12 +52,12 @@ public final class LeaderRole {
     this.effects = effects;
     this.waiters = waiters;
     leaderEpoch = replica.getLeaderEpoch();
-    leadership = new Leadership(broker, leaderEpoch, getLog().getEndOffset());
+    leadership = new ReplicationTracker(broker, leaderEpoch, getLog().getEndOffset());
     appender = new LeaderAppender(replica, broker, leadership, effects);
     getLog().prepareAppends(WriteMode.CACHED, 0);
   }
 
-  public Leadership getLeadership() {
+  public ReplicationTracker getLeadership() {
     return leadership;
   }
 
@@ -195,7 +195,7 @@ public final class LeaderRole {
     return isInIsr;
   }
 
-  public void reviewIsr() {
+  public void checkIsrMembership() {
     IsrProposal proposal =
         leadership.proposeShrink(getLog().getEndOffset(), broker.getScheduler().getNowMs());
     if (proposal != null) {
@@ -212,7 +212,7 @@ public final class LeaderRole {
   }
 
   /** Proposes to remove slow followers. */
-  public void reviewLatency() {
+  public void checkFollowerLatency() {
     long nowMs = broker.getScheduler().getNowMs();
     leadership.checkLocalDisk(nowMs);
     effects.sendProposal(leadership.proposeExclusion(replica.getMinIsrSize(), nowMs));
@@ -249,10 +249,10 @@ public final class LeaderRole {
     return leadership.listPossibleSuccessors(isAnyElectable);
   }
 
-  public void recordConfirmation(Verdict verdict, Set<Integer> missingFollowerIds) {
-    boolean isConfirmed = verdict == Verdict.SUPPORTED;
+  public void recordConfirmation(CheckResult result, Set<Integer> missingFollowerIds) {
+    boolean isConfirmed = result == CheckResult.SUPPORTED;
     leadership.isUnconfirmedByIsr =
-        verdict == Verdict.REFUTED
+        result == CheckResult.REFUTED
             || (!isConfirmed && missingFollowerIds.stream().anyMatch(leadership::mayBeInIsr));
     if (leadership.isUnconfirmed == isConfirmed) {
       leadership.isUnconfirmed = !isConfirmed;

@@ -11,7 +11,7 @@ import java.util.List;
 public record LeadershipClaim(
     PartitionReplica replica, int leaderEpoch, List<Integer> successorIds) {
   /** What a follower or the controller says about a claim. */
-  public enum Verdict {
+  public enum CheckResult {
     SUPPORTED,
     REFUTED,
     UNKNOWN

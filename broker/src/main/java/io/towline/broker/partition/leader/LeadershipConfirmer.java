@@ -3,7 +3,7 @@ package io.towline.broker.partition.leader;
 import io.towline.broker.partition.DeadlineTimer;
 import io.towline.broker.partition.LocalBroker;
 import io.towline.broker.partition.PartitionReplica;
-import io.towline.broker.partition.leader.LeadershipClaim.Verdict;
+import io.towline.broker.partition.leader.LeadershipClaim.CheckResult;
 import io.towline.config.concurrent.Scheduler;
 import io.towline.node.ControllerChannel;
 import java.util.ArrayList;
@@ -32,7 +32,7 @@ public final class LeadershipConfirmer {
   /** How long a follower may take before the controller is asked, which costs a metadata commit. */
   private static final long FOLLOWER_TIMEOUT_MS = 100;
 
-  private static final long REVIEW_INTERVAL_MS = 20;
+  private static final long CHECK_INTERVAL_MS = 20;
 
   /** One call of {@link #confirm}. */
   private static final class Call {
@@ -78,7 +78,7 @@ public final class LeadershipConfirmer {
   private final Map<Integer, List<FollowerSource>> followers = new HashMap<>();
 
   private final Set<Query> pending = new LinkedHashSet<>();
-  private final DeadlineTimer timer = new DeadlineTimer(this::reviewPending);
+  private final DeadlineTimer timer = new DeadlineTimer(this::checkPendingQueries);
 
   public LeadershipConfirmer(LocalBroker broker, ControllerChannel channel) {
     scheduler = broker.getScheduler();
@@ -153,17 +153,17 @@ public final class LeadershipConfirmer {
 
   private void scheduleRetry(List<Query> queries, Consumer<Query> retry) {
     scheduler.schedule(
-        () -> queries.stream().filter(pending::contains).forEach(retry), REVIEW_INTERVAL_MS);
+        () -> queries.stream().filter(pending::contains).forEach(retry), CHECK_INTERVAL_MS);
   }
 
   private void startQuery(Query query) {
     pending.add(query);
     if (query.missingFollowerIds.isEmpty()) {
-      finishQuery(query, Verdict.SUPPORTED);
+      finishQuery(query, CheckResult.SUPPORTED);
       return;
     }
     query.claim.successorIds().forEach(followerId -> askFollower(query, followerId));
-    timer.arm(scheduler, query.startMs + REVIEW_INTERVAL_MS);
+    timer.arm(scheduler, query.startMs + CHECK_INTERVAL_MS);
   }
 
   private void askController(Query query) {
@@ -173,7 +173,7 @@ public final class LeadershipConfirmer {
     }
   }
 
-  private void finishQuery(Query query, Verdict verdict) {
+  private void finishQuery(Query query, CheckResult result) {
     pending.remove(query);
     query.sources.forEach(source -> source.queue.remove(query));
     LeadershipClaim claim = query.claim;
@@ -181,30 +181,30 @@ public final class LeadershipConfirmer {
     claim
         .replica()
         .getLeadership()
-        .recordConfirmation(claim.leaderEpoch(), verdict, query.missingFollowerIds);
-    if (verdict == Verdict.SUPPORTED) {
+        .recordConfirmation(claim.leaderEpoch(), result, query.missingFollowerIds);
+    if (result == CheckResult.SUPPORTED) {
       query.call.confirmedEpochs.put(claim.replica(), claim.leaderEpoch());
     }
     query.call.countDown();
   }
 
-  private void reviewPending() {
+  private void checkPendingQueries() {
     long nowMs = scheduler.getNowMs();
     for (Query query : List.copyOf(pending)) {
       if (nowMs - query.startMs >= TIMEOUT_MS
           || !query.claim.replica().isLeaderIn(query.claim.leaderEpoch())) {
-        finishQuery(query, Verdict.UNKNOWN);
+        finishQuery(query, CheckResult.UNKNOWN);
       } else if (nowMs - query.startMs >= FOLLOWER_TIMEOUT_MS) {
         askController(query);
       }
     }
     if (!pending.isEmpty()) {
-      timer.arm(scheduler, nowMs + REVIEW_INTERVAL_MS);
+      timer.arm(scheduler, nowMs + CHECK_INTERVAL_MS);
     }
   }
 
   /**
-   * A source of verdicts, with one round in flight. Queries that arrive meanwhile share the next.
+   * A source of results, with one round in flight. Queries that arrive meanwhile share the next.
    */
   private abstract class Source {
     private static final long IDLE = Long.MAX_VALUE;
@@ -218,12 +218,12 @@ public final class LeadershipConfirmer {
     }
 
     /** Starts an exchange. The callback may run on any thread. */
-    abstract void requestVerdicts(
-        List<Query> round, Consumer<Function<LeadershipClaim, Verdict>> callback);
+    abstract void requestResults(
+        List<Query> round, Consumer<Function<LeadershipClaim, CheckResult>> callback);
 
-    abstract void applyVerdict(Query query, Verdict verdict);
+    abstract void applyResult(Query query, CheckResult result);
 
-    /** Asks again after an unknown verdict. */
+    /** Asks again after an unknown result. */
     void retryQuery(Query query) {
       enqueue(query);
     }
@@ -247,16 +247,16 @@ public final class LeadershipConfirmer {
       roundStartMs = scheduler.getNowMs();
       List<Query> round = queue.stream().limit(maxRoundSize).toList();
       round.forEach(queue::remove);
-      requestVerdicts(round, verdicts -> scheduler.execute(() -> finishRound(round, verdicts)));
+      requestResults(round, results -> scheduler.execute(() -> finishRound(round, results)));
     }
 
-    private void finishRound(List<Query> round, Function<LeadershipClaim, Verdict> verdicts) {
+    private void finishRound(List<Query> round, Function<LeadershipClaim, CheckResult> results) {
       var retries = new ArrayList<Query>();
       for (Query query : round) {
         if (pending.contains(query)) {
-          Verdict verdict = verdicts.apply(query.claim);
-          applyVerdict(query, verdict);
-          if (verdict == Verdict.UNKNOWN) {
+          CheckResult result = results.apply(query.claim);
+          applyResult(query, result);
+          if (result == CheckResult.UNKNOWN) {
             retries.add(query);
           }
         }
@@ -284,22 +284,23 @@ public final class LeadershipConfirmer {
     }
 
     @Override
-    void requestVerdicts(List<Query> round, Consumer<Function<LeadershipClaim, Verdict>> callback) {
+    void requestResults(
+        List<Query> round, Consumer<Function<LeadershipClaim, CheckResult>> callback) {
       // A follower without the partition may be behind this broker's metadata as well as ahead.
       session.requestRoundTrip(() ->
           callback.accept(claim ->
               session.isFollowing(claim.replica().getId(), claim.leaderEpoch())
-                  ? Verdict.SUPPORTED
-                  : Verdict.UNKNOWN));
+                  ? CheckResult.SUPPORTED
+                  : CheckResult.UNKNOWN));
     }
 
     @Override
-    void applyVerdict(Query query, Verdict verdict) {
-      if (verdict != Verdict.SUPPORTED) {
+    void applyResult(Query query, CheckResult result) {
+      if (result != CheckResult.SUPPORTED) {
         askController(query);
       } else if (query.missingFollowerIds.remove(followerId)
           && query.missingFollowerIds.isEmpty()) {
-        finishQuery(query, Verdict.SUPPORTED);
+        finishQuery(query, CheckResult.SUPPORTED);
       }
     }
   }
@@ -313,14 +314,15 @@ public final class LeadershipConfirmer {
     }
 
     @Override
-    void requestVerdicts(List<Query> round, Consumer<Function<LeadershipClaim, Verdict>> callback) {
+    void requestResults(
+        List<Query> round, Consumer<Function<LeadershipClaim, CheckResult>> callback) {
       probe.verifyClaims(round.stream().map(query -> query.claim).toList(), callback);
     }
 
     @Override
-    void applyVerdict(Query query, Verdict verdict) {
-      if (verdict != Verdict.UNKNOWN) {
-        finishQuery(query, verdict);
+    void applyResult(Query query, CheckResult result) {
+      if (result != CheckResult.UNKNOWN) {
+        finishQuery(query, result);
       }
     }
   }

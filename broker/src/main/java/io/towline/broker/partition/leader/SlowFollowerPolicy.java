@@ -96,7 +96,7 @@ final class SlowFollowerPolicy {
         member ->
             canReplace(member, brokerId, nowMs)
                 ? getResponsiveness(member, nowMs)
-                : Responsiveness.SILENT);
+                : Responsiveness.UNRESPONSIVE);
   }
 
   /** Returns false if {@code memberId} may be silent, although its stall is not yet detected. */

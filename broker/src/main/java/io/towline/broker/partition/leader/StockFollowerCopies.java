@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
  * it.
  */
 public record StockFollowerCopies(
-    ReplicaState replica, LocalBroker broker, Leadership leadership, int leaderEpoch) {
+    ReplicaState replica, LocalBroker broker, ReplicationTracker leadership, int leaderEpoch) {
   private static final Logger LOG = LoggerFactory.getLogger(StockFollowerCopies.class);
 
   /** See {@link ReplicaReads#requiresNewCopy}. */

@@ -46,7 +46,7 @@ final class ClusterRequests {
   }
 
   /** Whether {@code request}, which is of a cluster API, comes from another node. */
-  static boolean isFromNode(Request<?> request, Listener listener, Caller caller) {
+  static boolean isFromNode(Request<?> request, ListenerContext listener, Caller caller) {
     boolean hasNodeId =
         switch (request) {
           case FetchRequest fetch -> fetch.getSenderId() >= 0;

@@ -21,7 +21,7 @@ final class ConnectionFailures {
     return cause instanceof MalformedInputException || cause instanceof MemoryLimitException;
   }
 
-  static void reportEviction(Channel channel, Listener listener) {
+  static void reportEviction(Channel channel, ListenerContext listener) {
     reportFailure(
         channel,
         listener,
@@ -29,7 +29,7 @@ final class ConnectionFailures {
             "the node has as many connections as its file descriptors and its heap allow"));
   }
 
-  static void reportFailure(Channel channel, Listener listener, Throwable cause) {
+  static void reportFailure(Channel channel, ListenerContext listener, Throwable cause) {
     if (isRefusal(cause)) {
       NetworkCounters counters = listener.counters();
       (cause instanceof MemoryLimitException

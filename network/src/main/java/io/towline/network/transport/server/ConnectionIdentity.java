@@ -42,7 +42,7 @@ final class ConnectionIdentity {
   private static final Logger LOG = LoggerFactory.getLogger(ConnectionIdentity.class);
 
   private final ServerConnection connection;
-  private final Listener listener;
+  private final ListenerContext listener;
   private Caller caller;
   private boolean isAuthenticated;
   private @Nullable SaslMechanism mechanism;
@@ -60,7 +60,7 @@ final class ConnectionIdentity {
   private record EvaluatedStep(
       SaslServerExchange.Step step, PrincipalBuilder.@Nullable BuiltPrincipal built) {}
 
-  ConnectionIdentity(ServerConnection connection, InetAddress address, Listener listener) {
+  ConnectionIdentity(ServerConnection connection, InetAddress address, ListenerContext listener) {
     this.connection = connection;
     this.listener = listener;
     caller = new Caller(Principal.ANONYMOUS, address, listener.authorizer());

@@ -54,7 +54,7 @@ final class ForwardedExchange<Q extends Request<R>, R extends Response>
 
   /** Passes the request inside {@code envelope} to its handler, or answers with the error. */
   static void handleEnvelope(
-      Exchange<EnvelopeRequest, EnvelopeResponse> envelope, Listener listener) {
+      Exchange<EnvelopeRequest, EnvelopeResponse> envelope, ListenerContext listener) {
     if (!envelope.caller().authorizeCluster(AclOperation.CLUSTER_ACTION)) {
       sendError(envelope, ErrorCode.CLUSTER_AUTHORIZATION_FAILED);
     } else if (envelope.request().requestData().length > MAX_INLINE_REQUEST_BYTES) {
@@ -65,7 +65,7 @@ final class ForwardedExchange<Q extends Request<R>, R extends Response>
   }
 
   private static void readCaller(
-      Exchange<EnvelopeRequest, EnvelopeResponse> envelope, Listener listener) {
+      Exchange<EnvelopeRequest, EnvelopeResponse> envelope, ListenerContext listener) {
     PrincipalBuilder builder = listener.security().principalBuilder();
     if (builder == null) {
       dispatchContent(envelope, listener, null);
@@ -90,7 +90,7 @@ final class ForwardedExchange<Q extends Request<R>, R extends Response>
 
   private static void dispatchContent(
       Exchange<EnvelopeRequest, EnvelopeResponse> envelope,
-      Listener listener,
+      ListenerContext listener,
       PrincipalBuilder.@Nullable BuiltPrincipal principal) {
     Runnable dispatch;
     try {

@@ -57,7 +57,7 @@ public final class NettyServer implements Server {
   private final NetworkCounters counters;
   private final ConnectionLimits limits;
   private final ConnectionSlots slots;
-  private final List<Listener> listeners;
+  private final List<ListenerContext> listeners;
   private final @Nullable Route<?, ?>[] routes = new Route<?, ?>[ApiKey.ID_LIMIT];
   private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
   private final List<Channel> acceptors = new CopyOnWriteArrayList<>();
@@ -78,7 +78,7 @@ public final class NettyServer implements Server {
     listeners =
         endpoints.stream()
             .map(endpoint ->
-                new Listener(
+                new ListenerContext(
                     endpoint,
                     role,
                     endpoint.listenerName().equals(peerListenerName),
@@ -156,7 +156,7 @@ public final class NettyServer implements Server {
     return apiKey >= 0 && apiKey < routes.length ? routes[apiKey] : null;
   }
 
-  private void bind(Listener listener) {
+  private void bind(ListenerContext listener) {
     Endpoint endpoint = listener.endpoint();
     ChannelFuture bound =
         new ServerBootstrap()
@@ -194,7 +194,7 @@ public final class NettyServer implements Server {
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // Nothing follows the closing of a socket.
-  private void accept(EpollSocketChannel channel, Listener listener) {
+  private void accept(EpollSocketChannel channel, ListenerContext listener) {
     String name = listener.endpoint().listenerName();
     InetAddress address = channel.remoteAddress().getAddress();
     int throttleMs = connectionThrottle.chargeConnection(address, limits.isExempt(name));

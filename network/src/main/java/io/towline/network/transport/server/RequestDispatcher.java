@@ -23,7 +23,7 @@ final class RequestDispatcher {
   private static final int FORWARDING_COPY_COUNT = 4;
 
   private final ServerConnection connection;
-  private final Listener listener;
+  private final ListenerContext listener;
   private final ConnectionIdentity identity;
   private final LoopAssignment loops;
   private final ResponseQueue responses;

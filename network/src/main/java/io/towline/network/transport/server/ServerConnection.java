@@ -46,7 +46,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
   private static final int ABANDONED_REQUEST_TIMEOUT_MS = 30_000;
 
   private final EpollSocketChannel channel;
-  private final Listener listener;
+  private final ListenerContext listener;
 
   /** Completes when {@link #isOpen} becomes false. */
   private final ChannelPromise closure;
@@ -61,7 +61,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
   private final ConnectionTimeouts timeouts;
   private final long openTimeMs = NANOSECONDS.toMillis(System.nanoTime());
 
-  ServerConnection(EpollSocketChannel channel, Listener listener) {
+  ServerConnection(EpollSocketChannel channel, ListenerContext listener) {
     this.channel = channel;
     this.listener = listener;
     closure = channel.newPromise();
@@ -82,7 +82,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
     flushes = new FlushScheduler(this, requests, responses);
   }
 
-  Listener getListener() {
+  ListenerContext getListener() {
     return listener;
   }
 

@@ -6,7 +6,7 @@ import io.towline.protocol.message.quorum.VoteRequest;
 import io.towline.protocol.message.quorum.VoteResponse;
 import io.towline.raft.LogPosition;
 import io.towline.raft.core.io.OutboundRequest;
-import io.towline.raft.core.model.Endpoint;
+import io.towline.raft.core.model.RaftEndpoint;
 import io.towline.raft.core.model.Voter;
 import io.towline.raft.core.state.Follower;
 import io.towline.raft.core.state.Leader;
@@ -130,7 +130,7 @@ public final class Campaign {
       replica.getTimer().startBackoff();
     } else {
       for (Voter voter : tally.getVoterSet().voters()) {
-        Endpoint endpoint = context.findPeerEndpoint(voter);
+        RaftEndpoint endpoint = context.findPeerEndpoint(voter);
         if (endpoint != null
             && !tally.hasAnswer(voter.nodeId())
             && replica.getRoleRequests().isReady(voter.nodeId())) {
@@ -156,7 +156,7 @@ public final class Campaign {
         && !context.clock().hasExpired(remainingAnswersDeadlineMs);
   }
 
-  private void requestVote(VoteTally tally, Voter voter, Endpoint endpoint, boolean isPreVote) {
+  private void requestVote(VoteTally tally, Voter voter, RaftEndpoint endpoint, boolean isPreVote) {
     int voterId = voter.nodeId();
     LogPosition logEnd = context.log().getEnd();
     VoteRequest request =
@@ -209,7 +209,7 @@ public final class Campaign {
    * Stands in for the pre-vote that a 3.9 voter lacks: it counts as granting if it knows no leader.
    * Stock would start an election instead, and so depose a healthy leader.
    */
-  private void probeVoter(VoteTally tally, int voterId, Endpoint endpoint) {
+  private void probeVoter(VoteTally tally, int voterId, RaftEndpoint endpoint) {
     replica
         .getRoleRequests()
         .send(

@@ -4,7 +4,7 @@ import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.message.quorum.VoteRequest;
 import io.towline.raft.core.io.InboundRequest;
 import io.towline.raft.core.io.OutboundRequest;
-import io.towline.raft.core.model.Endpoint;
+import io.towline.raft.core.model.RaftEndpoint;
 import io.towline.raft.core.model.Voter;
 import io.towline.raft.core.runtime.RequestTracker;
 import io.towline.raft.core.state.Replica;
@@ -107,7 +107,7 @@ public final class CandidacyCheck {
     }
     for (Voter voter : context.getVoterSet().voters()) {
       int voterId = voter.nodeId();
-      Endpoint endpoint = context.findPeerEndpoint(voter);
+      RaftEndpoint endpoint = context.findPeerEndpoint(voter);
       if (endpoint != null
           && !held.confirmingIds.contains(voterId)
           && held.requests.isReady(voterId)) {

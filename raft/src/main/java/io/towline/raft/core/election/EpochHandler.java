@@ -14,9 +14,9 @@ import io.towline.raft.core.model.ReplicaKey;
 import io.towline.raft.core.state.Follower;
 import io.towline.raft.core.state.Replica;
 import io.towline.raft.core.state.ReplicaContext;
+import io.towline.raft.core.wire.EndpointCodec;
 import io.towline.raft.core.wire.EpochResponses;
 import io.towline.raft.core.wire.LeaderHint;
-import io.towline.raft.core.wire.Listeners;
 import io.towline.raft.core.wire.MetadataPartition;
 import io.towline.raft.core.wire.RequestChecks;
 import java.util.Arrays;
@@ -103,7 +103,7 @@ public final class EpochHandler {
     if (leaderId == config.localId()) {
       return ErrorCode.INVALID_REQUEST;
     }
-    replica.observeLeader(new LeaderHint(epoch, leaderId, Listeners.toEndpoints(listeners)));
+    replica.observeLeader(new LeaderHint(epoch, leaderId, EndpointCodec.toEndpoints(listeners)));
     return ErrorCode.NONE;
   }
 

@@ -5,10 +5,10 @@ import io.towline.protocol.Uuid;
 import io.towline.protocol.control.ControlRecord;
 import io.towline.protocol.control.LeaderChangeMessage;
 import io.towline.protocol.message.quorum.BeginQuorumEpochResponse;
-import io.towline.raft.core.log.ReplicaLog;
+import io.towline.raft.core.log.RaftLog;
 import io.towline.raft.core.log.VoterRecords;
-import io.towline.raft.core.model.Endpoint;
 import io.towline.raft.core.model.RaftConfig;
+import io.towline.raft.core.model.RaftEndpoint;
 import io.towline.raft.core.model.Voter;
 import io.towline.raft.core.model.VoterHistory;
 import io.towline.raft.core.model.VoterSet;
@@ -33,7 +33,7 @@ public final class Leadership {
 
   private final ReplicaContext context;
   private final Replica replica;
-  private final ReplicaLog log;
+  private final RaftLog log;
   private final RaftConfig.Timeouts timeouts;
 
   public Leadership(ReplicaContext context, Replica replica) {
@@ -172,7 +172,7 @@ public final class Leadership {
     if (!context.clock().hasExpired(voter.getNextAnnouncementMs()) || !requests.isReady(voterId)) {
       return;
     }
-    Endpoint endpoint = context.findPeerEndpoint(voterId);
+    RaftEndpoint endpoint = context.findPeerEndpoint(voterId);
     if (endpoint != null) {
       requests.send(
           voterId,

@@ -1,7 +1,7 @@
 package io.towline.raft.core.election;
 
 import io.towline.protocol.message.quorum.EndQuorumEpochResponse;
-import io.towline.raft.core.model.Endpoint;
+import io.towline.raft.core.model.RaftEndpoint;
 import io.towline.raft.core.model.Voter;
 import io.towline.raft.core.model.VoterSet;
 import io.towline.raft.core.state.Leader;
@@ -56,7 +56,7 @@ public final class Resignation {
       return;
     }
     for (Voter voter : context.getVoterSet().voters()) {
-      Endpoint endpoint = context.findPeerEndpoint(voter);
+      RaftEndpoint endpoint = context.findPeerEndpoint(voter);
       if (endpoint != null
           && !resigned.notifiedIds().contains(voter.nodeId())
           && replica.getRoleRequests().isReady(voter.nodeId())) {
@@ -65,12 +65,12 @@ public final class Resignation {
     }
   }
 
-  private void notifyVoter(Role.Resigned resigned, int voterId, Endpoint endpoint) {
+  private void notifyVoter(Role.Resigned resigned, int voterId, RaftEndpoint endpoint) {
     // Stock omits its listeners, which is fatal to a peer whose voter set lacks the leader.
     boolean isAddressKnown =
         context.log().getVoterHistory().kraftVersion() == 0
             || resigned.followerIds().contains(voterId);
-    List<Endpoint> listeners = isAddressKnown ? List.of() : context.config().localEndpoints();
+    List<RaftEndpoint> listeners = isAddressKnown ? List.of() : context.config().localEndpoints();
     replica
         .getRoleRequests()
         .send(

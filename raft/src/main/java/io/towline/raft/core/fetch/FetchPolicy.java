@@ -9,10 +9,10 @@ import io.towline.protocol.record.RecordBatch;
 import io.towline.raft.LogPosition;
 import io.towline.raft.core.log.ForcedRecord;
 import io.towline.raft.core.model.CommittedVoters;
-import io.towline.raft.core.model.Endpoint;
 import io.towline.raft.core.model.LogView;
 import io.towline.raft.core.model.QuorumView;
 import io.towline.raft.core.model.RaftConfig;
+import io.towline.raft.core.model.RaftEndpoint;
 import io.towline.raft.core.model.RecoveryPhase;
 import io.towline.raft.core.model.ReplicaKey;
 import io.towline.raft.core.model.RoleName;
@@ -317,7 +317,7 @@ public final class FetchPolicy {
       Records records,
       @Nullable LogPosition divergence,
       @Nullable LogPosition snapshotId) {
-    Endpoint leader = Endpoint.find(view.leaderEndpoints(), call.listenerName());
+    RaftEndpoint leader = RaftEndpoint.find(view.leaderEndpoints(), call.listenerName());
     // A follower may know only the first listener, and stock halts on a leader without an address.
     int leaderId = leader == null && view.role() != RoleName.LEADER ? -1 : view.leaderId();
     var partition =

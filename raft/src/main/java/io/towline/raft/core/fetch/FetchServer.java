@@ -46,7 +46,7 @@ public final class FetchServer {
   private final ObserverRegistry observers;
   private final BiConsumer<ReplicaKey, HealthReport> reportListener;
   private final FetchPolicy fetchPolicy;
-  private final ResponseReader reader;
+  private final QuorumResponseReader reader;
   private final ObserverEpochMonitor epochMonitor;
   private final VoterKeyCheck keyCheck;
   private final List<ParkedFetch> parked = new ArrayList<>();
@@ -64,7 +64,7 @@ public final class FetchServer {
     this.observers = observers;
     this.reportListener = reportListener;
     fetchPolicy = new FetchPolicy(context.config());
-    reader = new ResponseReader(context);
+    reader = new QuorumResponseReader(context);
     keyCheck = new VoterKeyCheck(context, replica);
     epochMonitor = new ObserverEpochMonitor(context, replica);
   }

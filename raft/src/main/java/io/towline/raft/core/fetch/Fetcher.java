@@ -11,7 +11,7 @@ import io.towline.raft.LogPosition;
 import io.towline.raft.core.io.OutboundRequest;
 import io.towline.raft.core.io.RaftEffects;
 import io.towline.raft.core.log.CommitDelivery;
-import io.towline.raft.core.log.ReplicaLog;
+import io.towline.raft.core.log.RaftLog;
 import io.towline.raft.core.model.LogView;
 import io.towline.raft.core.model.RaftConfig;
 import io.towline.raft.core.model.RecoveryPhase;
@@ -43,7 +43,7 @@ public final class Fetcher {
 
   private final ReplicaContext context;
   private final Replica replica;
-  private final ReplicaLog log;
+  private final RaftLog log;
   private final RaftEffects effects;
   private final CommitDelivery delivery;
   private final SnapshotDownload download;
@@ -146,7 +146,7 @@ public final class Fetcher {
       return Math.min(OBSERVER_SUSPICION_MS, timeouts.fetchMs());
     }
     // A stock leader holds an idle Fetch for as long as the suspicion timeout.
-    return follower.hasSeenIdleCadence()
+    return follower.hasSeenIdleInterval()
         ? Math.min(timeouts.suspicionMs(), timeouts.fetchMs())
         : timeouts.fetchMs();
   }
@@ -296,7 +296,7 @@ public final class Fetcher {
       if (previousHighWatermark >= 0
           && partition.highWatermark() == previousHighWatermark
           && context.clock().getMonotonicMs() < earlyUntilMs) {
-        follower.recordIdleCadence();
+        follower.recordIdleInterval();
       }
     }
   }

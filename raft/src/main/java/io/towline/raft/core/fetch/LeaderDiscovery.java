@@ -3,8 +3,8 @@ package io.towline.raft.core.fetch;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.raft.core.io.OutboundRequest;
-import io.towline.raft.core.log.ReplicaLog;
-import io.towline.raft.core.model.Endpoint;
+import io.towline.raft.core.log.RaftLog;
+import io.towline.raft.core.model.RaftEndpoint;
 import io.towline.raft.core.model.RecoveryPhase;
 import io.towline.raft.core.model.Voter;
 import io.towline.raft.core.runtime.RequestTracker;
@@ -36,7 +36,7 @@ public final class LeaderDiscovery {
    */
   private static final int FIRST_RESPONSE_WAIT_MS = 10;
 
-  private record Target(int nodeId, Endpoint endpoint) {}
+  private record Target(int nodeId, RaftEndpoint endpoint) {}
 
   private final ReplicaContext context;
   private final Replica replica;
@@ -97,12 +97,12 @@ public final class LeaderDiscovery {
       knownEndpoints.add(context.getLeaderEndpoint(follower));
     }
     for (Voter voter : context.getVoterSet().voters()) {
-      Endpoint endpoint = context.findPeerEndpoint(voter);
+      RaftEndpoint endpoint = context.findPeerEndpoint(voter);
       if (endpoint != null && knownEndpoints.add(endpoint)) {
         targets.add(new Target(voter.nodeId(), endpoint));
       }
     }
-    List<Endpoint> servers = context.config().bootstrapServers();
+    List<RaftEndpoint> servers = context.config().bootstrapServers();
     for (int index = 0; index < servers.size(); index++) {
       if (knownEndpoints.add(servers.get(index))) {
         targets.add(new Target(OutboundRequest.FIRST_BOOTSTRAP_ID - index, servers.get(index)));
@@ -112,7 +112,7 @@ public final class LeaderDiscovery {
   }
 
   private void sendFetch(Target target) {
-    ReplicaLog log = context.log();
+    RaftLog log = context.log();
     requests.send(
         target.nodeId,
         target.endpoint,

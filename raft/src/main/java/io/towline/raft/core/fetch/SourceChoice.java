@@ -1,7 +1,7 @@
 package io.towline.raft.core.fetch;
 
 import io.towline.raft.FetchSources;
-import io.towline.raft.core.model.Endpoint;
+import io.towline.raft.core.model.RaftEndpoint;
 import io.towline.raft.core.model.Voter;
 import io.towline.raft.core.model.VoterSet;
 import io.towline.raft.core.state.ReplicaContext;
@@ -21,7 +21,7 @@ final class SourceChoice {
   /** A relay or a follower. */
   static final class Source {
     final int nodeId;
-    final Endpoint endpoint;
+    final RaftEndpoint endpoint;
     final boolean isVoter;
 
     /** The highest that it has reported. */
@@ -35,7 +35,7 @@ final class SourceChoice {
     boolean isSlow;
     long nextProbeMs;
 
-    private Source(int nodeId, Endpoint endpoint, boolean isVoter) {
+    private Source(int nodeId, RaftEndpoint endpoint, boolean isVoter) {
       this.nodeId = nodeId;
       this.endpoint = endpoint;
       this.isVoter = isVoter;
@@ -68,7 +68,7 @@ final class SourceChoice {
     voterSet = context.getVoterSet();
     var followers = new ArrayList<Source>();
     for (Voter voter : voterSet.voters()) {
-      Endpoint endpoint = context.findPeerEndpoint(voter);
+      RaftEndpoint endpoint = context.findPeerEndpoint(voter);
       if (endpoint != null && voter.nodeId() != leaderId && latest.includesVoter(voter.nodeId())) {
         followers.add(getSource(voter.nodeId(), endpoint, true));
       }
@@ -125,7 +125,7 @@ final class SourceChoice {
     source.isSlow = false;
   }
 
-  private Source getSource(int nodeId, Endpoint endpoint, boolean isVoter) {
+  private Source getSource(int nodeId, RaftEndpoint endpoint, boolean isVoter) {
     return sources.stream()
         .filter(source -> source.nodeId == nodeId && source.endpoint.equals(endpoint))
         .findFirst()

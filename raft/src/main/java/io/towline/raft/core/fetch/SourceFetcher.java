@@ -12,7 +12,7 @@ import io.towline.raft.FetchSources;
 import io.towline.raft.LogPosition;
 import io.towline.raft.core.fetch.SourceChoice.Source;
 import io.towline.raft.core.io.RaftEffects;
-import io.towline.raft.core.log.ReplicaLog;
+import io.towline.raft.core.log.RaftLog;
 import io.towline.raft.core.model.ReplicaKey;
 import io.towline.raft.core.runtime.ReplicaClock;
 import io.towline.raft.core.state.Follower;
@@ -54,7 +54,7 @@ final class SourceFetcher {
 
   private final ReplicaContext context;
   private final ReplicaClock clock;
-  private final ReplicaLog log;
+  private final RaftLog log;
   private final Replica replica;
   private final Follower follower;
   private final RaftEffects effects;

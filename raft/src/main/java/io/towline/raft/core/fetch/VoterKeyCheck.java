@@ -3,7 +3,7 @@ package io.towline.raft.core.fetch;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.quorum.BeginQuorumEpochResponse;
 import io.towline.raft.core.io.OutboundRequest;
-import io.towline.raft.core.model.Endpoint;
+import io.towline.raft.core.model.RaftEndpoint;
 import io.towline.raft.core.model.ReplicaKey;
 import io.towline.raft.core.runtime.RequestTracker;
 import io.towline.raft.core.runtime.WarningTimer;
@@ -90,7 +90,7 @@ final class VoterKeyCheck {
     RequestTracker requests =
         requestsByKey.computeIfAbsent(
             sender, _ -> context.createTracker(OutboundRequest.Lane.CONTROL));
-    Endpoint endpoint = context.findPeerEndpoint(sender.nodeId());
+    RaftEndpoint endpoint = context.findPeerEndpoint(sender.nodeId());
     if (endpoint != null && requests.isReady(sender.nodeId())) {
       requests.send(
           sender.nodeId(),
@@ -111,7 +111,7 @@ final class VoterKeyCheck {
   private void handleResponse(
       VoterProgress voter,
       ReplicaKey sender,
-      Endpoint endpoint,
+      RaftEndpoint endpoint,
       RequestTracker requests,
       BeginQuorumEpochResponse response) {
     BeginQuorumEpochResponse.Partition answer =
@@ -144,7 +144,7 @@ final class VoterKeyCheck {
   }
 
   private void warnUnverified(
-      VoterProgress voter, ReplicaKey sender, Endpoint endpoint, String result) {
+      VoterProgress voter, ReplicaKey sender, RaftEndpoint endpoint, String result) {
     if (!isTrustedByReport(voter, sender) && warningTimer.tryAcquire(context.clock())) {
       LOG.warn(
           "A node with node.id={} and directory.id={} does not count toward the quorum: that voter's address {}:{} has not confirmed the directory id ({}). If it is another node, change its node.id. If it is that voter, correct controller.quorum.voters.",

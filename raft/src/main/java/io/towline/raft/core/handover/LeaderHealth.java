@@ -29,10 +29,10 @@ public final class LeaderHealth {
   private static final int PROBE_INTERVAL_MS = 5;
 
   /** A leader probes until a majority has answered without a delay for this long. */
-  private static final int LEADER_SURVEY_MS = 5000;
+  private static final int LEADER_MEASUREMENT_MS = 5000;
 
   /** A follower probes for this long after the leader's last probe. */
-  private static final int FOLLOWER_SURVEY_MS = 2000;
+  private static final int FOLLOWER_MEASUREMENT_MS = 2000;
 
   /** A stock observer that gets no response asks another voter every 2 to 4 s. */
   private static final int MAX_OBSERVER_REQUEST_AGE_MS = 4000;
@@ -48,10 +48,10 @@ public final class LeaderHealth {
   private final RequestTracker probes;
   private final HandoverBackoff backoff = new HandoverBackoff();
 
-  private @Nullable DelaySurvey survey;
+  private @Nullable DelayMeasurement measurement;
   private @Nullable SuccessorChoice choice;
   private long nextCheckMs;
-  private long followerSurveyEndMs;
+  private long followerMeasurementEndMs;
 
   public LeaderHealth(
       ReplicaContext context,
@@ -72,8 +72,8 @@ public final class LeaderHealth {
     if (choice != null) {
       choice.recordReport(sender.nodeId(), report);
     } else if (sender.nodeId() == replica.getElection().leaderId()) {
-      followerSurveyEndMs = context.clock().getNowMs() + FOLLOWER_SURVEY_MS;
-      nextCheckMs = survey == null ? 0 : nextCheckMs;
+      followerMeasurementEndMs = context.clock().getNowMs() + FOLLOWER_MEASUREMENT_MS;
+      nextCheckMs = measurement == null ? 0 : nextCheckMs;
     }
   }
 
@@ -89,23 +89,23 @@ public final class LeaderHealth {
         checkAsFollower(nowMs);
       }
     }
-    // Without a survey, the polls that other timers cause are frequent enough.
-    if (survey != null) {
+    // Without a measurement, the polls that other timers cause are frequent enough.
+    if (measurement != null) {
       context.clock().schedulePoll(nextCheckMs);
     }
   }
 
   private void checkAsLeader(Leader leader, long nowMs) {
-    if (leader.getLastMajorityDelayMs() > nowMs - LEADER_SURVEY_MS) {
-      continueSurvey(nowMs + PROBE_INTERVAL_MS).probeVoters(HealthReport.NONE);
+    if (leader.getLastMajorityDelayMs() > nowMs - LEADER_MEASUREMENT_MS) {
+      continueMeasurement(nowMs + PROBE_INTERVAL_MS).probeVoters(HealthReport.NONE);
     } else {
-      survey = null;
+      measurement = null;
     }
     if (choice == null || choice.getEpoch() != replica.getEpoch()) {
       choice = new SuccessorChoice(context, leader, replica.getEpoch(), contacts);
     }
     SuccessorChoice.Decision decision =
-        choice.decideHandover(survey == null ? 0 : survey.getLowerBoundMs()).orElse(null);
+        choice.decideHandover(measurement == null ? 0 : measurement.getLowerBoundMs()).orElse(null);
     if (decision != null && leader.getHandover() == null && backoff.canHandOver(nowMs)) {
       backoff.recordHandover(nowMs);
       effects.reportHandover(decision.cause(), decision.reason());
@@ -117,30 +117,30 @@ public final class LeaderHealth {
   private void checkAsFollower(long nowMs) {
     Follower follower = replica.findFollower();
     if (follower == null || !context.isVoter()) {
-      survey = null;
+      measurement = null;
       return;
     }
-    // hasSeenIdleCadence() is false under a stock leader, which ignores observerCount.
+    // hasSeenIdleInterval() is false under a stock leader, which ignores observerCount.
     long sinceMs = context.clock().getMonotonicMs() - MAX_OBSERVER_REQUEST_AGE_MS;
     int observerCount =
-        follower.hasSeenIdleCadence() ? contacts.countObservers(replica.getEpoch(), sinceMs) : 0;
-    boolean isRequested = nowMs < followerSurveyEndMs;
+        follower.hasSeenIdleInterval() ? contacts.countObservers(replica.getEpoch(), sinceMs) : 0;
+    boolean isRequested = nowMs < followerMeasurementEndMs;
     if (!replica.canCampaign() || (!isRequested && observerCount == 0)) {
-      survey = null;
+      measurement = null;
       return;
     }
-    DelaySurvey current =
-        continueSurvey(nowMs + (isRequested ? PROBE_INTERVAL_MS : CHECK_INTERVAL_MS));
+    DelayMeasurement current =
+        continueMeasurement(nowMs + (isRequested ? PROBE_INTERVAL_MS : CHECK_INTERVAL_MS));
     boolean isOffering = backoff.canReplaceSlowLeader(nowMs) && replica.getView().isCaughtUp();
     current.probeVoters(
         new HealthReport(isOffering ? current.getUpperBoundMs() : -1, observerCount));
   }
 
-  private DelaySurvey continueSurvey(long nextProbeMs) {
+  private DelayMeasurement continueMeasurement(long nextProbeMs) {
     nextCheckMs = nextProbeMs;
-    if (survey == null) {
-      survey = new DelaySurvey(context, probes);
+    if (measurement == null) {
+      measurement = new DelayMeasurement(context, probes);
     }
-    return survey;
+    return measurement;
   }
 }

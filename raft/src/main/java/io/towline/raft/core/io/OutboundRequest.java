@@ -1,7 +1,7 @@
 package io.towline.raft.core.io;
 
 import io.towline.protocol.Request;
-import io.towline.raft.core.model.Endpoint;
+import io.towline.raft.core.model.RaftEndpoint;
 
 /**
  * A request for the host to send. The host passes it back exactly once, to {@link
@@ -11,7 +11,7 @@ import io.towline.raft.core.model.Endpoint;
  * @param lane the host keeps one connection for each node id, endpoint and lane
  */
 public record OutboundRequest(
-    long id, int nodeId, Endpoint endpoint, Lane lane, Request<?> request, int timeoutMs) {
+    long id, int nodeId, RaftEndpoint endpoint, Lane lane, Request<?> request, int timeoutMs) {
   /** Bootstrap servers have no known node id, so their requests use ids from this one downward. */
   public static final int FIRST_BOOTSTRAP_ID = -2;
 

@@ -1,8 +1,8 @@
 package io.towline.raft.core.io;
 
 import io.towline.raft.Handovers;
-import io.towline.raft.core.model.Endpoint;
 import io.towline.raft.core.model.QuorumView;
+import io.towline.raft.core.model.RaftEndpoint;
 
 /**
  * What the core asks of its host. No method may block or call back into the core.
@@ -14,7 +14,7 @@ public interface RaftEffects {
   void sendRequest(OutboundRequest request);
 
   /** Returns whether part of a response on the FETCH lane has arrived within {@code maxAgeMs}. */
-  default boolean isReceivingFetchResponse(int nodeId, Endpoint endpoint, int maxAgeMs) {
+  default boolean isReceivingFetchResponse(int nodeId, RaftEndpoint endpoint, int maxAgeMs) {
     return false;
   }
 

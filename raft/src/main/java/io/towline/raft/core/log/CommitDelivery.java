@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class CommitDelivery {
   private static final int READ_BYTES = 1 << 20;
 
-  private final ReplicaLog log;
+  private final RaftLog log;
   private final DiskQueue disk;
   private final RaftListener listener;
   private long nextOffset;
@@ -38,7 +38,7 @@ public final class CommitDelivery {
   /** The lowest high watermark that a leader has sent since start-up, or -1. */
   private long catchUpOffset = -1;
 
-  public CommitDelivery(ReplicaLog log, DiskQueue disk, RaftListener listener) {
+  public CommitDelivery(RaftLog log, DiskQueue disk, RaftListener listener) {
     this.log = log;
     this.disk = disk;
     this.listener = listener;

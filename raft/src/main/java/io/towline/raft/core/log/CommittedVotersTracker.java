@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CommittedVotersTracker {
   private final RaftConfig config;
-  private final ReplicaLog log;
+  private final RaftLog log;
   private final DiskQueue disk;
   private CommittedVoters range;
   private long storedEndOffset;
@@ -30,7 +30,7 @@ public final class CommittedVotersTracker {
   private boolean isCurrent;
 
   public CommittedVotersTracker(
-      RaftConfig config, ReplicaLog log, DiskQueue disk, CommittedVoters stored) {
+      RaftConfig config, RaftLog log, DiskQueue disk, CommittedVoters stored) {
     this.config = config;
     this.log = log;
     this.disk = disk;

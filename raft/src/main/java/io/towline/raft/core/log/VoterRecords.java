@@ -5,7 +5,7 @@ import io.towline.protocol.control.ControlRecords;
 import io.towline.protocol.control.KRaftVersionRecord;
 import io.towline.protocol.control.VotersRecord;
 import io.towline.protocol.record.RecordBatch;
-import io.towline.raft.core.model.Endpoint;
+import io.towline.raft.core.model.RaftEndpoint;
 import io.towline.raft.core.model.ReplicaKey;
 import io.towline.raft.core.model.Voter;
 import io.towline.raft.core.model.VoterHistory;
@@ -65,7 +65,9 @@ public final class VoterRecords {
   private static Voter toVoter(VotersRecord.Voter voter) {
     return new Voter(
         new ReplicaKey(voter.voterId(), voter.voterDirectoryId()),
-        voter.endpoints().stream().map(e -> new Endpoint(e.name(), e.host(), e.port())).toList(),
+        voter.endpoints().stream()
+            .map(e -> new RaftEndpoint(e.name(), e.host(), e.port()))
+            .toList(),
         voter.kRaftVersionFeature().minSupportedVersion(),
         voter.kRaftVersionFeature().maxSupportedVersion());
   }

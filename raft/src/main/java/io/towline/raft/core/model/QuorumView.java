@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 public record QuorumView(
     RoleName role,
     ElectionState election,
-    List<Endpoint> leaderEndpoints,
+    List<RaftEndpoint> leaderEndpoints,
     boolean isLeaderAvailable,
     boolean hasLeaderContact,
     long highWatermark,

@@ -16,10 +16,10 @@ import org.jspecify.annotations.Nullable;
 public record RaftConfig(
     String clusterId,
     ReplicaKey localKey,
-    List<Endpoint> localEndpoints,
+    List<RaftEndpoint> localEndpoints,
     String listenerName,
     VoterSet staticVoters,
-    List<Endpoint> bootstrapServers,
+    List<RaftEndpoint> bootstrapServers,
     boolean canVote,
     boolean isAutoJoinEnabled,
     boolean isStrict,
@@ -33,10 +33,10 @@ public record RaftConfig(
    * static quorum that is the configured one, because stock before 4.4 can advertise a host that
    * only the leader resolves.
    */
-  public @Nullable Endpoint findLeaderEndpoint(
-      int leaderId, List<Endpoint> endpoints, VoterHistory history) {
+  public @Nullable RaftEndpoint findLeaderEndpoint(
+      int leaderId, List<RaftEndpoint> endpoints, VoterHistory history) {
     Voter voter = history.kraftVersion() == 0 ? staticVoters.find(leaderId) : null;
-    return Endpoint.find(voter == null ? endpoints : voter.endpoints(), listenerName);
+    return RaftEndpoint.find(voter == null ? endpoints : voter.endpoints(), listenerName);
   }
 
   /**

@@ -5,9 +5,9 @@ import java.util.List;
 
 /** A member of the voter set, with the range of {@code kraft.version} that it supports. */
 public record Voter(
-    ReplicaKey key, List<Endpoint> endpoints, short minKraftVersion, short maxKraftVersion) {
+    ReplicaKey key, List<RaftEndpoint> endpoints, short minKraftVersion, short maxKraftVersion) {
   /** Returns an entry of {@code controller.quorum.voters}, which has no directory id. */
-  public static Voter createStatic(int nodeId, Endpoint endpoint) {
+  public static Voter createStatic(int nodeId, RaftEndpoint endpoint) {
     return new Voter(new ReplicaKey(nodeId, Uuid.ZERO), List.of(endpoint), (short) 0, (short) 0);
   }
 

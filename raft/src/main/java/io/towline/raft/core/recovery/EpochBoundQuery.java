@@ -20,7 +20,7 @@ final class EpochBoundQuery {
 
   private final ReplicaContext context;
   private final Replica replica;
-  private final SurveyScope scope;
+  private final QueryScope scope;
   private final QuorumIntersection coverage;
   private final Prober prober;
   private final int initialEpoch;
@@ -34,13 +34,13 @@ final class EpochBoundQuery {
   EpochBoundQuery(ReplicaContext context, Replica replica) {
     this.context = context;
     this.replica = replica;
-    scope = new SurveyScope(context);
+    scope = new QueryScope(context);
     coverage = new QuorumIntersection(context, replica, scope);
     prober = new Prober(context, replica, scope);
     initialEpoch = replica.getEpoch();
   }
 
-  SurveyScope getScope() {
+  QueryScope getScope() {
     return scope;
   }
 
@@ -49,7 +49,7 @@ final class EpochBoundQuery {
   }
 
   void poll() {
-    prober.probeVoters(id -> getEvidence(id) != VoterReport.CURRENT, this::recordAnswer);
+    prober.probeVoters(id -> getReports(id) != VoterReport.CURRENT, this::recordAnswer);
   }
 
   void cancel() {
@@ -61,10 +61,10 @@ final class EpochBoundQuery {
     if (context.getVoterSet().size() == 0) {
       return "waiting for the voter set from a leader";
     }
-    if (!coverage.isComplete(this::getEvidence) && !isSufficient()) {
+    if (!coverage.isComplete(this::getReports) && !isSufficient()) {
       return "waiting for the epochs of voters %s; if they cannot start, %s"
           .formatted(
-              coverage.listIdsBelow(this::getEvidence, VoterReport.NO_HISTORY),
+              coverage.listIdsBelow(this::getReports, VoterReport.NO_HISTORY),
               RecoveryCommandMessage.getNextStep(replica));
     }
     // The voter set of an old dynamic log is old too, so the leader's committed log comes first. A
@@ -90,17 +90,17 @@ final class EpochBoundQuery {
         scope.getAllVoters().listIds().stream()
             .mapToInt(id -> answers.getOrDefault(id, Answer.NONE).epoch())
             .reduce(initialEpoch, Math::max);
-    return scope.isLocalNodeVoter() && !coverage.isComplete(this::getEvidence)
+    return scope.isLocalNodeVoter() && !coverage.isComplete(this::getReports)
         ? highestEpoch + 1
         : highestEpoch;
   }
 
   boolean isSufficient() {
-    return coverage.isSufficient(this::getEvidence);
+    return coverage.isSufficient(this::getReports);
   }
 
   List<Integer> listUnrecoveredIds() {
-    return coverage.listIdsBelow(this::getEvidence, VoterReport.CURRENT);
+    return coverage.listIdsBelow(this::getReports, VoterReport.CURRENT);
   }
 
   /** Returns whether the log holds every voter set that had committed when the recovery began. */
@@ -131,7 +131,7 @@ final class EpochBoundQuery {
       evidence = answer.logEnd() == null ? VoterReport.NO_HISTORY : VoterReport.INTACT;
     }
 
-    if (evidence.compareTo(getEvidence(voterId)) > 0) {
+    if (evidence.compareTo(getReports(voterId)) > 0) {
       answers.put(
           voterId,
           new Answer(
@@ -142,7 +142,7 @@ final class EpochBoundQuery {
     }
   }
 
-  private VoterReport getEvidence(int voterId) {
+  private VoterReport getReports(int voterId) {
     Answer answer = answers.getOrDefault(voterId, Answer.NONE);
     if (answer.generation != context.generations().getLocalGeneration()) {
       return VoterReport.NO_ANSWER;

@@ -4,7 +4,7 @@ import io.towline.protocol.extension.ReservedValues;
 import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.message.quorum.VoteRequest;
 import io.towline.raft.core.io.OutboundRequest;
-import io.towline.raft.core.model.Endpoint;
+import io.towline.raft.core.model.RaftEndpoint;
 import io.towline.raft.core.model.Voter;
 import io.towline.raft.core.model.VoterSet;
 import io.towline.raft.core.model.Witness;
@@ -76,7 +76,7 @@ final class GenerationCheck {
     }
     for (Voter voter : voterSet.voters()) {
       int voterId = voter.nodeId();
-      Endpoint endpoint = context.findPeerEndpoint(voter);
+      RaftEndpoint endpoint = context.findPeerEndpoint(voter);
       boolean isDue = !confirmingIds.contains(voterId) || candidateDeadlinesMs.containsKey(voterId);
       if (endpoint != null && isDue && requests.isReady(voterId)) {
         long generation = context.generations().getLocalGeneration();

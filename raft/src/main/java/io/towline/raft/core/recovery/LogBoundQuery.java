@@ -6,7 +6,7 @@ import io.towline.protocol.message.quorum.VoteRequest;
 import io.towline.protocol.message.quorum.VoteResponse;
 import io.towline.raft.LogPosition;
 import io.towline.raft.core.io.OutboundRequest;
-import io.towline.raft.core.model.Endpoint;
+import io.towline.raft.core.model.RaftEndpoint;
 import io.towline.raft.core.model.ReplicaKey;
 import io.towline.raft.core.model.Voter;
 import io.towline.raft.core.model.VoterSet;
@@ -47,7 +47,7 @@ final class LogBoundQuery {
   private final EpochBoundQuery epochs;
   private final QuorumIntersection coverage;
   private final int epochFloor;
-  private final SurveyScope scope;
+  private final QueryScope scope;
   private final List<List<ReplicaKey>> voterKeysBySet;
   private final List<Integer> voterIds;
   private final long electionGraceEndMs;
@@ -174,7 +174,7 @@ final class LogBoundQuery {
         && !replica.hasEmptyUnverifiedLog()
         && !isForced()
         && !epochs.isSufficient()
-        && !coverage.hasIntactVoterInEveryMajority(this::getEvidence)) {
+        && !coverage.hasIntactVoterInEveryMajority(this::getReports)) {
       return "waiting for a leader, because this node has lost data and too few intact voters answer; if none can come back, run towline quorum recover";
     }
     // The voters would take an observer's pre-vote for a sign of a later voter set.
@@ -192,14 +192,14 @@ final class LogBoundQuery {
       return "waiting for a leader whose log reaches %s; if none is elected, %s"
           .formatted(floor, RecoveryCommandMessage.getNextStep(replica));
     }
-    return coverage.isComplete(this::getEvidence)
+    return coverage.isComplete(this::getReports)
         ? "waiting for a leader, because the quorum has a history up to %s but voters %s have no records, so committed ones may be lost; if their disks cannot come back, run towline quorum recover on the voter with the latest log"
             .formatted(
                 getMaxPosition(getHighestBound(), context.log().getEnd()),
-                coverage.listIdsBelow(this::getEvidence, VoterReport.INTACT))
+                coverage.listIdsBelow(this::getReports, VoterReport.INTACT))
         : "waiting for a leader, or the log ends of voters %s; if they cannot report them, %s"
             .formatted(
-                coverage.listIdsBelow(this::getEvidence, VoterReport.NO_HISTORY),
+                coverage.listIdsBelow(this::getReports, VoterReport.NO_HISTORY),
                 RecoveryCommandMessage.getNextStep(replica));
   }
 
@@ -226,8 +226,8 @@ final class LogBoundQuery {
     }
     LogPosition highest = getHighestBound();
     boolean isNewQuorum = replica.hasEmptyUnverifiedLog() && highest.endOffset() == 0;
-    return coverage.isSufficient(this::getEvidence)
-            || (coverage.isComplete(this::getEvidence) && (isForced() || isNewQuorum))
+    return coverage.isSufficient(this::getReports)
+            || (coverage.isComplete(this::getReports) && (isForced() || isNewQuorum))
         ? highest
         : null;
   }
@@ -254,7 +254,7 @@ final class LogBoundQuery {
   /** Sends a pre-vote: it shows this log's end, and a grant shows that the peer's is no higher. */
   private void publishLogEnd(Voter voter) {
     int voterId = voter.nodeId();
-    Endpoint endpoint = context.findPeerEndpoint(voter);
+    RaftEndpoint endpoint = context.findPeerEndpoint(voter);
     if (endpoint == null || !preVotes.isReady(voterId)) {
       return;
     }
@@ -319,7 +319,7 @@ final class LogBoundQuery {
     }
   }
 
-  private VoterReport getEvidence(int voterId) {
+  private VoterReport getReports(int voterId) {
     Bound bound = logEndBounds.get(voterId);
     if (bound == null) {
       return VoterReport.NO_ANSWER;

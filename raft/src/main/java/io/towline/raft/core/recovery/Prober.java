@@ -6,7 +6,7 @@ import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.message.quorum.VoteResponse;
 import io.towline.raft.LogPosition;
 import io.towline.raft.core.io.OutboundRequest;
-import io.towline.raft.core.model.Endpoint;
+import io.towline.raft.core.model.RaftEndpoint;
 import io.towline.raft.core.model.ReplicaKey;
 import io.towline.raft.core.model.Voter;
 import io.towline.raft.core.runtime.RequestTracker;
@@ -29,7 +29,7 @@ final class Prober {
 
   private final ReplicaContext context;
   private final Replica replica;
-  private final SurveyScope scope;
+  private final QueryScope scope;
   private final RequestTracker requests;
 
   /** By voter, the last unnamed answer that its address has confirmed as its own. */
@@ -37,7 +37,7 @@ final class Prober {
 
   private int lastLeaderId;
 
-  Prober(ReplicaContext context, Replica replica, SurveyScope scope) {
+  Prober(ReplicaContext context, Replica replica, QueryScope scope) {
     this.context = context;
     this.replica = replica;
     this.scope = scope;
@@ -59,10 +59,10 @@ final class Prober {
       lastLeaderId = replica.getElection().leaderId();
       requests.clearDelays();
     }
-    Map<Integer, Endpoint> targets =
+    Map<Integer, RaftEndpoint> targets =
         scope.isDynamic() ? scope.getOtherEndpoints() : new TreeMap<>();
     for (Voter voter : scope.getAllVoters().voters()) {
-      Endpoint endpoint = context.findPeerEndpoint(voter);
+      RaftEndpoint endpoint = context.findPeerEndpoint(voter);
       if (endpoint != null && (scope.isDynamic() || isDue.test(voter.nodeId()))) {
         targets.put(voter.nodeId(), endpoint);
       }
@@ -73,7 +73,7 @@ final class Prober {
   }
 
   /** Sends a probe unless one is in flight or was answered within {@link #RETRY_INTERVAL_MS}. */
-  void probeNode(int nodeId, Endpoint endpoint, Consumer<ProbeResponse> onAnswer) {
+  void probeNode(int nodeId, RaftEndpoint endpoint, Consumer<ProbeResponse> onAnswer) {
     if (requests.isReady(nodeId)) {
       requests.send(
           nodeId,
@@ -93,7 +93,7 @@ final class Prober {
    *
    * @param epoch that node's own epoch
    */
-  void compareLogEnd(int requestId, Endpoint endpoint, int epoch, Runnable onNoLaterRecord) {
+  void compareLogEnd(int requestId, RaftEndpoint endpoint, int epoch, Runnable onNoLaterRecord) {
     sendKeyCheck(
         requestId,
         QuorumRequests.ANONYMOUS,
@@ -114,7 +114,7 @@ final class Prober {
 
   private void attributeAnswer(
       int targetId,
-      Endpoint endpoint,
+      RaftEndpoint endpoint,
       ProbeResponse answer,
       BiConsumer<Integer, ProbeResponse> onAnswer) {
     int senderId = answer.senderId() < 0 ? targetId : answer.senderId();
@@ -137,7 +137,7 @@ final class Prober {
   /** Stock and releases up to 0.2.0 do not name themselves, but they check the key in a Vote. */
   private void attributeUnnamedAnswer(
       ReplicaKey voter,
-      Endpoint endpoint,
+      RaftEndpoint endpoint,
       ProbeResponse answer,
       BiConsumer<Integer, ProbeResponse> onAnswer) {
     if (answer.equals(confirmedAnswers.get(voter))) {
@@ -166,7 +166,7 @@ final class Prober {
   private void sendKeyCheck(
       int requestId,
       ReplicaKey voter,
-      Endpoint endpoint,
+      RaftEndpoint endpoint,
       int epoch,
       LogPosition logEnd,
       boolean isPreVote,

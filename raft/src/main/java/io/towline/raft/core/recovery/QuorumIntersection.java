@@ -24,7 +24,7 @@ final class QuorumIntersection {
 
   private final ReplicaContext context;
   private final Replica replica;
-  private final SurveyScope scope;
+  private final QueryScope scope;
 
   /**
    * Until this time a survey waits for every voter, because an incomplete one raises the epoch
@@ -32,7 +32,7 @@ final class QuorumIntersection {
    */
   private final long absenceDeadlineMs;
 
-  QuorumIntersection(ReplicaContext context, Replica replica, SurveyScope scope) {
+  QuorumIntersection(ReplicaContext context, Replica replica, QueryScope scope) {
     this.context = context;
     this.replica = replica;
     this.scope = scope;

@@ -5,7 +5,7 @@ import io.towline.protocol.message.quorum.VoteRequest;
 import io.towline.raft.core.io.DiskTask;
 import io.towline.raft.core.io.StoredState;
 import io.towline.raft.core.io.WitnessCheck;
-import io.towline.raft.core.model.Endpoint;
+import io.towline.raft.core.model.RaftEndpoint;
 import io.towline.raft.core.model.RecoveryPhase;
 import io.towline.raft.core.model.Witness;
 import io.towline.raft.core.recovery.RecoveryState.CatchingUp;
@@ -63,7 +63,7 @@ public final class Recovery {
       generationCheck.handleVoteRequest(vote);
       return false;
     }
-    SurveyScope scope = findScope();
+    QueryScope scope = findScope();
     if (scope != null) {
       scope.recordCandidate(vote.replicaId(), LogBoundQuery.getLogEnd(vote));
     }
@@ -84,8 +84,8 @@ public final class Recovery {
 
   /** Records the address in a request from {@link QuorumRequests#buildRecoveryProbe}. */
   public void recordSenderAddress(FetchRequest request) {
-    SurveyScope scope = findScope();
-    Endpoint endpoint = scope == null ? null : context.requests().readSenderAddress(request);
+    QueryScope scope = findScope();
+    RaftEndpoint endpoint = scope == null ? null : context.requests().readSenderAddress(request);
     if (scope != null && endpoint != null) {
       scope.recordEndpoint(endpoint);
     }
@@ -100,7 +100,7 @@ public final class Recovery {
     }
   }
 
-  private @Nullable SurveyScope findScope() {
+  private @Nullable QueryScope findScope() {
     return switch (state) {
       case Surveying surveying -> surveying.epochs().getScope();
       case Unconfirmed unconfirmed -> unconfirmed.epochs().getScope();

@@ -1,7 +1,7 @@
 package io.towline.raft.core.recovery;
 
 import io.towline.raft.LogPosition;
-import io.towline.raft.core.model.Endpoint;
+import io.towline.raft.core.model.RaftEndpoint;
 import io.towline.raft.core.state.Replica;
 import io.towline.raft.core.state.ReplicaContext;
 import io.towline.raft.core.wire.ProbeResponse;
@@ -25,13 +25,13 @@ final class SmallQuorumCheck {
   private final boolean isSmall;
 
   /** By request id, the bootstrap servers that have not confirmed the voter set. */
-  private final Map<Integer, Endpoint> unconfirmedServers = new TreeMap<>();
+  private final Map<Integer, RaftEndpoint> unconfirmedServers = new TreeMap<>();
 
   /** The request ids of servers that answered with no confirmation and no other, later leader. */
   private final Set<Integer> undecidedIds = new TreeSet<>();
 
   SmallQuorumCheck(
-      ReplicaContext context, Replica replica, SurveyScope scope, QuorumIntersection coverage) {
+      ReplicaContext context, Replica replica, QueryScope scope, QuorumIntersection coverage) {
     this.context = context;
     this.replica = replica;
     this.coverage = coverage;
@@ -45,7 +45,7 @@ final class SmallQuorumCheck {
             && context.isVoter()
             && !replica.hasEmptyUnverifiedLog();
     // AdditionRules lets a sole voter add another only if its list is longer.
-    List<Endpoint> servers = context.config().bootstrapServers();
+    List<RaftEndpoint> servers = context.config().bootstrapServers();
     if (isSmall && servers.size() > voterCount) {
       unconfirmedServers.putAll(scope.getOtherEndpoints());
       unconfirmedServers.values().retainAll(servers);
@@ -95,7 +95,7 @@ final class SmallQuorumCheck {
     prober.cancel();
   }
 
-  private void recordAnswer(int requestId, Endpoint server, ProbeResponse answer) {
+  private void recordAnswer(int requestId, RaftEndpoint server, ProbeResponse answer) {
     LogPosition logEnd = answer.logEnd();
     boolean hasNoLaterRecord =
         logEnd == null ? answer.isRecovering() : logEnd.compareTo(context.log().getEnd()) <= 0;

@@ -1,7 +1,7 @@
 package io.towline.raft.core.recovery;
 
 import io.towline.raft.core.io.OutboundRequest;
-import io.towline.raft.core.model.Endpoint;
+import io.towline.raft.core.model.RaftEndpoint;
 import io.towline.raft.core.model.RecoveryPhase;
 import io.towline.raft.core.model.Voter;
 import io.towline.raft.core.model.Witness;
@@ -34,7 +34,7 @@ final class StartupCheck {
   private void sendRequests() {
     isStarted = true;
     for (Voter voter : context.getVoterSet().voters()) {
-      Endpoint endpoint = context.findPeerEndpoint(voter);
+      RaftEndpoint endpoint = context.findPeerEndpoint(voter);
       if (endpoint != null) {
         pendingCount++;
         QuorumDescription.requestDescription(

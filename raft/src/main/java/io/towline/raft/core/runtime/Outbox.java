@@ -6,7 +6,7 @@ import io.towline.raft.core.io.DiskTask;
 import io.towline.raft.core.io.InboundRequest;
 import io.towline.raft.core.io.OutboundRequest;
 import io.towline.raft.core.io.RaftEffects;
-import io.towline.raft.core.model.Endpoint;
+import io.towline.raft.core.model.RaftEndpoint;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -57,7 +57,7 @@ public final class Outbox {
 
   void send(
       int nodeId,
-      Endpoint endpoint,
+      RaftEndpoint endpoint,
       OutboundRequest.Lane lane,
       Request<?> request,
       Callbacks callbacks) {

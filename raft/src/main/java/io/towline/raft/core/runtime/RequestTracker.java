@@ -3,7 +3,7 @@ package io.towline.raft.core.runtime;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
 import io.towline.raft.core.io.OutboundRequest;
-import io.towline.raft.core.model.Endpoint;
+import io.towline.raft.core.model.RaftEndpoint;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -45,7 +45,7 @@ public final class RequestTracker {
   /** Sends {@code request}. One of the callbacks runs, unless {@link #cancel} is called first. */
   public <R extends Response> void send(
       int nodeId,
-      Endpoint endpoint,
+      RaftEndpoint endpoint,
       Request<R> request,
       Class<R> responseType,
       Consumer<R> onResponse,

@@ -1,6 +1,6 @@
 package io.towline.raft.core.state;
 
-import io.towline.raft.core.model.Endpoint;
+import io.towline.raft.core.model.RaftEndpoint;
 import io.towline.raft.core.runtime.RequestTracker;
 import java.util.List;
 
@@ -10,15 +10,15 @@ public final class Follower implements Role {
 
   private final int leaderId;
   private final RequestTracker fetches;
-  private List<Endpoint> leaderEndpoints;
+  private List<RaftEndpoint> leaderEndpoints;
   private boolean hasFetched;
   private boolean isLeaderSuspected;
   private boolean isLeaderResigned;
-  private boolean hasSeenIdleCadence;
+  private boolean hasSeenIdleInterval;
   private long waitStartMs = NOT_WAITING;
   private long leaderHighWatermark = -1;
 
-  Follower(int leaderId, List<Endpoint> leaderEndpoints, RequestTracker fetches) {
+  Follower(int leaderId, List<RaftEndpoint> leaderEndpoints, RequestTracker fetches) {
     this.leaderId = leaderId;
     this.leaderEndpoints = leaderEndpoints;
     this.fetches = fetches;
@@ -28,11 +28,11 @@ public final class Follower implements Role {
     return leaderId;
   }
 
-  public List<Endpoint> getLeaderEndpoints() {
+  public List<RaftEndpoint> getLeaderEndpoints() {
     return leaderEndpoints;
   }
 
-  void setLeaderEndpoints(List<Endpoint> leaderEndpoints) {
+  void setLeaderEndpoints(List<RaftEndpoint> leaderEndpoints) {
     this.leaderEndpoints = leaderEndpoints;
   }
 
@@ -63,12 +63,12 @@ public final class Follower implements Role {
     fetches.cancel();
   }
 
-  public boolean hasSeenIdleCadence() {
-    return hasSeenIdleCadence;
+  public boolean hasSeenIdleInterval() {
+    return hasSeenIdleInterval;
   }
 
-  public void recordIdleCadence() {
-    hasSeenIdleCadence = true;
+  public void recordIdleInterval() {
+    hasSeenIdleInterval = true;
   }
 
   public long getLeaderHighWatermark() {

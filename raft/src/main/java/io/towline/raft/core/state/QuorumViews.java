@@ -1,8 +1,8 @@
 package io.towline.raft.core.state;
 
-import io.towline.raft.core.log.ReplicaLog;
-import io.towline.raft.core.model.Endpoint;
+import io.towline.raft.core.log.RaftLog;
 import io.towline.raft.core.model.QuorumView;
+import io.towline.raft.core.model.RaftEndpoint;
 import io.towline.raft.core.model.RecoveryPhase;
 import io.towline.raft.core.model.RoleName;
 import java.util.List;
@@ -17,9 +17,9 @@ final class QuorumViews {
   static QuorumView createView(
       ReplicaContext context, Replica replica, @Nullable String recoveryStatus) {
     Role role = replica.getRole();
-    ReplicaLog log = context.log();
+    RaftLog log = context.log();
     Follower follower = replica.findFollower();
-    List<Endpoint> endpoints = follower == null ? List.of() : follower.getLeaderEndpoints();
+    List<RaftEndpoint> endpoints = follower == null ? List.of() : follower.getLeaderEndpoints();
     long highWatermark = log.getHighWatermark();
     boolean isCaughtUp =
         follower != null

@@ -4,11 +4,11 @@ import io.towline.protocol.control.ControlRecord;
 import io.towline.protocol.control.ControlRecords;
 import io.towline.raft.core.io.DiskTask;
 import io.towline.raft.core.io.OutboundRequest;
-import io.towline.raft.core.log.ReplicaLog;
+import io.towline.raft.core.log.RaftLog;
 import io.towline.raft.core.model.ElectionState;
-import io.towline.raft.core.model.Endpoint;
 import io.towline.raft.core.model.QuorumView;
 import io.towline.raft.core.model.RaftConfig;
+import io.towline.raft.core.model.RaftEndpoint;
 import io.towline.raft.core.model.RecoveryPhase;
 import io.towline.raft.core.model.ReplicaKey;
 import io.towline.raft.core.model.Voter;
@@ -33,7 +33,7 @@ public final class Replica {
 
   private final ReplicaContext context;
   private final RaftConfig config;
-  private final ReplicaLog log;
+  private final RaftLog log;
   private final ElectionTimer timer;
   private final ElectionWriter electionWriter;
   private Role role = new Role.Unattached();
@@ -233,7 +233,8 @@ public final class Replica {
       }
     }
     Follower follower = isNewEpoch ? null : findFollower();
-    List<Endpoint> endpoints = leaderId == config.localId() ? List.of() : resolveEndpoints(hint);
+    List<RaftEndpoint> endpoints =
+        leaderId == config.localId() ? List.of() : resolveEndpoints(hint);
     if (endpoints.isEmpty()) {
       if (isNewEpoch) {
         becomeUnattached(hint.epoch());
@@ -363,7 +364,7 @@ public final class Replica {
     setRole(new Role.Unattached());
   }
 
-  private void becomeFollower(int epoch, int leaderId, List<Endpoint> endpoints) {
+  private void becomeFollower(int epoch, int leaderId, List<RaftEndpoint> endpoints) {
     LOG.info("Following leader {} in epoch {}", leaderId, epoch);
     // Stock would resume a stored vote for itself as a candidacy.
     boolean isVoteKept = epoch == getEpoch() && getElection().getVotedId() != config.localId();
@@ -379,8 +380,9 @@ public final class Replica {
   }
 
   /** Returns the leader's endpoints from the hint or else the voter set; empty if unusable. */
-  private List<Endpoint> resolveEndpoints(LeaderHint hint) {
-    if (hint.leaderId() >= 0 && Endpoint.find(hint.endpoints(), config.listenerName()) != null) {
+  private List<RaftEndpoint> resolveEndpoints(LeaderHint hint) {
+    if (hint.leaderId() >= 0
+        && RaftEndpoint.find(hint.endpoints(), config.listenerName()) != null) {
       return hint.endpoints();
     }
     Voter voter = context.getVoterSet().find(hint.leaderId());

@@ -6,9 +6,9 @@ import io.towline.raft.core.io.OutboundRequest;
 import io.towline.raft.core.io.RaftEffects;
 import io.towline.raft.core.io.StoredState;
 import io.towline.raft.core.log.CommittedVotersTracker;
-import io.towline.raft.core.log.ReplicaLog;
-import io.towline.raft.core.model.Endpoint;
+import io.towline.raft.core.log.RaftLog;
 import io.towline.raft.core.model.RaftConfig;
+import io.towline.raft.core.model.RaftEndpoint;
 import io.towline.raft.core.model.ReplicaKey;
 import io.towline.raft.core.model.Voter;
 import io.towline.raft.core.model.VoterSet;
@@ -31,7 +31,7 @@ public record ReplicaContext(
     DiskQueue disk,
     Outbox outbox,
     QuorumRequests requests,
-    ReplicaLog log,
+    RaftLog log,
     CommittedVotersTracker committedVoters,
     Generations generations) {
 
@@ -39,7 +39,7 @@ public record ReplicaContext(
       RaftConfig config, StoredState stored, RaftEffects effects, long seed, ReplicaClock clock) {
     var disk = new DiskQueue(effects, clock);
     var outbox = new Outbox(effects, disk, config.timeouts().requestMs());
-    var log = new ReplicaLog(config, disk, clock, stored);
+    var log = new RaftLog(config, disk, clock, stored);
     var committedVoters = new CommittedVotersTracker(config, log, disk, stored.committedVoters());
     return new ReplicaContext(
         config,
@@ -84,19 +84,19 @@ public record ReplicaContext(
   }
 
   /** Returns the address on which this node reaches {@code voter}; null for itself or if none. */
-  public @Nullable Endpoint findPeerEndpoint(Voter voter) {
+  public @Nullable RaftEndpoint findPeerEndpoint(Voter voter) {
     return voter.nodeId() == config.localId()
         ? null
-        : Endpoint.find(voter.endpoints(), config.listenerName());
+        : RaftEndpoint.find(voter.endpoints(), config.listenerName());
   }
 
-  public @Nullable Endpoint findPeerEndpoint(int voterId) {
+  public @Nullable RaftEndpoint findPeerEndpoint(int voterId) {
     Voter voter = getVoterSet().find(voterId);
     return voter == null ? null : findPeerEndpoint(voter);
   }
 
   /** Returns the address on which this node reaches the leader of {@code follower}. */
-  public Endpoint getLeaderEndpoint(Follower follower) {
+  public RaftEndpoint getLeaderEndpoint(Follower follower) {
     return requireNonNull(
         config.findLeaderEndpoint(
             follower.getLeaderId(), follower.getLeaderEndpoints(), log.getVoterHistory()));

@@ -17,7 +17,7 @@ import io.towline.raft.core.runtime.WarningTimer;
 import io.towline.raft.core.state.Follower;
 import io.towline.raft.core.state.Replica;
 import io.towline.raft.core.state.ReplicaContext;
-import io.towline.raft.core.wire.Listeners;
+import io.towline.raft.core.wire.EndpointCodec;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -86,7 +86,7 @@ public final class MembershipClient {
             epoch,
             config.localId(),
             config.localKey().directoryId(),
-            Listeners.toListeners(local.endpoints()),
+            EndpointCodec.toListeners(local.endpoints()),
             new UpdateRaftVoterRequest.VersionRange(
                 local.minKraftVersion(), local.maxKraftVersion()));
     send(
@@ -115,7 +115,7 @@ public final class MembershipClient {
               config.timeouts().requestMs(),
               config.localId(),
               config.localKey().directoryId(),
-              Listeners.toListeners(config.localEndpoints()),
+              EndpointCodec.toListeners(config.localEndpoints()),
               /* ackWhenCommitted= */ oldLeaderEpoch == replica.getEpoch());
       send(follower, request, AddRaftVoterResponse.class, this::reportRefusal);
     }

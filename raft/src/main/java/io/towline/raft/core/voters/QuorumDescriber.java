@@ -11,7 +11,7 @@ import io.towline.raft.core.state.Leader;
 import io.towline.raft.core.state.Replica;
 import io.towline.raft.core.state.ReplicaContext;
 import io.towline.raft.core.state.VoterProgress;
-import io.towline.raft.core.wire.Listeners;
+import io.towline.raft.core.wire.EndpointCodec;
 import io.towline.raft.core.wire.MetadataPartition;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -71,7 +71,7 @@ public final class QuorumDescriber {
         voters.values().stream()
             .map(voter ->
                 new DescribeQuorumResponse.Node(
-                    voter.nodeId(), Listeners.toListeners(voter.endpoints())))
+                    voter.nodeId(), EndpointCodec.toListeners(voter.endpoints())))
             .toList());
   }
 

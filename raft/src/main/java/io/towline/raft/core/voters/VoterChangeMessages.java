@@ -1,6 +1,6 @@
 package io.towline.raft.core.voters;
 
-import io.towline.raft.core.model.Endpoint;
+import io.towline.raft.core.model.RaftEndpoint;
 import io.towline.raft.core.model.ReplicaKey;
 import io.towline.raft.core.model.VoterSet;
 import java.util.List;
@@ -19,7 +19,7 @@ final class VoterChangeMessages {
     return (isAddition ? "Add" : "Remove") + " voter request didn't include a valid voter";
   }
 
-  static String describeMissingListener(List<Endpoint> endpoints, String listenerName) {
+  static String describeMissingListener(List<RaftEndpoint> endpoints, String listenerName) {
     String listed =
         endpoints.stream()
             .map(e -> "ListenerName(%s)=%s:%d".formatted(e.listenerName(), e.host(), e.port()))

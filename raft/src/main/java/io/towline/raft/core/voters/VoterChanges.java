@@ -16,8 +16,8 @@ import io.towline.raft.core.io.InboundRequest;
 import io.towline.raft.core.io.ObserverRegistry;
 import io.towline.raft.core.io.OutboundRequest;
 import io.towline.raft.core.log.VoterRecords;
-import io.towline.raft.core.model.Endpoint;
 import io.towline.raft.core.model.RaftConfig;
+import io.towline.raft.core.model.RaftEndpoint;
 import io.towline.raft.core.model.ReplicaKey;
 import io.towline.raft.core.model.ReplicaProgress;
 import io.towline.raft.core.model.Voter;
@@ -25,7 +25,7 @@ import io.towline.raft.core.model.VoterSet;
 import io.towline.raft.core.state.Leader;
 import io.towline.raft.core.state.Replica;
 import io.towline.raft.core.state.ReplicaContext;
-import io.towline.raft.core.wire.Listeners;
+import io.towline.raft.core.wire.EndpointCodec;
 import io.towline.raft.core.wire.RequestChecks;
 import java.util.List;
 import java.util.Optional;
@@ -93,7 +93,7 @@ public final class VoterChanges {
 
   public void handleAdd(InboundRequest inbound, AddRaftVoterRequest request) {
     var key = new ReplicaKey(request.voterId(), request.voterDirectoryId());
-    List<Endpoint> endpoints = Listeners.toEndpoints(request.listeners());
+    List<RaftEndpoint> endpoints = EndpointCodec.toEndpoints(request.listeners());
     PendingChange change = admitChange(inbound, request.clusterId(), key, endpoints);
     if (change == null) {
       return;
@@ -103,7 +103,7 @@ public final class VoterChanges {
         .createTracker(OutboundRequest.Lane.CONTROL)
         .send(
             key.nodeId(),
-            requireNonNull(Endpoint.find(endpoints, config.listenerName())),
+            requireNonNull(RaftEndpoint.find(endpoints, config.listenerName())),
             ApiVersionsRequest.DEFAULT,
             ApiVersionsResponse.class,
             response -> continueAddition(change, request, response),
@@ -147,7 +147,7 @@ public final class VoterChanges {
       InboundRequest inbound,
       @Nullable String clusterId,
       ReplicaKey key,
-      @Nullable List<Endpoint> endpoints) {
+      @Nullable List<RaftEndpoint> endpoints) {
     Outcome refusal = checkRequest(clusterId, key, endpoints);
     if (refusal != null) {
       respond(inbound, refusal);
@@ -166,7 +166,7 @@ public final class VoterChanges {
 
   /** Returns a refusal that is retriable or holds in every state of the log, or null. */
   private @Nullable Outcome checkRequest(
-      @Nullable String clusterId, ReplicaKey key, @Nullable List<Endpoint> endpoints) {
+      @Nullable String clusterId, ReplicaKey key, @Nullable List<RaftEndpoint> endpoints) {
     if (RequestChecks.isOtherCluster(config, clusterId)) {
       String message = VoterChangeMessages.describeOtherCluster(clusterId, config.clusterId());
       return new Outcome(ErrorCode.INCONSISTENT_CLUSTER_ID, message);
@@ -178,7 +178,7 @@ public final class VoterChanges {
       return new Outcome(
           ErrorCode.INVALID_REQUEST, VoterChangeMessages.describeInvalidVoter(endpoints != null));
     }
-    if (endpoints != null && Endpoint.find(endpoints, config.listenerName()) == null) {
+    if (endpoints != null && RaftEndpoint.find(endpoints, config.listenerName()) == null) {
       String message =
           VoterChangeMessages.describeMissingListener(endpoints, config.listenerName());
       return new Outcome(ErrorCode.INVALID_REQUEST, message);
@@ -239,7 +239,7 @@ public final class VoterChanges {
               .formatted(laggingIds));
     } else if (change.equals(pending) && change.leader.equals(replica.getRole())) {
       LOG.info("Adding voter {}", key);
-      List<Endpoint> endpoints = Listeners.toEndpoints(request.listeners());
+      List<RaftEndpoint> endpoints = EndpointCodec.toEndpoints(request.listeners());
       var voter = new Voter(key, endpoints, range.get().minVersion(), range.get().maxVersion());
       appendVoterSet(change, context.getVoterSet().with(voter));
       if (!waitsForCommit(change)) {

@@ -6,9 +6,9 @@ import io.towline.protocol.message.quorum.UpdateRaftVoterRequest;
 import io.towline.protocol.message.quorum.UpdateRaftVoterResponse;
 import io.towline.raft.core.io.QuorumReplica;
 import io.towline.raft.core.log.VoterRecords;
-import io.towline.raft.core.model.Endpoint;
 import io.towline.raft.core.model.QuorumView;
 import io.towline.raft.core.model.RaftConfig;
+import io.towline.raft.core.model.RaftEndpoint;
 import io.towline.raft.core.model.ReplicaKey;
 import io.towline.raft.core.model.Voter;
 import io.towline.raft.core.model.VoterHistory;
@@ -17,7 +17,7 @@ import io.towline.raft.core.state.Leader;
 import io.towline.raft.core.state.Replica;
 import io.towline.raft.core.state.ReplicaContext;
 import io.towline.raft.core.state.VoterProgress;
-import io.towline.raft.core.wire.Listeners;
+import io.towline.raft.core.wire.EndpointCodec;
 import io.towline.raft.core.wire.RequestChecks;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,11 +63,11 @@ public final class VoterUpdates {
               leader,
               new Voter(
                   new ReplicaKey(request.voterId(), request.voterDirectoryId()),
-                  Listeners.toEndpoints(request.listeners()),
+                  EndpointCodec.toEndpoints(request.listeners()),
                   request.kRaftVersionFeature().minSupportedVersion(),
                   request.kRaftVersionFeature().maxSupportedVersion()));
     }
-    Endpoint endpoint = Endpoint.find(view.leaderEndpoints(), listenerName);
+    RaftEndpoint endpoint = RaftEndpoint.find(view.leaderEndpoints(), listenerName);
     return new UpdateRaftVoterResponse(
         0,
         error.code(),
@@ -156,7 +156,7 @@ public final class VoterUpdates {
 
   private ErrorCode updateVoter(Leader leader, Voter voter) {
     if (!voter.key().isComplete()
-        || Endpoint.find(voter.endpoints(), config.listenerName()) == null
+        || RaftEndpoint.find(voter.endpoints(), config.listenerName()) == null
         || voter.minKraftVersion() < 0
         || voter.minKraftVersion() > voter.maxKraftVersion()) {
       return ErrorCode.INVALID_REQUEST;

@@ -7,8 +7,8 @@ import io.towline.protocol.message.quorum.FetchSnapshotResponse;
 import io.towline.protocol.message.quorum.NodeEndpoint;
 import io.towline.protocol.message.quorum.VoteResponse;
 import io.towline.raft.core.model.ElectionState;
-import io.towline.raft.core.model.Endpoint;
 import io.towline.raft.core.model.QuorumView;
+import io.towline.raft.core.model.RaftEndpoint;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * The epoch and leader that a message reports, with any addresses of that leader. Each {@code read}
  * method takes the listener to which the request was sent, and returns null for a top-level error.
  */
-public record LeaderHint(int epoch, int leaderId, List<Endpoint> endpoints) {
+public record LeaderHint(int epoch, int leaderId, List<RaftEndpoint> endpoints) {
   public static LeaderHint createLeaderless(int epoch) {
     return new LeaderHint(epoch, ElectionState.NO_LEADER, List.of());
   }
@@ -70,7 +70,7 @@ public record LeaderHint(int epoch, int leaderId, List<Endpoint> endpoints) {
 
   /** Returns the leader's address on {@code listenerName}, if known, for a response. */
   public static List<NodeEndpoint> listLeaderEndpoint(QuorumView view, String listenerName) {
-    Endpoint endpoint = Endpoint.find(view.leaderEndpoints(), listenerName);
+    RaftEndpoint endpoint = RaftEndpoint.find(view.leaderEndpoints(), listenerName);
     return endpoint == null
         ? List.of()
         : List.of(new NodeEndpoint(view.leaderId(), endpoint.host(), endpoint.port()));
@@ -81,7 +81,7 @@ public record LeaderHint(int epoch, int leaderId, List<Endpoint> endpoints) {
     for (NodeEndpoint node : nodes) {
       if (node.nodeId() == leaderId) {
         return new LeaderHint(
-            epoch, leaderId, List.of(new Endpoint(listenerName, node.host(), node.port())));
+            epoch, leaderId, List.of(new RaftEndpoint(listenerName, node.host(), node.port())));
       }
     }
     return new LeaderHint(epoch, leaderId, List.of());

@@ -5,8 +5,8 @@ import io.towline.protocol.Uuid;
 import io.towline.protocol.extension.ControllerReport;
 import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.raft.LogPosition;
-import io.towline.raft.core.model.Endpoint;
 import io.towline.raft.core.model.QuorumView;
+import io.towline.raft.core.model.RaftEndpoint;
 import io.towline.raft.core.model.ReplicaKey;
 import io.towline.raft.core.model.Voter;
 import io.towline.raft.core.model.VoterSet;
@@ -57,7 +57,7 @@ public record ProbeResponse(
             .map(voter ->
                 new Voter(
                     new ReplicaKey(voter.nodeId(), voter.directoryId()),
-                    List.of(new Endpoint(listenerName, voter.host(), voter.port())),
+                    List.of(new RaftEndpoint(listenerName, voter.host(), voter.port())),
                     (short) 0,
                     (short) 1))
             .toList();
@@ -81,7 +81,7 @@ public record ProbeResponse(
     var voters = new ArrayList<ControllerReport.Voter>();
     if (view.canReportLog() && view.voterHistory().kraftVersion() > 0) {
       for (Voter voter : view.voterSet().voters()) {
-        Endpoint endpoint = Endpoint.find(voter.endpoints(), listenerName);
+        RaftEndpoint endpoint = RaftEndpoint.find(voter.endpoints(), listenerName);
         if (endpoint != null) {
           voters.add(
               new ControllerReport.Voter(

@@ -14,8 +14,8 @@ import io.towline.protocol.message.quorum.SnapshotId;
 import io.towline.protocol.message.quorum.VoteRequest;
 import io.towline.raft.LogPosition;
 import io.towline.raft.core.model.CommittedVoters;
-import io.towline.raft.core.model.Endpoint;
 import io.towline.raft.core.model.RaftConfig;
+import io.towline.raft.core.model.RaftEndpoint;
 import io.towline.raft.core.model.ReplicaKey;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -110,11 +110,11 @@ public final class QuorumRequests {
         voter.nodeId(),
         List.of(
             new BeginQuorumEpochRequest.Topic(MetadataPartition.TOPIC_NAME, List.of(partition))),
-        Listeners.toListeners(config.localEndpoints()));
+        EndpointCodec.toListeners(config.localEndpoints()));
   }
 
   public EndQuorumEpochRequest buildEndEpoch(
-      int epoch, List<ReplicaKey> successors, List<Endpoint> leaderEndpoints) {
+      int epoch, List<ReplicaKey> successors, List<RaftEndpoint> leaderEndpoints) {
     var partition =
         new EndQuorumEpochRequest.Partition(
             MetadataPartition.INDEX,
@@ -127,7 +127,7 @@ public final class QuorumRequests {
     return new EndQuorumEpochRequest(
         config.clusterId(),
         List.of(new EndQuorumEpochRequest.Topic(MetadataPartition.TOPIC_NAME, List.of(partition))),
-        Listeners.toListeners(leaderEndpoints));
+        EndpointCodec.toListeners(leaderEndpoints));
   }
 
   public FetchRequest buildFetch(
@@ -147,7 +147,7 @@ public final class QuorumRequests {
    * @param hasAddress whether its rack id is this node's address, which the receiver may lack
    */
   public FetchRequest buildRecoveryProbe(long generation, boolean hasAddress) {
-    Endpoint local = Endpoint.find(config.localEndpoints(), config.listenerName());
+    RaftEndpoint local = RaftEndpoint.find(config.localEndpoints(), config.listenerName());
     InetSocketAddress address =
         local == null || !hasAddress
             ? null
@@ -158,11 +158,11 @@ public final class QuorumRequests {
   }
 
   /** Returns the address in a request from {@link #buildRecoveryProbe} of this cluster, or null. */
-  public @Nullable Endpoint readSenderAddress(FetchRequest request) {
+  public @Nullable RaftEndpoint readSenderAddress(FetchRequest request) {
     GenerationReport report = GenerationReport.read(request);
     InetSocketAddress address = report == null ? null : report.address();
     return address != null && config.clusterId().equals(request.clusterId())
-        ? new Endpoint(config.listenerName(), address.getHostString(), address.getPort())
+        ? new RaftEndpoint(config.listenerName(), address.getHostString(), address.getPort())
         : null;
   }
 

@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * The log, its voter sets and its commit point. Each change applies to memory at once and reaches
  * the disk in order.
  */
-public final class ReplicaLog {
+public final class RaftLog {
   private static final long SNAPSHOT_BYTES_PER_TAIL = 16 << 20;
 
   /** A relay's children are seldom more than a few batches behind it. */
@@ -35,7 +35,7 @@ public final class ReplicaLog {
   /** A committed batch leaves the tail after one to two intervals: no live replica lags so far. */
   private static final long TAIL_EXPIRY_INTERVAL_MS = 300_000;
 
-  private static final Logger LOG = LoggerFactory.getLogger(ReplicaLog.class);
+  private static final Logger LOG = LoggerFactory.getLogger(RaftLog.class);
 
   private final RaftConfig config;
   private final DiskQueue disk;
@@ -60,7 +60,7 @@ public final class ReplicaLog {
   /** Counts truncations, so that an earlier append does not report removed records as durable. */
   private int generation;
 
-  public ReplicaLog(RaftConfig config, DiskQueue disk, ReplicaClock clock, StoredState stored) {
+  public RaftLog(RaftConfig config, DiskQueue disk, ReplicaClock clock, StoredState stored) {
     this.config = config;
     this.disk = disk;
     this.clock = clock;

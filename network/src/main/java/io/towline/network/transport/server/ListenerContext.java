@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param isForPeers whether other nodes of {@code role} connect to this listener
  */
-record Listener(
+record ListenerContext(
     Endpoint endpoint,
     Role role,
     boolean isForPeers,

@@ -15,7 +15,7 @@ import java.util.function.Consumer;
  * Reads the bytes of a response and sends it. A disk read is ordered before any later truncation,
  * so the response matches the view in which it was decided.
  */
-public final class ResponseReader {
+public final class QuorumResponseReader {
   private static final int MAX_CHUNK_BYTES = 8 << 20;
 
   private final ReplicaContext context;
@@ -23,7 +23,7 @@ public final class ResponseReader {
   private final FetchPolicy fetchPolicy;
   private final SnapshotPolicy snapshotPolicy;
 
-  public ResponseReader(ReplicaContext context) {
+  public QuorumResponseReader(ReplicaContext context) {
     this.context = context;
     outbox = context.outbox();
     fetchPolicy = new FetchPolicy(context.config());

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * Decides, for one leader epoch, which offsets its followers' progress makes safe and which changes
  * of the in-sync replicas (ISR) it calls for. The replica's lock guards it.
  */
-public final class Leadership {
+public final class ReplicationTracker {
   private final LocalBroker broker;
   private final long epochStartOffset;
   private final Followers followers;
@@ -35,7 +35,7 @@ public final class Leadership {
   boolean hasServedConsumer;
   boolean hasServedProducer;
 
-  Leadership(LocalBroker broker, int epoch, long epochStartOffset) {
+  ReplicationTracker(LocalBroker broker, int epoch, long epochStartOffset) {
     this.broker = broker;
     this.epochStartOffset = epochStartOffset;
     leaderAcknowledgedOffset = epochStartOffset;

@@ -2,7 +2,7 @@ package io.towline.raft.core.recovery;
 
 import io.towline.raft.LogPosition;
 import io.towline.raft.core.io.OutboundRequest;
-import io.towline.raft.core.model.Endpoint;
+import io.towline.raft.core.model.RaftEndpoint;
 import io.towline.raft.core.model.Voter;
 import io.towline.raft.core.model.VoterSet;
 import io.towline.raft.core.state.ReplicaContext;
@@ -19,7 +19,7 @@ import java.util.TreeMap;
  * The nodes that one recovery asks. An old dynamic log has old voters and addresses, so the scope
  * also has the voter set of the latest reported log, and every known address of a controller.
  */
-final class SurveyScope {
+final class QueryScope {
   /** Limits each collection that messages from other nodes fill. */
   private static final int MAX_NODE_COUNT = 64;
 
@@ -34,9 +34,9 @@ final class SurveyScope {
   private final Map<Integer, LogPosition> candidateEnds = new TreeMap<>();
 
   /** The bootstrap servers, then the senders of probes. */
-  private final Set<Endpoint> otherEndpoints;
+  private final Set<RaftEndpoint> otherEndpoints;
 
-  SurveyScope(ReplicaContext context) {
+  QueryScope(ReplicaContext context) {
     this.context = context;
     otherEndpoints = new LinkedHashSet<>(context.config().bootstrapServers());
   }
@@ -82,12 +82,12 @@ final class SurveyScope {
   }
 
   /** Returns, by request id, the known addresses that are neither this node's nor a voter's. */
-  Map<Integer, Endpoint> getOtherEndpoints() {
+  Map<Integer, RaftEndpoint> getOtherEndpoints() {
     var known = new HashSet<>(context.config().localEndpoints());
     getAllVoters().voters().stream().map(context::findPeerEndpoint).forEach(known::add);
-    var endpoints = new TreeMap<Integer, Endpoint>();
+    var endpoints = new TreeMap<Integer, RaftEndpoint>();
     int requestId = OutboundRequest.FIRST_BOOTSTRAP_ID;
-    for (Endpoint endpoint : otherEndpoints) {
+    for (RaftEndpoint endpoint : otherEndpoints) {
       if (!known.contains(endpoint)) {
         endpoints.put(requestId, endpoint);
       }
@@ -124,7 +124,7 @@ final class SurveyScope {
     }
   }
 
-  void recordEndpoint(Endpoint endpoint) {
+  void recordEndpoint(RaftEndpoint endpoint) {
     if (otherEndpoints.size() < MAX_NODE_COUNT) {
       otherEndpoints.add(endpoint);
     }

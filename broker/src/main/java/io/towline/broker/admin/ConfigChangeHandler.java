@@ -33,7 +33,7 @@ import java.util.stream.Stream;
  * remaining resources to the active controller. It may block, to read a key store or to ask a stock
  * broker.
  */
-record AlterConfigsHandler(
+record ConfigChangeHandler(
     Supplier<MetadataImage> images,
     BrokerConfigChecks brokerChecks,
     StockConfigCheck stockCheck,
@@ -64,7 +64,7 @@ record AlterConfigsHandler(
     List<AlterConfigsRequest.Resource> remaining =
         handleLocalResources(
             request.resources(),
-            AlterConfigsHandler::toOperations,
+            ConfigChangeHandler::toOperations,
             exchange,
             request.validateOnly(),
             local);
@@ -92,7 +92,7 @@ record AlterConfigsHandler(
             .map(converter)
             .collect(
                 Collectors.groupingBy(
-                    AlterConfigsHandler::toConfigResource, Collectors.counting()));
+                    ConfigChangeHandler::toConfigResource, Collectors.counting()));
     boolean isIncremental = exchange.api() == ApiKey.INCREMENTAL_ALTER_CONFIGS;
     var remaining = new ArrayList<T>();
     for (T original : resources) {

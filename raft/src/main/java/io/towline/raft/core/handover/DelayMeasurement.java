@@ -2,7 +2,7 @@ package io.towline.raft.core.handover;
 
 import io.towline.protocol.extension.HealthReport;
 import io.towline.protocol.message.fetch.FetchResponse;
-import io.towline.raft.core.model.Endpoint;
+import io.towline.raft.core.model.RaftEndpoint;
 import io.towline.raft.core.model.Voter;
 import io.towline.raft.core.model.VoterSet;
 import io.towline.raft.core.runtime.RequestTracker;
@@ -12,7 +12,7 @@ import java.util.Map;
 import java.util.function.ToLongFunction;
 
 /** One uninterrupted measurement of this node's round trips to the voters, and of its disk. */
-final class DelaySurvey {
+final class DelayMeasurement {
   private final ReplicaContext context;
   private final RequestTracker requests;
   private final Map<Integer, DelayWindow> roundTrips = new HashMap<>();
@@ -25,7 +25,7 @@ final class DelaySurvey {
   private long lowerBoundMs;
   private long upperBoundMs = Long.MAX_VALUE;
 
-  DelaySurvey(ReplicaContext context, RequestTracker requests) {
+  DelayMeasurement(ReplicaContext context, RequestTracker requests) {
     this.context = context;
     this.requests = requests;
     intervalStartMs = context.clock().getNowMs();
@@ -53,7 +53,7 @@ final class DelaySurvey {
       }
       long startMs = waitStartTimesMs.computeIfAbsent(voterId, _ -> nowMs);
       window.recordDelay(nowMs - startMs);
-      Endpoint endpoint = context.findPeerEndpoint(voter);
+      RaftEndpoint endpoint = context.findPeerEndpoint(voter);
       if (endpoint != null && requests.isReady(voterId)) {
         requests.send(
             voterId,

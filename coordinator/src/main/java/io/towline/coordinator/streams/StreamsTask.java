@@ -10,7 +10,7 @@ import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 
 /** One partition of the sources of one subtopology. */
-record Task(String subtopologyId, int partition) implements Comparable<Task> {
+record StreamsTask(String subtopologyId, int partition) implements Comparable<StreamsTask> {
   /** How a member runs a task. Towline assigns no warm-up task, but stock may have. */
   enum Role {
     ACTIVE,
@@ -18,39 +18,41 @@ record Task(String subtopologyId, int partition) implements Comparable<Task> {
     WARMUP
   }
 
-  static SortedMap<Task, Role> flatten(TaskAssignment assignment) {
-    var roles = new TreeMap<Task, Role>();
+  static SortedMap<StreamsTask, Role> flatten(TaskAssignment assignment) {
+    var roles = new TreeMap<StreamsTask, Role>();
     BiConsumer<List<TaskIds>, Role> adder =
         (tasks, role) ->
             tasks.forEach(ids ->
                 Arrays.stream(ids.partitions())
-                    .forEach(
-                        partition -> roles.put(new Task(ids.subtopologyId(), partition), role)));
+                    .forEach(partition ->
+                        roles.put(new StreamsTask(ids.subtopologyId(), partition), role)));
     adder.accept(assignment.warmupTasks(), Role.WARMUP);
     adder.accept(assignment.standbyTasks(), Role.STANDBY);
     adder.accept(assignment.activeTasks(), Role.ACTIVE);
     return roles;
   }
 
-  static TaskAssignment groupByRole(SortedMap<Task, Role> roles) {
+  static TaskAssignment groupByRole(SortedMap<StreamsTask, Role> roles) {
     return new TaskAssignment(
         listIds(roles, Role.ACTIVE), listIds(roles, Role.STANDBY), listIds(roles, Role.WARMUP));
   }
 
-  static List<TaskIds> listIds(SortedMap<Task, Role> roles, Role role) {
+  static List<TaskIds> listIds(SortedMap<StreamsTask, Role> roles, Role role) {
     return roles.keySet().stream()
         .filter(task -> roles.get(task) == role)
-        .collect(Collectors.groupingBy(Task::subtopologyId, TreeMap::new, Collectors.toList()))
+        .collect(
+            Collectors.groupingBy(StreamsTask::subtopologyId, TreeMap::new, Collectors.toList()))
         .entrySet()
         .stream()
         .map(entry ->
             new TaskIds(
-                entry.getKey(), entry.getValue().stream().mapToInt(Task::partition).toArray()))
+                entry.getKey(),
+                entry.getValue().stream().mapToInt(StreamsTask::partition).toArray()))
         .toList();
   }
 
   @Override
-  public int compareTo(Task other) {
+  public int compareTo(StreamsTask other) {
     int order = subtopologyId.compareTo(other.subtopologyId);
     return order != 0 ? order : Integer.compare(partition, other.partition);
   }
