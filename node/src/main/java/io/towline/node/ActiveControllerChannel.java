@@ -1,5 +1,6 @@
 package io.towline.node;
 
+import io.towline.config.concurrent.Backoff;
 import io.towline.network.ConnectionException;
 import io.towline.network.ConnectionException.Reason;
 import io.towline.network.RequestSender;
@@ -38,7 +39,7 @@ public final class ActiveControllerChannel implements ControllerChannel {
   private @Nullable InetSocketAddress address;
   private @Nullable RequestSender sender;
   private @Nullable Runnable cancelRetry;
-  private int backoffMs = MIN_BACKOFF_MS;
+  private final Backoff backoff = new Backoff(MIN_BACKOFF_MS, MAX_BACKOFF_MS);
   private boolean isClosed;
 
   public ActiveControllerChannel(QuorumLink link, String clientId) {
@@ -100,7 +101,7 @@ public final class ActiveControllerChannel implements ControllerChannel {
   }
 
   private void handleLeaderChange() {
-    backoffMs = MIN_BACKOFF_MS;
+    backoff.reset();
     sendWaiting();
   }
 
@@ -129,8 +130,7 @@ public final class ActiveControllerChannel implements ControllerChannel {
 
   private void scheduleRetry() {
     if (cancelRetry == null && !isClosed) {
-      cancelRetry = link.schedule(this::sendWaiting, backoffMs);
-      backoffMs = Math.min(2 * backoffMs, MAX_BACKOFF_MS);
+      cancelRetry = link.schedule(this::sendWaiting, backoff.recordFailure());
     }
   }
 
@@ -182,7 +182,7 @@ public final class ActiveControllerChannel implements ControllerChannel {
         retryListener.run();
         scheduleRetry();
       } else {
-        backoffMs = MIN_BACKOFF_MS;
+        backoff.reset();
         result.complete(response);
       }
     }

@@ -1,10 +1,8 @@
 package io.towline.broker.coordinator;
 
-import static java.util.Objects.requireNonNull;
-
+import io.towline.config.resource.BoundedMap;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.LinkedHashMap;
 
 /**
  * Which partitions this broker has omitted from each client's recent listings, because it did not
@@ -34,7 +32,7 @@ final class ListingHistory {
   }
 
   /** By the hash of the client id, the oldest first. */
-  private final LinkedHashMap<Integer, Listing> listings = new LinkedHashMap<>();
+  private final BoundedMap<Integer, Listing> listings = new BoundedMap<>(MAX_CLIENT_COUNT);
 
   private long servingStartMs = Long.MAX_VALUE;
 
@@ -66,11 +64,11 @@ final class ListingHistory {
       otherConnectionTimeMs =
           previous.connectionId == connectionId ? previous.otherConnectionTimeMs : previous.timeMs;
     }
-    listings.putLast(
-        clientHash, new Listing(nowMs, omissionTimesMs, connectionId, otherConnectionTimeMs));
-    if (listings.size() > MAX_CLIENT_COUNT) {
-      unknownUntilMs =
-          Math.max(unknownUntilMs, requireNonNull(listings.pollFirstEntry()).getValue().timeMs);
+    Listing evicted =
+        listings.putAndEvict(
+            clientHash, new Listing(nowMs, omissionTimesMs, connectionId, otherConnectionTimeMs));
+    if (evicted != null) {
+      unknownUntilMs = Math.max(unknownUntilMs, evicted.timeMs);
     }
   }
 

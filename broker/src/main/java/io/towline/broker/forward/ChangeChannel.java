@@ -2,6 +2,7 @@ package io.towline.broker.forward;
 
 import static java.util.Objects.requireNonNull;
 
+import io.towline.config.concurrent.Backoff;
 import io.towline.network.ConnectionException;
 import io.towline.network.Futures;
 import io.towline.node.ControllerChannel;
@@ -37,7 +38,7 @@ final class ChangeChannel {
   private final Set<PendingChange<?>> bulkQueue = new LinkedHashSet<>();
   private final Set<Attempt<?>> attempts = new LinkedHashSet<>();
   private @Nullable Runnable cancelBackoff;
-  private int backoffMs = MIN_BACKOFF_MS;
+  private final Backoff backoff = new Backoff(MIN_BACKOFF_MS, MAX_BACKOFF_MS);
   private boolean isClosed;
 
   ChangeChannel(QuorumLink link, int brokerId, ControllerChannel queries, RecentCommits commits) {
@@ -76,7 +77,7 @@ final class ChangeChannel {
   }
 
   private void handleLeaderChange() {
-    backoffMs = MIN_BACKOFF_MS;
+    backoff.reset();
     link.findLeader()
         .ifPresent(
             leader -> List.copyOf(attempts).forEach(attempt -> attempt.handleLeader(leader)));
@@ -85,8 +86,7 @@ final class ChangeChannel {
 
   private void startBackoff() {
     if (cancelBackoff == null) {
-      cancelBackoff = link.schedule(this::endBackoff, backoffMs);
-      backoffMs = Math.min(2 * backoffMs, MAX_BACKOFF_MS);
+      cancelBackoff = link.schedule(this::endBackoff, backoff.recordFailure());
     }
   }
 
@@ -196,7 +196,7 @@ final class ChangeChannel {
     private void handleOutcome(Attempt.Outcome outcome, CompletableFuture<R> response) {
       switch (outcome) {
         case ANSWERED -> {
-          backoffMs = MIN_BACKOFF_MS;
+          backoff.reset();
           if (response.isCompletedExceptionally()) {
             result.completeExceptionally(response.exceptionNow());
           } else {

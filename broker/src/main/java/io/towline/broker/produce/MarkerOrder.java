@@ -1,12 +1,10 @@
 package io.towline.broker.produce;
 
-import static java.util.Objects.requireNonNull;
-
+import io.towline.config.resource.BoundedMap;
 import io.towline.metadata.MetadataView;
 import io.towline.node.PeerCapabilities;
 import io.towline.protocol.extension.PeerVersion;
 import io.towline.protocol.message.transaction.WriteTxnMarkersRequest.Marker;
-import java.util.LinkedHashMap;
 
 /**
  * Detects a marker that may have been overtaken by its own retry. Below {@code transaction.version}
@@ -28,7 +26,7 @@ final class MarkerOrder {
   private record LatestMarker(int coordinatorEpoch, Arrival arrival) {}
 
   /** By producer id, least recently used first. */
-  private final LinkedHashMap<Long, LatestMarker> latestMarkers = new LinkedHashMap<>();
+  private final BoundedMap<Long, LatestMarker> latestMarkers = new BoundedMap<>(MAX_PRODUCER_COUNT);
 
   private long evictedArrivalMs = Long.MIN_VALUE;
 
@@ -60,11 +58,12 @@ final class MarkerOrder {
     }
     // An operator's abort has the epoch of the partition's last marker, or 0.
     if (latest == null || marker.coordinatorEpoch() >= latest.coordinatorEpoch) {
-      latestMarkers.putLast(
-          marker.producerId(), new LatestMarker(marker.coordinatorEpoch(), arrival));
-    }
-    if (latestMarkers.size() > MAX_PRODUCER_COUNT) {
-      evictedArrivalMs = requireNonNull(latestMarkers.pollFirstEntry()).getValue().arrival.timeMs;
+      LatestMarker evicted =
+          latestMarkers.putAndEvict(
+              marker.producerId(), new LatestMarker(marker.coordinatorEpoch(), arrival));
+      if (evicted != null) {
+        evictedArrivalMs = evicted.arrival.timeMs;
+      }
     }
     return true;
   }

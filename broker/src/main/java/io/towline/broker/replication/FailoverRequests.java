@@ -4,10 +4,10 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.broker.partition.LocalBroker;
 import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.leader.IsrProposal;
+import io.towline.config.resource.BoundedMap;
 import io.towline.node.ControllerChannel;
 import io.towline.protocol.extension.ReservedValues;
 import io.towline.protocol.message.cluster.AlterPartitionResponse;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
@@ -85,7 +85,8 @@ final class FailoverRequests {
 
   /** The most recently active partition is last. */
   @GuardedBy("this")
-  private final LinkedHashMap<PartitionId, ActivePartition> partitions = new LinkedHashMap<>();
+  private final BoundedMap<PartitionId, ActivePartition> partitions =
+      new BoundedMap<>(MAX_ACTIVE_PARTITION_COUNT);
 
   @GuardedBy("this")
   private long nextRoundMs = NEVER_MS;
@@ -100,10 +101,8 @@ final class FailoverRequests {
   /** Notes that {@code partition} has got records. Any thread may call {@code lastResponseMs}. */
   synchronized void recordActivity(
       FollowedPartition partition, LongSupplier lastResponseMs, long nowMs) {
-    partitions.putLast(partition.getId(), new ActivePartition(partition, lastResponseMs, nowMs));
-    if (partitions.size() > MAX_ACTIVE_PARTITION_COUNT) {
-      partitions.pollFirstEntry();
-    }
+    partitions.putAndEvict(
+        partition.getId(), new ActivePartition(partition, lastResponseMs, nowMs));
   }
 
   /** Requests the failover of the most recently active partitions whose leader may be silent. */
@@ -114,11 +113,11 @@ final class FailoverRequests {
     }
     nextRoundMs = nowMs + ROUND_INTERVAL_MS;
     partitions
-        .values()
+        .getValues()
         .removeIf(active -> !active.isPending() || nowMs - active.activityMs > MAX_ACTIVITY_AGE_MS);
     int brokerCount = Math.max(1, broker.getImage().cluster().brokers().size());
     List<ActivePartition> requested =
-        partitions.sequencedValues().reversed().stream()
+        partitions.getValues().reversed().stream()
             .filter(active ->
                 nowMs - active.lastResponseMs.getAsLong() >= MIN_SILENCE_MS
                     && nowMs - active.requestMs >= REPEAT_INTERVAL_MS)

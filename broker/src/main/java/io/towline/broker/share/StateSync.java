@@ -2,6 +2,7 @@ package io.towline.broker.share;
 
 import static java.util.Objects.requireNonNull;
 
+import io.towline.config.concurrent.Backoff;
 import io.towline.coordinator.record.ShareKey;
 import io.towline.coordinator.sharestate.StateBatches;
 import io.towline.network.Futures;
@@ -23,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A write can be repeated, so a change is never undone: it is sent until it is stored or fenced.
  */
 final class StateSync {
-  private static final long MIN_RETRY_DELAY_MS = 20;
-  private static final long MAX_RETRY_DELAY_MS = 500;
+  private static final int MIN_RETRY_DELAY_MS = 20;
+  private static final int MAX_RETRY_DELAY_MS = 500;
 
   /** The share partition. */
   interface Listener {
@@ -49,7 +50,7 @@ final class StateSync {
   private long requestedSequence;
   private long confirmedSequence;
   private boolean isRoundActive = true;
-  private long retryDelayMs;
+  private final Backoff backoff = new Backoff(MIN_RETRY_DELAY_MS, MAX_RETRY_DELAY_MS);
   private boolean isClosed;
 
   StateSync(ShareContext context, ShareKey key, int leaderEpoch, Listener listener) {
@@ -93,7 +94,7 @@ final class StateSync {
   }
 
   boolean isFailing() {
-    return retryDelayMs > 0;
+    return backoff.getDelayMs() > 0;
   }
 
   /** Returns whether closing now would lose no change. */
@@ -164,19 +165,18 @@ final class StateSync {
               }
               ErrorCode error = ErrorCode.forCode(requireNonNull(result).errorCode());
               if (error == ErrorCode.NONE) {
-                retryDelayMs = 0;
+                backoff.reset();
                 successHandler.accept(result);
               } else if (isFencing(error)) {
                 listener.handleFencing();
               } else {
-                retryDelayMs = Math.clamp(2 * retryDelayMs, MIN_RETRY_DELAY_MS, MAX_RETRY_DELAY_MS);
                 context.scheduler.schedule(
                     () -> {
                       if (!isClosed) {
                         retry.run();
                       }
                     },
-                    retryDelayMs);
+                    backoff.recordFailure());
               }
             }));
   }

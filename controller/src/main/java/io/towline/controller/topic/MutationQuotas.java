@@ -3,13 +3,13 @@ package io.towline.controller.topic;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.towline.config.Config;
+import io.towline.config.resource.BoundedMap;
 import io.towline.controller.operation.ChangeSet;
 import io.towline.controller.operation.RequestContext;
 import io.towline.metadata.ClientQuota;
 import io.towline.node.TokenBucket;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
-import java.util.LinkedHashMap;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +50,7 @@ public final class MutationQuotas {
   }
 
   private final long burstSeconds;
-  private final LinkedHashMap<Owner, TokenBucket> buckets = new LinkedHashMap<>();
+  private final BoundedMap<Owner, TokenBucket> buckets = new BoundedMap<>(MAX_BUCKET_COUNT);
 
   public MutationQuotas(Config config) {
     burstSeconds =
@@ -80,10 +80,7 @@ public final class MutationQuotas {
     TokenBucket bucket =
         Objects.requireNonNullElseGet(
             buckets.get(owner), () -> new TokenBucket(quota.value(), burstSeconds, nowNanos));
-    buckets.putLast(owner, bucket);
-    if (buckets.size() > MAX_BUCKET_COUNT) {
-      buckets.pollFirstEntry();
-    }
+    buckets.putAndEvict(owner, bucket);
     bucket.setRate(quota.value(), nowNanos);
     return new Account(bucket, nowNanos, context.version() >= strictSinceVersion);
   }

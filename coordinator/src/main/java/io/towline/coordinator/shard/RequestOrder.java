@@ -1,12 +1,10 @@
 package io.towline.coordinator.shard;
 
-import static java.util.Objects.requireNonNull;
-
+import io.towline.config.resource.BoundedMap;
 import io.towline.coordinator.record.OffsetKey;
 import io.towline.protocol.ApiKey;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -57,7 +55,7 @@ public final class RequestOrder {
       Object sender, long minSendTimeMs, int firstCorrelationId, long rewindSendTimeMs) {}
 
   /** The bound on each producer's latest request, least recently used first. */
-  private final LinkedHashMap<Object, Long> minSendTimesMs = new LinkedHashMap<>();
+  private final BoundedMap<Object, Long> minSendTimesMs = new BoundedMap<>(MAX_SENDER_COUNT);
 
   /**
    * By stored offset, since consumers without a member id share a sender but not their partitions.
@@ -97,10 +95,9 @@ public final class RequestOrder {
         || (mayHaveRetried && origin.mayPrecedeAccept && !origin.connection.isConfirmed())) {
       return origin.isRetried ? Decision.REFUSE : Decision.HOLD;
     }
-    minSendTimesMs.putLast(origin.sender, minSendTimeMs);
-    if (minSendTimesMs.size() > MAX_SENDER_COUNT) {
-      evictedSendTimeMs =
-          Math.max(evictedSendTimeMs, requireNonNull(minSendTimesMs.pollFirstEntry()).getValue());
+    Long evictedMs = minSendTimesMs.putAndEvict(origin.sender, minSendTimeMs);
+    if (evictedMs != null) {
+      evictedSendTimeMs = Math.max(evictedSendTimeMs, evictedMs);
     }
     return Decision.ADMIT;
   }

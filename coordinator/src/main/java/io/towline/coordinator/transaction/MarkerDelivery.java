@@ -1,5 +1,6 @@
 package io.towline.coordinator.transaction;
 
+import io.towline.config.concurrent.Backoff;
 import io.towline.coordinator.shard.MetadataCatchUp;
 import io.towline.coordinator.shard.ShardContext;
 import io.towline.coordinator.shard.ShardHost;
@@ -24,8 +25,8 @@ import org.slf4j.LoggerFactory;
  */
 final class MarkerDelivery {
   private static final Logger LOG = LoggerFactory.getLogger(MarkerDelivery.class);
-  private static final long MIN_RETRY_DELAY_MS = 5;
-  private static final long MAX_RETRY_DELAY_MS = 500;
+  private static final int MIN_RETRY_DELAY_MS = 5;
+  private static final int MAX_RETRY_DELAY_MS = 500;
 
   /** How often an unanswered marker is checked for a new leader. */
   private static final long LEADER_CHECK_INTERVAL_MS = 100;
@@ -49,7 +50,7 @@ final class MarkerDelivery {
   private final Runnable completion;
   private final Timers.Timer retryTimer;
   private final Map<NamedPartition, Attempt> inFlight = new HashMap<>();
-  private long retryDelayMs = MIN_RETRY_DELAY_MS;
+  private final Backoff backoff = new Backoff(MIN_RETRY_DELAY_MS, MAX_RETRY_DELAY_MS);
 
   private boolean isComplete;
   private boolean isConfirming;
@@ -167,8 +168,7 @@ final class MarkerDelivery {
     }
     attempt.partitions.forEach(partition -> inFlight.remove(partition, attempt));
     if (attempt.partitions.stream().anyMatch(id.partitions::contains)) {
-      retryTimer.restart(retryDelayMs);
-      retryDelayMs = Math.min(2 * retryDelayMs, MAX_RETRY_DELAY_MS);
+      retryTimer.restart(backoff.recordFailure());
     }
     completeIfDelivered();
   }

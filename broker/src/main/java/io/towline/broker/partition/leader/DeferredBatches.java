@@ -2,10 +2,10 @@ package io.towline.broker.partition.leader;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.broker.partition.PartitionId;
+import io.towline.config.resource.BoundedMap;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.record.RecordBatch;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 
 /**
@@ -34,7 +34,7 @@ public final class DeferredBatches {
 
   /** The time of each sender's latest refused batch, least recent first. */
   @GuardedBy("this")
-  private final LinkedHashMap<Sender, Long> refusalTimesMs = new LinkedHashMap<>();
+  private final BoundedMap<Sender, Long> refusalTimesMs = new BoundedMap<>(MAX_COUNT);
 
   /** The latest time that was evicted from {@code refusalTimesMs}. */
   @GuardedBy("this")
@@ -42,10 +42,11 @@ public final class DeferredBatches {
 
   /** Records that this broker did not append {@code batch}, for any reason. */
   public synchronized void recordRefusal(int partitionIndex, RecordBatch batch, long nowMs) {
-    refusalTimesMs.putLast(
-        new Sender(partitionIndex, batch.producerId(), batch.producerEpoch()), nowMs);
-    if (refusalTimesMs.size() > MAX_COUNT) {
-      evictedRefusalTimeMs = refusalTimesMs.pollFirstEntry().getValue();
+    Long evictedMs =
+        refusalTimesMs.putAndEvict(
+            new Sender(partitionIndex, batch.producerId(), batch.producerEpoch()), nowMs);
+    if (evictedMs != null) {
+      evictedRefusalTimeMs = evictedMs;
     }
   }
 

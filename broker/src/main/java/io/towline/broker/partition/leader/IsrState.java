@@ -1,5 +1,6 @@
 package io.towline.broker.partition.leader;
 
+import io.towline.config.concurrent.Backoff;
 import io.towline.metadata.BrokerIds;
 import io.towline.metadata.Partition;
 import io.towline.protocol.ErrorCode;
@@ -16,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * The replica's lock guards it.
  */
 final class IsrState {
-  private static final long MIN_PROPOSAL_BACKOFF_MS = 100;
-  private static final long MAX_PROPOSAL_BACKOFF_MS = 1_000;
+  private static final int MIN_PROPOSAL_BACKOFF_MS = 100;
+  private static final int MAX_PROPOSAL_BACKOFF_MS = 1_000;
 
   private final int leaderEpoch;
   private final IntToLongFunction brokerEpochFinder;
@@ -37,7 +38,8 @@ final class IsrState {
   private int partitionEpoch = -1;
   private @Nullable IsrProposal proposal;
   private long nextProposalMs = Long.MIN_VALUE;
-  private long proposalBackoffMs;
+  private final Backoff proposalBackoff =
+      new Backoff(MIN_PROPOSAL_BACKOFF_MS, MAX_PROPOSAL_BACKOFF_MS);
 
   /** The followers whose addition was refused in this partition epoch. Only they wait for that. */
   private int[] refusedIds = BrokerIds.NONE;
@@ -103,7 +105,7 @@ final class IsrState {
   void commit(Partition state) {
     members = state.isr();
     partitionEpoch = state.partitionEpoch();
-    proposalBackoffMs = 0;
+    proposalBackoff.reset();
     nextProposalMs = Long.MIN_VALUE;
     refusedIds = BrokerIds.NONE;
     // A proposal is valid for one partition epoch: it is part of this state, or it can never be.
@@ -138,13 +140,12 @@ final class IsrState {
       return null;
     }
     boolean wasExpansion = Objects.requireNonNull(proposal).members().size() > size();
-    proposalBackoffMs =
-        Math.clamp(2 * proposalBackoffMs, MIN_PROPOSAL_BACKOFF_MS, MAX_PROPOSAL_BACKOFF_MS);
+    int delayMs = proposalBackoff.recordFailure();
     if (wasExpansion) {
       refusedIds = appendProposedAdditions(refusedIds);
-      nextRefusedAdditionMs = nowMs + proposalBackoffMs;
+      nextRefusedAdditionMs = nowMs + delayMs;
     } else {
-      nextProposalMs = nowMs + proposalBackoffMs;
+      nextProposalMs = nowMs + delayMs;
     }
     proposal = null;
     return wasExpansion && hasUnansweredProposal() ? proposeRotation() : null;

@@ -3,9 +3,9 @@ package io.towline.broker.partition.leader;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.PartitionReplica;
+import io.towline.config.resource.BoundedMap;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordChecksum;
-import java.util.LinkedHashMap;
 
 /**
  * The batches that were refused as possible retries of a batch that cannot be read. Each takes the
@@ -36,7 +36,7 @@ public final class RefusedRetries {
   }
 
   @GuardedBy("this")
-  private final LinkedHashMap<Key, Refusal> refusals = new LinkedHashMap<>();
+  private final BoundedMap<Key, Refusal> refusals = new BoundedMap<>(MAX_COUNT);
 
   /** Returns the first batch with the sequence of {@code batch}, which can be that batch itself. */
   FirstAttempt recordAttempt(PartitionReplica replica, long storedOffset, RecordBatch batch) {
@@ -63,10 +63,6 @@ public final class RefusedRetries {
 
   /** Returns the first refusal of {@code key}. */
   private synchronized Refusal recordRefusal(Key key, Refusal refusal) {
-    Refusal first = refusals.computeIfAbsent(key, _ -> refusal);
-    if (refusals.size() > MAX_COUNT) {
-      refusals.pollFirstEntry();
-    }
-    return first;
+    return refusals.computeIfAbsent(key, _ -> refusal);
   }
 }

@@ -4,12 +4,12 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.producer.ProducerEntry;
+import io.towline.config.resource.BoundedMap;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.record.RecordBatch;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.LinkedHashMap;
 
 /**
  * Defers the batches of librdkafka that follow a gap in their sequences. Usually their predecessor
@@ -31,7 +31,7 @@ public final class SequenceGaps {
 
   /** The base sequence of each deferral. */
   @GuardedBy("this")
-  private final LinkedHashMap<Gap, IntList> deferrals = new LinkedHashMap<>();
+  private final BoundedMap<Gap, IntList> deferrals = new BoundedMap<>(MAX_GAP_COUNT);
 
   /**
    * Returns a retriable error if {@code batch} follows a gap that its client may still close, and
@@ -64,9 +64,6 @@ public final class SequenceGaps {
 
   private synchronized boolean tryRecordDeferral(Gap gap, int baseSequence) {
     IntList sequences = deferrals.computeIfAbsent(gap, _ -> new IntArrayList());
-    if (deferrals.size() > MAX_GAP_COUNT) {
-      deferrals.pollFirstEntry();
-    }
     if (sequences.size() >= MAX_DEFERRALS_PER_GAP
         || sequences.intStream().filter(sequence -> sequence == baseSequence).count()
             >= MAX_DEFERRALS_PER_BATCH) {

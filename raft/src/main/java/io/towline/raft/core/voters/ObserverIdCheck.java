@@ -1,5 +1,6 @@
 package io.towline.raft.core.voters;
 
+import io.towline.config.concurrent.Backoff;
 import io.towline.raft.core.io.OutboundRequest;
 import io.towline.raft.core.model.VoterSet;
 import io.towline.raft.core.recovery.QuorumDescription;
@@ -34,7 +35,7 @@ public final class ObserverIdCheck {
 
   private boolean hasRequestFailed;
   private boolean isFetchDelayed;
-  private int retryMs = MIN_RETRY_MS;
+  private final Backoff backoff = new Backoff(MIN_RETRY_MS, MAX_RETRY_MS);
 
   public ObserverIdCheck(ReplicaContext context, Replica replica) {
     this.context = context;
@@ -82,8 +83,7 @@ public final class ObserverIdCheck {
   private void handleDescription(int leaderId, @Nullable QuorumDescription description) {
     if (description == null) {
       hasRequestFailed = true;
-      requests.delayNextRequest(leaderId, retryMs);
-      retryMs = Math.min(2 * retryMs, MAX_RETRY_MS);
+      requests.delayNextRequest(leaderId, backoff.recordFailure());
     } else {
       isListedByLeader = description.hasVoter(context.config().localId());
     }
