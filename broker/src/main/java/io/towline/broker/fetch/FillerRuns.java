@@ -3,9 +3,9 @@ package io.towline.broker.fetch;
 import io.towline.protocol.Records;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.batch.Batches;
+import io.towline.storage.batch.FillerBatches;
 import io.towline.storage.log.BatchCursor;
 import io.towline.storage.log.PartitionLog;
-import io.towline.storage.segment.FillerSegments;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -30,14 +30,14 @@ final class FillerRuns {
     while (index + Batches.getSize(bytes, index) < bytes.limit()) {
       index += Batches.getSize(bytes, index);
     }
-    return FillerSegments.isFiller(RecordBatch.wrap(bytes, index));
+    return FillerBatches.isFiller(RecordBatch.wrap(bytes, index));
   }
 
   static Records removeTrailingFillers(Records records) {
     List<RecordBatch> batches = RecordBatch.split(records.toBuffer());
     return Records.concatenate(
         batches.reversed().stream()
-            .dropWhile(FillerSegments::isFiller)
+            .dropWhile(FillerBatches::isFiller)
             .map(RecordBatch::toBuffer)
             .toList()
             .reversed());
@@ -57,7 +57,7 @@ final class FillerRuns {
         break;
       }
       run.add(bytes);
-      if (sizeBytes >= MAX_RUN_BYTES || !FillerSegments.isFiller(RecordBatch.wrap(bytes))) {
+      if (sizeBytes >= MAX_RUN_BYTES || !FillerBatches.isFiller(RecordBatch.wrap(bytes))) {
         break;
       }
     }

@@ -18,15 +18,15 @@ import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.record.Compression;
 import io.towline.protocol.record.RecordBatch;
+import io.towline.storage.CorruptLogException;
 import io.towline.storage.batch.AbortedTransactions;
 import io.towline.storage.batch.Batches;
 import io.towline.storage.batch.EmptyBatches;
+import io.towline.storage.batch.FillerBatches;
 import io.towline.storage.log.BatchCursor;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.log.TransactionOutcomes;
 import io.towline.storage.log.VerifiedRead;
-import io.towline.storage.segment.CorruptLogException;
-import io.towline.storage.segment.FillerSegments;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -438,7 +438,7 @@ public final class ResponseReader {
       replica.getReads().confirmRead(log, plan.bounds().leaderEpoch());
       return bytes.hasRemaining()
           && RecordBatch.wrap(bytes).baseOffset() >= offset
-          && !FillerSegments.replacesLostRecords(RecordBatch.wrap(bytes));
+          && !FillerBatches.replacesLostRecords(RecordBatch.wrap(bytes));
     }
 
     private boolean requiresNewCopy(ReadPlan plan, Records records) {

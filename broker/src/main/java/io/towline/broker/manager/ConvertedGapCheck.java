@@ -13,9 +13,9 @@ import io.towline.protocol.ErrorCode;
 import io.towline.protocol.MalformedInputException;
 import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.record.RecordBatch;
+import io.towline.storage.batch.FillerBatches;
 import io.towline.storage.log.BatchCursor;
 import io.towline.storage.log.PartitionLog;
-import io.towline.storage.segment.FillerSegments;
 import io.towline.storage.segment.Segment;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -71,7 +71,7 @@ final class ConvertedGapCheck {
       if (segment.getMaxTimestamp() < 0) {
         ByteBuffer bytes =
             new BatchCursor(log, segment.getBaseOffset(), segment.getEndOffset()).next();
-        if (bytes != null && FillerSegments.replacesNoMarkers(RecordBatch.wrap(bytes))) {
+        if (bytes != null && FillerBatches.replacesNoMarkers(RecordBatch.wrap(bytes))) {
           return true;
         }
       }
@@ -100,9 +100,9 @@ final class ConvertedGapCheck {
         return;
       }
       RecordBatch batch = RecordBatch.wrap(bytes);
-      if (FillerSegments.replacesLostRecords(batch)) {
+      if (FillerBatches.replacesLostRecords(batch)) {
         // Recovery writes a filler of this kind only at the start of a log.
-        if (checkedOffset > log.getStartOffset() && FillerSegments.replacesNoMarkers(batch)) {
+        if (checkedOffset > log.getStartOffset() && FillerBatches.replacesNoMarkers(batch)) {
           fetchGap(batch.endOffset());
         } else {
           reportResult(false);

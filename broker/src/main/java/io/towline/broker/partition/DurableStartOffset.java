@@ -1,7 +1,7 @@
 package io.towline.broker.partition;
 
+import io.towline.storage.Revision;
 import io.towline.storage.log.PartitionLog;
-import io.towline.storage.wal.Revision;
 import org.jspecify.annotations.Nullable;
 
 /** The start offsets that a log keeps after a power loss. Its replica's lock guards it. */

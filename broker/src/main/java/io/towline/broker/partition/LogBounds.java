@@ -6,10 +6,10 @@ import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchResponse.DivergingEpoch;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.EpochCache;
+import io.towline.storage.Revision;
 import io.towline.storage.log.LogOrigin;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.segment.Segment;
-import io.towline.storage.wal.Revision;
 import java.util.List;
 import java.util.Optional;
 

@@ -11,9 +11,9 @@ import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Records;
 import io.towline.protocol.extension.ReservedValues;
 import io.towline.protocol.message.fetch.FetchRequest;
+import io.towline.storage.CorruptLogException;
 import io.towline.storage.EpochCache;
 import io.towline.storage.log.PartitionLog;
-import io.towline.storage.segment.CorruptLogException;
 import java.util.Optional;
 
 /**

@@ -3,8 +3,8 @@ package io.towline.broker.producer;
 import io.towline.protocol.MalformedInputException;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordChecksum;
+import io.towline.storage.batch.FillerBatches;
 import io.towline.storage.log.ConvertedStartState;
-import io.towline.storage.segment.FillerSegments;
 
 /**
  * Replays the deleted batches in a stock broker's segments, so that their retries are recognized.
@@ -21,7 +21,7 @@ public final class DeletedProducers implements ConvertedStartState.Builder {
 
   @Override
   public void addBatch(RecordBatch batch) {
-    if (FillerSegments.hasGap(nextOffset, batch)) {
+    if (FillerBatches.hasGap(nextOffset, batch)) {
       // A missing batch can be the marker of any open transaction.
       states.setTransactions(new PartitionTransactions());
     }

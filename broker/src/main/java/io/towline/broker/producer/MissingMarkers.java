@@ -4,10 +4,10 @@ import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.TransactionMarker;
 import io.towline.storage.batch.AbortedTransactions;
 import io.towline.storage.batch.Batches;
+import io.towline.storage.batch.FillerBatches;
 import io.towline.storage.log.BatchCursor;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.log.SegmentRewrite;
-import io.towline.storage.segment.FillerSegments;
 import io.towline.storage.segment.Segment;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -54,8 +54,8 @@ public final class MissingMarkers {
     for (ByteBuffer bytes = batches.next(); bytes != null; bytes = batches.next()) {
       RecordBatch batch = RecordBatch.wrap(bytes);
       if (batch.isControl()
-          || !FillerSegments.isFiller(batch)
-          || !FillerSegments.mayLackMarkers(batch)) {
+          || !FillerBatches.isFiller(batch)
+          || !FillerBatches.mayLackMarkers(batch)) {
         return List.of();
       }
       headers.add(batch);
@@ -89,7 +89,7 @@ public final class MissingMarkers {
     // If the gap has too few offsets, a known abort takes precedence.
     markers.addAll(presumedAborts);
     List<RecordBatch> kept =
-        FillerSegments.assignOffsets(markers, baseOffset, endOffset, log.getEpochs()::getEpochAt);
+        FillerBatches.assignOffsets(markers, baseOffset, endOffset, log.getEpochs()::getEpochAt);
     if (kept.isEmpty()) {
       return;
     }

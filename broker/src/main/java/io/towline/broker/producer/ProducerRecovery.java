@@ -2,11 +2,11 @@ package io.towline.broker.producer;
 
 import io.towline.config.resource.MemoryPool;
 import io.towline.protocol.record.RecordBatch;
+import io.towline.storage.batch.FillerBatches;
 import io.towline.storage.log.BatchCursor;
 import io.towline.storage.log.ConvertedStartState;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.log.StateSnapshot;
-import io.towline.storage.segment.FillerSegments;
 import io.towline.storage.stock.StockProducers;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -182,7 +182,7 @@ public final class ProducerRecovery {
 
   private static boolean isInLostSegment(PartitionLog log, long offset) throws IOException {
     ByteBuffer bytes = new BatchCursor(log, offset, log.getEndOffset()).next();
-    return bytes != null && FillerSegments.replacesLostRecords(RecordBatch.wrap(bytes));
+    return bytes != null && FillerBatches.replacesLostRecords(RecordBatch.wrap(bytes));
   }
 
   private static boolean hasAllRecords(PartitionLog log, long startOffset) throws IOException {
@@ -190,7 +190,7 @@ public final class ProducerRecovery {
     var batches = new BatchCursor(log, offset, log.getEndOffset());
     for (ByteBuffer bytes = batches.next(); bytes != null; bytes = batches.next()) {
       RecordBatch batch = RecordBatch.wrap(bytes);
-      if (FillerSegments.hasGap(offset, batch)) {
+      if (FillerBatches.hasGap(offset, batch)) {
         return false;
       }
       offset = batch.endOffset();

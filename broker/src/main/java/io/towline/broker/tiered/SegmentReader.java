@@ -5,10 +5,10 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.batch.AbortedTransactions;
+import io.towline.storage.batch.FillerBatches;
 import io.towline.storage.remote.RemoteSegment;
 import io.towline.storage.remote.RemoteStore;
 import io.towline.storage.remote.SparseIndexes;
-import io.towline.storage.segment.FillerSegments;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -211,7 +211,7 @@ final class SegmentReader {
   private static RemoteRange createFiller(SegmentCatalog.Span span) {
     long offset = span.endOffset() - 1;
     var filler = new byte[RecordBatch.HEADER_BYTES];
-    FillerSegments.createCompactedBatch(offset, span.segment().epochs().getEpochAt(offset))
+    FillerBatches.createCompactedBatch(offset, span.segment().epochs().getEpochAt(offset))
         .get(filler);
     return new RemoteRange(
         new SegmentBytes(span.segment(), filler.length, 0, List.of(filler)),

@@ -1,7 +1,7 @@
 package io.towline.raft.fanout;
 
 import io.towline.network.Exchange;
-import io.towline.storage.segment.CorruptLogException;
+import io.towline.storage.CorruptLogException;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.concurrent.Executor;

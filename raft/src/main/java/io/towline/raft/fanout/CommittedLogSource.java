@@ -10,7 +10,7 @@ import io.towline.raft.core.model.LogView;
 import io.towline.raft.core.model.QuorumView;
 import io.towline.raft.disk.ActiveSegment;
 import io.towline.raft.disk.SnapshotStore;
-import io.towline.storage.segment.CorruptLogException;
+import io.towline.storage.CorruptLogException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.function.LongSupplier;

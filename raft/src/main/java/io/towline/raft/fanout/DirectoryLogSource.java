@@ -14,7 +14,7 @@ import io.towline.raft.core.model.RoleName;
 import io.towline.raft.disk.ActiveSegment;
 import io.towline.raft.disk.MetadataDirectory;
 import io.towline.raft.disk.SnapshotStore;
-import io.towline.storage.segment.CorruptLogException;
+import io.towline.storage.CorruptLogException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.function.IntConsumer;

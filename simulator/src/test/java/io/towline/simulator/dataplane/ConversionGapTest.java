@@ -9,11 +9,11 @@ import io.towline.protocol.message.fetch.FetchRequestBuilder;
 import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.batch.EmptyBatches;
+import io.towline.storage.batch.FillerBatches;
 import io.towline.storage.disk.ChecksummedFile;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.log.SegmentRewrite;
 import io.towline.storage.segment.DirectoryNames;
-import io.towline.storage.segment.FillerSegments;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -173,7 +173,7 @@ class ConversionGapTest {
     if (!leaderHasRecord) {
       PartitionLog log = cluster.getBroker(2).getReplica(0).getLog();
       log.flushSegments();
-      var batches = new ArrayDeque<>(List.of(FillerSegments.createCompactedBatch(1, 0)));
+      var batches = new ArrayDeque<>(List.of(FillerBatches.createCompactedBatch(1, 0)));
       var rewrite =
           new SegmentRewrite(
               log,

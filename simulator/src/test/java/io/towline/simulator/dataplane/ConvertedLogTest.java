@@ -10,9 +10,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.record.RecordBatch;
+import io.towline.storage.CorruptLogException;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.log.TimestampedOffset;
-import io.towline.storage.segment.CorruptLogException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;

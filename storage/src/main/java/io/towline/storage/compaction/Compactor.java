@@ -2,6 +2,7 @@ package io.towline.storage.compaction;
 
 import io.towline.protocol.MalformedInputException;
 import io.towline.protocol.record.RecordBatch;
+import io.towline.storage.batch.FillerBatches;
 import io.towline.storage.batch.SequenceRun;
 import io.towline.storage.disk.Disk;
 import io.towline.storage.log.AbortScan;
@@ -13,7 +14,6 @@ import io.towline.storage.log.LogPolicy;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.log.SegmentRewrite;
 import io.towline.storage.log.TransactionOutcomes;
-import io.towline.storage.segment.FillerSegments;
 import io.towline.storage.segment.Segment;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -273,7 +273,7 @@ public final class Compactor {
       boolean keepsHeader =
           startsEpoch
               || batch.endOffset() == endOffset
-              || FillerSegments.replacesMissingSegment(batch);
+              || FillerBatches.replacesMissingSegment(batch);
       ByteBuffer kept =
           batch.isControl()
               ? markers.filterBatch(batch, keepsHeader)

@@ -7,9 +7,9 @@ import io.towline.protocol.record.RecordCursor;
 import io.towline.storage.batch.AbortedTransactions;
 import io.towline.storage.batch.Batches;
 import io.towline.storage.batch.EmptyBatches;
+import io.towline.storage.batch.FillerBatches;
 import io.towline.storage.batch.SequenceRun;
 import io.towline.storage.log.BatchCursor;
-import io.towline.storage.segment.FillerSegments;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -177,7 +177,7 @@ public final class RecordFilter {
     // Without a producer, the count is a filler's flag.
     int keptCount =
         batch.producerId() < 0
-            ? FillerSegments.getCompactedFlag(batch)
+            ? FillerBatches.getCompactedFlag(batch)
             : Math.max(0, precedingCount);
     ByteBuffer header = EmptyBatches.removeRecords(batch, keptCount);
     // Stock searches only the first segment that reaches a timestamp, so a header must not raise

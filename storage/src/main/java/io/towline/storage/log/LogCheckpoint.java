@@ -1,8 +1,8 @@
 package io.towline.storage.log;
 
 import io.towline.storage.EpochCache;
+import io.towline.storage.Revision;
 import io.towline.storage.wal.LogIdentity;
-import io.towline.storage.wal.Revision;
 
 /**
  * What a store's checkpoint says of one log, whose segments durably hold {@code flushed}.

@@ -1,6 +1,6 @@
 package io.towline.storage.log;
 
-import io.towline.storage.wal.Revision;
+import io.towline.storage.Revision;
 
 /**
  * Tracks which changes of a {@link PartitionLog} are durable, and whether it bypasses the

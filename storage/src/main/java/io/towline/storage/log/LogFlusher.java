@@ -1,8 +1,8 @@
 package io.towline.storage.log;
 
+import io.towline.storage.Revision;
 import io.towline.storage.segment.Segment;
 import io.towline.storage.segment.SegmentWriter;
-import io.towline.storage.wal.Revision;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

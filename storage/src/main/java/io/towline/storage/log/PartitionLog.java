@@ -2,6 +2,7 @@ package io.towline.storage.log;
 
 import io.towline.protocol.Uuid;
 import io.towline.storage.EpochCache;
+import io.towline.storage.Revision;
 import io.towline.storage.cache.FileCache;
 import io.towline.storage.disk.ChecksummedFile;
 import io.towline.storage.segment.IndexFile;
@@ -11,7 +12,6 @@ import io.towline.storage.segment.SegmentWriter;
 import io.towline.storage.space.FreeSpace;
 import io.towline.storage.space.SpaceUse;
 import io.towline.storage.wal.LogIdentity;
-import io.towline.storage.wal.Revision;
 import io.towline.storage.wal.WalEntry;
 import io.towline.storage.wal.WriteAheadLog;
 import java.io.IOException;

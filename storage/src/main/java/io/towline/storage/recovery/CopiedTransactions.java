@@ -4,9 +4,9 @@ import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.TransactionMarker;
 import io.towline.storage.batch.AbortedTransactions;
 import io.towline.storage.batch.EmptyBatches;
+import io.towline.storage.batch.FillerBatches;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.log.TransactionOutcomes;
-import io.towline.storage.segment.FillerSegments;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -70,7 +70,7 @@ final class CopiedTransactions {
     }
     if (batch.baseOffset() >= obsoleteOffsets.getOrDefault(batch.producerId(), Long.MAX_VALUE)) {
       return RecordBatch.wrap(
-          FillerSegments.createCompactedBatch(batch.lastOffset(), batch.leaderEpoch()));
+          FillerBatches.createCompactedBatch(batch.lastOffset(), batch.leaderEpoch()));
     }
     return aborted.contains(batch) && !local.aborted().contains(batch)
         ? RecordBatch.wrap(EmptyBatches.removeRecords(batch, 0))

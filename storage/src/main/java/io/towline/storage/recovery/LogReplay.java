@@ -1,6 +1,7 @@
 package io.towline.storage.recovery;
 
 import io.towline.storage.EpochCache;
+import io.towline.storage.Revision;
 import io.towline.storage.batch.Batches;
 import io.towline.storage.cache.FileCache;
 import io.towline.storage.log.CompactionProgress;
@@ -13,7 +14,6 @@ import io.towline.storage.segment.LogLoader;
 import io.towline.storage.segment.Segment;
 import io.towline.storage.segment.StrayMarker;
 import io.towline.storage.wal.LogIdentity;
-import io.towline.storage.wal.Revision;
 import io.towline.storage.wal.WalEntry;
 import io.towline.storage.wal.WalRegion;
 import java.io.IOException;

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.towline.protocol.MalformedInputException;
 import io.towline.protocol.record.RecordBatch;
+import io.towline.storage.batch.FillerBatches;
 import io.towline.storage.compaction.RecordFilter;
 import io.towline.storage.compaction.SupersededRecords;
 import io.towline.storage.disk.Disk;
@@ -11,7 +12,6 @@ import io.towline.storage.log.CompactionProgress;
 import io.towline.storage.log.Log;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.log.SegmentRewrite;
-import io.towline.storage.segment.FillerSegments;
 import io.towline.storage.segment.Segment;
 import io.towline.storage.space.FreeSpace;
 import io.towline.storage.space.SpaceUse;
@@ -180,11 +180,11 @@ final class SegmentRepair {
     if (batch == null || batch.baseOffset() < readOffset) {
       return null;
     }
-    hasReadFiller |= FillerSegments.replacesLostRecords(batch);
+    hasReadFiller |= FillerBatches.replacesLostRecords(batch);
     if (batch.baseOffset() >= endOffset) {
       // The copy's compaction has removed the rest, but a segment must end where the next begins.
       readOffset = endOffset;
-      return FillerSegments.createCompactedBatch(
+      return FillerBatches.createCompactedBatch(
           endOffset - 1, log.getEpochs().getEpochAt(endOffset - 1));
     }
     readOffset = batch.endOffset();

@@ -1,12 +1,12 @@
 package io.towline.storage.recovery;
 
 import io.towline.storage.EpochCache;
+import io.towline.storage.Revision;
 import io.towline.storage.disk.Disk;
 import io.towline.storage.log.CompactionProgress;
 import io.towline.storage.log.LogCheckpoint;
 import io.towline.storage.log.LogOrigin;
 import io.towline.storage.wal.LogIdentity;
-import io.towline.storage.wal.Revision;
 import io.towline.storage.wal.WalEntry;
 import io.towline.storage.wal.WalReader;
 import io.towline.storage.wal.WalRegion;

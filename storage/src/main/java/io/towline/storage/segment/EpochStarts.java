@@ -4,6 +4,7 @@ import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.EpochCache;
 import io.towline.storage.batch.Batches;
 import io.towline.storage.batch.EmptyBatches;
+import io.towline.storage.batch.FillerBatches;
 import io.towline.storage.disk.Disk;
 import io.towline.storage.disk.DiskFile;
 import java.io.IOException;
@@ -85,9 +86,9 @@ public final class EpochStarts {
       }
       if (Batches.getBaseOffset(batch, 0) > offset && epoch >= entry.epoch()) {
         ByteBuffer inserted =
-            FillerSegments.replacesLostRecords(RecordBatch.wrap(batch))
+            FillerBatches.replacesLostRecords(RecordBatch.wrap(batch))
                 ? EmptyBatches.create(offset, entry.epoch())
-                : FillerSegments.createCompactedBatch(offset, entry.epoch());
+                : FillerBatches.createCompactedBatch(offset, entry.epoch());
         return Optional.of(new Insertion(scanner.getBoundary().position(), inserted));
       }
       if (Batches.getEndOffset(batch, 0) > offset || epoch > entry.epoch()) {

@@ -1,6 +1,7 @@
 package io.towline.storage.segment;
 
 import io.towline.protocol.record.RecordBatch;
+import io.towline.storage.CorruptLogException;
 import io.towline.storage.EpochCache;
 import io.towline.storage.batch.Batches;
 import io.towline.storage.batch.Boundary;

@@ -1,5 +1,6 @@
 package io.towline.storage.segment;
 
+import io.towline.storage.CorruptLogException;
 import io.towline.storage.EpochCache;
 import io.towline.storage.batch.Batches;
 import io.towline.storage.batch.Boundary;

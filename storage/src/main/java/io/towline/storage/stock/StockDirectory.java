@@ -3,6 +3,7 @@ package io.towline.storage.stock;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.towline.storage.EpochCache;
+import io.towline.storage.Revision;
 import io.towline.storage.disk.Disk;
 import io.towline.storage.disk.Volume;
 import io.towline.storage.log.CompactionProgress;
@@ -17,7 +18,6 @@ import io.towline.storage.recovery.StoreRecovery;
 import io.towline.storage.segment.DirectoryNames;
 import io.towline.storage.segment.PartitionMetadataFile;
 import io.towline.storage.wal.LogIdentity;
-import io.towline.storage.wal.Revision;
 import io.towline.storage.wal.WalPosition;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;

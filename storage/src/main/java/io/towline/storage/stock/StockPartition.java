@@ -2,6 +2,7 @@ package io.towline.storage.stock;
 
 import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.EpochCache;
+import io.towline.storage.Revision;
 import io.towline.storage.batch.Boundary;
 import io.towline.storage.disk.Disk;
 import io.towline.storage.disk.DiskFile;
@@ -18,7 +19,6 @@ import io.towline.storage.segment.LogLoader;
 import io.towline.storage.segment.Segment;
 import io.towline.storage.segment.SegmentScanner;
 import io.towline.storage.segment.StockIndexes;
-import io.towline.storage.wal.Revision;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;

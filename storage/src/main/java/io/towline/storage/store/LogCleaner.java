@@ -1,5 +1,6 @@
 package io.towline.storage.store;
 
+import io.towline.storage.CorruptLogException;
 import io.towline.storage.compaction.CleanupGuard;
 import io.towline.storage.compaction.CompactionRound;
 import io.towline.storage.compaction.Compactor;
@@ -7,7 +8,6 @@ import io.towline.storage.compaction.PolicyConfirmation;
 import io.towline.storage.compaction.Retention;
 import io.towline.storage.disk.Disk;
 import io.towline.storage.log.PartitionLog;
-import io.towline.storage.segment.CorruptLogException;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;

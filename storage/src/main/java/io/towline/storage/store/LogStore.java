@@ -1,6 +1,7 @@
 package io.towline.storage.store;
 
 import io.towline.protocol.Uuid;
+import io.towline.storage.CorruptLogException;
 import io.towline.storage.cache.FileCache;
 import io.towline.storage.compaction.CleanupGuard;
 import io.towline.storage.disk.Disk;
@@ -11,7 +12,6 @@ import io.towline.storage.recovery.Checkpoint;
 import io.towline.storage.recovery.RemoteCopy;
 import io.towline.storage.recovery.RepairQueue;
 import io.towline.storage.recovery.StoreRecovery;
-import io.towline.storage.segment.CorruptLogException;
 import io.towline.storage.segment.DirectoryNames;
 import io.towline.storage.segment.IndexFile;
 import io.towline.storage.segment.StrayMarker;

@@ -1,11 +1,11 @@
 package io.towline.storage.store;
 
+import io.towline.storage.CorruptLogException;
 import io.towline.storage.batch.Batches;
 import io.towline.storage.disk.Disk;
 import io.towline.storage.disk.DiskFile;
 import io.towline.storage.log.BatchCursor;
 import io.towline.storage.log.PartitionLog;
-import io.towline.storage.segment.CorruptLogException;
 import io.towline.storage.segment.DirectoryNames;
 import io.towline.storage.segment.PartitionMetadataFile;
 import io.towline.storage.segment.Segment;

@@ -2,7 +2,8 @@ package io.towline.storage.wal;
 
 import io.towline.protocol.WireReader;
 import io.towline.protocol.WireWriter;
-import io.towline.storage.segment.CorruptLogException;
+import io.towline.storage.CorruptLogException;
+import io.towline.storage.Revision;
 import java.nio.ByteBuffer;
 
 /** One change in the write-ahead log. */

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.towline.protocol.record.RecordBatch;
-import io.towline.storage.segment.CorruptLogException;
+import io.towline.storage.CorruptLogException;
 import io.towline.storage.store.LogStore;
 import java.io.IOException;
 import java.nio.file.Files;

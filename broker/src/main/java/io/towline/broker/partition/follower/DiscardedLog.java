@@ -2,13 +2,13 @@ package io.towline.broker.partition.follower;
 
 import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.EpochCache;
+import io.towline.storage.Revision;
 import io.towline.storage.batch.AbortedTransactions;
+import io.towline.storage.batch.FillerBatches;
 import io.towline.storage.log.PartitionLog;
-import io.towline.storage.segment.FillerSegments;
 import io.towline.storage.store.LogStore;
 import io.towline.storage.store.StrayComparison;
 import io.towline.storage.store.StrayCopy;
-import io.towline.storage.wal.Revision;
 import java.util.Map;
 
 /**
@@ -29,7 +29,7 @@ record DiscardedLog(
     int leaderEpoch) {
   /** Returns whether the leader may have lost records of this log, which {@code batch} replaces. */
   boolean mayHaveOnlyCopy(RecordBatch batch, long previousEndOffset) {
-    return previousEndOffset < end.endOffset() && FillerSegments.replacesLostRecords(batch);
+    return previousEndOffset < end.endOffset() && FillerBatches.replacesLostRecords(batch);
   }
 
   /** Requires that {@code copy} has reached its leader's high watermark. */

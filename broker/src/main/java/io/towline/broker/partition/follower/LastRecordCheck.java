@@ -5,7 +5,7 @@ import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchRequestBuilder;
 import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.record.RecordBatch;
-import io.towline.storage.segment.FillerSegments;
+import io.towline.storage.batch.FillerBatches;
 import java.util.List;
 
 /**
@@ -68,7 +68,7 @@ record LastRecordCheck(FetchRequest.Partition endPosition, Step step) {
     RecordBatch next = batches.getFirst();
     return next.baseOffset() > getCheckedOffset()
             && next.leaderEpoch() > endPosition.lastFetchedEpoch()
-            && !FillerSegments.replacesLostRecords(next)
+            && !FillerBatches.replacesLostRecords(next)
         ? Result.COMPACTED
         : Result.COMPARABLE;
   }

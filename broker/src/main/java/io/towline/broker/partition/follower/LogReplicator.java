@@ -15,11 +15,11 @@ import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.EpochCache;
+import io.towline.storage.Revision;
+import io.towline.storage.batch.FillerBatches;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.log.RemotePrefix;
-import io.towline.storage.segment.FillerSegments;
 import io.towline.storage.stock.StockProducers;
-import io.towline.storage.wal.Revision;
 import java.util.List;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -152,7 +152,7 @@ public final class LogReplicator {
       }
       strays.checkBatch(batch);
       if (overlaps
-          || (FillerSegments.hasGap(log.getEndOffset(), batch)
+          || (FillerBatches.hasGap(log.getEndOffset(), batch)
               && !logCopy.allowsGap(log.getEndOffset(), leaderEpoch, response.highWatermark()))) {
         if (!strays.saveLogBeforeNewCopy(batch, leaderEpoch, getProducers().getTransactions())) {
           return new FetchOutcome.Unapplied("the log is being saved as a stray before a new copy");
@@ -176,7 +176,7 @@ public final class LogReplicator {
       if (log.getStartOffset() == log.getEndOffset()) {
         getProducers().getTransactions().markBatchesDeleted();
       }
-      if (FillerSegments.hasGap(log.getEndOffset(), batch)) {
+      if (FillerBatches.hasGap(log.getEndOffset(), batch)) {
         getProducers().getTransactions().removeOpenWithoutBatches();
       }
       if (batch.baseOffset() > log.getEndOffset() && broker.isStockBroker(leaderId)) {

@@ -2,9 +2,9 @@ package io.towline.broker.partition.follower;
 
 import io.towline.broker.producer.PartitionTransactions;
 import io.towline.protocol.record.RecordBatch;
+import io.towline.storage.batch.FillerBatches;
 import io.towline.storage.log.LogOrigin;
 import io.towline.storage.log.PartitionLog;
-import io.towline.storage.segment.FillerSegments;
 import io.towline.storage.store.LogStore;
 import io.towline.storage.store.StrayCopy;
 import java.util.ArrayList;
@@ -85,7 +85,7 @@ public final class LogStrays {
   boolean saveLogBeforeNewCopy(
       RecordBatch batch, int leaderEpoch, PartitionTransactions transactions) {
     // Such a filler, or any gap without compaction, shows that the leader may have lost segments.
-    if (FillerSegments.replacesLostRecords(batch) || !log.getPolicy().compacts()) {
+    if (FillerBatches.replacesLostRecords(batch) || !log.getPolicy().compacts()) {
       return saveCommittedRecords(log.getStartOffset(), "its leader has a gap");
     }
     resolveDiscardedLogs(leaderEpoch, /* isCopyComplete= */ false);

@@ -1,9 +1,9 @@
 package io.towline.broker.partition.leader;
 
 import io.towline.protocol.record.RecordBatch;
+import io.towline.storage.batch.FillerBatches;
 import io.towline.storage.log.BatchCursor;
 import io.towline.storage.log.PartitionLog;
-import io.towline.storage.segment.FillerSegments;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.concurrent.Executor;
@@ -70,7 +70,7 @@ final class LostRecordScan {
           return;
         }
         RecordBatch batch = RecordBatch.wrap(bytes);
-        if (FillerSegments.replacesLostRecords(batch)) {
+        if (FillerBatches.replacesLostRecords(batch)) {
           LOG.error(
               "Stock broker {} must copy {} again, but may have the only copy of records up to offset {}, and cannot replicate it. Stop that broker, move its directory of the partition out of log.dirs, and start it",
               followerId,

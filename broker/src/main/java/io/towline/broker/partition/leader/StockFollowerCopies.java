@@ -9,8 +9,8 @@ import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Records;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.batch.Batches;
+import io.towline.storage.batch.FillerBatches;
 import io.towline.storage.log.PartitionLog;
-import io.towline.storage.segment.FillerSegments;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -48,8 +48,8 @@ public record StockFollowerCopies(
     for (ByteBuffer bytes : Batches.listBuffers(records)) {
       for (RecordBatch batch : RecordBatch.split(bytes)) {
         // Without compaction, the tombstones in a filler's gap have no effect.
-        if (FillerSegments.hasGap(offset, batch)
-            && (getLog().getPolicy().compacts() || !FillerSegments.isFiller(batch))
+        if (FillerBatches.hasGap(offset, batch)
+            && (getLog().getPolicy().compacts() || !FillerBatches.isFiller(batch))
             && !follower.copy.allowsGap(offset, leaderEpoch, getLog().getHighWatermark())) {
           requireNoLostRecords(follower, getLog().getStartOffset(), fetchOffset);
           LOG.info(
@@ -96,7 +96,7 @@ public record StockFollowerCopies(
   }
 
   private boolean mayStartWithLostMarkers(Records records) {
-    return FillerSegments.replacesLostRecords(
+    return FillerBatches.replacesLostRecords(
             RecordBatch.wrap(Batches.listBuffers(records).getFirst()))
         && broker.getImage().getTopic(TopicNames.TRANSACTION_STATE) != null;
   }

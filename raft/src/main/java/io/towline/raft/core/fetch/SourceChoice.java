@@ -1,6 +1,6 @@
 package io.towline.raft.core.fetch;
 
-import io.towline.raft.FetchSources;
+import io.towline.raft.core.model.FetchSources;
 import io.towline.raft.core.model.RaftEndpoint;
 import io.towline.raft.core.model.Voter;
 import io.towline.raft.core.model.VoterSet;

@@ -1,4 +1,4 @@
-package io.towline.storage.segment;
+package io.towline.storage;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -7,13 +7,13 @@ import org.jspecify.annotations.Nullable;
 /** Stored bytes are not what was written. */
 public final class CorruptLogException extends IOException {
   /** The index file that lets recovery skip the corrupt bytes, if they are in a segment. */
-  final transient @Nullable Path indexFile;
+  private final transient @Nullable Path indexFile;
 
   public CorruptLogException(String message) {
     this(message, null);
   }
 
-  CorruptLogException(String message, @Nullable Path indexFile) {
+  public CorruptLogException(String message, @Nullable Path indexFile) {
     super(message);
     this.indexFile = indexFile;
   }

@@ -1,8 +1,7 @@
-package io.towline.storage.wal;
+package io.towline.storage;
 
 import io.towline.protocol.WireReader;
 import io.towline.protocol.WireWriter;
-import io.towline.storage.EpochCache;
 
 /**
  * The extent of a log after a number of changes.

@@ -1,7 +1,6 @@
-package io.towline.raft;
+package io.towline.raft.core.model;
 
 import io.towline.protocol.Uuid;
-import io.towline.raft.core.model.RaftEndpoint;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
