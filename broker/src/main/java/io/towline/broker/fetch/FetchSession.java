@@ -483,7 +483,7 @@ final class FetchSession implements FollowerSession {
         return true;
       }
       if (plan.hasRecords()) {
-        missingBytes -= ResponseReader.estimateBytes(plan, (int) missingBytes);
+        missingBytes -= plan.estimateBytes((int) missingBytes);
       }
     }
     return missingBytes <= 0;

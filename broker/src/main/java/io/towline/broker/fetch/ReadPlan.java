@@ -1,11 +1,17 @@
 package io.towline.broker.fetch;
 
+import static java.util.Objects.requireNonNull;
+
 import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.ReadBounds;
 import io.towline.broker.partition.RemoteLogs;
 import io.towline.broker.partition.Throttle;
 import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Records;
 import io.towline.protocol.message.fetch.FetchRequest;
+import io.towline.protocol.record.RecordBatch;
+import io.towline.storage.batch.Batches;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,5 +71,37 @@ record ReadPlan(
         && preferredReplicaId < 0
         && (remoteRange == null || !remoteRange.isEmpty())
         && (throttle == null || throttle.getDelayMs() == 0);
+  }
+
+  /**
+   * Returns the bytes that count toward {@code minBytes}, or {@code limit} if they are at least
+   * that.
+   */
+  int estimateBytes(int limit) {
+    if (limit <= RecordBatch.HEADER_BYTES) {
+      return limit;
+    }
+    if (remoteRange != null) {
+      return limit;
+    }
+    Records cached =
+        requireNonNull(replica)
+            .getLog()
+            .readCached(
+                position.fetchOffset(), bounds.maxOffset(), position.partitionMaxBytes(), true);
+    // An uncached fetchOffset is far from the log end, so the poll ends immediately.
+    if (cached == null) {
+      return limit;
+    }
+    // A read that stops at partitionMaxBytes or at the end of a segment cannot grow.
+    return endsBefore(cached, bounds.maxOffset())
+        ? Math.max(cached.sizeBytes(), position.partitionMaxBytes())
+        : cached.sizeBytes();
+  }
+
+  private static boolean endsBefore(Records records, long offset) {
+    ByteBuffer lastBuffer = Batches.listBuffers(records).getLast().slice();
+    return lastBuffer.hasRemaining()
+        && RecordBatch.split(lastBuffer).getLast().endOffset() < offset;
   }
 }

@@ -2,13 +2,10 @@ package io.towline.broker.fetch;
 
 import static java.util.Objects.requireNonNull;
 
-import io.towline.broker.partition.LeaderHint;
 import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.ReadBounds;
 import io.towline.broker.partition.RemoteLogs;
 import io.towline.broker.partition.Replicas;
-import io.towline.broker.partition.TrafficCounters;
-import io.towline.metadata.Topic;
 import io.towline.network.MemoryLimitException;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
@@ -20,9 +17,7 @@ import io.towline.protocol.record.Compression;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.CorruptLogException;
 import io.towline.storage.batch.AbortedTransactions;
-import io.towline.storage.batch.Batches;
 import io.towline.storage.batch.EmptyBatches;
-import io.towline.storage.batch.FillerBatches;
 import io.towline.storage.log.BatchCursor;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.log.TransactionOutcomes;
@@ -30,12 +25,8 @@ import io.towline.storage.log.VerifiedRead;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Executor;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,14 +39,11 @@ public final class ResponseReader {
   private static final Logger LOG = LoggerFactory.getLogger(ResponseReader.class);
   private static final int FIRST_ZSTD_VERSION = 10;
   private static final int LAST_KAFKA_GO_VERSION = 10;
-  private static final int FIRST_STORAGE_ERROR_VERSION = 6;
-  private static final int FIRST_LEADER_HINT_VERSION = 16;
 
   /** Below this size, a copy costs less than a system call of its own. */
   private static final int MIN_FILE_REGION_BYTES = 64 << 10;
 
   private final Replicas replicas;
-  private final TrafficCounters traffic;
   private final Executor followerDiskExecutor;
   private final Executor consumerDiskExecutor;
   private final int maxResponseBytes;
@@ -66,46 +54,9 @@ public final class ResponseReader {
       Executor consumerDiskExecutor,
       int maxResponseBytes) {
     this.replicas = replicas;
-    traffic = replicas.getBroker().getTraffic();
     this.followerDiskExecutor = followerDiskExecutor;
     this.consumerDiskExecutor = consumerDiskExecutor;
     this.maxResponseBytes = maxResponseBytes;
-  }
-
-  /**
-   * Returns the bytes of {@code plan} that count toward {@code minBytes}, or {@code limit} if they
-   * are at least that.
-   */
-  static int estimateBytes(ReadPlan plan, int limit) {
-    if (limit <= RecordBatch.HEADER_BYTES) {
-      return limit;
-    }
-    if (plan.remoteRange() != null) {
-      return limit;
-    }
-    FetchRequest.Partition position = plan.position();
-    Records cached =
-        requireNonNull(plan.replica())
-            .getLog()
-            .readCached(
-                position.fetchOffset(),
-                plan.bounds().maxOffset(),
-                position.partitionMaxBytes(),
-                true);
-    // An uncached fetchOffset is far from the log end, so the poll ends immediately.
-    if (cached == null) {
-      return limit;
-    }
-    // A read that stops at partitionMaxBytes or at the end of a segment cannot grow.
-    return endsBefore(cached, plan.bounds().maxOffset())
-        ? Math.max(cached.sizeBytes(), position.partitionMaxBytes())
-        : cached.sizeBytes();
-  }
-
-  private static boolean endsBefore(Records records, long offset) {
-    ByteBuffer lastBuffer = Batches.listBuffers(records).getLast().slice();
-    return lastBuffer.hasRemaining()
-        && RecordBatch.split(lastBuffer).getLast().endOffset() < offset;
   }
 
   /**
@@ -144,10 +95,9 @@ public final class ResponseReader {
     /** A follower without a session is catching up, and no producer waits for it. */
     private final boolean isCatchUp;
 
-    private final boolean acceptsFollower;
     private final FetchOrigin fetcher;
-    private final Map<SessionEntry.Key, FetchResponse.Topic> topics = new LinkedHashMap<>();
-    private List<FetchResponse.NodeEndpoint> endpoints = List.of();
+    private final ResponseContent content;
+    private final DivergenceChecks divergence;
     private int nextIndex;
     private int remainingBytes;
     private boolean hasRecords;
@@ -162,11 +112,12 @@ public final class ResponseReader {
       this.sessionId = sessionId;
       this.plans = plans;
       this.fetcher = fetcher;
-      acceptsFollower = replicas.getBroker().getFollowerReads().appliesTo(request);
+      content = new ResponseContent(replicas, request, fetcher);
       readsCommitted = request.isolationLevel() != 0;
       senderId = request.getSenderId();
       isConsumer = senderId == -1;
       isStockFollower = senderId >= 0 && replicas.getBroker().isStockBroker(senderId);
+      divergence = new DivergenceChecks(senderId, isStockFollower);
       isCatchUp = senderId >= 0 && sessionId == FetchSession.NO_SESSION_ID;
       requestMaxBytes = request.maxBytes();
       remainingBytes = Math.min(requestMaxBytes, maxResponseBytes);
@@ -188,8 +139,8 @@ public final class ResponseReader {
         // block.
         try (Closeable _ = mayBlock ? this::closeFileRead : null) {
           int lastFetchedEpoch = plan.position().lastFetchedEpoch();
-          boolean mustVerify = mustVerifyLastRecord(plan);
-          if (mustVerify && mayBlock && isLastRecordCompacted(plan)) {
+          boolean mustVerify = divergence.mustVerifyLastRecord(plan);
+          if (mustVerify && mayBlock && DivergenceChecks.isLastRecordCompacted(plan)) {
             // The follower then meets that gap, and copies the log again.
             long offset = plan.position().fetchOffset() - 1;
             addPartition(
@@ -202,7 +153,7 @@ public final class ResponseReader {
                 .execute(() -> run(true));
             return;
           }
-          if (requiresNewCopy(plan, records)) {
+          if (divergence.requiresNewCopy(plan, records)) {
             addPartition(plan, plan.bounds().withDivergence(lastFetchedEpoch, 0), Records.EMPTY);
           } else if (plan.mustReport() || records.sizeBytes() > 0) {
             addPartition(plan, plan.bounds(), replaceWithFileRegion(plan, records));
@@ -228,11 +179,7 @@ public final class ResponseReader {
           addPartition(plan, ReadBounds.ofError(ErrorCode.KAFKA_STORAGE_ERROR), Records.EMPTY);
         }
       }
-      fetcher
-          .responder()
-          .accept(
-              new FetchResponse(
-                  0, ErrorCode.NONE.code(), sessionId, List.copyOf(topics.values()), endpoints));
+      fetcher.responder().accept(content.toResponse(sessionId));
     }
 
     /** Returns null if the read needs the disk and must not block. */
@@ -407,49 +354,6 @@ public final class ResponseReader {
       return new Records.Memory(bytes.flip());
     }
 
-    /**
-     * Whether a follower may end with uncommitted records, exactly where its last epoch ends in
-     * this log. If that is the end of a gap, the next epoch may have started inside it: stock and
-     * earlier releases keep no batch at an epoch's start.
-     */
-    private boolean mustVerifyLastRecord(ReadPlan plan) {
-      FetchRequest.Partition position = plan.position();
-      long offset = position.fetchOffset();
-      if (senderId < 0
-          || plan.bounds().isRefusal()
-          || plan.bounds().maxOffset() <= offset
-          || !(isStockFollower || position.highWatermark() < offset)) {
-        return false;
-      }
-      PartitionReplica replica = requireNonNull(plan.replica());
-      PartitionLog log = replica.getLog();
-      return log.getPolicy().compacts()
-          && offset > log.getStartOffset()
-          && position.lastFetchedEpoch() >= 0
-          && log.getEpochs().getEpochAt(offset) > position.lastFetchedEpoch()
-          && replica.getReads().mayTruncateFollower(senderId, plan.bounds().leaderEpoch(), offset);
-    }
-
-    private static boolean isLastRecordCompacted(ReadPlan plan) throws IOException {
-      PartitionReplica replica = requireNonNull(plan.replica());
-      PartitionLog log = replica.getLog();
-      long offset = plan.position().fetchOffset();
-      ByteBuffer bytes = log.read(offset - 1, Long.MAX_VALUE, 1, true);
-      replica.getReads().confirmRead(log, plan.bounds().leaderEpoch());
-      return bytes.hasRemaining()
-          && RecordBatch.wrap(bytes).baseOffset() >= offset
-          && !FillerBatches.replacesLostRecords(RecordBatch.wrap(bytes));
-    }
-
-    private boolean requiresNewCopy(ReadPlan plan, Records records) {
-      return isStockFollower
-          && records.sizeBytes() > 0
-          && requireNonNull(plan.replica())
-              .getReads()
-              .requiresNewCopy(
-                  senderId, plan.bounds().leaderEpoch(), plan.position().fetchOffset(), records);
-    }
-
     private void addRestart(ReadPlan plan) {
       if (hasRecords && remainingBytes == 0) {
         // Without the start offset, the follower asks again.
@@ -466,73 +370,7 @@ public final class ResponseReader {
     }
 
     private void addPartition(ReadPlan plan, ReadBounds bounds, Records records) {
-      traffic.recordFetch(plan.replica(), isConsumer, bounds.error(), records.sizeBytes());
-      if (plan.preferredReplicaId() >= 0) {
-        fetcher
-            .confirmations()
-            .getRedirects()
-            .recordRedirect(
-                requireNonNull(plan.replica()).getId(),
-                plan.position().fetchOffset(),
-                fetcher.scheduler());
-      }
-      SessionEntry.Key key = plan.key();
-      ErrorCode error =
-          bounds.error() == ErrorCode.KAFKA_STORAGE_ERROR
-                  && fetcher.version() < FIRST_STORAGE_ERROR_VERSION
-              ? ErrorCode.NOT_LEADER_OR_FOLLOWER
-              : bounds.error();
-      // Some clients keep only one of the elements that name the same topic.
-      topics
-          .computeIfAbsent(
-              new SessionEntry.Key(key.topic(), key.topicId(), 0),
-              _ -> new FetchResponse.Topic(key.topic(), key.topicId(), new ArrayList<>()))
-          .partitions()
-          .add(
-              new FetchResponse.Partition(
-                  key.index(),
-                  error.code(),
-                  bounds.highWatermark(),
-                  bounds.lastStableOffset(),
-                  bounds.startOffset(),
-                  plan.replica() == null || (readsCommitted && error == ErrorCode.NONE)
-                      ? abortedTransactions
-                      : null,
-                  selectPreferredReplica(plan, error),
-                  records,
-                  bounds.divergingEpoch(),
-                  addLeaderHint(key, error),
-                  FetchResponse.SnapshotId.NONE));
-    }
-
-    /**
-     * After an error alone, librdkafka 2.0 keeps fetching from its follower for up to 5 minutes.
-     */
-    private int selectPreferredReplica(ReadPlan plan, ErrorCode error) {
-      if (!acceptsFollower || error != ErrorCode.NOT_LEADER_OR_FOLLOWER) {
-        return plan.preferredReplicaId();
-      }
-      Topic topic = replicas.findTopic(plan.key().topic(), plan.key().topicId());
-      LeaderHint hint =
-          topic == null
-              ? null
-              : replicas.findLeaderHint(
-                  error, topic.id(), plan.key().index(), fetcher.listenerName());
-      return hint == null || hint.leaderId() == replicas.getBroker().getId() ? -1 : hint.leaderId();
-    }
-
-    private FetchResponse.CurrentLeader addLeaderHint(SessionEntry.Key key, ErrorCode error) {
-      LeaderHint hint =
-          replicas.findLeaderHint(error, key.topicId(), key.index(), fetcher.listenerName());
-      if (hint == null || fetcher.version() < FIRST_LEADER_HINT_VERSION) {
-        return FetchResponse.CurrentLeader.NONE;
-      }
-      var endpoint =
-          new FetchResponse.NodeEndpoint(hint.leaderId(), hint.host(), hint.port(), hint.rack());
-      if (!endpoints.contains(endpoint)) {
-        endpoints = Stream.concat(endpoints.stream(), Stream.of(endpoint)).toList();
-      }
-      return new FetchResponse.CurrentLeader(hint.leaderId(), hint.leaderEpoch());
+      content.addPartition(plan, bounds, records, abortedTransactions);
     }
   }
 }
