@@ -1,5 +1,6 @@
 package io.towline.broker.tiered;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -7,26 +8,29 @@ import io.towline.broker.partition.LocalBroker;
 import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.PartitionReplica;
 import io.towline.network.Futures;
+import io.towline.protocol.ApiException;
+import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.data.ListOffsetsRequest;
 import io.towline.storage.EpochCache;
 import io.towline.storage.log.RemotePrefix;
 import io.towline.storage.remote.RemoteSegment;
-import io.towline.storage.remote.RemoteStore;
-import io.towline.storage.stock.LeaderEpochFile;
 import io.towline.storage.stock.StockProducers;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Lets a follower skip what its leader has only in the remote store. It takes the leader epochs and
- * the producers from the remote segment that precedes the leader's local records. Thread-safe.
+ * Lets a follower skip what its leader has only in the remote store. It takes the leader epochs
+ * from the leader, and the producers from the remote segment that precedes the leader's local
+ * records. Thread-safe.
  */
 final class FollowerRebuild {
   private static final Logger LOG = LoggerFactory.getLogger(FollowerRebuild.class);
@@ -36,12 +40,15 @@ final class FollowerRebuild {
    * The leader's log has the records of {@code segment} up to {@code endOffset}, if it has their
    * epoch that long.
    */
-  private record Candidate(RemoteSegment segment, long endOffset) {}
+  private record Candidate(RemoteSegment segment, long endOffset) {
+    int getLastEpoch() {
+      return segment.epochs().getEpochAt(endOffset - 1);
+    }
+  }
 
   private final LocalBroker broker;
   private final LeaderRequests requests;
   private final MetadataTopic metadata;
-  private final SegmentReader reader;
   private final RemoteProducers producers;
   private final Set<PartitionId> runningIds = ConcurrentHashMap.newKeySet();
 
@@ -49,12 +56,10 @@ final class FollowerRebuild {
       LocalBroker broker,
       LeaderRequests requests,
       MetadataTopic metadata,
-      SegmentReader reader,
       RemoteProducers producers) {
     this.broker = broker;
     this.requests = requests;
     this.metadata = metadata;
-    this.reader = reader;
     this.producers = producers;
   }
 
@@ -76,16 +81,8 @@ final class FollowerRebuild {
                     .thenCompose(catalog ->
                         selectCandidate(
                                 leader, listCandidates(catalog, localStartOffset).iterator())
-                            .thenCompose(candidate ->
-                                requests
-                                    .listOffset(leader, ListOffsetsRequest.EARLIEST)
-                                    .thenCompose(startOffset ->
-                                        restartLog(
-                                            replica,
-                                            leaderEpoch,
-                                            catalog,
-                                            candidate,
-                                            startOffset)))));
+                            .thenCompose(
+                                candidate -> restartLog(replica, leader, catalog, candidate))));
     Futures.handleResult(
         rebuild,
         (_, failure) -> {
@@ -122,54 +119,95 @@ final class FollowerRebuild {
     }
     Candidate candidate = candidates.next();
     return requests
-        .findEpochEnd(leader, candidate.segment.epochs().getEpochAt(candidate.endOffset - 1))
-        .thenCompose(endOffset ->
-            endOffset >= candidate.endOffset
+        .findEpochEnd(leader, candidate.getLastEpoch())
+        .thenCompose(end ->
+            end.epoch() == candidate.getLastEpoch() && end.endOffset() >= candidate.endOffset
                 ? completedFuture(candidate)
                 : selectCandidate(leader, candidates));
   }
 
+  /**
+   * Returns the leader's epochs up to the end of {@code candidate}, with one request for each. The
+   * segment's own list has no checksum, and a wrong start in it would delete records.
+   */
+  private CompletableFuture<EpochCache> fetchHistory(
+      LeaderRequests.Target leader, Candidate candidate) {
+    var entries = new ArrayDeque<EpochCache.Entry>();
+    var last =
+        new AtomicReference<>(
+            new EpochCache.EpochEnd(candidate.getLastEpoch(), candidate.endOffset));
+    return AsyncLoop.repeatWhile(
+            () -> {
+              EpochCache.EpochEnd current = requireNonNull(last.get());
+              CompletableFuture<EpochCache.EpochEnd> lookup =
+                  current.epoch() == 0
+                      ? completedFuture(new EpochCache.EpochEnd(EpochCache.NO_EPOCH, 0))
+                      : requests.findEpochEnd(leader, current.epoch() - 1);
+              return lookup.thenApply(previous -> {
+                if (previous.endOffset() < 0) {
+                  throw new ApiException(
+                      ErrorCode.UNKNOWN_LEADER_EPOCH,
+                      "Broker %d has no end of leader epoch %d"
+                          .formatted(leader.leaderId(), current.epoch() - 1));
+                }
+                // Every epoch before the leader's first ends where that one starts.
+                if (previous.endOffset() >= current.endOffset()) {
+                  return false;
+                }
+                entries.addFirst(new EpochCache.Entry(current.epoch(), previous.endOffset()));
+                last.set(previous);
+                return previous.endOffset() > 0;
+              });
+            },
+            broker.getScheduler())
+        .thenApply(_ -> new EpochCache(List.copyOf(entries)));
+  }
+
   private CompletableFuture<Void> restartLog(
       PartitionReplica replica,
-      int leaderEpoch,
+      LeaderRequests.Target leader,
       SegmentCatalog catalog,
-      Candidate candidate,
-      long startOffset) {
-    long endOffset = candidate.endOffset;
-    if (startOffset >= endOffset) {
-      // The next fetch gets OFFSET_OUT_OF_RANGE.
-      return completedFuture(null);
-    }
-    return reader
-        .readIndex(candidate.segment, RemoteStore.IndexType.LEADER_EPOCH)
-        .thenCompose(content -> {
-          EpochCache history = LeaderEpochFile.parseEpochs(content).truncateFromEnd(endOffset);
-          if (history.getLastEpoch() != candidate.segment.epochs().getEpochAt(endOffset - 1)) {
-            throw reader.rejectIndex(candidate.segment, RemoteStore.IndexType.LEADER_EPOCH);
+      Candidate candidate) {
+    // The start offset is read last, since the epochs below it may have been removed meanwhile.
+    return fetchHistory(leader, candidate)
+        .thenCompose(history ->
+            requests
+                .listOffset(leader, ListOffsetsRequest.EARLIEST)
+                .thenCompose(startOffset ->
+                    // Otherwise, the next fetch gets OFFSET_OUT_OF_RANGE.
+                    startOffset < candidate.endOffset && !history.entries().isEmpty()
+                        ? installPrefix(
+                            replica,
+                            leader.leaderEpoch(),
+                            new RemoteView(
+                                catalog,
+                                history.truncateFromStart(startOffset),
+                                Math.max(startOffset, history.entries().getFirst().startOffset())),
+                            candidate.endOffset)
+                        : completedFuture(null)));
+  }
+
+  private CompletableFuture<Void> installPrefix(
+      PartitionReplica replica, int leaderEpoch, RemoteView view, long endOffset) {
+    return producers
+        .readProducers(view, endOffset)
+        .thenAccept(state -> {
+          synchronized (replica) {
+            if (replica.isFollowing(leaderEpoch) && replica.getLog().getEndOffset() < endOffset) {
+              replica
+                  .getReplicaLog()
+                  .getReplicator()
+                  .restartAfterPrefix(
+                      new RemotePrefix(
+                          view.startOffset(),
+                          endOffset,
+                          view.history(),
+                          StockProducers.listOpenTransactions(state)),
+                      state,
+                      broker.getScheduler().getWallClockMs());
+              replica.getStateTransfer().clearSources();
+            }
           }
-          // The uploader may have applied a DeleteRecords that this leader missed.
-          long knownOffset = Math.max(startOffset, history.entries().getFirst().startOffset());
-          return producers
-              .readProducers(new RemoteView(catalog, history, knownOffset), endOffset)
-              .thenAccept(state -> {
-                synchronized (replica) {
-                  if (replica.isFollowing(leaderEpoch)
-                      && replica.getLog().getEndOffset() < endOffset) {
-                    replica
-                        .getReplicaLog()
-                        .getReplicator()
-                        .restartAfterPrefix(
-                            new RemotePrefix(
-                                knownOffset,
-                                endOffset,
-                                history,
-                                StockProducers.listOpenTransactions(state)),
-                            state,
-                            broker.getScheduler().getWallClockMs());
-                    replica.getStateTransfer().clearSources();
-                  }
-                }
-              });
         });
   }
 }

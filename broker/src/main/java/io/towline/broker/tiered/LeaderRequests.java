@@ -18,6 +18,7 @@ import io.towline.protocol.message.data.ProduceResponse;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchRequestBuilder;
 import io.towline.protocol.message.fetch.FetchResponse;
+import io.towline.storage.EpochCache;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -104,8 +105,8 @@ final class LeaderRequests {
         });
   }
 
-  /** Returns where {@code epoch} ends in the leader's log, or -1 if that lacks it. */
-  CompletableFuture<Long> findEpochEnd(Target target, int epoch) {
+  /** Returns {@link EpochCache#findEnd} of the leader's log, or -1 in both fields. */
+  CompletableFuture<EpochCache.EpochEnd> findEpochEnd(Target target, int epoch) {
     var topic =
         new OffsetForLeaderEpochRequest.Topic(
             target.topic,
@@ -118,7 +119,7 @@ final class LeaderRequests {
           OffsetForLeaderEpochResponse.Partition result =
               response.topics().getFirst().partitions().getFirst();
           requireSuccess(target, result.errorCode());
-          return result.leaderEpoch() == epoch ? result.endOffset() : -1;
+          return new EpochCache.EpochEnd(result.leaderEpoch(), result.endOffset());
         });
   }
 

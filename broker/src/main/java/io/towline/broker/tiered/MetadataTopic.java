@@ -130,6 +130,10 @@ final class MetadataTopic {
           .getCatalogs()
           .entrySet()
           .removeIf(entry -> {
+            entry
+                .getValue()
+                .getAbandonedUploads()
+                .removeExpired(broker.getScheduler().getWallClockMs());
             boolean isDeleted = image.getTopic(entry.getKey().topicId()) == null;
             boolean isKept =
                 isUsed.test(entry.getKey())

@@ -189,13 +189,14 @@ final class RemoteProducers {
     }
     return store
         .fetchIndex(segment, RemoteStore.IndexType.TRANSACTION)
-        // The batches replace an index that is damaged or missing. Before 4.0, stock's metadata
-        // does
-        // not tell a segment without this index from one that has lost it.
+        // The format has no checksum, and only the batches can show that an entry is missing. So
+        // they replace an index that the store does not prove intact.
         .exceptionally(_ -> Optional.empty())
         .thenCompose(index ->
             index
-                .filter(bytes -> bytes.length > 0)
+                .filter(bytes ->
+                    bytes.length > 0
+                        && store.matchesChecksum(segment, RemoteStore.IndexType.TRANSACTION, bytes))
                 .map(CompletableFuture::completedFuture)
                 .orElseGet(
                     () -> replaySpan(view, span).thenApply(ProducerReplay::encodeTransactionIndex)))

@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,19 +65,43 @@ final class RemoteTimestampSearch {
     boolean isWhole =
         segment.baseOffset() >= view.startOffset() && segment.endOffset() == span.endOffset();
     long minTimestamp = timestamp >= 0 ? timestamp : isWhole ? segment.maxTimestamp() : 0;
+    return findScanStart(segment, minTimestamp)
+        .thenCompose(offset ->
+            offset >= span.endOffset()
+                ? completedFuture(null)
+                : reader.scanBatches(
+                    span,
+                    Math.max(offset, view.startOffset()),
+                    batch -> !searchBatch(batch, minTimestamp) || (timestamp < 0 && !isWhole)));
+  }
+
+  /**
+   * Returns an offset below which every timestamp of {@code segment} is less than {@code
+   * minTimestamp}. The time index has no checksum, so its entry counts only if its batch agrees.
+   */
+  private CompletableFuture<Long> findScanStart(RemoteSegment segment, long minTimestamp) {
     return reader
         .readIndex(segment, RemoteStore.IndexType.TIMESTAMP)
         .thenCompose(index -> {
-          long offset = segment.baseOffset() + SparseIndexes.findOffsetBefore(index, minTimestamp);
-          if (offset < segment.baseOffset() || offset >= segment.endOffset()) {
-            throw reader.rejectIndex(segment, RemoteStore.IndexType.TIMESTAMP);
+          SparseIndexes.TimeEntry entry =
+              SparseIndexes.findEntryBefore(index, minTimestamp).orElse(null);
+          var startOffset = new AtomicLong(segment.baseOffset());
+          if (entry == null
+              || entry.relativeOffset() < 0
+              || entry.relativeOffset() >= segment.endOffset() - segment.baseOffset()) {
+            return completedFuture(startOffset.get());
           }
-          return offset >= span.endOffset()
-              ? completedFuture(null)
-              : reader.scanBatches(
-                  span,
-                  Math.max(offset, view.startOffset()),
-                  batch -> !searchBatch(batch, minTimestamp) || (timestamp < 0 && !isWhole));
+          return reader
+              .scanBatches(
+                  new SegmentCatalog.Span(segment, segment.endOffset()),
+                  segment.baseOffset() + entry.relativeOffset(),
+                  batch -> {
+                    if (batch.maxTimestamp() == entry.timestamp()) {
+                      startOffset.set(batch.baseOffset());
+                    }
+                    return false;
+                  })
+              .thenApply(_ -> startOffset.get());
         });
   }
 

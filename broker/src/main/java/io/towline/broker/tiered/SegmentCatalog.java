@@ -10,10 +10,12 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** The remote segments of one partition, as a prefix of their metadata shows them. Thread-safe. */
@@ -31,6 +33,10 @@ final class SegmentCatalog {
   /** When this broker first saw each unfinished upload, on its monotonic clock. */
   private final Map<Uuid, Long> startTimesMs = new HashMap<>();
 
+  /** The copies that were finished after a longer one with all of their offsets. */
+  private final Set<Uuid> nestedIds = new LinkedHashSet<>();
+
+  private final AbandonedUploads abandoned = new AbandonedUploads();
   private long maxOffsetCount;
   private long deletedEndOffset;
 
@@ -54,10 +60,14 @@ final class SegmentCatalog {
       }
       case MetadataRecords.Update update -> {
         if (previous != null && previous.state().allowsTransition(update.state())) {
-          replaceSegment(
-              previous,
+          RemoteSegment next =
               previous.withState(
-                  update.state(), update.brokerId(), update.timeMs(), update.customMetadata()));
+                  update.state(), update.brokerId(), update.timeMs(), update.customMetadata());
+          replaceSegment(previous, next);
+          if (previous.state() == RemoteSegment.State.COPY_STARTED
+              && next.state() == RemoteSegment.State.DELETE_STARTED) {
+            abandoned.addUpload(next, nowMs);
+          }
         }
       }
     }
@@ -75,7 +85,26 @@ final class SegmentCatalog {
   }
 
   synchronized boolean isEmpty() {
-    return segments.isEmpty();
+    return segments.isEmpty() && abandoned.isEmpty();
+  }
+
+  AbandonedUploads getAbandonedUploads() {
+    return abandoned;
+  }
+
+  /** Returns the copies that were finished after a longer one with all of their offsets. */
+  synchronized List<RemoteSegment> listNestedCopies() {
+    return nestedIds.stream().map(id -> requireNonNull(segments.get(id))).toList();
+  }
+
+  /**
+   * Returns the finished copies with all offsets of {@code segment} and later ones, the longest
+   * last.
+   */
+  List<RemoteSegment> listEnclosingCopies(RemoteSegment segment) {
+    return listCopiesAt(segment.endOffset()).stream()
+        .filter(copy -> copy.baseOffset() <= segment.baseOffset())
+        .toList();
   }
 
   synchronized RemoteSegment.State getState(RemoteSegment segment) {
@@ -159,6 +188,12 @@ final class SegmentCatalog {
         .reduce(deletedEndOffset, Math::min);
   }
 
+  private boolean isEnclosedInItsLineage(RemoteSegment segment) {
+    return listEnclosingCopies(segment).stream()
+        .anyMatch(copy ->
+            copy.findSharedEnd(segment.baseOffset(), segment.epochs()) >= segment.endOffset());
+  }
+
   private void replaceSegment(RemoteSegment previous, RemoteSegment next) {
     if (next.state() != RemoteSegment.State.COPY_STARTED) {
       startTimesMs.remove(next.id().segmentId());
@@ -170,8 +205,13 @@ final class SegmentCatalog {
         finishedByEndOffset.remove(previous.endOffset());
       }
       if (next.state() == RemoteSegment.State.DELETE_STARTED) {
-        deletedEndOffset = Math.max(deletedEndOffset, next.endOffset());
+        boolean isWithdrawn =
+            nestedIds.remove(next.id().segmentId()) && isEnclosedInItsLineage(next);
+        deletedEndOffset =
+            isWithdrawn ? deletedEndOffset : Math.max(deletedEndOffset, next.endOffset());
       }
+    } else if (next.state() == RemoteSegment.State.COPY_FINISHED && isEnclosedInItsLineage(next)) {
+      nestedIds.add(next.id().segmentId());
     }
     if (next.state() == RemoteSegment.State.COPY_FINISHED) {
       finishedByEndOffset.computeIfAbsent(next.endOffset(), _ -> new ArrayList<>(1)).add(next);

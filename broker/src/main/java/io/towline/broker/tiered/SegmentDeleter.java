@@ -77,6 +77,63 @@ final class SegmentDeleter {
   }
 
   /**
+   * Replaces a copy that was finished after a longer one with the same records, and returns whether
+   * it found one. Stock would look for the longer one's later records in it, and find none.
+   */
+  CompletableFuture<Boolean> withdrawNestedCopies(
+      PartitionReplica replica, SegmentCatalog catalog) {
+    PartitionLog log = replica.getLog();
+    for (RemoteSegment nested : catalog.listNestedCopies()) {
+      // Another follower may not know of the unclean election for which this copy was made.
+      if (!replica.isLeader() && nested.brokerId() != broker.getId()) {
+        continue;
+      }
+      long highWatermark;
+      RemoteView view;
+      synchronized (log) {
+        highWatermark = log.getHighWatermark();
+        view = RemoteView.of(catalog, log);
+      }
+      long offset = Math.max(nested.baseOffset(), view.startOffset());
+      List<RemoteSegment> copies =
+          catalog.listEnclosingCopies(nested).stream()
+              .filter(copy ->
+                  copy.endOffset() <= highWatermark
+                      && copy.findSharedEnd(offset, view.history()) == copy.endOffset())
+              .toList();
+      if (!copies.isEmpty()) {
+        LOG.info("Withdrawing the {}, which hides the {} from stock", nested, copies.getLast());
+        // The repeated state makes the longer copy the latest with its start offset again.
+        return metadata
+            .writeStates(
+                replica.getId(),
+                List.of(
+                    changeState(copies.getLast(), RemoteSegment.State.COPY_FINISHED),
+                    changeState(nested, RemoteSegment.State.DELETE_STARTED)))
+            .thenApply(_ -> true);
+      }
+    }
+    return completedFuture(false);
+  }
+
+  /** Deletes the objects of abandoned uploads again, and returns whether any were due. */
+  CompletableFuture<Boolean> repeatDeletions(SegmentCatalog catalog) {
+    AbandonedUploads uploads = catalog.getAbandonedUploads();
+    long nowMs = broker.getScheduler().getNowMs();
+    List<RemoteSegment> due =
+        uploads.listDue(nowMs, maxUploadMs).stream().limit(MAX_SEGMENT_COUNT).toList();
+    return AsyncLoop.forEach(
+            due,
+            segment ->
+                environment
+                    .store()
+                    .deleteSegment(segment)
+                    .thenRun(() -> uploads.recordDeletion(segment, nowMs)),
+            environment.scheduler())
+        .thenApply(_ -> !due.isEmpty());
+  }
+
+  /**
    * Deletes some segments of a partition whose topic the image lacks, and returns whether it found
    * any.
    */
@@ -174,12 +231,12 @@ final class SegmentDeleter {
 
   private CompletableFuture<SegmentCatalog> writeState(
       PartitionId id, List<RemoteSegment> segments, RemoteSegment.State state) {
-    long nowMs = broker.getScheduler().getWallClockMs();
     return metadata.writeStates(
-        id,
-        segments.stream()
-            .map(segment ->
-                segment.withState(state, broker.getId(), nowMs, segment.customMetadata()))
-            .toList());
+        id, segments.stream().map(segment -> changeState(segment, state)).toList());
+  }
+
+  private RemoteSegment changeState(RemoteSegment segment, RemoteSegment.State state) {
+    return segment.withState(
+        state, broker.getId(), broker.getScheduler().getWallClockMs(), segment.customMetadata());
   }
 }

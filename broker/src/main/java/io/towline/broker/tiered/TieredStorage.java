@@ -109,7 +109,7 @@ public final class TieredStorage implements RemoteLogs {
             () -> Uuid.generate(random));
     deleter = new SegmentDeleter(config, broker, environment, metadata);
     retention = new TieredRetention(replicas, metadata, producers, environment.diskExecutor());
-    rebuild = new FollowerRebuild(broker, requests, metadata, reader, producers);
+    rebuild = new FollowerRebuild(broker, requests, metadata, producers);
     tasks =
         new PartitionTasks(
             scheduler,
@@ -251,7 +251,11 @@ public final class TieredStorage implements RemoteLogs {
     if (replica == null) {
       return metadata
           .readCatalog(id)
-          .thenCompose(catalog -> deleter.deleteTopicSegments(id, catalog));
+          .thenCompose(catalog ->
+              deleter
+                  .deleteTopicSegments(id, catalog)
+                  .thenCompose(hasMore ->
+                      hasMore ? completedFuture(true) : deleter.repeatDeletions(catalog)));
     }
     // An idle partition costs no request. A new leader that misses an upload only repeats it.
     return findView(replica.getLog(), _ -> true)
@@ -265,7 +269,12 @@ public final class TieredStorage implements RemoteLogs {
                   List.of(
                       () -> uploader.uploadNext(replica, catalog),
                       () -> retention.deleteLocalCopies(replica, catalog).thenApply(_ -> false),
-                      () -> deleter.deleteObsolete(replica, catalog));
+                      () -> deleter.withdrawNestedCopies(replica, catalog),
+                      () -> deleter.deleteObsolete(replica, catalog),
+                      () ->
+                          replica.isLeader()
+                              ? deleter.repeatDeletions(catalog)
+                              : completedFuture(false));
               return AsyncLoop.forEach(
                       actions,
                       action -> {

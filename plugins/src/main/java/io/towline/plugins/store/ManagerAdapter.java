@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -86,13 +87,18 @@ record ManagerAdapter(
         readers,
         () -> {
           try (InputStream stream =
-              manager.fetchIndex(
-                  convertSegment(segment), RemoteStorageManager.IndexType.valueOf(type.name()))) {
+              manager.fetchIndex(convertSegment(segment), convertType(type))) {
             return Optional.of(stream.readAllBytes());
           } catch (RemoteResourceNotFoundException _) {
             return Optional.empty();
           }
         });
+  }
+
+  @Override
+  public boolean matchesChecksum(RemoteSegment segment, IndexType type, byte[] index) {
+    return IndexChecksums.findChecksum(convertSegment(segment), convertType(type))
+        .equals(OptionalInt.of(IndexChecksums.computeChecksum(index)));
   }
 
   @Override
@@ -139,6 +145,10 @@ record ManagerAdapter(
     return Files.write(
         upload.directory().resolve("%020d.%s".formatted(offset, extension)),
         requireNonNull(upload.indexes().get(type)));
+  }
+
+  private static RemoteStorageManager.IndexType convertType(IndexType type) {
+    return RemoteStorageManager.IndexType.valueOf(type.name());
   }
 
   private static RemoteLogSegmentMetadata convertSegment(RemoteSegment segment) {

@@ -23,10 +23,14 @@ final class SimulatedStore {
 
   private static final String LOG_NAME = "log";
 
+  /** A byte of the first producer id in a transaction index. */
+  private static final int PRODUCER_ID_INDEX = 5;
+
   private final Scheduler scheduler;
   private final Map<RemoteSegment.Id, Map<String, byte[]>> objects = new LinkedHashMap<>();
   private double failureProbability;
   private long maxLatencyMs = 5;
+  private long writeDelayMs;
   private int readCount;
   private CompletableFuture<Boolean> resumption = CompletableFuture.completedFuture(true);
 
@@ -37,6 +41,11 @@ final class SimulatedStore {
   void setFaults(double newFailureProbability, long newMaxLatencyMs) {
     failureProbability = newFailureProbability;
     maxLatencyMs = newMaxLatencyMs;
+  }
+
+  /** Unless {@code delayMs} is 0, each write times out, and takes effect after that time. */
+  void setWriteDelayMs(long delayMs) {
+    writeDelayMs = delayMs;
   }
 
   /** Uploads that start while {@code isPaused} wait until the next call. */
@@ -100,7 +109,23 @@ final class SimulatedStore {
       @Override
       public CompletableFuture<Optional<byte[]>> fetchIndex(RemoteSegment segment, IndexType type) {
         scheduler.countEvent("remote index read: " + type);
-        return runRequest(thread, () -> findObject(segment, type.name()).map(byte[]::clone));
+        return runRequest(
+            thread,
+            () ->
+                findObject(segment, type.name())
+                    .map(stored -> {
+                      byte[] index = stored.clone();
+                      if (type == IndexType.TRANSACTION && isDamaged(segment)) {
+                        scheduler.countEvent("transaction index damaged");
+                        index[PRODUCER_ID_INDEX] ^= 1;
+                      }
+                      return index;
+                    }));
+      }
+
+      @Override
+      public boolean matchesChecksum(RemoteSegment segment, IndexType type, byte[] index) {
+        return type == IndexType.TRANSACTION && !isDamaged(segment);
       }
 
       @Override
@@ -127,6 +152,11 @@ final class SimulatedStore {
     };
   }
 
+  /** Half of the transaction indexes have a flipped bit, and no checksum that matches. */
+  private static boolean isDamaged(RemoteSegment segment) {
+    return segment.id().segmentId().low() % 2 == 0;
+  }
+
   private Optional<byte[]> findObject(RemoteSegment segment, String name) {
     return Optional.ofNullable(objects.getOrDefault(segment.id(), Map.of()).get(name));
   }
@@ -139,9 +169,10 @@ final class SimulatedStore {
           byte[] bytes = content.call();
           Runnable write =
               () -> objects.computeIfAbsent(segment.id(), _ -> new HashMap<>()).put(name, bytes);
-          if (scheduler.getRandom().nextDouble() < failureProbability / 4) {
+          if (writeDelayMs > 0 || scheduler.getRandom().nextDouble() < failureProbability / 4) {
             scheduler.countEvent("object written after its timeout");
-            scheduler.scheduleMs(scheduler.getRandom().nextInt(COPY_TIMEOUT_MS / 2), write);
+            scheduler.scheduleMs(
+                writeDelayMs + scheduler.getRandom().nextInt(COPY_TIMEOUT_MS / 2), write);
             throw new TimeoutException("The upload timed out");
           }
           write.run();

@@ -88,8 +88,8 @@ class ClusterScenarioTest {
     SeedSuite.assertSeedsPass("tiered", ClusterScenario.createWithTieredStorage(), 60)
         .assertReached(
             "remote range read",
-            "remote index read: LEADER_EPOCH",
             "remote index read: TRANSACTION",
+            "transaction index damaged",
             "timestamp search checked",
             "tiered records deleted",
             "store error",

@@ -4,10 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.broker.tiered.TieredSettings;
 import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Uuid;
 import io.towline.protocol.message.data.ListOffsetsRequest;
+import io.towline.protocol.message.topic.DeleteTopicsRequest;
 import io.towline.protocol.message.topic.ElectLeadersRequest;
 import io.towline.simulator.quorum.QuorumNode;
+import io.towline.storage.EpochCache;
 import io.towline.storage.log.RemotePrefix;
+import io.towline.storage.stock.LeaderEpochFile;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -114,6 +119,70 @@ class TieredStorageTest {
     fixture.listObjects().getFirst().put("log", segment);
     fixture.scheduler.runFor(1_000);
     assertValues(0, RECORD_COUNT);
+  }
+
+  /** The indexes are those of the low bytes of the third entry's timestamp and offset, or none. */
+  @ParameterizedTest
+  @ValueSource(ints = {30, 35, -1})
+  void findsTimestampsDespiteADamagedTimeIndex(int byteIndex) {
+    fixture.setConfigs(
+        Map.of("internal.segment.bytes", Integer.toString(250 * TieredFixture.BATCH_BYTES)));
+    fixture.produceRecords(251);
+    fixture.waitUntilTiered(250);
+    var index = ByteBuffer.wrap(fixture.listObjects().getFirst().get("TIMESTAMP"));
+    if (byteIndex >= 0) {
+      index.put(byteIndex, (byte) (index.get(byteIndex) + (byteIndex == 30 ? -4 : 80)));
+    } else {
+      for (int position = 0; position < index.limit(); position += 12) {
+        index.putLong(position, index.getLong(position) - 1_500);
+      }
+    }
+    for (long offset = 0; offset < 250; offset += 7) {
+      assertThat(fixture.listOffset(TieredFixture.getTimestamp(offset)).offset()).isEqualTo(offset);
+    }
+  }
+
+  @Test
+  void takesTheLeaderEpochsOfANewReplicaFromItsLeader() {
+    for (int brokerId : new int[] {3, 4, 2}) {
+      fixture.produceRecords(RECORD_COUNT / 3);
+      fixture.reassignPartition(brokerId);
+    }
+    fixture.waitUntilTiered(12);
+    EpochCache history = fixture.getLeaderLog().getEpochHistory();
+    for (Map<String, byte[]> objects : fixture.listObjects()) {
+      objects.put(
+          "LEADER_EPOCH",
+          LeaderEpochFile.encodeEpochs(
+              LeaderEpochFile.parseEpochs(objects.get("LEADER_EPOCH")).truncateFromStart(2)));
+    }
+    fixture.reassignPartition(5);
+    assertThat(fixture.getLog(5).getEpochHistory().truncateFromEnd(RECORD_COUNT))
+        .isEqualTo(history.truncateFromEnd(RECORD_COUNT));
+    assertValues(0, RECORD_COUNT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deletesAnObjectThatTheStoreWritesLongAfterItsTimeout(boolean deletesTopic) {
+    fixture.cluster.getStore().setWriteDelayMs(25 * SimulatedStore.COPY_TIMEOUT_MS);
+    fixture.produceRecords(TieredFixture.RECORDS_PER_SEGMENT + 1);
+    fixture.scheduler.runFor(1_000);
+    fixture.cluster.getStore().setWriteDelayMs(0);
+    fixture.waitUntilTiered(TieredFixture.RECORDS_PER_SEGMENT);
+    if (deletesTopic) {
+      fixture.callController(
+          new DeleteTopicsRequest(
+              List.of(new DeleteTopicsRequest.Topic(TieredFixture.TOPIC, Uuid.ZERO)),
+              List.of(),
+              0));
+    }
+    int expectedCount = deletesTopic ? 0 : 1;
+    fixture.waitUntil(() -> fixture.listObjects().size() == expectedCount);
+    fixture.waitUntil(() -> fixture.listObjects().size() > expectedCount);
+    fixture.cluster.getBrokerNodes().forEach(QuorumNode::losePower);
+    fixture.cluster.getBrokerNodes().forEach(QuorumNode::start);
+    fixture.waitUntil(() -> fixture.listObjects().size() == expectedCount);
   }
 
   @Test

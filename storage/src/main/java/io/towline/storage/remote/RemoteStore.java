@@ -40,6 +40,11 @@ public interface RemoteStore extends AutoCloseable {
   /** Returns nothing if the index does not exist. */
   CompletableFuture<Optional<byte[]>> fetchIndex(RemoteSegment segment, IndexType type);
 
+  /**
+   * Returns whether the metadata of {@code segment} has a checksum of {@code index} that matches.
+   */
+  boolean matchesChecksum(RemoteSegment segment, IndexType type, byte[] index);
+
   /** Deletes those of the segment's objects that exist. */
   CompletableFuture<Void> deleteSegment(RemoteSegment segment);
 

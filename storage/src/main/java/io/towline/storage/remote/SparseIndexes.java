@@ -4,6 +4,8 @@ import io.towline.protocol.WireWriter;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.batch.Batches;
 import java.nio.ByteBuffer;
+import java.util.Optional;
+import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 
 /** Writes and searches stock's offset index and time index of one segment. */
@@ -16,6 +18,9 @@ public final class SparseIndexes {
 
   /** An int64 timestamp, then the int32 relative offset up to which it is the greatest. */
   private static final int TIME_ENTRY_BYTES = 12;
+
+  /** The batch that has {@code relativeOffset} is the first with {@code timestamp}. */
+  public record TimeEntry(long timestamp, int relativeOffset) {}
 
   private final long baseOffset;
   private final WireWriter offsetEntries = new WireWriter();
@@ -73,15 +78,26 @@ public final class SparseIndexes {
     return index < 0 ? 0 : entries.getInt(index * OFFSET_ENTRY_BYTES + Integer.BYTES);
   }
 
-  /** Returns a relative offset below which every timestamp is less than {@code timestamp}. */
-  public static int findOffsetBefore(byte[] timeIndex, long timestamp) {
+  /**
+   * Returns an entry up to which every timestamp is less than {@code timestamp}. Its successor says
+   * the same of a later offset, so that damage to one of the two cannot skip a record.
+   */
+  public static Optional<TimeEntry> findEntryBefore(byte[] timeIndex, long timestamp) {
     var entries = ByteBuffer.wrap(timeIndex);
+    IntFunction<TimeEntry> reader =
+        index ->
+            new TimeEntry(
+                entries.getLong(index * TIME_ENTRY_BYTES),
+                entries.getInt(index * TIME_ENTRY_BYTES + Long.BYTES));
     int index =
         findLastBelow(
-            timeIndex.length / TIME_ENTRY_BYTES,
-            entry -> entries.getLong(entry * TIME_ENTRY_BYTES),
-            timestamp);
-    return index < 0 ? 0 : entries.getInt(index * TIME_ENTRY_BYTES + Long.BYTES);
+            timeIndex.length / TIME_ENTRY_BYTES, entry -> reader.apply(entry).timestamp, timestamp);
+    return index < 1
+        ? Optional.empty()
+        : Optional.of(reader.apply(index - 1))
+            .filter(entry ->
+                entry.timestamp < timestamp
+                    && entry.relativeOffset < reader.apply(index).relativeOffset);
   }
 
   private static int findLastBelow(int entryCount, IntToLongFunction keys, long key) {
