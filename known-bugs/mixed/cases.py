@@ -1,6 +1,7 @@
 """Cases for clusters that mix stock and Towline nodes. Each returns (has_bug, verdict)."""
 import fcntl, traceback
 from harness import *
+from tiered import *
 
 CASES = {}
 
@@ -266,6 +267,77 @@ def check_retry_after_restart_of_emptied_log():
         move_leader(cluster, "orders", [2, 1])
         result = wait_until(lambda: (result := cluster.produce_batch(2, "orders", batch))[0] not in (3, 6, 19) and result, 20, "a Produce response")
         return result == (0, 1), f"the retry of the batch at offset 0 got (error code, offset) {result}"
+
+
+@register_case
+def check_stock_discards_remote_snapshot():
+    """A stock replica starts from the store inside a transaction that is then aborted. CONTROL=1 reads from the former leader."""
+    with start_tiered_cluster(RELEASE, [TOWLINE, RELEASE]) as (cluster, _):
+        def send_until_accepted(api, body):
+            return wait_until(lambda: next((response for broker_id in (1, 2) if (response := cluster.send_request(broker_id, api, 1, body))["errorCode"] == 0), None), 60, api)
+
+        cluster.create_topic(1, "orders", [[1]], TOPIC_CONFIGS)
+        coordinator_id = send_until_accepted("FindCoordinator", {"key": "writer", "keyType": 1})["nodeId"]
+        identity = send_until_accepted("InitProducerId", {"transactionalId": "writer", "transactionTimeoutMs": 300000})
+        cluster.send_request(coordinator_id, "AddPartitionsToTxn", 1, {"v3AndBelowTransactionalId": "writer", "v3AndBelowProducerId": identity["producerId"],
+                             "v3AndBelowProducerEpoch": identity["producerEpoch"], "v3AndBelowTopics": [{"name": "orders", "partitions": [0]}]})
+        records = base64.b64encode(encode_transactional_batch([pad_value("aborted")], identity["producerId"], identity["producerEpoch"])).decode()
+        request = {"transactionalId": "writer", "acks": -1, "timeoutMs": 5000, "topicData": [{"name": "orders", "partitionData": [{"index": 0, "records": records}]}]}
+        wait_until(lambda: cluster.send_request(1, "Produce", 9, request)["responses"][0]["partitionResponses"][0]["errorCode"] == 0, 20, "the record")
+        cluster.commit_batch(1, "orders", [pad_value("plain", 2)])
+        send_until_accepted("EndTxn", {"transactionalId": "writer", "producerId": identity["producerId"], "producerEpoch": identity["producerEpoch"], "committed": False})
+        wait_for_offset(cluster, 1, EARLIEST_LOCAL, 1)
+        leader_id = 1 if IS_CONTROL else 2
+        assert cluster.reassign_partition(1, "orders", [leader_id]) == 0
+        cluster.wait_for_state(leader_id, "orders", leader=leader_id, replicas=[leader_id])
+        wait_for_offset(cluster, leader_id, LATEST_TIERED, 0)
+        request = {"replicaId": -1, "maxWaitMs": 0, "minBytes": 0, "maxBytes": 1 << 20, "isolationLevel": 1,
+                   "topics": [{"topic": "orders", "partitions": [{"partition": 0, "fetchOffset": 0, "partitionMaxBytes": 1 << 20}]}]}
+        result = wait_until(lambda: (result := cluster.send_request(leader_id, "Fetch", 4, request)["responses"][0]["partitions"][0])["records"] and result, 30, "records")
+        return not result["abortedTransactions"], f"the aborted record at offset 0 came with the aborted transactions {result['abortedTransactions']}"
+
+
+@register_case
+def check_stock_reads_discarded_lineage():
+    """A stock leader rolls a segment where its unclean election cuts an uploaded one. CONTROL=1 rolls one record later."""
+    with start_tiered_cluster(RELEASE, [TOWLINE, RELEASE]) as (cluster, _):
+        cluster.create_topic(1, "orders", [[1, 2]], TOPIC_CONFIGS)
+        wait_until(lambda: cluster.reassign_partition(1, "__remote_log_metadata", [1]) == 0, 60, "the metadata topic")
+        cluster.wait_for_state(1, "__remote_log_metadata", replicas=[1])
+        cluster.commit_batch(1, "orders", [pad_value("shared", 2)])
+        cluster.stop_nodes(2)
+        cluster.wait_for_state(1, "orders", isr=[1])
+        for _ in range(2):
+            cluster.commit_batch(1, "orders", [pad_value("discarded", 2)])
+        wait_for_offset(cluster, 1, EARLIEST_LOCAL, 2)
+        cluster.stop_nodes(1)
+        cluster.start_nodes(2)
+        wait_until(lambda: cluster.elect_leader(2, "orders", is_unclean=True) in (0, 84), 90, "an unclean election")
+        cluster.start_nodes(1)
+        for batches_per_segment in (2 if IS_CONTROL else 1, 1, 1):
+            cluster.commit_batch(2, "orders", [pad_value("acknowledged", batches_per_segment)])
+        wait_for_offset(cluster, 2, EARLIEST_LOCAL, 3)
+        names, error_code = read_names(cluster, 2, 0)
+        assert error_code == 0, error_code
+        return "discarded" in names.values(), f"a Fetch at offset 0 returned {names}"
+
+
+@register_case
+def check_stock_skips_uploads_after_enabling_again():
+    """A stock leader deletes local records whose copies were deleted before tiering was enabled again. CONTROL=1 keeps it enabled."""
+    with start_tiered_cluster(RELEASE, [RELEASE]) as (cluster, store):
+        cluster.create_topic(1, "orders", [[1]], TOPIC_CONFIGS | {"local.retention.bytes": 100 * SEGMENT_BYTES})
+        for name in ("first", "second"):
+            cluster.commit_batch(1, "orders", [pad_value(name)])
+        wait_for_offset(cluster, 1, LATEST_TIERED, 0)
+        if not IS_CONTROL:
+            assert cluster.set_configs(1, "orders", {"remote.storage.enable": "false", "remote.log.delete.on.disable": "true"})[0] == 0
+            wait_until(lambda: not (store / "orders").exists(), 60, "the deletion of the objects")
+        assert cluster.set_configs(1, "orders", TOPIC_CONFIGS)[0] == 0
+        cluster.commit_batch(1, "orders", [pad_value("third")])
+        wait_for_offset(cluster, 1, EARLIEST_LOCAL, 2)
+        names, error_code = read_names(cluster, 1, 0)
+        return names.get(0) != "first", f"a Fetch at offset 0 returned {names} and error_code={error_code}"
 
 
 def run_case(name):
