@@ -39,7 +39,10 @@ public interface RemoteLogs {
     /** Returns at least the aborted transactions of these batches, if they were requested. */
     AbortedTransactions getAborted();
 
-    /** Returns the whole, verified batches within {@code maxBytes}. Call it off the event loops. */
+    /**
+     * Returns the whole, verified batches within {@code maxBytes}, or none if the cache has dropped
+     * them since the load. Call it off the event loops.
+     */
     ByteBuffer copyBatches(int maxBytes, boolean minOneBatch, IntFunction<ByteBuffer> allocator)
         throws IOException;
   }

@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -36,11 +37,16 @@ final class ObjectCache {
   private static final int MAX_WAITER_COUNT = 100_000;
   private static final int ENTRY_BYTES = 256;
 
-  /** One kind of value, and how to get its size. */
-  record Kind<T>(Class<T> type, ToLongFunction<T> sizeGetter) {}
+  /** One kind of value, how to get its size, and what receives it once it is evicted. */
+  record Kind<T>(Class<T> type, ToLongFunction<T> sizeGetter, Consumer<T> evictionHandler) {
+    Kind(Class<T> type, ToLongFunction<T> sizeGetter) {
+      this(type, sizeGetter, _ -> {});
+    }
+  }
 
   private static final class Entry {
     final CompletableFuture<Object> value = new CompletableFuture<>();
+    Runnable evictionHandler = () -> {};
     long sizeBytes;
     long timeMs;
   }
@@ -168,6 +174,9 @@ final class ObjectCache {
                     + (value == null ? 0 : kind.sizeGetter.applyAsLong(value))
                     - entry.sizeBytes;
             entry.sizeBytes += growthBytes;
+            if (value != null) {
+              entry.evictionHandler = () -> kind.evictionHandler.accept(value);
+            }
             entry.timeMs = scheduler.getNowMs();
             boolean isReadAhead = entry.equals(readAhead.get(key));
             readAheadBytes += isReadAhead ? growthBytes : 0;
@@ -213,6 +222,7 @@ final class ObjectCache {
       Entry entry = entries.next();
       if (entry.value.isDone()) {
         entries.remove();
+        entry.evictionHandler.run();
         totalBytes -= entry.sizeBytes;
       }
     }

@@ -36,6 +36,13 @@ record RemoteRange(
   @Override
   public ByteBuffer copyBatches(
       int maxBytes, boolean minOneBatch, IntFunction<ByteBuffer> allocator) throws IOException {
+    return bytes
+        .readPinned(() -> copyPinned(maxBytes, minOneBatch, allocator))
+        .orElse(Batches.NONE);
+  }
+
+  private ByteBuffer copyPinned(
+      int maxBytes, boolean minOneBatch, IntFunction<ByteBuffer> allocator) throws IOException {
     int startPosition = batches.startPosition();
     int endPosition = startPosition;
     while (endPosition < batches.endPosition()) {

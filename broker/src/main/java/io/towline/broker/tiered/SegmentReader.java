@@ -3,6 +3,7 @@ package io.towline.broker.tiered;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.towline.config.concurrent.Scheduler;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.batch.AbortedTransactions;
 import io.towline.storage.batch.FillerBatches;
@@ -30,6 +31,7 @@ final class SegmentReader {
   private static final int MAX_RANGE_CHUNK_COUNT = 2;
 
   private static final int READ_AHEAD_CHUNK_COUNT = 2;
+  private static final int POOL_DIVISOR = 16;
   private static final ObjectCache.Kind<byte[]> BYTES =
       new ObjectCache.Kind<>(byte[].class, bytes -> bytes.length);
 
@@ -47,19 +49,22 @@ final class SegmentReader {
   private final ObjectCache indexCache;
   private final Executor executor;
   private final int chunkBytes;
+  private final ChunkPool pool;
+  private final ObjectCache.Kind<Chunk> chunkKind;
+  private final Scheduler scheduler;
 
-  /** {@code executor} verifies and decompresses the batches of scans. */
+  /** {@code chunkCacheBytes} includes the evicted chunks that await their reuse. */
   SegmentReader(
-      RemoteStore store,
-      ObjectCache chunkCache,
-      ObjectCache indexCache,
-      Executor executor,
-      int chunkBytes) {
-    this.store = store;
-    this.chunkCache = chunkCache;
+      TieredEnvironment environment, long chunkCacheBytes, ObjectCache indexCache, int chunkBytes) {
+    store = environment.store();
+    executor = environment.diskExecutor();
+    scheduler = environment.scheduler();
     this.indexCache = indexCache;
-    this.executor = executor;
     this.chunkBytes = chunkBytes;
+    chunkCache = new ObjectCache(chunkCacheBytes - chunkCacheBytes / POOL_DIVISOR, scheduler);
+    pool = new ChunkPool(chunkBytes, chunkCacheBytes / POOL_DIVISOR);
+    chunkKind =
+        new ObjectCache.Kind<>(Chunk.class, chunk -> chunk.getBytes().length, pool::addEvicted);
   }
 
   /** Fails if the index is missing. */
@@ -162,8 +167,12 @@ final class SegmentReader {
     return readChunks(segment, firstIndex, endIndex)
         .thenCompose(bytes -> {
           try {
-            return switch (BatchLocator.locateBatches(
-                bytes, position, offset, maxOffset, maxBytes)) {
+            BatchLocator.Result result =
+                bytes
+                    .readPinned(() ->
+                        BatchLocator.locateBatches(bytes, position, offset, maxOffset, maxBytes))
+                    .orElseGet(() -> new BatchLocator.Incomplete(endPosition));
+            return switch (result) {
               case BatchLocator.Incomplete(int requiredPosition) ->
                   locateBatches(span, position, requiredPosition, offset, maxOffset, maxBytes);
               case BatchLocator.Located located ->
@@ -188,13 +197,13 @@ final class SegmentReader {
     return chunkCache
         .awaitAdmission(keys)
         .thenCompose(_ -> {
-          List<CompletableFuture<byte[]>> chunks =
+          List<CompletableFuture<Chunk>> chunks =
               keys.stream()
                   .map(key ->
                       chunkCache.getValue(
                           key,
-                          BYTES,
-                          getChunkSize(segment, key.chunkIndex),
+                          chunkKind,
+                          pool.getArrayLength(getChunkSize(segment, key.chunkIndex)),
                           () -> fetchChunk(segment, key.chunkIndex)))
                   .toList();
           return CompletableFuture.allOf(chunks.toArray(CompletableFuture<?>[]::new))
@@ -208,13 +217,14 @@ final class SegmentReader {
   }
 
   /** Returns an empty batch, which moves a consumer to the end of {@code span}. */
-  private static RemoteRange createFiller(SegmentCatalog.Span span) {
+  private RemoteRange createFiller(SegmentCatalog.Span span) {
     long offset = span.endOffset() - 1;
     var filler = new byte[RecordBatch.HEADER_BYTES];
     FillerBatches.createCompactedBatch(offset, span.segment().epochs().getEpochAt(offset))
         .get(filler);
     return new RemoteRange(
-        new SegmentBytes(span.segment(), filler.length, 0, List.of(filler)),
+        new SegmentBytes(
+            span.segment(), filler.length, 0, List.of(new Chunk(filler, scheduler::getNowMs))),
         new BatchLocator.Located(0, filler.length, false),
         new AbortedTransactions(),
         () -> {});
@@ -246,8 +256,8 @@ final class SegmentReader {
         .forEach(index ->
             chunkCache.prefetchValue(
                 new ChunkKey(segment.id(), index),
-                BYTES,
-                getChunkSize(segment, index),
+                chunkKind,
+                pool.getArrayLength(getChunkSize(segment, index)),
                 () -> fetchChunk(segment, index)));
     return count;
   }
@@ -256,8 +266,12 @@ final class SegmentReader {
     return Math.min(chunkBytes, segment.sizeBytes() - index * chunkBytes);
   }
 
-  private CompletableFuture<byte[]> fetchChunk(RemoteSegment segment, int index) {
-    return store.fetchRange(segment, index * chunkBytes, getChunkSize(segment, index));
+  /** The array of a failed read is never reused, since the store may still write to it. */
+  private CompletableFuture<Chunk> fetchChunk(RemoteSegment segment, int index) {
+    int sizeBytes = getChunkSize(segment, index);
+    return store
+        .fetchRange(segment, index * chunkBytes, sizeBytes, pool.reserveArray(sizeBytes))
+        .thenApply(bytes -> new Chunk(bytes, scheduler::getNowMs));
   }
 
   private CompletableFuture<byte[]> fetchIndex(RemoteSegment segment, RemoteStore.IndexType type) {

@@ -55,7 +55,8 @@ public final class TieredSettings {
   public static final Setting<Integer> CHUNK_BYTES =
       Setting.defineInt(
           "towline.remote.log.chunk.bytes",
-          2 << 20,
+          // With its header, an array of 2 MiB would take a whole G1 region of 4 MiB.
+          (2 << 20) - 64,
           RecordBatch.HEADER_BYTES,
           "The size of one read from the remote store.");
 

@@ -85,16 +85,14 @@ public final class TieredStorage implements RemoteLogs {
                 Math.min(MAX_DEFAULT_CACHE_BYTES, Runtime.getRuntime().maxMemory() / HEAP_DIVISOR));
     // The records would otherwise evict the indexes by which they are found.
     var indexCache = new ObjectCache(cacheBytes / INDEX_CACHE_DIVISOR, scheduler);
-    var chunkCache = new ObjectCache(cacheBytes - cacheBytes / INDEX_CACHE_DIVISOR, scheduler);
     copyThrottle = new Throttle(scheduler);
     fetchThrottle = new Throttle(scheduler);
     metadata = new MetadataTopic(broker, requests, scheduler);
     reader =
         new SegmentReader(
-            environment.store(),
-            chunkCache,
+            environment,
+            cacheBytes - cacheBytes / INDEX_CACHE_DIVISOR,
             indexCache,
-            environment.diskExecutor(),
             config.get(TieredSettings.CHUNK_BYTES));
     producers =
         new RemoteProducers(environment.store(), reader, indexCache, environment.diskExecutor());

@@ -17,6 +17,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.server.log.remote.storage.LogSegmentData;
@@ -62,14 +63,15 @@ record ManagerAdapter(
   }
 
   @Override
-  public CompletableFuture<byte[]> fetchRange(RemoteSegment segment, int position, int sizeBytes) {
+  public CompletableFuture<byte[]> fetchRange(
+      RemoteSegment segment, int position, int sizeBytes, Supplier<byte[]> allocator) {
     return submitCall(
         readers,
         () -> {
           try (InputStream stream =
               manager.fetchLogSegment(
                   convertSegment(segment), position, position + sizeBytes - 1)) {
-            var bytes = new byte[sizeBytes];
+            byte[] bytes = allocator.get();
             int count = stream.readNBytes(bytes, 0, sizeBytes);
             if (count < sizeBytes) {
               throw new IOException(

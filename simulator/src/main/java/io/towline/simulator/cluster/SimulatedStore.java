@@ -8,7 +8,6 @@ import io.towline.storage.remote.RemoteSegment;
 import io.towline.storage.remote.RemoteStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -16,6 +15,7 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 
 /** An object store that is slow, fails, and completes writes after their timeouts. */
 final class SimulatedStore {
@@ -87,7 +87,7 @@ final class SimulatedStore {
 
       @Override
       public CompletableFuture<byte[]> fetchRange(
-          RemoteSegment segment, int position, int sizeBytes) {
+          RemoteSegment segment, int position, int sizeBytes, Supplier<byte[]> allocator) {
         return runRequest(
             thread,
             () -> {
@@ -102,7 +102,9 @@ final class SimulatedStore {
               }
               readCount++;
               scheduler.countEvent("remote range read");
-              return Arrays.copyOfRange(bytes, position, position + sizeBytes);
+              byte[] range = allocator.get();
+              System.arraycopy(bytes, position, range, 0, sizeBytes);
+              return range;
             });
       }
 

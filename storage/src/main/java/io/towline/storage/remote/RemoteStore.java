@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** Holds the segments of tiered topics for all brokers. Thread-safe; no method blocks. */
 public interface RemoteStore extends AutoCloseable {
@@ -34,8 +35,14 @@ public interface RemoteStore extends AutoCloseable {
   /** Returns the custom metadata once the objects are durable. */
   CompletableFuture<Optional<ByteBuffer>> copySegment(RemoteSegment segment, Upload upload);
 
-  /** Returns exactly {@code sizeBytes} of the batches from {@code position} on, or fails. */
-  CompletableFuture<byte[]> fetchRange(RemoteSegment segment, int position, int sizeBytes);
+  /**
+   * Returns an array that starts with {@code sizeBytes} of the batches from {@code position} on, or
+   * fails.
+   *
+   * @param allocator returns an array of at least {@code sizeBytes}, on any thread
+   */
+  CompletableFuture<byte[]> fetchRange(
+      RemoteSegment segment, int position, int sizeBytes, Supplier<byte[]> allocator);
 
   /** Returns nothing if the index does not exist. */
   CompletableFuture<Optional<byte[]>> fetchIndex(RemoteSegment segment, IndexType type);
