@@ -4,11 +4,11 @@ import io.towline.controller.ControllerStatus;
 import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.PartitionCondition;
+import io.towline.node.Responsiveness;
 import io.towline.node.follower.MetadataUpdate;
 import io.towline.server.status.QuorumObservation;
 import java.time.Duration;
 import java.util.List;
-import java.util.Locale;
 import java.util.function.Predicate;
 
 /**
@@ -106,7 +106,7 @@ final class ControllerMetrics {
                 "broker",
                 brokerId.toString(),
                 "reason",
-                suspicion.responsiveness().name().toLowerCase(Locale.ROOT)));
+                suspicion.responsiveness() == Responsiveness.SLOW ? "slow" : "silent"));
     status
         .heartbeatAgesMs()
         .forEach((brokerId, ageMs) ->
