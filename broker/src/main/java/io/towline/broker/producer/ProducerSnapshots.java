@@ -60,8 +60,8 @@ public final class ProducerSnapshots {
   /** The row of the {@link EvictedPositions}. */
   private static final long EVICTED_POSITIONS_ROW_ID = -11;
 
-  /** Release 0.1.0 reads a row's values in groups of this size. */
-  private static final int VALUE_GROUP_SIZE = 3;
+  /** The values of one producer in the row of coordinator epochs. */
+  private static final int VALUES_PER_COORDINATOR_EPOCH = 3;
 
   /** The epoch, the next sequence and the written count. */
   private static final int UNUSED_FIELD_BYTES = Short.BYTES + 2 * Integer.BYTES;
@@ -140,8 +140,6 @@ public final class ProducerSnapshots {
     });
     values.add(markers.size() / 3);
     values.addAll(markers);
-    // A last group of zeros keeps release 0.1.0 from shortening the row when it truncates the log.
-    values.size((Math.ceilDiv(values.size(), VALUE_GROUP_SIZE) + 1) * VALUE_GROUP_SIZE);
     var writer = new WireWriter();
     writeRow(writer, transactionsRowId, 0, values.toLongArray());
     SequenceScan scan = states.getSequenceScan();
@@ -203,7 +201,7 @@ public final class ProducerSnapshots {
   }
 
   private static void readCoordinatorEpochs(long[] values, ProducerStates states) {
-    for (int index = 0; index < values.length; index += VALUE_GROUP_SIZE) {
+    for (int index = 0; index < values.length; index += VALUES_PER_COORDINATOR_EPOCH) {
       ProducerEntry entry = states.findEntry(values[index]);
       if (entry != null) {
         entry.setMarker((int) values[index + 2], -1, entry.getUpdateTimeMs());

@@ -206,7 +206,7 @@ public final class AlterPartitionHandler
   private ErrorCode checkProposal(ChangeSet changes, Topic topic, Partition partition, int[] isr) {
     if (extendsElr(changes.getImage(), topic, partition, isr)
         && !minIsrChanges.isAppliedBy(topic, partition.leader())) {
-      // A stock or 0.2.0 leader adopts the ISR of the response, and would commit under an earlier
+      // A stock leader adopts the ISR of the response, and would commit under an earlier
       // minimum.
       return ErrorCode.OPERATION_NOT_ATTEMPTED;
     }
@@ -217,8 +217,8 @@ public final class AlterPartitionHandler
 
   /**
    * Returns whether {@code error} makes {@code sender} commit without a replica that an earlier
-   * copy of its request can still add. Stock and 0.2.0, which lack the leader handover, take these
-   * errors as final.
+   * copy of its request can still add. Stock, which lacks the leader handover, takes these errors
+   * as final.
    */
   private static boolean leavesDelayedExpansionValid(
       Broker sender, Partition partition, int[] isr, ErrorCode error) {

@@ -12,7 +12,6 @@ import io.towline.metadata.Partition;
 import io.towline.metadata.PartitionEntry;
 import io.towline.metadata.Topic;
 import io.towline.metadata.config.TopicConfigs;
-import io.towline.node.PeerCapabilities;
 import io.towline.node.Responsiveness;
 import io.towline.protocol.extension.IncarnationIds;
 import java.util.function.IntPredicate;
@@ -110,9 +109,6 @@ public final class SuspectPartitions {
     Broker leader = image.getBroker(leaderId);
     return leader != null
         && IncarnationIds.isFromTowline(leader.incarnationId())
-        // A 0.2.0 leader changes its ISR itself. Refusing its expansion raises the partition epoch,
-        // upon which it proposes again without a backoff.
-        && (leaderId != partition.leader() || PeerCapabilities.supportsHandover(leader))
         && isMinIsrKnown(image, topic, leaderId)
         && isElectable(image, partition, leaderId)
         && state.isExcludedFrom(
