@@ -33,9 +33,6 @@ final class ReleasedData {
   static final Path ARCHIVE_DIRECTORY =
       Distribution.getRepositoryRoot().resolve("fixtures/releases");
 
-  /** The directories of each node that an archive holds. */
-  static final List<String> NODE_DIRECTORIES = List.of("data", "witness");
-
   /**
    * Has indexed segments, a saved producer state, and a tail that only the write-ahead log holds.
    */

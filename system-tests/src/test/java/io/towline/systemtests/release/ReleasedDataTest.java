@@ -20,9 +20,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipInputStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -30,7 +27,6 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
-import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
@@ -40,7 +36,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 @Tag("smoke")
 class ReleasedDataTest {
-  private static final String RELEASE_PROPERTY = "newRelease";
   private static final TopicPartition EVENTS_PARTITION = new TopicPartition(EVENTS, 0);
 
   @TempDir Path directory;
@@ -49,7 +44,7 @@ class ReleasedDataTest {
   @MethodSource("listArchiveNames")
   void servesEverythingThatAReleaseWrote(String archiveName) throws Exception {
     try (Cluster cluster = ReleasedData.describeCluster(directory).format()) {
-      replaceData(cluster, ReleasedData.ARCHIVE_DIRECTORY.resolve(archiveName));
+      Archives.replaceData(cluster, ReleasedData.ARCHIVE_DIRECTORY.resolve(archiveName));
       // The second start reads whatever the first one has rewritten.
       for (int startCount = 0; startCount < 2; startCount++) {
         cluster.getNodes().forEach(Node::start);
@@ -79,7 +74,7 @@ class ReleasedDataTest {
   @Test
   void leavesNoTransactionalOffsetWithoutASequence() throws Exception {
     try (Cluster cluster = ReleasedData.describeCluster(directory).format()) {
-      replaceData(cluster, ReleasedData.ARCHIVE_DIRECTORY.resolve("0.2.0.zip"));
+      Archives.replaceData(cluster, ReleasedData.ARCHIVE_DIRECTORY.resolve("0.2.0.zip"));
       cluster.getNodes().forEach(Node::start);
       cluster.waitUntilServing();
       assertGroups(cluster.getAdmin());
@@ -103,37 +98,16 @@ class ReleasedDataTest {
   }
 
   @Test
-  @EnabledIfSystemProperty(named = RELEASE_PROPERTY, matches = ".+")
+  @EnabledIfSystemProperty(named = Archives.RELEASE_PROPERTY, matches = ".+")
   void archivesTheDataOfANewRelease() throws Exception {
-    String archiveName = System.getProperty(RELEASE_PROPERTY) + ".zip";
+    String archiveName = System.getProperty(Archives.RELEASE_PROPERTY) + ".zip";
     ReleasedDataWriter.writeArchive(
         directory.resolve("writer"), ReleasedData.ARCHIVE_DIRECTORY.resolve(archiveName));
     servesEverythingThatAReleaseWrote(archiveName);
   }
 
   static List<String> listArchiveNames() throws IOException {
-    try (Stream<Path> files = Files.list(ReleasedData.ARCHIVE_DIRECTORY)) {
-      return files
-          .map(file -> file.getFileName().toString())
-          .filter(name -> name.endsWith(".zip"))
-          .sorted()
-          .toList();
-    }
-  }
-
-  private static void replaceData(Cluster cluster, Path archive) throws IOException {
-    for (Node node : cluster.getNodes()) {
-      for (String name : ReleasedData.NODE_DIRECTORIES) {
-        Utils.delete(node.getDirectory().resolve(name).toFile());
-      }
-    }
-    try (var zip = new ZipInputStream(Files.newInputStream(archive))) {
-      for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
-        Path file = cluster.getDirectory().resolve(entry.getName());
-        Files.createDirectories(file.getParent());
-        Files.copy(zip, file);
-      }
-    }
+    return Archives.listNames(ReleasedData.ARCHIVE_DIRECTORY);
   }
 
   /** A node that cannot read its witness or checkpoint still serves, so only its log shows it. */

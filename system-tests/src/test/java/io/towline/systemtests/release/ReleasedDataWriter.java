@@ -11,14 +11,11 @@ import io.towline.testkit.Node;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipOutputStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
@@ -201,26 +198,11 @@ final class ReleasedDataWriter {
   }
 
   private void archiveNodes(Path archive, Path witnessDirectory) throws IOException {
-    try (var zip =
-        new ZipOutputStream(Files.newOutputStream(archive, StandardOpenOption.CREATE_NEW))) {
-      for (Node node : cluster.getNodes()) {
-        for (String name : ReleasedData.NODE_DIRECTORIES) {
-          Path target = node.getDirectory().resolve(name);
-          Path source = name.equals("witness") ? witnessDirectory : target;
-          try (Stream<Path> paths = Files.walk(source)) {
-            for (Path file : paths.filter(Files::isRegularFile).sorted().toList()) {
-              zip.putNextEntry(
-                  new ZipEntry(
-                      cluster
-                          .getDirectory()
-                          .relativize(target)
-                          .resolve(source.relativize(file))
-                          .toString()));
-              Files.copy(file, zip);
-            }
-          }
-        }
-      }
+    var sourcesByTarget = new TreeMap<Path, Path>();
+    for (Node node : cluster.getNodes()) {
+      sourcesByTarget.put(node.getDataDirectory(), node.getDataDirectory());
+      sourcesByTarget.put(Archives.getWitnessDirectory(node), witnessDirectory);
     }
+    Archives.writeArchive(cluster, archive, sourcesByTarget);
   }
 }
