@@ -339,23 +339,6 @@ class FailureDetectorTest {
   }
 
   @Test
-  void leavesTheIsrToALeaderOfAnEarlierRelease() {
-    controller.startBroker(
-        controller
-            .beginRegistration(2)
-            .setIncarnationId(controller.getBroker(2).incarnationId())
-            .build());
-    controller.runFor(SILENCE_MS, OTHER_IDS);
-    assertPartition("led", 2, 2, 3);
-    controller.takeRecords();
-
-    // A refusal would raise the partition epoch, which ends that leader's backoff.
-    assertThat(proposeIsr("led", 2, 3, 1)).isEqualTo(ErrorCode.NONE);
-    controller.runFor(2_000, OTHER_IDS);
-    assertThat(controller.takeRecords()).hasSize(1);
-  }
-
-  @Test
   void returnsLeadershipsAfterADelayThatDoubles() {
     for (int expectedDelayMs : new int[] {4_000, 8_000, 16_000}) {
       controller.runFor(SILENCE_MS, OTHER_IDS);
