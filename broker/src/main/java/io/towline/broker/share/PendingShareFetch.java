@@ -127,7 +127,8 @@ final class PendingShareFetch {
       gatherEndMs = Math.min(gatherEndMs, nowMs + GATHER_TIMEOUT_MS);
       isPreparing = true;
     }
-    boolean isOver = isRedirected || (!isPreparing && nowMs >= waitEndMs);
+    // A redirect also waits for the round trips, or one moved partition would starve the others.
+    boolean isOver = !isPreparing && (isRedirected || nowMs >= waitEndMs);
     if ((isOver || (!isPreparing && hasMinBytes(ready)))
         && (acquireRecords(ready, nowMs) || isOver)) {
       unavailable.forEach(partition ->
