@@ -77,7 +77,7 @@ The `.txnindex` files are [checked against the markers](../../bugs/other/U-005-m
 
 Requiring `share.version=0` and `streams.version=0` would need no query, but both are on in every new 4.4.0 cluster. So the
 check asks for the groups that exist. It runs before the conversion, which would discard a tiered topic's remote epochs.
-That missed the groups that start after a swap, so the check now [also requires both levels to be 0](../coordinators/stock-broker-features.md).
+That missed the groups that start after a swap, so the check [then required both levels to be 0](../coordinators/stock-broker-features.md), until brokers served both group types.
 
 ## Measurements
 

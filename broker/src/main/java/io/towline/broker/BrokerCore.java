@@ -210,15 +210,11 @@ public final class BrokerCore {
             environment.dataPlane().clientDiskExecutor(),
             environment.metadataRelay())
         .registerApis(recorder);
-    boolean servesShareGroups = environment.config().get(NodeSettings.UNSTABLE_API_VERSIONS_ENABLE);
-    var lookup = new CoordinatorLookup(coordinatorTopics, plane, servesShareGroups);
+    var lookup = new CoordinatorLookup(coordinatorTopics, plane);
     recorder.register(FindCoordinatorRequest.class, lookup::handle);
     transactions.registerApis(recorder, producerIds, lookup);
-    groups.registerApis(recorder);
-    if (servesShareGroups) {
-      groups.registerUnfinishedApis(registry, topicCreator);
-      shares.registerApis(registry);
-    }
+    groups.registerApis(recorder, topicCreator);
+    shares.registerApis(registry);
     upstream.registerApis(registry);
   }
 

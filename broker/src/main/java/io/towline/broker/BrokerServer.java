@@ -264,7 +264,7 @@ public final class BrokerServer implements Closeable {
       implements BrokerEnvironment.Host {
     @Override
     public void requireAdmission(MetadataImage image) throws BrokerStartException {
-      StockFeatureCheck.requireAdmission(image, config, network);
+      StockFeatureCheck.requireAdmission(image, config);
     }
 
     @Override

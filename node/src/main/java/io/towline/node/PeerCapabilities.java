@@ -110,9 +110,18 @@ public final class PeerCapabilities {
 
   /** Returns the registered brokers, fenced or not, whose latest process is not Towline. */
   public static List<Integer> listStockBrokerIds(MetadataView metadata) {
+    return listBrokerIds(metadata, PeerVersion.STOCK_OR_UNKNOWN);
+  }
+
+  /** Returns the registered brokers, fenced or not, whose latest process is Towline 0.3.0. */
+  public static List<Integer> listRelease03BrokerIds(MetadataView metadata) {
+    return listBrokerIds(metadata, PeerVersion.RELEASE_0_3);
+  }
+
+  private static List<Integer> listBrokerIds(MetadataView metadata, PeerVersion version) {
     var ids = new ArrayList<Integer>();
     for (Broker broker : metadata.getBrokers()) {
-      if (!IncarnationIds.isFromTowline(broker.incarnationId())) {
+      if (getBrokerVersion(broker) == version) {
         ids.add(broker.id());
       }
     }

@@ -80,8 +80,7 @@ public final class Node implements AutoCloseable {
     if (!NodeDirectories.listStockDirectories(config).isEmpty()) {
       // A conversion would discard what stock knows about the remote segments of a tiered topic.
       predecessor =
-          ConversionCheck.requireAdmission(
-              config, directories.getMetadataIdentity().clusterId(), network);
+          ConversionCheck.requireAdmission(config, directories.getMetadataIdentity().clusterId());
     }
     Config brokerConfig =
         roles.contains(Role.BROKER)

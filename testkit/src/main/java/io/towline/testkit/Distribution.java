@@ -54,20 +54,10 @@ public enum Distribution {
     return createCommand(tool, List.of(arguments));
   }
 
-  /**
-   * Like Towline's formatter, stock's leaves off the features that keep a Towline broker from
-   * joining, unless {@code arguments} set their levels.
-   */
   ProcessBuilder createFormatCommand(List<String> arguments) {
     ProcessBuilder command =
         isStock() ? createCommand("storage", "format") : createCommand("format");
     command.command().addAll(arguments);
-    for (String prefix : List.of("share.version=", "streams.version=")) {
-      if (this == STOCK_4_4
-          && arguments.stream().noneMatch(argument -> argument.startsWith(prefix))) {
-        command.command().addAll(List.of("--feature", prefix + 0));
-      }
-    }
     return command;
   }
 

@@ -49,7 +49,6 @@ public final class CoordinatorLookup {
   /** How long after its lease a broker trusts its image. A controller failover takes less. */
   private static final long MAX_LEASE_GAP_MS = 9_000;
 
-  private final boolean servesShareGroups;
   private final Supplier<MetadataImage> images;
   private final Replicas replicas;
 
@@ -58,9 +57,8 @@ public final class CoordinatorLookup {
 
   private final CoordinatorTopics topics;
 
-  public CoordinatorLookup(CoordinatorTopics topics, DataPlane plane, boolean servesShareGroups) {
+  public CoordinatorLookup(CoordinatorTopics topics, DataPlane plane) {
     this.topics = topics;
-    this.servesShareGroups = servesShareGroups;
     images = topics.images();
     replicas = plane.getReplicas();
     senders = new PeerSenders(replicas.getBroker(), plane.getPeers());
@@ -212,7 +210,7 @@ public final class CoordinatorLookup {
   private Coordinator findCoordinator(Exchange<FindCoordinatorRequest, ?> exchange, String key) {
     byte keyType = exchange.request().keyType();
     boolean isGroup = keyType == GROUP;
-    if (keyType == SHARE && servesShareGroups) {
+    if (keyType == SHARE) {
       if (!exchange.caller().authorizeCluster(AclOperation.CLUSTER_ACTION)) {
         return createRefusal(key, ErrorCode.CLUSTER_AUTHORIZATION_FAILED, null);
       }

@@ -78,17 +78,12 @@ public final class GroupApis {
     return coordinator.countGroups();
   }
 
-  public void registerApis(ApiRegistry registry) {
+  public void registerApis(ApiRegistry registry, TopicCreator topicCreator) {
     var requests = new GroupRequests(coordinator, nameCheck);
     new MemberHandlers(requests, images).registerApis(registry);
     new OffsetHandlers(requests, images).registerApis(registry);
     new CommitHandlers(requests, transactions, images).registerApis(registry);
     new GroupAdminHandlers(requests, listings).registerApis(registry);
-  }
-
-  /** Registers the APIs of share groups and streams groups. */
-  public void registerUnfinishedApis(ApiRegistry registry, TopicCreator topicCreator) {
-    var requests = new GroupRequests(coordinator, nameCheck);
     new StreamsGroupHandlers(requests, images, topicCreator).registerApis(registry);
     new ShareGroupHandlers(requests, images).registerApis(registry);
     new ShareOffsetHandlers(requests, images, shareStates, endOffsets).registerApis(registry);

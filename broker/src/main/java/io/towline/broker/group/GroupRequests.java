@@ -6,8 +6,10 @@ import io.towline.coordinator.GroupCoordinator;
 import io.towline.coordinator.GroupShard;
 import io.towline.coordinator.shard.Client;
 import io.towline.coordinator.shard.Coordinator;
+import io.towline.metadata.MetadataView;
 import io.towline.network.Caller;
 import io.towline.network.Exchange;
+import io.towline.node.PeerCapabilities;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ApiKey;
 import io.towline.protocol.ErrorCode;
@@ -49,6 +51,20 @@ record GroupRequests(GroupCoordinator coordinator, TopicNameCheck nameCheck) {
     if (!names.stream()
         .allMatch(name -> caller.authorize(AclOperation.DESCRIBE, ResourceType.TOPIC, name))) {
       throw new ApiException(ErrorCode.TOPIC_AUTHORIZATION_FAILED);
+    }
+  }
+
+  /**
+   * Throws while a broker of release 0.3.0 is registered. A share group would wait without an error
+   * for the roles on that broker, and a streams group would fail when its coordinator moves there.
+   */
+  static void requireUpgradedBrokers(MetadataView metadata) {
+    List<Integer> brokerIds = PeerCapabilities.listRelease03BrokerIds(metadata);
+    if (!brokerIds.isEmpty()) {
+      throw new ApiException(
+          ErrorCode.UNSUPPORTED_VERSION,
+          "The brokers %s run Towline 0.3.0, which lacks this group type. Upgrade or unregister them."
+              .formatted(brokerIds));
     }
   }
 

@@ -51,6 +51,7 @@ record ShareGroupHandlers(GroupRequests requests, Supplier<MetadataImage> images
       Exchange<ShareGroupHeartbeatRequest, ?> exchange, GroupShard shard) {
     ShareGroupHeartbeatRequest request = exchange.request();
     ShareRequests.requireEnabled(images.get());
+    GroupRequests.requireUpgradedBrokers(images.get());
     ShareRequests.requireMemberId(request.memberId());
     GroupRequests.authorizeTopics(
         exchange.caller(), Objects.requireNonNullElse(request.subscribedTopicNames(), List.of()));

@@ -68,6 +68,7 @@ record StreamsGroupHandlers(
             AclOperation.READ,
             request.groupId(),
             shard -> {
+              GroupRequests.requireUpgradedBrokers(images.get());
               if (request.topology() != null) {
                 GroupRequests.authorizeTopics(
                     exchange.caller(), List.copyOf(request.topology().listTopicNames()));

@@ -159,14 +159,16 @@ final class UpdateFeaturesHandler
                       ? "an upgrade"
                       : "a downgrade, which must be requested as one"));
     }
-    // Stock brokers would accept the feature's groups, which then wait for a Towline broker.
-    if (Feature.STOCK_BROKER_FEATURES.contains(feature)
+    // Stock brokers would accept the feature's groups, which then wait for a 0.3.0 broker.
+    if (Feature.RELEASE_0_4_FEATURES.contains(feature)
         && currentLevel == 0
         && level > 0
-        && hasMixedBrokers(image)) {
+        && !PeerCapabilities.listStockBrokerIds(image).isEmpty()
+        && !PeerCapabilities.listRelease03BrokerIds(image).isEmpty()) {
       throw createRefusal(
           update,
-          "its groups would stall beside Towline brokers. Upgrade the other features with --feature, such as --feature metadata.version=LEVEL");
+          "its groups would stall beside the brokers %s of Towline 0.3.0. Upgrade those brokers first"
+              .formatted(PeerCapabilities.listRelease03BrokerIds(image)));
     }
     if (feature == Feature.KRAFT && level < currentLevel) {
       throw createRefusal(update, "this feature cannot be downgraded");
@@ -176,11 +178,6 @@ final class UpdateFeaturesHandler
       throw createRefusal(
           update, "a downgrade from %s could lose metadata".formatted(image.metadataVersion()));
     }
-  }
-
-  private static boolean hasMixedBrokers(MetadataView image) {
-    int stockCount = PeerCapabilities.listStockBrokerIds(image).size();
-    return stockCount > 0 && stockCount < image.cluster().brokers().size();
   }
 
   private void validateSupport(Update update, MetadataView image) {

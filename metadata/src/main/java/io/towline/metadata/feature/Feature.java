@@ -16,8 +16,8 @@ public enum Feature {
   STREAMS("streams.version", 0, 1),
   TRANSACTION("transaction.version", 0, 2);
 
-  /** The features that Towline controllers support, but whose APIs only stock brokers serve. */
-  public static final List<Feature> STOCK_BROKER_FEATURES = List.of(SHARE, STREAMS);
+  /** The features that brokers of release 0.3.0 register as supported, but do not serve. */
+  public static final List<Feature> RELEASE_0_4_FEATURES = List.of(SHARE, STREAMS);
 
   private final String featureName;
   private final short minLevel;

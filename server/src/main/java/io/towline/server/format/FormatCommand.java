@@ -90,8 +90,7 @@ public final class FormatCommand implements Callable<Integer> {
   @Option(
       names = {"-f", "--feature"},
       paramLabel = "NAME=LEVEL",
-      description =
-          "The initial level of a feature. share.version and streams.version default to 0.")
+      description = "The initial level of a feature.")
   private Map<String, Short> featureLevels = new HashMap<>();
 
   @Option(

@@ -28,7 +28,6 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Set;
 
@@ -111,12 +110,10 @@ public final class NodeFormatter {
   }
 
   private static ByteBuffer buildBootstrapBatch(FormatOptions options) {
-    var levels = new HashMap<>(options.featureLevels());
-    Feature.STOCK_BROKER_FEATURES.forEach(
-        feature -> levels.putIfAbsent(feature.featureName(), (short) 0));
     try {
       return MetadataBatchBuilder.encode(
-          BootstrapRecords.create(options.metadataVersion(), levels, options.credentials()),
+          BootstrapRecords.create(
+              options.metadataVersion(), options.featureLevels(), options.credentials()),
           options.metadataVersion(),
           System.currentTimeMillis());
     } catch (IllegalArgumentException e) {

@@ -10,7 +10,6 @@ import io.towline.metadata.MetadataImage;
 import io.towline.metadata.TopicNames;
 import io.towline.metadata.config.EffectiveConfigs;
 import io.towline.metadata.config.TopicConfigs;
-import io.towline.network.Network;
 import io.towline.raft.disk.MetadataPaths;
 import io.towline.server.client.QuorumClient;
 import io.towline.server.client.Retry;
@@ -46,17 +45,17 @@ public final class ConversionCheck {
    *
    * @return this broker's latest registration in its own copy of the metadata, if any
    */
-  public static @Nullable Broker requireAdmission(Config config, String clusterId, Network network)
+  public static @Nullable Broker requireAdmission(Config config, String clusterId)
       throws IOException {
     MetadataImage stored =
         new StoredMetadata(NodeSettings.getMetadataDirectory(config)).replayUntilDamage();
     MetadataImage checked = stored;
     try {
-      checkImage(config, stored, network);
+      checkImage(config, stored);
     } catch (BrokerStartException refusal) {
       // The stored copy lacks what the operator has deleted since the broker stopped.
       checked = readQuorumImage(config, clusterId).orElseThrow(() -> refusal);
-      checkImage(config, checked, network);
+      checkImage(config, checked);
     }
     saveRemotePrefixes(config, checked);
     if (config.get(NodeSettings.PROCESS_ROLES).contains(NodeSettings.Role.CONTROLLER)) {
@@ -115,9 +114,8 @@ public final class ConversionCheck {
     }
   }
 
-  private static void checkImage(Config config, MetadataImage image, Network network)
-      throws IOException {
-    StockFeatureCheck.requireAdmission(image, config, network);
+  private static void checkImage(Config config, MetadataImage image) throws IOException {
+    StockFeatureCheck.requireAdmission(image, config);
     checkTimestamps(config, image);
     ListenerOverrideCheck.requireFileValues(config, image);
     requireNoFailure(config, findUnexplainedGaps(config, image));

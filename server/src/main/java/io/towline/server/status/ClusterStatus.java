@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param unhealthyPartitions the worst few
  * @param topicsWithMinIsrOne the replicated topics that set {@code min.insync.replicas=1}, as
  *     release 0.2.0 did by itself for two replicas
- * @param unsupportedFeatures the enabled features that the registered Towline brokers do not serve
+ * @param unsupportedFeatures the enabled features that a registered broker does not serve
  */
 public record ClusterStatus(
     int leaderId,
@@ -200,16 +200,7 @@ public record ClusterStatus(
         health.examples(),
         health.topicsWithMinIsrOne(),
         BrokerConfigs.isRetentionPaused(image),
-        listUnsupportedFeatures(image));
-  }
-
-  private static List<String> listUnsupportedFeatures(MetadataImage image) {
-    for (Broker broker : image.getBrokers()) {
-      if (IncarnationIds.isFromTowline(broker.incarnationId())) {
-        return StockFeatureCheck.listEnabledFeatureNames(image);
-      }
-    }
-    return List.of();
+        StockFeatureCheck.listUnsupportedFeatureNames(image));
   }
 
   /**

@@ -21,7 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class NodeFormatterTest {
   @Test
-  void enablesAStockBrokerFeatureOnlyOnRequest(@TempDir Path directory) throws IOException {
+  void enablesTheDefaultFeaturesThatAreNotDisabled(@TempDir Path directory) throws IOException {
     var config =
         new Config(
             "test",
@@ -37,7 +37,7 @@ class NodeFormatterTest {
             new FormatOptions(
                 "cluster",
                 MetadataVersion.LATEST,
-                Map.of("streams.version", (short) 1),
+                Map.of("streams.version", (short) 0),
                 List.of(),
                 FormatOptions.QuorumKind.STATIC,
                 List.of(),
@@ -46,8 +46,8 @@ class NodeFormatterTest {
     assertThat(
             BootstrapRecords.read(BootstrapSnapshot.readDataBatches(LocalDisk.INSTANCE, directory)))
         .map(record -> ((FeatureLevelRecord) record).name())
-        .contains("group.version", "streams.version")
-        .doesNotContain("share.version");
+        .contains("group.version", "share.version")
+        .doesNotContain("streams.version");
   }
 
   @Test

@@ -3,7 +3,6 @@ package io.towline.simulator.cluster;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.broker.partition.PartitionId;
-import io.towline.config.NodeSettings;
 import io.towline.coordinator.GroupCoordinator;
 import io.towline.coordinator.shard.Coordinator;
 import io.towline.coordinator.sharestate.ShareCoordinator;
@@ -50,8 +49,6 @@ final class ShareClients {
   /** No record reaches the delivery limit, so each must be processed. */
   static Map<String, String> drawSettings(Scheduler scheduler) {
     return Map.of(
-        NodeSettings.UNSTABLE_API_VERSIONS_ENABLE.name(),
-        "true",
         ShareSettings.PRUNE_RECORD_COUNT.name(),
         Long.toString(scheduler.drawLogUniform(5, 500)),
         ShareSettings.UPDATES_PER_SNAPSHOT.name(),

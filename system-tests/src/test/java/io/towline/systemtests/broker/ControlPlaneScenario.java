@@ -4,7 +4,6 @@ import static io.towline.metadata.ConfigResource.BROKER;
 import static io.towline.metadata.ConfigResource.BROKER_LOGGER;
 import static io.towline.metadata.ConfigResource.TOPIC;
 
-import io.towline.protocol.ApiKey;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.admin.AlterConfigsRequest;
 import io.towline.protocol.message.admin.CreateDelegationTokenRequestBuilder;
@@ -32,6 +31,7 @@ import io.towline.protocol.message.topic.DeleteTopicsRequestBuilder;
 import io.towline.testkit.Waits;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -64,10 +64,15 @@ record ControlPlaneScenario(Transcript transcript, Uuid ordersId) {
         transcript.send(new ApiVersionsRequest("test", "1", null, -1), 4);
     transcript.recordValue(
         "features", new ApiVersionsResponseBuilder(response).setApiKeys(List.of()).build());
-    // KAFKA-18659, sarama#3158: each API that Towline serves has stock's range, Produce 0 included.
-    response.apiKeys().stream()
-        .filter(api -> ApiKey.findById(api.apiKey()) != null)
-        .forEach(api -> transcript.recordValue("range of " + ApiKey.findById(api.apiKey()), api));
+    // KAFKA-18659, sarama#3158: the APIs and their ranges are stock's, Produce 0 included.
+    transcript.recordValue(
+        "APIs",
+        new ApiVersionsResponseBuilder()
+            .setApiKeys(
+                response.apiKeys().stream()
+                    .sorted(Comparator.comparingInt(api -> api.apiKey()))
+                    .toList())
+            .build());
     transcript.recordFrom(3, "bad name", new ApiVersionsRequest("bad name", "1", null, -1));
     transcript.recordLatest("cluster id only", new ApiVersionsRequest("test", "1", "other", -1));
     transcript.recordLatest("other cluster", new ApiVersionsRequest("test", "1", "other", 101));

@@ -75,8 +75,6 @@ class ExactlyOnceStreamsTest {
         new ClusterBuilder(directory)
             .addControllers(1, Distribution.STOCK_4_4)
             .addBrokers(1, Distribution.STOCK_4_4)
-            .addFormatArguments("--feature", "streams.version=1", "--feature", "share.version=2")
-            .setProperty("unstable.api.versions.enable", "true")
             .setProperty("offsets.topic.num.partitions", "1")
             .setProperty("offsets.topic.replication.factor", "1")
             .setProperty("transaction.state.log.num.partitions", "1")
@@ -99,17 +97,6 @@ class ExactlyOnceStreamsTest {
         try (ChildProcess second = startApplication(cluster, "second", "group.protocol=streams")) {
           waitUntilShared(cluster);
           sendUntilCommit(input, second);
-          ProcessBuilder tool =
-              Distribution.STOCK_4_4.createCommand(
-                  "streams-groups",
-                  "--bootstrap-server",
-                  cluster.getBootstrapServers(),
-                  "--describe",
-                  "--members",
-                  "--group",
-                  input.name());
-          assertThat(ChildProcess.run(tool, directory).requireSuccess())
-              .contains("ACTIVE", "STANDBY");
 
           broker.swap(Distribution.STOCK_4_4);
           waitUntilShared(cluster);
@@ -121,7 +108,8 @@ class ExactlyOnceStreamsTest {
     }
   }
 
-  private static void waitUntilShared(Cluster cluster) {
+  /** Also checks that the tool shows the assignment. */
+  private void waitUntilShared(Cluster cluster) {
     String groupId = CountingApplication.INPUT_TOPIC;
     cluster.waitUntil(
         "two members with active and standby tasks",
@@ -136,6 +124,16 @@ class ExactlyOnceStreamsTest {
                       .count()
                   == 2;
         });
+    ProcessBuilder tool =
+        Distribution.STOCK_4_4.createCommand(
+            "streams-groups",
+            "--bootstrap-server",
+            cluster.getBootstrapServers(),
+            "--describe",
+            "--members",
+            "--group",
+            groupId);
+    assertThat(ChildProcess.run(tool, directory).requireSuccess()).contains("ACTIVE", "STANDBY");
   }
 
   private void assertEachCountOnce(GroupFixture input, GroupFixture output) {

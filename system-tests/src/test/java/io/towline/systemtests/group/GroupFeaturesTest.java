@@ -1,7 +1,6 @@
 package io.towline.systemtests.group;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.testkit.ChildProcess;
 import io.towline.testkit.Cluster;
@@ -10,18 +9,14 @@ import io.towline.testkit.WireConnection;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.consumer.KafkaShareConsumer;
 import org.apache.kafka.clients.consumer.SubscriptionPattern;
 import org.apache.kafka.common.GroupType;
-import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -122,22 +117,6 @@ class GroupFeaturesTest {
                       .topicPartitions()
                       .size()
                   == 9);
-    }
-  }
-
-  @Test
-  void refusesAShareConsumerWithAReason() throws Exception {
-    var group = GroupFixture.create(cluster, "shared");
-    try (var consumer =
-        new KafkaShareConsumer<>(
-            group.buildProperties("group.id=shared"),
-            new StringDeserializer(),
-            new StringDeserializer())) {
-      consumer.subscribe(List.of(group.name()));
-      // The client reports a background error only between two polls.
-      assertThatThrownBy(
-              () -> IntStream.range(0, 600).forEach(_ -> consumer.poll(Duration.ofMillis(200))))
-          .hasStackTraceContaining("does not support the share group protocol");
     }
   }
 

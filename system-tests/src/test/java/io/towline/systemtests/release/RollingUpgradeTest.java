@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Upgrades a cluster of the previous release one node at a time, under the harness's load. */
 @NeedsCompiler
 class RollingUpgradeTest {
-  private static final Path PREVIOUS_LAUNCHER =
+  static final Path PREVIOUS_LAUNCHER =
       Path.of(
           System.getenv().getOrDefault("XDG_CACHE_HOME", System.getenv("HOME") + "/.cache"),
           "towline-releases/0.3.0/bin/towline");

@@ -29,8 +29,6 @@ record ShareFixture(Cluster cluster, String name) {
     return new ClusterBuilder(directory)
         .addControllers(1, controllers)
         .addBrokers(brokerCount, brokers)
-        .addFormatArguments("--feature", "share.version=2")
-        .setProperty("unstable.api.versions.enable", "true")
         .setProperty("offsets.topic.num.partitions", replicaCount)
         .setProperty("offsets.topic.replication.factor", replicaCount)
         .setProperty("transaction.state.log.num.partitions", "1")

@@ -1,10 +1,8 @@
 package io.towline.systemtests.share;
 
-import io.towline.protocol.ApiKey;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
 import io.towline.protocol.Uuid;
-import io.towline.protocol.message.common.ApiVersionsRequestBuilder;
 import io.towline.protocol.message.group.ConsumerGroupDescribeRequest;
 import io.towline.protocol.message.group.ConsumerGroupHeartbeatRequestBuilder;
 import io.towline.protocol.message.group.DeleteGroupsRequest;
@@ -30,6 +28,8 @@ import io.towline.protocol.message.share.ShareGroupDescribeRequest;
 import io.towline.protocol.message.share.ShareGroupHeartbeatRequest;
 import io.towline.protocol.message.share.StateBatch;
 import io.towline.protocol.message.share.WriteShareGroupStateRequest;
+import io.towline.protocol.message.streams.StreamsGroupTopologyDescriptionUpdateRequest;
+import io.towline.protocol.message.streams.TopologyDescription;
 import io.towline.systemtests.MessageText;
 import io.towline.testkit.Cluster;
 import io.towline.testkit.WireConnection;
@@ -66,15 +66,12 @@ final class ShareScript {
   }
 
   List<String> run() throws IOException {
-    connection.send(new ApiVersionsRequestBuilder().build(), 0).apiKeys().stream()
-        .filter(api -> api.apiKey() >= ApiKey.SHARE_GROUP_HEARTBEAT.id())
-        .map(Object::toString)
-        .sorted()
-        .forEach(transcript::add);
     joinGroup();
     consumeRecords();
     administerGroup();
     callCoordinator();
+    var description = new TopologyDescription(List.of(), List.of());
+    send(new StreamsGroupTopologyDescriptionUpdateRequest("words", "first", 0, description), 0);
     return transcript;
   }
 

@@ -2,6 +2,7 @@ package io.towline.systemtests.share;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.towline.testkit.ChildProcess;
 import io.towline.testkit.Cluster;
 import io.towline.testkit.Distribution;
 import io.towline.testkit.Node;
@@ -101,6 +102,18 @@ class ShareSwapTest {
           consumers.forEach(this::pollRecords);
           return acceptedValues.equals(sentValues);
         });
+    ProcessBuilder tool =
+        Distribution.STOCK_4_4.createCommand(
+            "share-groups",
+            "--bootstrap-server",
+            cluster.getBootstrapServers(),
+            "--describe",
+            "--offsets",
+            "--group",
+            "jobs");
+    assertThat(ChildProcess.run(tool, directory).requireSuccess().lines())
+        .filteredOn(line -> line.matches("jobs +jobs +\\d+ .*"))
+        .hasSize(PARTITION_COUNT);
   }
 
   /** Releases every fifth record once, so that later ones complete before it. */

@@ -2,25 +2,29 @@ package io.towline.systemtests.swap;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.towline.protocol.message.admin.IncrementalAlterConfigsRequest;
+import io.towline.protocol.message.admin.IncrementalAlterConfigsRequest.Operation;
+import io.towline.protocol.message.admin.IncrementalAlterConfigsRequest.Resource;
 import io.towline.protocol.record.RecordBatch;
+import io.towline.testkit.AdminOperations;
 import io.towline.testkit.Cluster;
 import io.towline.testkit.ClusterBuilder;
 import io.towline.testkit.Distribution;
 import io.towline.testkit.Node;
+import io.towline.testkit.WireConnection;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A stock broker's first start as Towline, when its copy of the metadata is torn and outdated. */
 class FirstStartTest {
-  private static final String TOPIC = "__share_group_state";
+  private static final String KEY = "ssl.client.auth";
 
   @Test
   void startsOnceTheQuorumHasDeletedWhatItRefused(@TempDir Path directory) throws Exception {
@@ -30,17 +34,25 @@ class FirstStartTest {
             .addBrokers(2, Distribution.STOCK_4_4)
             .start()) {
       Node broker = cluster.getNode(101);
-      cluster.createTopics(new NewTopic(TOPIC, Map.of(0, List.of(102, 101))));
-      cluster.waitUntil(
-          "the replica", () -> Files.exists(broker.getDataDirectory().resolve(TOPIC + "-0")));
+      var resource = new ConfigResource(ConfigResource.Type.BROKER, "101");
+      AdminOperations.setConfig(cluster.getAdmin(), resource, KEY, "required");
+      cluster.waitUntilBrokersCaughtUp();
       broker.terminate();
       tearLastBatches(
           broker.getDataDirectory().resolve("__cluster_metadata-0/00000000000000000000.log"));
 
       broker.start(Distribution.TOWLINE);
-      assertThat(broker.waitForExit()).contains("the share groups' topic " + TOPIC);
+      assertThat(broker.waitForExit()).contains("dynamic values of " + KEY);
 
-      cluster.deleteTopic(TOPIC);
+      // The admin client would send this request to the stopped broker.
+      try (var connection = new WireConnection(cluster.getNode(1))) {
+        var deletion = new Operation(KEY, IncrementalAlterConfigsRequest.DELETE, null);
+        var request =
+            new IncrementalAlterConfigsRequest(
+                List.of(new Resource(resource.type().id(), resource.name(), List.of(deletion))),
+                false);
+        assertThat(connection.send(request, 1).responses().getFirst().errorCode()).isZero();
+      }
       broker.start(Distribution.TOWLINE);
       cluster.waitUntilServing();
     }
