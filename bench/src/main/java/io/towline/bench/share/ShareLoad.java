@@ -2,17 +2,13 @@ package io.towline.bench.share;
 
 import static java.util.Objects.requireNonNull;
 
-import io.towline.bench.data.BrokerProcesses;
+import io.towline.bench.data.SystemComparison;
 import io.towline.bench.harness.ProcessUsage;
-import io.towline.bench.harness.Summary;
 import io.towline.bench.harness.WorkloadProperties;
 import io.towline.testkit.AdminOperations;
 import io.towline.testkit.Cluster;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +18,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.FeatureUpdate;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaShareConsumer;
@@ -47,36 +42,14 @@ public final class ShareLoad {
   }
 
   public static void main(String[] arguments) throws Exception {
-    var workload =
-        new WorkloadProperties(
-            "share.properties",
-            "\\w+\\.set\\..+",
-            Path.of(arguments[0]),
-            List.of(arguments).subList(2, arguments.length));
-    Path outputDirectory = Path.of(arguments[1]).toAbsolutePath();
-    Map<String, List<Map<String, Double>>> results = new LinkedHashMap<>();
-    for (int repetition = 1; repetition <= workload.getInt("repetitions"); repetition++) {
-      for (String system : workload.getList("systems")) {
-        Path directory =
-            Files.createDirectories(outputDirectory.resolve(system + "-" + repetition));
-        try (var brokers = new BrokerProcesses(workload, system, directory)) {
-          results
-              .computeIfAbsent(system, _ -> new ArrayList<>())
-              .add(new ShareLoad(workload, brokers.getCluster()).run());
-        }
-      }
-    }
-    new Summary(results).write(outputDirectory, ".*");
+    SystemComparison.compareSystems(
+        "share.properties",
+        arguments,
+        (workload, cluster) -> new ShareLoad(workload, cluster).run());
   }
 
   private Map<String, Double> run() throws Exception {
     Admin admin = cluster.getAdmin();
-    admin
-        .updateFeatures(
-            Map.of(
-                "share.version", new FeatureUpdate((short) 2, FeatureUpdate.UpgradeType.UPGRADE)))
-        .all()
-        .get();
     int warmupCount = workload.getInt("warmup.count");
     for (int index = 0; index <= warmupCount; index++) {
       AdminOperations.setConfig(
