@@ -85,6 +85,18 @@ class RandomFaultTest {
   }
 
   @Test
+  void keepsEveryGuaranteeOfAShareGroup() throws Exception {
+    Report report = createRun(3, 0, Variant.SHARE_GROUP).injectFaults(CRASHES_AND_PARTITIONS, 1, 8);
+
+    assertThat(report.getViolatedRules()).as("%s%n%s", directory, report).isEmpty();
+    requireCounts(
+        report,
+        "confirmed share acknowledgements",
+        "share deliveries with a request time",
+        "share redeliveries");
+  }
+
+  @Test
   void keepsEveryGuaranteeWhileTheMinimumIsrChanges() throws Exception {
     var kinds = Set.of(FaultKind.LOWER_MIN_ISR, FaultKind.RAISE_MIN_ISR);
     verifySequences(createRun(3, 0), kinds, 5);

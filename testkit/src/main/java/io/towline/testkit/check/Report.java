@@ -45,6 +45,7 @@ public final class Report {
     PlacementCheck.checkHistory(history, report);
     RegisterCheck.checkHistory(history, report);
     TransactionCheck.checkHistory(history, report);
+    ShareCheck.checkHistory(history, report);
     return report;
   }
 

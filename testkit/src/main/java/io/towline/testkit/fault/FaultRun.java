@@ -71,6 +71,8 @@ public record FaultRun(
      * then.
      */
     TIERED_STORAGE,
+    /** The load includes a share group. */
+    SHARE_GROUP,
     /** The brokers are stock 4.4.0. */
     STOCK_BROKERS,
     /** Two brokers are stock 4.4.0, with three fetchers for each leader. */
@@ -121,6 +123,9 @@ public record FaultRun(
                   variants.contains(Variant.QUORUM_CHANGES),
                   !variants.contains(Variant.NO_TRANSACTIONS),
                   history)) {
+        if (variants.contains(Variant.SHARE_GROUP)) {
+          recorder.startShareGroup(cluster::waitUntilBrokersCaughtUp);
+        }
         try (StoreOutages _ = startTiering(cluster, recorder.listReplicatedTopics());
             ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
           schedule
@@ -204,6 +209,11 @@ public record FaultRun(
     }
     if (variants.contains(Variant.TIERED_STORAGE)) {
       TieredClusters.useDirectoryStore(builder, directory, 3);
+    }
+    if (variants.contains(Variant.SHARE_GROUP)) {
+      builder
+          .setProperty("share.coordinator.state.topic.num.partitions", "4")
+          .setProperty("towline.share.state.prune.records", "500");
     }
     int stockBrokerCount = variants.contains(Variant.STOCK_BROKERS) ? BROKER_COUNT : 0;
     if (variants.contains(Variant.MIXED_BROKERS)) {

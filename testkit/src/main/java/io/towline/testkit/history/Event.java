@@ -197,6 +197,20 @@ public sealed interface Event {
     public static final String UNSET = "unset";
   }
 
+  /** A record that a share consumer acquired. {@code startMicros} is 0 if unknown. */
+  record ShareDelivery(
+      String memberId, String partition, long offset, long startMicros, long endMicros)
+      implements Event {}
+
+  /** An attempt to accept or reject {@code delivery} if {@code isFinal}, or else to release it. */
+  record ShareAcknowledgement(
+      ShareDelivery delivery,
+      boolean isFinal,
+      boolean isConfirmed,
+      long startMicros,
+      long endMicros)
+      implements Event {}
+
   /** What its producer knows about a {@link Transaction}. */
   enum TransactionOutcome {
     COMMITTED,

@@ -60,6 +60,8 @@ public final class Recorder implements AutoCloseable {
   /** The group members run on after the load, so that a group that is stuck is detected. */
   private final ClientThreads memberThreads;
 
+  private boolean hasShareGroup;
+
   /**
    * Creates the data topics and starts the load.
    *
@@ -109,12 +111,22 @@ public final class Recorder implements AutoCloseable {
     }
   }
 
+  /**
+   * Adds a share group to the load, before the first fault.
+   *
+   * @param catchUp waits until every broker has the latest metadata
+   */
+  public void startShareGroup(Runnable catchUp) throws ExecutionException, InterruptedException {
+    ShareLoad.startMembers(target, history, memberThreads, catchUp);
+    hasShareGroup = true;
+  }
+
   /** Returns the topics that hold acknowledged records, committed offsets or transactions. */
   public List<String> listReplicatedTopics() {
     return Stream.of(
             DataTopics.NAMES,
             TransactionLoad.TOPICS,
-            List.of(OFFSETS_TOPIC),
+            hasShareGroup ? List.of(OFFSETS_TOPIC, ShareLoad.STATE_TOPIC) : List.of(OFFSETS_TOPIC),
             transactionLoad.map(_ -> List.of("__transaction_state")).orElse(List.of()))
         .flatMap(List::stream)
         .toList();
@@ -137,6 +149,9 @@ public final class Recorder implements AutoCloseable {
       for (TopicPartition partition : DataTopics.listPartitions(DataTopic.PLAIN)) {
         long endOffset = Objects.requireNonNull(endOffsets.get(partition));
         groups.forEach(group -> group.waitUntilRead(partition, endOffset));
+      }
+      if (hasShareGroup) {
+        ShareLoad.waitUntilConsumed(target);
       }
       memberThreads.stopClients();
       var finalReader = new RecordReader(Consumed.FINAL_READER, target, history);
