@@ -21,10 +21,9 @@ Three tests that need the topic id keep it too. They have one controller and no 
 - Some tests promise that nothing moves with the default timeouts: `PausedVoterTest`, `StalledDiskTest`, the leader epochs of `ControllerSwapTest`, and
   the children of `RelayTreeTest`. A machine that delays a healthy node beyond those timeouts fails them. That promise is their subject.
 - `DeposedLeaderTest`, `SuccessorLookupTest`, `GroupReadTest` and `ClientMatrixTest` keep the suspicion, and assume that it hits no other broker.
-- `RandomFaultTest` can meet [R-8](../bugs/replication/R-008-diverged-tail-wins.md). The harness kills all brokers one after another, and waits for each exit.
-  On a slow machine, leaders change between the kills, and each can leave an uncommitted tail. If `REBOOT_ALL_AND_RESTORE` then takes every witness and
-  restores one volume, no disk is verified, and two histories that need opposite elections give the same answers. No election is safe on those answers.
-  A leader epoch that each replica syncs before it counts toward a commit would decide it, and is not built. This is by reading: the failed run's logs are gone.
+- `RandomFaultTest` can meet what remains of [R-8](../bugs/replication/R-008-diverged-tail-wins.md), where no election is safe. It demanded a recovery without an operator there, which no controller can give.
+  `DivergenceOperator` now sends the documented unclean election, only after the controller's warning about diverged tails, and fails the run if that warning's own epochs or high watermarks decide the case.
+  The run can still fail if the fault also restored a volume and that election takes the wrong tail, or on the waits of R-46 and R-47.
 
 ## Simulator and unit tests
 

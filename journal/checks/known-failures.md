@@ -115,7 +115,7 @@ Histories that simpler recovery rules get wrong. All tests are in `LostDiskTest`
 | Old metadata | `RestoredMetadataTest` |
 | A paused voter | `PausedVoterTest`, `StalledVoterTest` |
 | A lagging broker | `LaggingBrokerTest`, with a Towline and a stock broker |
-| Loss of all brokers | `LeaderlessPartitionTest`, `ClusterScenarioTest` |
+| Loss of all brokers | `LeaderlessPartitionTest`, `DivergedLogsTest`, `ClusterScenarioTest` |
 | A silent or slow broker | `SilentBrokerTest`, `FailureDetectorTest`, `SlowFollowerTest` |
 | The end of faults | Harness: `recovery` |
 | At most once | `ForwardedChangeTest`, `ClusterScenarioTest` |

@@ -14,5 +14,9 @@
   broker 1 is one, or neither. All three give the same answers and metadata, and the first two need opposite elections. Only more durable
   state would tell them apart: a leader epoch that each replica syncs before it counts toward a commit, or a high watermark that a new leader syncs
   before it commits its predecessors' records. Either adds a sync to each election, and proves nothing if a stock or 0.2.0 broker led. Neither is built.
+- **Decided since 0.4.0:** A last leader below the minimum ISR [cannot have committed its tail](../../decisions/controller/log-comparison.md#the-last-epoch-that-could-commit).
+  That is the usual end of an outage that reaches the brokers one after another (`DivergedLogsTest`, `LogComparisonTest.tailOfALastLeaderThatCouldNotCommitLoses`).
+  What remains needs a later leader that wrote nothing and could commit, or a controller that does not know that it could not.
+  The fault harness then sends the unclean election, and still requires every record.
 - **Same kind:** One replica could count twice: [R-28](R-028-comparison-asks-other-broker.md).
 - **Expected to fail:** `KnownElectionBugsTest.comparisonOfDivergedLogsOnIntactDisksNeedsNoOperator`.

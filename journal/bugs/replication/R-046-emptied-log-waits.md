@@ -9,6 +9,6 @@
 - **Test:** `LogComparisonTest.lastEpochOfAnEmptiedLogShowsWhetherALongerLogHasDiverged`, `RetentionTest.emptiedLogReportsItsLastEpochAfterRestarts`
 - **Cost:** None. Earlier releases do not read that field of an empty log.
 - **Open:** The epoch is unknown if stock or 0.2.0 emptied the log, or if the replica was copied, moved or truncated to an empty one. The answers then equal
-  those of a restored disk with a diverged tail, whose election is R-41, so the partition waits. A first attempt inferred the last epoch that could
-  commit from the departures from the ISR. A power loss of the controller erases those, so it was dropped.
+  those of a restored disk with a diverged tail, whose election is R-41, so the partition waits, unless the longer log reaches the
+  [last epoch that could commit](../../decisions/controller/log-comparison.md#the-last-epoch-that-could-commit).
   Expected to fail: `KnownElectionBugsTest.comparisonWithAnEmptiedLogOfUnknownEpochNeedsNoOperator`.

@@ -62,12 +62,42 @@ So if last epochs differ, the controller also asks where the earlier epoch ends 
 uncommitted if
 
 - a log without it has a high watermark beyond the common prefix;
-- the other log has a record of the last leader's epoch, so that no later leader can have committed the tail; or
+- the other log reaches the [last epoch that could commit](#the-last-epoch-that-could-commit), so that no later leader can have committed the tail; or
 - two complete replicas lack it.
 
 A tail is also ignored if the active controller saw its replica leave the ISR no later than the other log's last epoch.
 If neither tail is ruled out, the partition waits for an unclean election, which prefers a complete replica and then the later epoch. Syncing
 each replica's latest accepted leader epoch would decide these cases too, at the cost of a storage format and a sync in each election.
+
+## The last epoch that could commit
+
+`RandomFaultTest` left a partition offline after four stock brokers had been killed one after another. Its logs are gone, but this sequence gives the offsets that were noted:
+A leads epoch 1, and C fetches more from it than B. B leads epoch 2 and writes. C leads epoch 3 alone, before it has fetched from B.
+The ranking assumed that C may have committed its tail. It cannot have: it was below the minimum ISR, which is also why B stayed eligible.
+
+So no epoch has committed after the one in which any complete replica left the ISR. The active controller knew those epochs already.
+A failover erases them, and that test has one every few seconds. A first attempt for [R-46](../../bugs/replication/R-046-emptied-log-waits.md) was dropped for that reason.
+
+| Where to keep the bound | Survives | Problem |
+|---|---|---|
+| The active controller's memory | Nothing | Still used without ELR, and beside a stock controller |
+| Each standby derives it from the log | A failover | Not a restart from a snapshot, and so not a power loss. Not built |
+| A config record for each partition | Everything | Doubles the records of an outage of all brokers. Not built |
+| A tagged field | Everything | Towline adds no tag to stock's formats |
+| **A repeated id in `lastKnownElr` for each blocked epoch** | Everything, once the partition is leaderless | Stock brokers show the repetitions |
+| The same while the blocked leader leads | Also a failover in that time | Unsafe if any controller expands the ISR without clearing the list. Not built |
+| A synced leader epoch on each replica | Everything, also if the leader could commit | Stock does not sync, and drops an epoch without records when it recovers. A format and a sync in each election. Not built |
+
+The repetitions cost no record and no sync. No earlier release writes any, and every controller clears the list when it elects. The registration of a stock controller cuts it back to one id.
+
+| Simulated runs | Partitions that needed an operator, before | After | Failed seeds |
+|---|---|---|---|
+| `cascades`, 2,000 seeds with about 5,000 outages | 16 | 11 | 0 |
+| Its first version, with old metadata versions and stock-like controllers, 1,000 seeds | 15 | 15 | 0 |
+| `cluster`, 2,000 seeds | 0 | not measured | 0 |
+
+In 10 of those 11, the minimum ISR was 1 or had changed, so the last leader may really have committed alone. The other had a failover while the blocked leader led.
+The simulation checks that no leader raised the high watermark in an epoch that is marked as blocked. `DivergedLogsTest` runs the sequence on real Towline and stock brokers.
 
 ## Asking stock brokers
 

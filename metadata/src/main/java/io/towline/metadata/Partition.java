@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param directories the log directory of each element of {@code replicas}
  * @param elr the eligible leader replicas
+ * @param lastKnownElr can repeat an id; see {@link #countBlockedEpochs}
  * @param leader a broker id, or {@link #NO_LEADER}
  */
 public record Partition(
@@ -139,6 +140,22 @@ public record Partition(
   /** Returns whether {@code elr} or {@code lastKnownElr} has a member. */
   public boolean hasElr() {
     return elr.length > 0 || lastKnownElr.length > 0;
+  }
+
+  /** Returns {@code lastKnownElr} without its repetitions. */
+  public int[] getDistinctLastKnownElr() {
+    return BrokerIds.hasDuplicates(lastKnownElr)
+        ? Arrays.stream(lastKnownElr).distinct().toArray()
+        : lastKnownElr;
+  }
+
+  /**
+   * Returns how many leader epochs directly before that of a leaderless partition are known to have
+   * committed nothing. A Towline controller repeats an id in {@code lastKnownElr} for each, since
+   * stock's format has no field for the count. Every controller clears that list when it elects.
+   */
+  public int countBlockedEpochs() {
+    return lastKnownElr.length - getDistinctLastKnownElr().length;
   }
 
   /** Returns the directory of the replica on {@code brokerId}, which must have one. */

@@ -31,6 +31,7 @@ public final class SimulatorCommand implements Callable<Integer> {
               Map.entry("cluster", new ClusterScenario()),
               Map.entry("relays", ClusterScenario.createWithRelays()),
               Map.entry("racks", ClusterScenario.createWithRacks()),
+              Map.entry("cascades", ClusterScenario.createWithCascades()),
               Map.entry("balancer", ClusterScenario.createWithBalancer()),
               Map.entry("quorum-relays", QuorumScenario.createWithRelays()),
               Map.entry("compaction", ClusterScenario.createWithCompaction()),
@@ -42,7 +43,7 @@ public final class SimulatorCommand implements Callable<Integer> {
   @Option(
       names = "--scenario",
       description =
-          "What to simulate: quorum, quorum-relays, disk-loss, cluster, balancer, relays, compaction, share-groups, tiered, transactions or shared-epochs.")
+          "What to simulate: quorum, quorum-relays, disk-loss, cluster, cascades, balancer, relays, compaction, share-groups, tiered, transactions or shared-epochs.")
   private String scenarioName = "quorum";
 
   @Option(names = "--first-seed", description = "The first seed.")

@@ -231,6 +231,11 @@ public final class Node {
     return getProcess().readOutput();
   }
 
+  /** Like {@link #readLog}, for a node that another thread may have stopped. */
+  public Optional<String> findLog() {
+    return Optional.ofNullable(process).map(ChildProcess::readOutput);
+  }
+
   /** Returns the output of each stock process of this node. */
   public Stream<String> readStockLogs() {
     return stockProcesses.stream().map(ChildProcess::readOutput);

@@ -161,7 +161,7 @@ final class TopicPartitionsHandler {
         partition.replicas(),
         partition.isr(),
         partition.elr(),
-        partition.lastKnownElr(),
+        partition.getDistinctLastKnownElr(),
         view.getOfflineReplicas(partition));
   }
 

@@ -120,7 +120,9 @@ public final class LogComparisons {
       return Partition.NO_LEADER;
     }
     comparison.updateProbes(image, partition);
-    return comparison.findLatestLog(elections.getCompleteReplicas(image, key, partition));
+    return comparison.findLatestLog(
+        elections.getCompleteReplicas(image, key, partition),
+        elections.findLastCommitEpoch(image, key, partition));
   }
 
   /** Returns whether the choice between a leaderless partition's live logs needs another answer. */
@@ -200,7 +202,9 @@ public final class LogComparisons {
         .forEach(probe -> probe.lastIsrEpoch = elections.getLastIsrEpoch(key, probe.brokerId));
     int leader =
         comparison.findLeader(
-            partition, elections.getCompleteReplicas(changes.getImage(), key, partition));
+            partition,
+            elections.getCompleteReplicas(changes.getImage(), key, partition),
+            elections.findLastCommitEpoch(changes.getImage(), key, partition));
     if (leader != Partition.NO_LEADER
         && !elections.awaitsBacklog(changes.getImage(), key, partition)) {
       elections.electComparedReplica(changes, key, leader);
@@ -215,12 +219,37 @@ public final class LogComparisons {
             .addProbe(probe);
       }
     }
-    if (changes.getMonotonicMs() < nextWarningMs) {
+    logObstacle(changes, key, partition, comparison);
+  }
+
+  /** Logs why {@code partition} has no leader: diverged logs at once, other causes at intervals. */
+  private void logObstacle(
+      ChangeSet changes, PartitionKey key, Partition partition, PartitionComparison comparison) {
+    List<LogProbe> probes = comparison.getProbes();
+    boolean isDiverged =
+        comparison.getDivergenceOffset() != LogRanking.NO_DIVERGENCE
+            && probes.size() == partition.replicas().length
+            && probes.stream().noneMatch(probe -> probe.needsAnswer() || probe.lacksSegments);
+    if (changes.getMonotonicMs() < nextWarningMs
+        && (!isDiverged || comparison.isDivergenceLogged)) {
       return;
     }
     List<Integer> incompleteIds =
         probes.stream().filter(probe -> probe.lacksSegments).map(probe -> probe.brokerId).toList();
-    if (!incompleteIds.isEmpty()) {
+    if (isDiverged) {
+      nextWarningMs = changes.getMonotonicMs() + WARNING_INTERVAL_MS;
+      comparison.isDivergenceLogged = true;
+      LOG.warn(
+          "{}-{} has no leader in epoch {}: its logs diverge at offset {}, and either tail may have been committed by epoch {}. The logs of brokers {} end at {}, with high watermarks {}. Choose one with kafka-leader-election --election-type unclean. See docs/design/controller.md#log-comparison",
+          probes.getFirst().topicName,
+          key.index(),
+          partition.leaderEpoch(),
+          comparison.getDivergenceOffset(),
+          elections.findLastCommitEpoch(changes.getImage(), key, partition),
+          Arrays.toString(partition.replicas()),
+          probes.stream().map(LogProbe::getEnd).toList(),
+          probes.stream().map(LogProbe::getHighWatermark).toList());
+    } else if (!incompleteIds.isEmpty()) {
       nextWarningMs = changes.getMonotonicMs() + WARNING_INTERVAL_MS;
       LOG.warn(
           "{}-{} has no leader: the logs of brokers {} lack segments, and no live replica is known to have every acknowledged record. Start all of its replicas {}, or accept the loss: kafka-leader-election --election-type unclean. See Lost segment in docs/operations/recovery.md",

@@ -24,20 +24,26 @@ final class LogRanking {
   /** One disk may have lost records, so two complete replicas include an intact one. */
   static final int MIN_COMPLETE_REPLICA_COUNT = 2;
 
+  static final long NO_DIVERGENCE = -1;
+
   private static final long UNKNOWN_OFFSET = Long.MAX_VALUE;
 
   private final List<LogProbe> probes;
   private final int[] completeIds;
+  private final int lastCommitEpoch;
   private final boolean isUnclean;
+  private long divergenceOffset = NO_DIVERGENCE;
 
   /**
    * Ranks {@code probes}, whose ends are known.
    *
    * @param completeIds the brokers that have every committed record, unless their disk lost some
+   * @param lastCommitEpoch no leader of a later epoch has committed a record
    * @param isUnclean whether to choose between diverged logs of which either may be the committed
    *     one
    */
-  LogRanking(List<LogProbe> probes, int[] completeIds, boolean isUnclean) {
+  LogRanking(List<LogProbe> probes, int[] completeIds, int lastCommitEpoch, boolean isUnclean) {
+    this.lastCommitEpoch = lastCommitEpoch;
     this.probes = probes;
     this.completeIds = completeIds;
     this.isUnclean = isUnclean;
@@ -59,6 +65,14 @@ final class LogRanking {
       }
     }
     return latest == null ? Partition.NO_LEADER : latest.brokerId;
+  }
+
+  /**
+   * Returns the first offset of two diverged tails that {@link #findLatestLog} could not choose
+   * between, or {@code NO_DIVERGENCE}.
+   */
+  long getDivergenceOffset() {
+    return divergenceOffset;
   }
 
   /**
@@ -156,7 +170,7 @@ final class LogRanking {
     }
     // Only a leader after the later log's last epoch can have committed the earlier one's tail.
     // If the earlier one had left the ISR by then, that leader's members have the tail too.
-    if (later.getEnd().epoch() == later.leaderEpoch - 1
+    if (later.getEnd().epoch() >= lastCommitEpoch
         || (!isComplete(earlier) && earlier.lastIsrEpoch <= later.getEnd().epoch())
         || isUncommitted(earlier, commonEndOffset)) {
       return Comparison.SUPERSEDES;
@@ -165,6 +179,7 @@ final class LogRanking {
       return Comparison.LACKS_RECORDS;
     }
     if (!isUnclean) {
+      divergenceOffset = commonEndOffset;
       return Comparison.UNKNOWN;
     }
     return isComplete(earlier) && !isComplete(later)
@@ -181,7 +196,7 @@ final class LogRanking {
     if (log.getEnd().endOffset() <= endOffset) {
       return Comparison.LACKS_RECORDS;
     }
-    if (log.getEnd().epoch() == log.leaderEpoch - 1 || isCommittedPrefix(log, endOffset)) {
+    if (log.getEnd().epoch() >= lastCommitEpoch || isCommittedPrefix(log, endOffset)) {
       return Comparison.SUPERSEDES;
     }
     if (isUncommitted(log, endOffset)) {

@@ -19,7 +19,10 @@ final class PartitionComparison {
   /** One for each electable replica, in assignment order. */
   private List<LogProbe> probes = List.of();
 
+  private long divergenceOffset = LogRanking.NO_DIVERGENCE;
+
   final long startMs;
+  boolean isDivergenceLogged;
 
   PartitionComparison(PartitionKey key, long startMs) {
     this.startMs = startMs;
@@ -28,6 +31,11 @@ final class PartitionComparison {
 
   List<LogProbe> getProbes() {
     return probes;
+  }
+
+  /** Returns {@link LogRanking#getDivergenceOffset} of the last {@link #findLeader}. */
+  long getDivergenceOffset() {
+    return divergenceOffset;
   }
 
   /** Keeps the probes whose leader epoch and broker epoch are those of {@code image}. */
@@ -48,7 +56,8 @@ final class PartitionComparison {
   }
 
   /** Returns the broker to elect, or -1 while the answers may all lack a committed record. */
-  int findLeader(Partition partition, int[] completeIds) {
+  int findLeader(Partition partition, int[] completeIds, int lastCommitEpoch) {
+    divergenceOffset = LogRanking.NO_DIVERGENCE;
     int completeCount = 0;
     for (LogProbe probe : probes) {
       // After a power loss, every stock replica may have lost its tail, so all live ones count.
@@ -58,7 +67,9 @@ final class PartitionComparison {
       completeCount += BrokerIds.contains(completeIds, probe.brokerId) ? 1 : 0;
     }
     // LogRanking requests prefix ends, which an unclean election also needs, so it always runs.
-    int brokerId = new LogRanking(probes, completeIds, /* isUnclean= */ false).findLatestLog();
+    var ranking = new LogRanking(probes, completeIds, lastCommitEpoch, /* isUnclean= */ false);
+    int brokerId = ranking.findLatestLog();
+    divergenceOffset = ranking.getDivergenceOffset();
     if (probes.stream().anyMatch(probe -> probe.brokerId == brokerId && probe.lacksSegments)) {
       return Partition.NO_LEADER;
     }
@@ -72,9 +83,11 @@ final class PartitionComparison {
    * Returns the broker with the latest log among those that have answered, or -1 if not yet known.
    * A complete replica that has not answered precedes an incomplete one that has.
    */
-  int findLatestLog(int[] completeIds) {
+  int findLatestLog(int[] completeIds, int lastCommitEpoch) {
     List<LogProbe> answered = probes.stream().filter(LogProbe::isEndKnown).toList();
-    int brokerId = new LogRanking(answered, completeIds, /* isUnclean= */ true).findLatestLog();
+    int brokerId =
+        new LogRanking(answered, completeIds, lastCommitEpoch, /* isUnclean= */ true)
+            .findLatestLog();
     if (brokerId == Partition.NO_LEADER
         || answered.stream().anyMatch(probe -> BrokerIds.contains(completeIds, probe.brokerId))) {
       return brokerId;

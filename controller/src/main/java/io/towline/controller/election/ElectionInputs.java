@@ -33,4 +33,11 @@ public interface ElectionInputs {
   int findLatestLog(MetadataView image, PartitionEntry entry);
 
   UnlistedReplicas getUnlistedReplicas(PartitionEntry entry);
+
+  /**
+   * Returns an upper bound of the last leader epoch in which {@code entry} committed a record.
+   *
+   * @param completeIds replicas that have missed no commit
+   */
+  int findLastCommitEpoch(PartitionEntry entry, int[] completeIds);
 }

@@ -16,6 +16,9 @@ import java.util.Arrays;
  * leader replicas (ELR), and those that need a log comparison.
  */
 final class Eligibility {
+  /** Bounds the length of {@code lastKnownElr}. A lower count only proves less. */
+  private static final int MAX_BLOCKED_EPOCH_COUNT = 8;
+
   private final PartitionDraft next;
   private final ElectionInputs inputs;
   private final MetadataView image;
@@ -88,13 +91,19 @@ final class Eligibility {
     if (next.leaderSource == LeaderSource.UNCLEAN) {
       return BrokerIds.NONE;
     }
-    int[] completeIds = unlisted.getCompleteReplicas(current, isElrEnabled && !current.hasLeader());
     return ReplicaLists.filter(
-        ReplicaLists.union(completeIds, getPreviousMembers()),
+        listCompleteReplicas(),
         brokerId ->
             current.hasReplica(brokerId)
                 && next.isOutsideIsr(brokerId)
                 && !BrokerIds.contains(next.elr, brokerId));
+  }
+
+  /** Returns the replicas that had missed no commit before this change. */
+  private int[] listCompleteReplicas() {
+    return ReplicaLists.union(
+        unlisted.getCompleteReplicas(current, isElrEnabled && !current.hasLeader()),
+        getPreviousMembers());
   }
 
   /**
@@ -154,14 +163,15 @@ final class Eligibility {
 
   /**
    * Returns the new {@code lastKnownElr}, which holds the last leader of a leaderless partition.
-   * Its {@code unverifiedIds} follow unless a stock controller may lead, which would then elect
-   * nobody.
+   * Its {@code unverifiedIds} and {@link Partition#countBlockedEpochs} follow unless a stock
+   * controller may lead, which would then elect nobody.
    */
   int[] getLastKnownElr(int leader, int[] unverifiedIds) {
     if (!isElrEnabled || leader != Partition.NO_LEADER) {
       return BrokerIds.NONE;
     }
-    int[] lastLeader = current.hasLeader() ? new int[] {current.leader()} : current.lastKnownElr();
+    int[] lastLeader =
+        current.hasLeader() ? new int[] {current.leader()} : current.getDistinctLastKnownElr();
     // A stock leader fails on a last known leader that is not a replica.
     int[] brokerIds =
         ReplicaLists.filter(
@@ -171,8 +181,23 @@ final class Eligibility {
     if (!next.allowsLastLeader() && PeerCapabilities.hasOnlyTowlineControllers(image.cluster())) {
       // After a ClearElrRecord, the first eligible replica is the last leader.
       boolean isCleared = brokerIds.length == 0 && unverifiedIds.length > 0 && next.elr.length > 0;
-      return ReplicaLists.union(isCleared ? new int[] {next.elr[0]} : brokerIds, unverifiedIds);
+      return appendBlockedEpochs(
+          ReplicaLists.union(isCleared ? new int[] {next.elr[0]} : brokerIds, unverifiedIds));
     }
     return brokerIds.length > 1 ? new int[] {brokerIds[0]} : brokerIds;
+  }
+
+  /** Repeats the first of {@code brokerIds} for each epoch since the last one that could commit. */
+  private int[] appendBlockedEpochs(int[] brokerIds) {
+    int previousEpoch =
+        current.leaderEpoch() - (next.bumpsLeaderEpoch(Partition.NO_LEADER) ? 0 : 1);
+    int count = previousEpoch - inputs.findLastCommitEpoch(next.entry, listCompleteReplicas());
+    if (count == 0 || brokerIds.length == 0) {
+      return brokerIds;
+    }
+    int[] result =
+        Arrays.copyOf(brokerIds, brokerIds.length + Math.min(count, MAX_BLOCKED_EPOCH_COUNT));
+    Arrays.fill(result, brokerIds.length, result.length, brokerIds[0]);
+    return result;
   }
 }

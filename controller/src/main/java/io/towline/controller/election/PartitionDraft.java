@@ -49,17 +49,12 @@ final class PartitionDraft {
   /** Returns the difference from the current state, or null if there is none. */
   @Nullable PartitionChangeRecord createRecord(
       int leader, int[] lastKnownElr, boolean bumpsPartitionEpoch) {
-    boolean bumpsLeaderEpoch =
-        leader != current.leader()
-            || !BrokerIds.containsAll(replicas, current.replicas())
-            || (image.metadataVersion().bumpsLeaderEpochOnIsrShrink()
-                && !BrokerIds.containsAll(isr, current.isr()));
     var record =
         new PartitionChangeRecord(
             entry.index(),
             entry.topic().id(),
             bumpsPartitionEpoch ? isr : getIfChanged(isr, current.isr()),
-            bumpsLeaderEpoch ? leader : PartitionChangeRecord.NO_LEADER_CHANGE,
+            bumpsLeaderEpoch(leader) ? leader : PartitionChangeRecord.NO_LEADER_CHANGE,
             getIfChanged(replicas, current.replicas()),
             getIfChanged(removing, current.removingReplicas()),
             getIfChanged(adding, current.addingReplicas()),
@@ -70,6 +65,13 @@ final class PartitionDraft {
             getIfChanged(lastKnownElr, current.lastKnownElr()),
             getChangedDirectories());
     return isEmpty(record) ? null : record;
+  }
+
+  boolean bumpsLeaderEpoch(int leader) {
+    return leader != current.leader()
+        || !BrokerIds.containsAll(replicas, current.replicas())
+        || (image.metadataVersion().bumpsLeaderEpochOnIsrShrink()
+            && !BrokerIds.containsAll(isr, current.isr()));
   }
 
   void setAssignment(int[] targetReplicas, int[] targetAdding, int[] targetRemoving) {

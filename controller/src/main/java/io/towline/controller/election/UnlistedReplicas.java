@@ -25,7 +25,7 @@ public record UnlistedReplicas(int[] brokerIds, int[] eligibleIds) {
     int[] completeIds = ReplicaLists.union(brokerIds, partition.isr());
     return isElrValid
         ? ReplicaLists.union(
-            completeIds, ReplicaLists.union(partition.elr(), partition.lastKnownElr()))
+            completeIds, ReplicaLists.union(partition.elr(), partition.getDistinctLastKnownElr()))
         : completeIds;
   }
 

@@ -102,6 +102,11 @@ public final class ElectionRules implements ElectionInputs {
   }
 
   @Override
+  public int findLastCommitEpoch(PartitionEntry entry, int[] completeIds) {
+    return departures.findLastCommitEpoch(PartitionKey.of(entry), entry.partition(), completeIds);
+  }
+
+  @Override
   public int findLatestLog(MetadataView image, PartitionEntry entry) {
     return latestLogFinder.applyAsInt(PartitionKey.of(entry), image);
   }

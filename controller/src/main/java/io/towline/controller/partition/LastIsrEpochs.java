@@ -44,6 +44,21 @@ final class LastIsrEpochs {
         : epochs.getOrDefault(createKey(key, brokerId), Integer.MAX_VALUE);
   }
 
+  /**
+   * Returns an upper bound of the last leader epoch in which {@code partition} committed a record.
+   * A replica outside the ISR stays in {@code completeIds} only while no leader can commit.
+   */
+  int findLastCommitEpoch(PartitionKey key, Partition partition, int[] completeIds) {
+    int epoch =
+        partition.hasLeader()
+            ? partition.leaderEpoch()
+            : partition.leaderEpoch() - 1 - partition.countBlockedEpochs();
+    for (int brokerId : completeIds) {
+      epoch = Math.min(epoch, getLastIsrEpoch(key, brokerId));
+    }
+    return epoch;
+  }
+
   void removeTopics(Predicate<Uuid> topicIdFilter) {
     epochsByTopicId.keySet().removeIf(topicIdFilter);
   }

@@ -225,6 +225,13 @@ public final class LeaderElections {
     return rules.getDepartures().getLastIsrEpoch(key, brokerId);
   }
 
+  /** Returns an upper bound of the last leader epoch in which a leaderless partition committed. */
+  public int findLastCommitEpoch(MetadataView image, PartitionKey key, Partition partition) {
+    return rules
+        .getDepartures()
+        .findLastCommitEpoch(key, partition, getCompleteReplicas(image, key, partition));
+  }
+
   /** Elects {@code brokerId}, whose log a comparison has shown to have every committed record. */
   public void electComparedReplica(ChangeSet changes, PartitionKey key, int brokerId) {
     Topic topic = requireNonNull(changes.getImage().getTopic(key.topicId()));

@@ -200,7 +200,7 @@ public final class MinIsrChanges {
     int[] eligibleIds =
         rules.getUnverifiedReplicas().getReplicas(key, partition).getEligibleReplicas(partition);
     return ReplicaLists.filter(
-        ReplicaLists.union(partition.lastKnownElr(), eligibleIds),
+        ReplicaLists.union(partition.getDistinctLastKnownElr(), eligibleIds),
         brokerId -> BrokerIds.contains(eligibleIds, brokerId));
   }
 }

@@ -56,6 +56,8 @@ class KnownElectionBugsTest {
     controller.killBrokers(2, 3, 1);
     controller.restartBrokerCleanly(3);
     assertThat(controller.getPartition("a").leader()).isEqualTo(3);
+    // The next controller does not know that broker 3 could never commit in this epoch.
+    controller.startNewEpoch();
     controller.killBrokers(3);
     controller.brokerLogs.setLog(1, 0, 1, 0, 0, 0);
     controller.brokerLogs.setLog(2, 0, 1, 0);

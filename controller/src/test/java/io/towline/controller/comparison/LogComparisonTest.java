@@ -15,6 +15,7 @@ import io.towline.protocol.message.cluster.AssignReplicasToDirsRequest;
 import io.towline.protocol.message.cluster.ControllerRegistrationRequest;
 import io.towline.protocol.message.topic.ElectLeadersRequest;
 import io.towline.protocol.message.topic.ElectLeadersResponse;
+import io.towline.protocol.metadata.ClearElrRecord;
 import io.towline.protocol.metadata.ConfigRecord;
 import io.towline.protocol.metadata.MetadataRecord;
 import io.towline.protocol.metadata.PartitionChangeRecordBuilder;
@@ -174,6 +175,83 @@ class LogComparisonTest {
 
     assertThat(controller.electLeader(1, "a")).isEqualTo(ErrorCode.NONE);
     assertThat(controller.getPartition("a").leader()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void tailOfALastLeaderThatCouldNotCommitLoses(boolean hasFailovers) {
+    registerController(IncarnationIds.generate(new SplittableRandom(1)));
+    // Broker 2 leads epoch 101 with broker 3, which then leads epoch 102 alone.
+    controller.killBrokers(1, 2, 3);
+    assertThat(controller.getPartition("a").lastKnownElr()).containsExactly(3, 3);
+    for (int brokerId = 1; brokerId <= 3; brokerId++) {
+      if (hasFailovers) {
+        controller.startNewEpoch();
+      }
+      startBroker(brokerId, 1, 100, brokerId == 2 ? 101 : 100, brokerId == 2 ? 101 : 100);
+    }
+
+    assertThat(controller.getPartition("a").lastKnownElr()).containsExactly(3, 2, 3);
+    assertThat(compareLogs()).isEqualTo(2);
+    assertThat(controller.getPartition("a").lastKnownElr()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 2", "true, -1"})
+  void onlyTheActiveControllerKnowsBlockedEpochsBesideAStockController(
+      boolean hasFailover, int expectedLeaderId) {
+    registerController(IncarnationIds.generate(new SplittableRandom(1)));
+    controller.killBrokers(1, 2, 3);
+    registerController(new Uuid(1, 2));
+    assertThat(controller.getPartition("a").lastKnownElr()).containsExactly(3);
+    if (hasFailover) {
+      controller.startNewEpoch();
+    }
+    startBroker(1, 1, 100, 100);
+    startBroker(2, 1, 100, 101);
+    startBroker(3, 1, 100, 100);
+
+    assertThat(compareLogs()).isEqualTo(expectedLeaderId);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void waitsIfTheLastLeaderCouldCommitItsTail(boolean hasLowerMinIsr) {
+    registerController(IncarnationIds.generate(new SplittableRandom(1)));
+    controller.killBrokers(1, 2);
+    if (hasLowerMinIsr) {
+      controller.commitRecords(
+          new ConfigRecord(ConfigResource.TOPIC, "a", "min.insync.replicas", "1"),
+          new ClearElrRecord("a"));
+    } else {
+      controller.restartBrokerCleanly(2);
+      controller.alterIsr(controller.buildIsrChange("a", 3, 2));
+      controller.killBrokers(2);
+    }
+    controller.killBrokers(3);
+    assertThat(controller.getPartition("a").countBlockedEpochs()).isZero();
+    startBroker(1, 1, 100);
+    // This may be a copy from before broker 2 fetched the tail of broker 3.
+    startBroker(2, 1, 100, 101);
+    startBroker(3, 1, 100, 100);
+
+    assertThat(compareLogs()).isEqualTo(-1);
+  }
+
+  @Test
+  void longerLogOfTheLastEpochThatCouldCommitWinsOverAnEmptiedLogOfUnknownEpoch() {
+    registerController(IncarnationIds.generate(new SplittableRandom(1)));
+    controller.killBrokers(2, 3, 1);
+    controller.restartBrokerCleanly(3);
+    controller.killBrokers(3);
+    assertThat(controller.getPartition("a").countBlockedEpochs()).isEqualTo(2);
+    controller.startNewEpoch();
+    startBroker(1, 1, 100, 100, 100);
+    startBroker(2, 1, 100);
+    controller.brokerLogs.setLog(3, 2, 2);
+    controller.startBrokers(3);
+
+    assertThat(compareLogs()).isEqualTo(1);
   }
 
   @Test

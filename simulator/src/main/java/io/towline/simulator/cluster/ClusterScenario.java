@@ -58,6 +58,7 @@ public final class ClusterScenario implements Scenario {
     COMPACTION,
     BALANCER,
     RACKS,
+    CASCADES,
     TIERED,
     SHARE_GROUPS,
     RELAYS
@@ -68,6 +69,7 @@ public final class ClusterScenario implements Scenario {
   private final boolean hasCompaction;
   private final boolean hasRelays;
   private final boolean hasRacks;
+  private final boolean hasCascades;
   private final boolean isTiered;
   private final boolean hasBalancer;
   private final boolean hasShareGroup;
@@ -81,6 +83,7 @@ public final class ClusterScenario implements Scenario {
     hasRelays = variant == Variant.RELAYS;
     hasShareGroup = variant == Variant.SHARE_GROUPS;
     hasRacks = variant == Variant.RACKS;
+    hasCascades = variant == Variant.CASCADES;
     hasBalancer = variant == Variant.BALANCER;
     sharesEpochs = variant == Variant.SHARED_EPOCHS;
     isTiered = variant == Variant.TIERED;
@@ -142,12 +145,17 @@ public final class ClusterScenario implements Scenario {
     return new ClusterScenario(Variant.RACKS);
   }
 
+  /** Adds power losses that reach all brokers one after another, with elections in between. */
+  public static ClusterScenario createWithCascades() {
+    return new ClusterScenario(Variant.CASCADES);
+  }
+
   @Override
   public void run(Scheduler scheduler, boolean isTracing) {
     try (var failures = new UncaughtFailures()) {
       RandomGenerator random = scheduler.getRandom();
       MetadataVersion version =
-          random.nextInt(4) == 0 && !hasShareGroup
+          random.nextInt(4) == 0 && !hasShareGroup && !hasCascades
               ? scheduler.pickRandom(List.of(MetadataVersion.values()))
               : MetadataVersion.LATEST;
 
@@ -185,6 +193,10 @@ public final class ClusterScenario implements Scenario {
       }
       if (hasRacks) {
         cluster.assignRacks();
+      }
+      if (hasCascades) {
+        // Beside a stock controller, the metadata records no blocked epoch.
+        cluster.setFenceSupport(true);
       }
       startCluster(cluster);
       List<DataClients> clients =
@@ -412,6 +424,10 @@ public final class ClusterScenario implements Scenario {
     if (hasRacks) {
       rackFaults.start((int) scheduler.drawLogUniform(1_000, 4_000));
     }
+    var cascadingFaults = new CascadingFaults(cluster);
+    if (hasCascades) {
+      cascadingFaults.start();
+    }
     FaultInjector faults =
         FaultInjector.start(
             cluster.getQuorum(),
@@ -425,6 +441,7 @@ public final class ClusterScenario implements Scenario {
     replicationFaults.stop();
     slowMachines.stop();
     rackFaults.stop();
+    cascadingFaults.stop();
     admin.stop();
     forwarding.stop();
     long endOffset = cluster.getHistory().getLatestImage().endOffset();

@@ -94,15 +94,16 @@ final class DivergenceOperator {
    */
   static boolean isUndecidable(Partition partition, Map<Integer, LogSummary> logsByBrokerId) {
     Collection<LogSummary> logs = logsByBrokerId.values();
-    // An eligible replica, or a log that ends in the last leader's epoch, has every commit.
+    // An eligible replica has every commit, and no commit diverges from a log that reaches the
+    // last epoch that could commit.
+    int lastCommitEpoch = partition.leaderEpoch() - 1 - partition.countBlockedEpochs();
     if (partition.elr().length > 0
-        || logs.stream()
-            .anyMatch(log -> log.epochs.getLastEpoch() == partition.leaderEpoch() - 1)) {
+        || logs.stream().anyMatch(log -> log.epochs.getLastEpoch() >= lastCommitEpoch)) {
       return false;
     }
     long highWatermark = logs.stream().mapToLong(LogSummary::highWatermark).max().orElseThrow();
     List<LogSummary> completeLogs =
-        Arrays.stream(partition.lastKnownElr()).mapToObj(logsByBrokerId::get).toList();
+        Arrays.stream(partition.getDistinctLastKnownElr()).mapToObj(logsByBrokerId::get).toList();
     for (LogSummary first : logs) {
       for (LogSummary second : logs) {
         long offset = first.findCommonEnd(second);

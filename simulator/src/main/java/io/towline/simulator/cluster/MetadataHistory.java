@@ -128,6 +128,9 @@ final class MetadataHistory {
               ? "partition leader elected from the ELR"
               : "partition leader elected");
     }
+    if (partition.countBlockedEpochs() > previous.countBlockedEpochs()) {
+      scheduler.countEvent("blocked epoch recorded");
+    }
     if (previous.isReassigning() && !partition.isReassigning()) {
       scheduler.countEvent("reassignment ended");
     }

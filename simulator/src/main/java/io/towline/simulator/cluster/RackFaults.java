@@ -1,6 +1,5 @@
 package io.towline.simulator.cluster;
 
-import io.towline.metadata.Broker;
 import io.towline.simulator.engine.Scheduler;
 import io.towline.simulator.engine.SimulatedNetwork;
 import io.towline.simulator.engine.SimulatedProcess;
@@ -51,7 +50,7 @@ final class RackFaults {
       case 0 -> {
         recordFault("rack killed", rack);
         nodes.forEach(QuorumNode::kill);
-        nodes.forEach(this::reportExit);
+        nodes.forEach(node -> cluster.reportExit(node.getId()));
         scheduleStarts(nodes, durationMs);
       }
       case 1 -> {
@@ -76,13 +75,6 @@ final class RackFaults {
             network.partition(nodes.stream().map(QuorumNode::getId).collect(Collectors.toSet()));
         scheduler.scheduleMs(durationMs, () -> network.unblock(rule));
       }
-    }
-  }
-
-  private void reportExit(QuorumNode node) {
-    Broker registration = cluster.getHistory().getLatestImage().getBroker(node.getId());
-    if (registration != null) {
-      cluster.getControllers().forEach(controller -> controller.reportBrokerExit(registration));
     }
   }
 

@@ -2,6 +2,7 @@ package io.towline.simulator.cluster;
 
 import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.PartitionReplica;
+import io.towline.metadata.Partition;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordCursor;
 import io.towline.simulator.check.SafetyViolation;
@@ -29,6 +30,10 @@ final class RecordTracker {
 
   private int checkedEpoch = -1;
   private int checkedCount;
+  private long highWatermark;
+
+  /** The last epoch whose leader was seen to raise the high watermark beyond every earlier one. */
+  private int lastCommitEpoch = -1;
 
   RecordTracker(PartitionId id) {
     this.id = id;
@@ -69,9 +74,20 @@ final class RecordTracker {
     if (checkedEpoch != leaderEpoch) {
       checkedEpoch = leaderEpoch;
       checkedCount = 0;
+    } else if (replica.getLog().getHighWatermark() > highWatermark) {
+      lastCommitEpoch = leaderEpoch;
     }
+    highWatermark = Math.max(highWatermark, replica.getLog().getHighWatermark());
     for (; checkedCount < entries.size(); checkedCount++) {
       checkEntry(replica, entries.get(checkedCount));
+    }
+  }
+
+  /** Checks that no leader has committed in the blocked epochs of a leaderless partition. */
+  void checkBlockedEpochs(Partition partition) {
+    if (lastCommitEpoch >= partition.leaderEpoch() - partition.countBlockedEpochs()) {
+      throw createViolation(
+          "epoch %d has committed, but is blocked in %s".formatted(lastCommitEpoch, partition));
     }
   }
 

@@ -7,6 +7,7 @@ import io.towline.broker.partition.PartitionReplica;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
 import io.towline.controller.balance.BalanceSettings;
+import io.towline.metadata.Broker;
 import io.towline.metadata.Partition;
 import io.towline.metadata.Topic;
 import io.towline.metadata.feature.MetadataVersion;
@@ -141,6 +142,14 @@ final class SimulatedCluster {
         history.getLatestImage().getPartition(tracker.getId().topicId(), tracker.getId().index()));
   }
 
+  /** Tells the controllers that the process of {@code nodeId} has ended, if it is a broker. */
+  void reportExit(int nodeId) {
+    Broker registration = history.getLatestImage().getBroker(nodeId);
+    if (registration != null) {
+      getControllers().forEach(controller -> controller.reportBrokerExit(registration));
+    }
+  }
+
   /** Must precede the start of the brokers. */
   void addSecondDirectories() {
     hasTwoDirectories = true;
@@ -224,6 +233,8 @@ final class SimulatedCluster {
             if (partition.hasLeader()) {
               tracker.checkLeader(
                   partition.leaderEpoch(), findReplica(partition.leader(), tracker.getId()));
+            } else {
+              tracker.checkBlockedEpochs(partition);
             }
           }
           return condition.getAsBoolean();

@@ -39,6 +39,12 @@ class ClusterScenarioTest {
   }
 
   @Test
+  void keepsRecordsWhenAllBrokersLosePowerOneAfterAnother() {
+    SeedSuite.assertSeedsPass("cascades", ClusterScenario.createWithCascades(), 80)
+        .assertReached("cascading power loss", "blocked epoch recorded", "log comparison request");
+  }
+
+  @Test
   void keepsTransactionsAtomicUnderRandomFaults() {
     SeedSuite.assertSeedsPass("transactions", ClusterScenario.createWithTransactions(), 150)
         .assertReached(

@@ -24,6 +24,8 @@ class DivergenceOperatorTest {
     "prefixes, 000, 00, 0, 1, '', 12, false",
     "high watermark inside a tail, 000, 011, 0, 2, '', 12, false",
     "record of the last leader's epoch, 004, 011, 0, 1, '', 12, false",
+    "record of the last epoch that could commit, 003, 011, 0, 1, '', 121, false",
+    "record of the epoch before that one, 002, 011, 0, 1, '', 121, true",
     "two complete replicas lack a tail, 000, 011, 0, 1, '', 13, false",
     "eligible replica, 000, 011, 0, 1, 2, 1, false"
   })

@@ -53,6 +53,10 @@ final class TopicFixture {
 
   /** Asserts that a consumer reads exactly the acknowledged values. */
   void assertRecords() {
+    assertThat(readValues()).isEqualTo(acknowledgedValues);
+  }
+
+  List<String> readValues() {
     var values = new ArrayList<String>();
     try (var consumer =
         new KafkaConsumer<>(
@@ -67,7 +71,7 @@ final class TopicFixture {
             return consumer.position(partition) >= endOffset;
           });
     }
-    assertThat(values).isEqualTo(acknowledgedValues);
+    return values;
   }
 
   TopicPartitionInfo describePartition() throws Exception {

@@ -16,6 +16,9 @@ import java.util.concurrent.TimeUnit;
 
 /** Decides which records compaction and retention may have removed from one partition. */
 final class CleanupCheck {
+  /** The end time of a history whose final reads are absent or partial. */
+  static final long NO_COMPLETION = Long.MAX_VALUE;
+
   /** Retention compares a producer's wall clock with a broker's. */
   private static final Duration MAX_CLOCK_SKEW = Duration.ofSeconds(1);
 
@@ -24,6 +27,7 @@ final class CleanupCheck {
   private final Map<RecordId, Long> offsetsByRecord;
   private final NavigableMap<Long, LogStart> logStartsByOffset = new TreeMap<>();
   private final Map<String, Consumed> lastFinalRecordsByKey = new HashMap<>();
+  private final Map<String, Long> lastOffsetsByKey = new HashMap<>();
   private final Map<String, List<RecordId>> expirableTombstonesByKey = new HashMap<>();
   private final Map<RecordId, Long> maxOffsetsByTombstone = new HashMap<>();
 
@@ -31,7 +35,7 @@ final class CleanupCheck {
    * Indexes the partition's events.
    *
    * @param offsetsByRecord the offsets that an acknowledgement or a read has shown
-   * @param endMicros when the final reads ended
+   * @param endMicros when the final reads ended, or {@link #NO_COMPLETION}
    */
   CleanupCheck(PartitionHistory partition, Map<RecordId, Long> offsetsByRecord, long endMicros) {
     this.offsetsByRecord = offsetsByRecord;
@@ -39,6 +43,11 @@ final class CleanupCheck {
     produced = partition.produced();
     partition.logStarts().forEach(start -> logStartsByOffset.putIfAbsent(start.offset(), start));
     partition.listFinalRecords().forEach(record -> lastFinalRecordsByKey.put(record.key(), record));
+    lastFinalRecordsByKey.forEach((key, record) -> lastOffsetsByKey.put(key, record.offset()));
+    if (endMicros == NO_COMPLETION) {
+      // No final read shows which records supersede those that an earlier reader has skipped.
+      offsetsByRecord.forEach((id, offset) -> lastOffsetsByKey.merge(id.key(), offset, Math::max));
+    }
     for (Produced record : produced) {
       if (record.isTombstone() && isOlderThan(record, DataTopic.TOMBSTONE_RETENTION, endMicros)) {
         expirableTombstonesByKey
@@ -56,7 +65,6 @@ final class CleanupCheck {
 
   /** Returns what may have removed the record of {@code key} at {@code offset}, -1 if unknown. */
   Optional<String> findRemovalCause(String key, long offset) {
-    Consumed last = lastFinalRecordsByKey.get(key);
     if (topic == DataTopic.PLAIN) {
       return Optional.empty();
     }
@@ -66,7 +74,7 @@ final class CleanupCheck {
     if (!topic.isCompacted()) {
       return Optional.empty();
     }
-    if (last != null && last.offset() > offset) {
+    if (lastOffsetsByKey.getOrDefault(key, -1L) > offset) {
       return Optional.of("compaction");
     }
     return expirableTombstonesByKey.getOrDefault(key, List.of()).stream()

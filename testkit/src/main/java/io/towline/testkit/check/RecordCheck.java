@@ -44,7 +44,7 @@ final class RecordCheck {
         history.selectEvents(Completion.class).stream()
             .mapToLong(Completion::timeMicros)
             .findAny()
-            .orElse(Long.MAX_VALUE);
+            .orElse(CleanupCheck.NO_COMPLETION);
     var failuresByPartition =
         history.groupEvents(SequenceFailure.class, failure -> failure.record().partition());
     PartitionHistory.splitHistory(history)
@@ -68,8 +68,15 @@ final class RecordCheck {
     cleanup.checkRemovals(report);
     Set<RecordId> finalRecords =
         partition.listFinalRecords().stream().map(RecordId::new).collect(Collectors.toSet());
+    // Final reads that did not complete violate another rule, and prove only the losses they
+    // passed.
+    long finalEndOffset =
+        endMicros == CleanupCheck.NO_COMPLETION
+            ? partition.listFinalRecords().stream().mapToLong(Consumed::offset).max().orElse(-1)
+            : Long.MAX_VALUE;
     confirmedRecords.stream()
-        .filter(id -> !finalRecords.contains(id))
+        .filter(id ->
+            !finalRecords.contains(id) && offsetsByRecord.getOrDefault(id, -1L) < finalEndOffset)
         .forEach(id -> checkAbsentRecord(id, cleanup));
     partition.consumed().stream()
         .collect(Collectors.groupingBy(Consumed::reader))

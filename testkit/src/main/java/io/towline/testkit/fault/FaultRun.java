@@ -117,6 +117,7 @@ public record FaultRun(
         var network = new ProxyNetwork(cluster)) {
       startCluster(cluster);
       try (var history = new HistoryWriter(historyFile);
+          var _ = new DivergenceOperator(cluster, history);
           var recorder =
               new Recorder(
                   Target.describeCluster(cluster),

@@ -519,6 +519,35 @@ class ReportTest {
   }
 
   @Test
+  void separatesCompactionFromSkippedAndLostRecordsWithoutFinalReads() {
+    List<Event> prefix = VALID_EVENTS.subList(0, VALID_EVENTS.size() - 1);
+    Produced older = createProduced(COMPACTED, 0, 0);
+    assertThat(
+            findViolations(
+                prefix,
+                older,
+                createProduced(COMPACTED, 1, 1),
+                createConsumed("tail", COMPACTED, 1, 1)))
+        .containsExactly("recovery");
+
+    var otherKey = new Produced(COMPACTED, 0, 1, "other", false, true, 1, 0, 0);
+    assertThat(
+            findViolations(
+                prefix,
+                older,
+                otherKey,
+                new Consumed("tail", COMPACTED, 1, 2, 0, 1, "other", false)))
+        .containsExactly("reader order", "recovery");
+    assertThat(
+            findViolations(
+                prefix,
+                older,
+                otherKey,
+                new Consumed(FINAL, COMPACTED, 1, 2, 0, 1, "other", false)))
+        .containsExactly("acknowledged record survives", "reader order", "recovery");
+  }
+
+  @Test
   void allowsTombstoneToDisappearOnlyAfterItsRetention() {
     Produced value = createProduced(COMPACTED, 0, 0);
     assertValid(value, createTombstone(1, 0));
