@@ -46,6 +46,7 @@ final class BalancedCluster {
   /** Whether a live replica joins its ISR within a step. */
   boolean isCatchingUp = true;
 
+  long initialSizeBytes = 100 * MIB;
   boolean startsStockBrokers;
   boolean usesLeases;
   long elapsedMs;
@@ -86,7 +87,7 @@ final class BalancedCluster {
     Arrays.stream(brokerIds).forEach(liveIds::remove);
   }
 
-  /** Creates a topic whose partitions have 100 MiB each. */
+  /** Creates a topic whose partitions have {@link #initialSizeBytes} each. */
   BalancedCluster createTopic(String name, int partitionCount, int replicationFactor) {
     var response =
         controller.call(ControllerFixture.buildCreation(name, partitionCount, replicationFactor));
@@ -213,7 +214,7 @@ final class BalancedCluster {
   }
 
   private long getSizeBytes(PartitionEntry entry) {
-    return sizesBytes.getOrDefault(getName(entry), 100 * MIB);
+    return sizesBytes.getOrDefault(getName(entry), initialSizeBytes);
   }
 
   private static String getName(PartitionEntry entry) {

@@ -2,6 +2,7 @@ package io.towline.controller.balance.load;
 
 import io.towline.metadata.Topic;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * One broker's latest sample. It is immutable, so any thread may read it.
@@ -59,6 +60,31 @@ public record BrokerLoad(
   public long getSizeBytes(long key) {
     int index = Arrays.binarySearch(keys, key);
     return index < 0 ? 0 : sizesBytes[index];
+  }
+
+  /** Returns this sample with only the replicas that {@code later} lacks, and the same totals. */
+  BrokerLoad selectRemovedReplicas(BrokerLoad later) {
+    int[] indexes =
+        IntStream.range(0, keys.length)
+            .filter(index -> Arrays.binarySearch(later.keys, keys[index]) < 0)
+            .toArray();
+    var removed =
+        new BrokerLoad(
+            timeMs,
+            totalBytes,
+            usableBytes,
+            totals,
+            new long[indexes.length],
+            new long[indexes.length],
+            new float[indexes.length],
+            new float[indexes.length]);
+    for (int position = 0; position < indexes.length; position++) {
+      removed.keys[position] = keys[indexes[position]];
+      removed.sizesBytes[position] = sizesBytes[indexes[position]];
+      removed.byteRates[position] = byteRates[indexes[position]];
+      removed.observedSeconds[position] = observedSeconds[indexes[position]];
+    }
+    return removed;
   }
 
   /** Returns the bytes that fit below {@code percent} of the capacity; negative above it. */

@@ -77,6 +77,7 @@ public final class LoadCollector {
   private final ResponseListener listener;
   private final Map<Integer, Source> sources = new TreeMap<>();
   private final Map<Integer, BrokerLoad> loads = new HashMap<>();
+  private final Map<Integer, BrokerLoad> removedReplicas = new HashMap<>();
   private long budgetTimeMs = Long.MIN_VALUE;
   private long startMs = Long.MAX_VALUE;
 
@@ -125,7 +126,10 @@ public final class LoadCollector {
         });
   }
 
-  /** Sends the requests that are due and fit the budget, to the longest unasked brokers first. */
+  /**
+   * Sends the requests that are due and fit the budget, to the longest unasked brokers first. All
+   * are due at the multiples of {@code intervalMs}, so that their rates cover the same time.
+   */
   public void sendRequests(MetadataImage image, long nowMs, long intervalMs) {
     sources
         .entrySet()
@@ -136,6 +140,7 @@ public final class LoadCollector {
               || broker.epoch() != entry.getValue().brokerEpoch;
         });
     loads.keySet().retainAll(sources.keySet());
+    removedReplicas.keySet().retainAll(sources.keySet());
     startMs = Math.min(startMs, nowMs);
     budgetTimeMs = Math.max(budgetTimeMs, nowMs - 1_000);
     long freeCount =
@@ -151,7 +156,8 @@ public final class LoadCollector {
             .filter(Broker::isActive)
             .filter(broker -> {
               Source source = getOrCreateSource(broker);
-              return !source.isInFlight && nowMs - source.sentMs >= intervalMs;
+              return !source.isInFlight
+                  && Math.floorDiv(nowMs, intervalMs) > Math.floorDiv(source.sentMs, intervalMs);
             })
             .sorted(Comparator.comparingLong(broker -> getOrCreateSource(broker).sentMs))
             .limit(freeCount)
@@ -170,6 +176,7 @@ public final class LoadCollector {
     startMs = Long.MAX_VALUE;
     sources.clear();
     loads.clear();
+    removedReplicas.clear();
   }
 
   private Source getOrCreateSource(Broker broker) {
@@ -204,7 +211,12 @@ public final class LoadCollector {
 
   private void computeLoad(
       MetadataImage image, Broker broker, Source source, DescribeLogDirsResponse response) {
-    var history = new LoadSampler.History(Map.copyOf(loads), startMs, source.firstNewTopicSlot);
+    var history =
+        new LoadSampler.History(
+            Map.copyOf(loads),
+            List.copyOf(removedReplicas.values()),
+            startMs,
+            source.firstNewTopicSlot);
     long timeMs = source.sentMs;
     Futures.handleResult(
         background.submit(
@@ -213,7 +225,10 @@ public final class LoadCollector {
           if (load == null) {
             recordFailure(broker, source, String.valueOf(failure));
           } else if (source.equals(sources.get(broker.id()))) {
-            loads.put(broker.id(), load);
+            BrokerLoad previous = loads.put(broker.id(), load);
+            if (previous != null) {
+              removedReplicas.put(broker.id(), previous.selectRemovedReplicas(load));
+            }
             source.firstNewTopicSlot = image.getNextTopicSlot();
             source.failureCount = 0;
             endAttempt(source, null);

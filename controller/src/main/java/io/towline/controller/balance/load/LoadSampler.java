@@ -15,7 +15,8 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.stream.Stream;
 
 /**
  * Turns a DescribeLogDirs response into a {@link BrokerLoad}. A replica's write rate is its growth
@@ -33,10 +34,15 @@ final class LoadSampler {
    * What is known before a broker's response.
    *
    * @param loads the latest samples, by broker id
+   * @param removedReplicas what the previous samples had and the latest ones lack
    * @param startMs when the sampling began
    * @param firstNewTopicSlot topics from this slot on are newer than that broker's latest sample
    */
-  record History(Map<Integer, BrokerLoad> loads, long startMs, int firstNewTopicSlot) {}
+  record History(
+      Map<Integer, BrokerLoad> loads,
+      List<BrokerLoad> removedReplicas,
+      long startMs,
+      int firstNewTopicSlot) {}
 
   private record Rate(float bytesPerSecond, float observedSeconds) {
     /** A replica outside the ISR grows by copying. */
@@ -106,17 +112,49 @@ final class LoadSampler {
             .addInterval(replica.sizeBytes(), seconds);
       }
     }
-    Rate longest = Rate.UNOBSERVED;
-    for (int peerId : replica.partition().replicas()) {
-      Rate rate = findRate(history.loads().get(peerId), replica.key());
-      longest = rate.observedSeconds() > longest.observedSeconds() ? rate : longest;
+    Rate rate =
+        inheritLongestRate(
+            Arrays.stream(replica.partition().replicas())
+                .mapToObj(history.loads()::get)
+                .filter(Objects::nonNull),
+            replica,
+            timeMs);
+    // A move can replace every replica between two samples.
+    if (rate.observedSeconds() < 0 && previous != null) {
+      rate =
+          inheritLongestRate(
+              Stream.concat(history.loads().values().stream(), history.removedReplicas().stream()),
+              replica,
+              timeMs);
     }
-    return longest;
+    return rate.observedSeconds() < 0 ? Rate.UNOBSERVED : rate;
   }
 
-  private static Rate findRate(@Nullable BrokerLoad load, long key) {
-    int index = load == null ? -1 : Arrays.binarySearch(load.keys(), key);
-    return load == null || index < 0
+  private static Rate inheritLongestRate(Stream<BrokerLoad> peers, Replica replica, long timeMs) {
+    return peers
+        .map(peer -> inheritRate(peer, replica, timeMs))
+        .reduce(
+            Rate.OUT_OF_SYNC,
+            (longest, rate) -> rate.observedSeconds() > longest.observedSeconds() ? rate : longest);
+  }
+
+  /**
+   * Extends the rate of the replica on {@code peer} until {@code timeMs}. Compaction and retention
+   * also make two replicas differ in size, so the difference counts only up to twice that rate.
+   */
+  private static Rate inheritRate(BrokerLoad peer, Replica replica, long timeMs) {
+    Rate rate = findRate(peer, replica.key());
+    float seconds = (timeMs - peer.timeMs()) / 1000f;
+    long growthBytes = replica.sizeBytes() - peer.getSizeBytes(replica.key());
+    return rate.observedSeconds() <= 0
+        ? rate
+        : rate.addInterval(
+            Math.min(growthBytes, (long) (2 * rate.bytesPerSecond() * seconds)), seconds);
+  }
+
+  private static Rate findRate(BrokerLoad load, long key) {
+    int index = Arrays.binarySearch(load.keys(), key);
+    return index < 0
         ? Rate.OUT_OF_SYNC
         : new Rate(load.byteRates()[index], load.observedSeconds()[index]);
   }

@@ -12,8 +12,8 @@ final class BrokerNode {
   /** A broker that deviates from its target by more than this fraction starts moves. */
   private static final double TOLERANCE = 0.08;
 
-  /** Replaces {@link #TOLERANCE} for leader traffic, whose measurement can be 3% too low. */
-  private static final double TRAFFIC_TOLERANCE = 0.06;
+  /** Replaces {@link #TOLERANCE} for leader traffic, whose measurement can be 4% too low. */
+  private static final double TRAFFIC_TOLERANCE = 0.05;
 
   /** Moves continue to this fraction, so that noise does not start further ones. */
   private static final double PRECISION = 0.04;
