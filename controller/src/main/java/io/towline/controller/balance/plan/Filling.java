@@ -1,5 +1,7 @@
 package io.towline.controller.balance.plan;
 
+import java.util.BitSet;
+
 /**
  * Raises brokers that are far below their target, such as new ones. Each transfer goes directly
  * from a broker above its target, so that no byte is copied twice.
@@ -58,20 +60,34 @@ final class Filling {
   }
 
   void planMoves() {
-    int partitionCount = placement.partitions.getCount();
+    int[] partitions = receiverCount == 0 ? new int[0] : listCandidates();
+    int partitionCount = partitions.length;
     for (Pass pass : Pass.values()) {
       if (pass == Pass.PROPORTIONAL && metric != Metric.BYTES) {
         continue;
       }
       for (int step = 0; step < partitionCount && receiverCount > 0; step++) {
         // For a count, the smallest partitions are the cheapest.
-        int partition = metric == Metric.BYTES ? step : partitionCount - 1 - step;
+        int partition = partitions[metric == Metric.BYTES ? step : partitionCount - 1 - step];
         int count = metric.countsOnlyLeader() ? 1 : placement.countReplicas(partition);
         for (int position = count - 1; position >= 0; position--) {
           visitReplica(pass, partition, placement.getReplica(partition, position));
         }
       }
     }
+  }
+
+  /** Lists the partitions in order. A leadership can go only to a broker with a replica. */
+  private int[] listCandidates() {
+    var candidates = new BitSet(placement.partitions.getCount());
+    if (metric.countsOnlyLeader()) {
+      placement.brokers.available.stream()
+          .filter(broker -> isReceiver[broker.index])
+          .forEach(broker -> broker.partitions.forEach(candidates::set));
+    } else {
+      candidates.set(0, placement.partitions.getCount());
+    }
+    return candidates.stream().toArray();
   }
 
   private void visitReplica(Pass pass, int partition, BrokerNode source) {

@@ -15,7 +15,7 @@ public final class HotspotFinder {
     var table = new PartitionTable(input);
     Map<String, Hotspots.Topic> topics = new LinkedHashMap<>();
     long[] keys = new long[table.getCount()];
-    for (int number : table.numbers) {
+    for (int number = 0; number < table.getCount(); number++) {
       Topic topic = table.getTopic(number);
       topics.merge(
           topic.name(),

@@ -100,7 +100,7 @@ public final class MovePlanner {
             new Move(
                 partitions.getTopic(number).id(),
                 partitions.getIndex(number),
-                partitions.getPartition(number).replicas(),
+                placement.listInitialBrokerIds(number),
                 placement.listBrokerIds(number),
                 partitions.sizesBytes[number],
                 Objects.requireNonNullElse(repairs.reasons[number], MoveReason.BALANCE)));

@@ -6,9 +6,7 @@ import io.towline.metadata.Topic;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
-import java.util.function.IntPredicate;
 
 /**
  * Numbers an image's partitions by descending size, so that the planner's passes read memory
@@ -22,23 +20,22 @@ final class PartitionTable {
 
   final long[] sizesBytes;
   final long[] byteRates;
-  final BitSet manual = new BitSet();
 
-  /** The numbers in the order of the image, in which its objects are adjacent in memory. */
-  final int[] numbers;
+  /** Each partition's position in the image, in whose order the objects are adjacent in memory. */
+  final int[] positions;
 
-  /** The larger of the current and the requested replica count, as far as brokers exist. */
-  final int[] maxReplicaCounts;
+  /** In the order of the image. */
+  final List<Topic> topics = new ArrayList<>();
 
-  private final List<Topic> topics = new ArrayList<>();
+  /** By topic index. */
+  private final int[] firstPositions;
+
+  /** By position. */
   private final int[] topicIndexes;
-  private final int[] partitionIndexes;
-  private final Partition[] states;
 
   PartitionTable(PlanInput input) {
     int count = input.image().partitionCount();
-    // A position counts the partitions in the order of the image.
-    int[] firstPositions = new int[input.image().topicCount() + 1];
+    firstPositions = new int[input.image().topicCount() + 1];
     var topicIndexesBySlot = new Int2IntOpenHashMap(input.image().topicCount());
     topicIndexesBySlot.defaultReturnValue(-1);
     for (Topic topic : input.image().getTopics()) {
@@ -52,36 +49,17 @@ final class PartitionTable {
     }
     long[] keys = new long[count];
     Arrays.setAll(keys, position -> createSortKey(sizesAndRates[2 * position], position));
-    int[] positions = sortDescending(keys);
-    numbers = new int[count];
-    maxReplicaCounts = new int[count];
+    positions = sortDescending(keys);
     sizesBytes = new long[count];
     byteRates = new long[count];
     for (int number = 0; number < count; number++) {
-      numbers[positions[number]] = number;
       sizesBytes[number] = sizesAndRates[2 * positions[number]];
       byteRates[number] = sizesAndRates[2 * positions[number] + 1] & RATE_MASK;
     }
     topicIndexes = new int[count];
-    partitionIndexes = new int[count];
-    states = new Partition[count];
-    int brokerCount = input.image().cluster().brokers().size();
     for (int topicIndex = 0; topicIndex < topics.size(); topicIndex++) {
-      Topic topic = topics.get(topicIndex);
-      int factor = input.replicationFactors().getOrDefault(topic.id(), 0);
-      IntPredicate isManual = input.manualPartitions().apply(topic);
-      for (int index = 0; index < topic.partitionCount(); index++) {
-        int number = numbers[firstPositions[topicIndex] + index];
-        topicIndexes[number] = topicIndex;
-        partitionIndexes[number] = index;
-        Partition state = topic.requirePartition(index);
-        states[number] = state;
-        maxReplicaCounts[number] =
-            Math.clamp(factor, state.replicas().length, state.replicas().length + brokerCount);
-        if (isManual.test(index)) {
-          manual.set(number);
-        }
-      }
+      Arrays.fill(
+          topicIndexes, firstPositions[topicIndex], firstPositions[topicIndex + 1], topicIndex);
     }
   }
 
@@ -90,15 +68,15 @@ final class PartitionTable {
   }
 
   Topic getTopic(int number) {
-    return topics.get(topicIndexes[number]);
+    return topics.get(topicIndexes[positions[number]]);
   }
 
   int getIndex(int number) {
-    return partitionIndexes[number];
+    return positions[number] - firstPositions[topicIndexes[positions[number]]];
   }
 
   Partition getPartition(int number) {
-    return states[number];
+    return getTopic(number).requirePartition(getIndex(number));
   }
 
   /** Combines a weight, rounded to 24 significant bits, with a partition number. */

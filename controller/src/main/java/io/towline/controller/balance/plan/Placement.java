@@ -1,9 +1,8 @@
 package io.towline.controller.balance.plan;
 
-import io.towline.metadata.BrokerIds;
-import io.towline.metadata.Partition;
+import static io.towline.controller.balance.plan.ImageAssignment.EMPTY;
+
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -13,8 +12,6 @@ import org.jspecify.annotations.Nullable;
  * numbers of a {@link PartitionTable}. Each has a run of slots, of which the first is its leader's.
  */
 final class Placement {
-  private static final int EMPTY = -1;
-
   final PartitionTable partitions;
   final BrokerTable brokers;
 
@@ -28,6 +25,9 @@ final class Placement {
   private final int[] slots;
   private final int[] initialSlots;
 
+  /** By position in the image. */
+  private final int[] leaderIds;
+
   /** A partition, a slot and its previous value for each change since {@link #createSavepoint}. */
   private final IntArrayList undoLog = new IntArrayList();
 
@@ -38,44 +38,47 @@ final class Placement {
   Placement(PlanInput input) {
     partitions = new PartitionTable(input);
     brokers = new BrokerTable(input);
+    var assignment = new ImageAssignment(input, partitions.topics, brokers);
     firstSlots = new int[partitions.getCount() + 1];
+    slots = new int[assignment.slots.size()];
+    leaderIds = assignment.leaderIds;
+    copySlots(assignment);
     for (int number = 0; number < partitions.getCount(); number++) {
-      firstSlots[number + 1] = firstSlots[number] + partitions.maxReplicaCounts[number];
+      addPartition(number, assignment);
     }
-    slots = new int[firstSlots[partitions.getCount()]];
-    Arrays.fill(slots, EMPTY);
-    for (int number : partitions.numbers) {
-      addPartition(number, partitions.getPartition(number));
-    }
-    for (int number = 0; number < partitions.getCount(); number++) {
-      for (int position = countReplicas(number) - 1; position >= 0; position--) {
-        BrokerNode broker = getReplica(number, position);
-        addLoads(broker, number, position == 0, 1);
-        broker.partitions.add(number);
-      }
-    }
-    pinned.or(partitions.manual);
     initialSlots = slots.clone();
   }
 
-  /** Adds a partition that is being reassigned as it will be afterwards. */
-  private void addPartition(int number, Partition partition) {
-    if (!partition.hasLeader() || partition.isReassigning()) {
-      frozen.set(number);
+  /** The loops are short, so that the processor overlaps their cache misses. */
+  private void copySlots(ImageAssignment assignment) {
+    int[] sourceSlots = new int[partitions.getCount()];
+    for (int number = 0; number < sourceSlots.length; number++) {
+      int position = partitions.positions[number];
+      sourceSlots[number] = assignment.firstSlots[position];
+      firstSlots[number + 1] =
+          firstSlots[number] + assignment.firstSlots[position + 1] - sourceSlots[number];
+    }
+    int[] values = assignment.slots.elements();
+    for (int number = 0; number < sourceSlots.length; number++) {
+      for (int slot = firstSlots[number]; slot < firstSlots[number + 1]; slot++) {
+        slots[slot] = values[sourceSlots[number] + slot - firstSlots[number]];
+      }
+    }
+  }
+
+  private void addPartition(int number, ImageAssignment assignment) {
+    for (int position = countReplicas(number) - 1; position >= 0; position--) {
+      BrokerNode broker = getReplica(number, position);
+      addLoads(broker, number, position == 0, 1);
+      broker.partitions.add(number);
+    }
+    if (assignment.pinned.get(partitions.positions[number])) {
       pinned.set(number);
     }
-    int slot = firstSlots[number];
-    for (int brokerId : partition.replicas()) {
-      if (!BrokerIds.contains(partition.removingReplicas(), brokerId)) {
-        BrokerNode broker = brokers.getOrAddNode(brokerId);
-        slots[slot++] = broker.index;
-        // A replica that lags on a running broker catches up, for which its move then waits.
-        if (!broker.isAvailable() && !partition.isInIsr(brokerId)) {
-          pinned.set(number);
-        }
-        if (BrokerIds.contains(partition.addingReplicas(), brokerId)) {
-          broker.headroomBytes -= partitions.sizesBytes[number];
-        }
+    if (assignment.frozen.get(partitions.positions[number])) {
+      frozen.set(number);
+      for (int brokerId : partitions.getPartition(number).addingReplicas()) {
+        brokers.getOrAddNode(brokerId).headroomBytes -= partitions.sizesBytes[number];
       }
     }
   }
@@ -113,8 +116,12 @@ final class Placement {
   }
 
   int countReplicas(int partition) {
+    return countReplicas(slots, partition);
+  }
+
+  private int countReplicas(int[] values, int partition) {
     int end = firstSlots[partition + 1];
-    while (end > firstSlots[partition] && slots[end - 1] == EMPTY) {
+    while (end > firstSlots[partition] && values[end - 1] == EMPTY) {
       end--;
     }
     return end - firstSlots[partition];
@@ -122,6 +129,11 @@ final class Placement {
 
   BrokerNode getReplica(int partition, int position) {
     return brokers.all.get(slots[firstSlots[partition] + position]);
+  }
+
+  /** Returns the leader in the image, which can differ from the first replica. */
+  int getInitialLeaderId(int partition) {
+    return leaderIds[partitions.positions[partition]];
   }
 
   boolean isLeader(int partition, BrokerNode broker) {
@@ -145,8 +157,18 @@ final class Placement {
   }
 
   int[] listBrokerIds(int partition) {
-    int[] brokerIds = new int[countReplicas(partition)];
-    Arrays.setAll(brokerIds, position -> getReplica(partition, position).id);
+    return listBrokerIds(slots, partition);
+  }
+
+  int[] listInitialBrokerIds(int partition) {
+    return listBrokerIds(initialSlots, partition);
+  }
+
+  private int[] listBrokerIds(int[] values, int partition) {
+    int[] brokerIds = new int[countReplicas(values, partition)];
+    for (int position = 0; position < brokerIds.length; position++) {
+      brokerIds[position] = brokers.all.get(values[firstSlots[partition] + position]).id;
+    }
     return brokerIds;
   }
 

@@ -78,7 +78,7 @@ final class Transfers {
     }
     // The preferred leader, which the placement has, can differ from the current one.
     if (placement.brokers.hasExemptBroker) {
-      int leaderId = placement.partitions.getPartition(partition).leader();
+      int leaderId = placement.getInitialLeaderId(partition);
       if ((source.id == leaderId || placement.isLeader(partition, source))
           && placement.brokers.getOrAddNode(leaderId).isExempt) {
         return false;
