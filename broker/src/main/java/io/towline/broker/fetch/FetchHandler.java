@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class FetchHandler {
 
   private static final int INITIAL_EPOCH = 0;
-  private static final int FINAL_EPOCH = -1;
+  static final int FINAL_EPOCH = -1;
   private static final long MAX_IDLE_MS = 120_000;
 
   /** A follower may have learned of this many partitions that this broker does not know yet. */

@@ -228,10 +228,6 @@ final class SessionEntry implements ReplicaWatcher {
             broker.requireRemoteLogs(),
             request);
       }
-      boolean isThrottled =
-          followerId >= 0
-              && current.getPolicy().leaderThrottled().test(key.index)
-              && !broker.isInIsr(current.getId(), followerId);
       return new ReadPlan(
           key,
           current,
@@ -239,14 +235,30 @@ final class SessionEntry implements ReplicaWatcher {
           bounds,
           mustReport,
           isUrgent,
-          isThrottled
-              ? broker
-                  .getLeaderThrottle()
-                  .selectPriority(broker.isAddingReplica(current.getId(), followerId))
-              : null);
+          findThrottle(broker, current, bounds, request));
     } catch (ApiException e) {
       return ReadPlan.ofRefusal(key, position, ReadBounds.ofError(e.error()));
     }
+  }
+
+  /** An operator's throttle replaces the pacing, which applies only to a follower's catch-up. */
+  private @Nullable Throttle findThrottle(
+      LocalBroker broker, PartitionReplica current, ReadBounds bounds, FetchRequest request) {
+    if (followerId < 0) {
+      return null;
+    }
+    if (current.getPolicy().leaderThrottled().test(key.index)
+        && !broker.isInIsr(current.getId(), followerId)) {
+      return broker
+          .getLeaderThrottle()
+          .selectPriority(broker.isAddingReplica(current.getId(), followerId));
+    }
+    // No acknowledgement waits for a follower below the high watermark.
+    return request.sessionEpoch() == FetchHandler.FINAL_EPOCH
+            && position.fetchOffset() < bounds.highWatermark()
+            && broker.isAddedByBalancer(current.getId(), followerId)
+        ? broker.getCopyPacer().requestCopy()
+        : null;
   }
 
   /**

@@ -217,6 +217,7 @@ final class ReplicaRoles {
   }
 
   private void applyRates() {
+    broker.getCopyPacer().setMinRate(configs.get(image, ReplicaSettings.MIN_BALANCE_RATE));
     broker.getMoveThrottle().setRate(configs.get(image, ReplicaSettings.LOG_DIR_MOVE_RATE));
     broker.getLeaderThrottle().setRate(configs.get(image, ReplicaSettings.LEADER_THROTTLED_RATE));
     broker

@@ -72,6 +72,13 @@ public final class ReplicaSettings {
           0,
           "The bytes per second that throttled followers outside the ISR fetch.");
 
+  public static final Setting<Long> MIN_BALANCE_RATE =
+      Setting.defineLong(
+          "towline.balance.min.bytes.per.second",
+          4L << 20,
+          1,
+          "The rate at which a broker copies for the balancer even if that delays its producers. The rate rises from there while it does not.");
+
   public static final Setting<Long> LOG_DIR_MOVE_RATE =
       Setting.defineLong(
           "replica.alter.log.dirs.io.max.bytes.per.second",

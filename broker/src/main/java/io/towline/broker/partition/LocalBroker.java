@@ -9,6 +9,7 @@ import io.towline.metadata.Broker;
 import io.towline.metadata.BrokerIds;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Partition;
+import io.towline.metadata.config.BalanceStore;
 import io.towline.node.LeadershipLease;
 import io.towline.node.RackDiversity;
 import io.towline.protocol.ApiException;
@@ -35,6 +36,7 @@ public final class LocalBroker {
   private final Throttle leaderThrottle;
   private final Throttle followerThrottle;
   private final Throttle moveThrottle;
+  private final CopyPacer copyPacer;
   private final DeferredBatches deferredBatches = new DeferredBatches();
   private final TrafficCounters traffic = new TrafficCounters();
   private final AtomicLong electionCount = new AtomicLong();
@@ -72,6 +74,7 @@ public final class LocalBroker {
     leaderThrottle = new Throttle(scheduler);
     followerThrottle = new Throttle(scheduler);
     moveThrottle = new Throttle(scheduler);
+    copyPacer = new CopyPacer(scheduler);
   }
 
   public int getId() {
@@ -144,6 +147,10 @@ public final class LocalBroker {
     return moveThrottle;
   }
 
+  public CopyPacer getCopyPacer() {
+    return copyPacer;
+  }
+
   /**
    * Whether the metadata lists broker {@code brokerId} in the ISR, which exempts it from throttles.
    */
@@ -155,6 +162,23 @@ public final class LocalBroker {
   public boolean isAddingReplica(PartitionId partitionId, int brokerId) {
     Partition partition = image.getPartition(partitionId.topicId(), partitionId.index());
     return partition != null && BrokerIds.contains(partition.addingReplicas(), brokerId);
+  }
+
+  /** Whether a move of the balancer, and not of an operator, adds broker {@code brokerId}. */
+  public boolean isAddedByBalancer(PartitionId partitionId, int brokerId) {
+    return isAddingReplica(partitionId, brokerId)
+        && BalanceStore.findMoveTarget(image, partitionId.topicId(), partitionId.index()) != null;
+  }
+
+  /** Notes a leader's append, which each replica that is being added must copy too. */
+  void recordAppend(PartitionId partitionId, int sizeBytes) {
+    Partition partition =
+        copyPacer.isCopying()
+            ? image.getPartition(partitionId.topicId(), partitionId.index())
+            : null;
+    if (partition != null && partition.addingReplicas().length > 0) {
+      copyPacer.exemptBytes((long) sizeBytes * partition.addingReplicas().length);
+    }
   }
 
   /**

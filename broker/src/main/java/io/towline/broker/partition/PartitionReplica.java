@@ -261,7 +261,11 @@ public final class PartitionReplica {
    */
   public synchronized AppendResult append(
       RecordBatch batch, AppendRequest request, @Nullable VerificationGuard guard) {
-    return requireLeadership(request.expectedLeaderEpoch()).append(batch, request, guard);
+    int sizeBytes = batch.sizeBytes();
+    AppendResult result =
+        requireLeadership(request.expectedLeaderEpoch()).append(batch, request, guard);
+    broker.recordAppend(getId(), sizeBytes);
+    return result;
   }
 
   /**

@@ -25,9 +25,13 @@ public final class Throttle {
   private final @Nullable Throttle lowPriority;
 
   public Throttle(Scheduler scheduler) {
+    this(scheduler, BURST_SECONDS);
+  }
+
+  Throttle(Scheduler scheduler, double burstSeconds) {
     this.scheduler = scheduler;
     bytesPerSecond = new AtomicLong(Long.MAX_VALUE);
-    bucket = new TokenBucket((double) Long.MAX_VALUE, BURST_SECONDS, getNowNanos());
+    bucket = new TokenBucket((double) Long.MAX_VALUE, burstSeconds, getNowNanos());
     lowPriority = new Throttle(this);
   }
 
@@ -62,9 +66,10 @@ public final class Throttle {
     return (int) Math.min(maxBytes, bytesPerSecond.get());
   }
 
-  public void recordBytes(int byteCount) {
+  /** Takes {@code byteCount} tokens, or returns them if it is negative. */
+  public void recordBytes(long byteCount) {
     synchronized (bucket) {
-      bucket.takeTokens(byteCount, getNowNanos());
+      bucket.takeTokens((double) byteCount, getNowNanos());
     }
   }
 

@@ -105,6 +105,7 @@ public final class ProduceHandler {
     private final List<ProduceResponse.NodeEndpoint> endpoints = new ArrayList<>(0);
     private final List<Append> appends;
     private final ValidationBudget budget;
+    private final long startMs = clock.getNowMs();
     private Executor executor;
     private int pendingCount = 1;
 
@@ -226,6 +227,7 @@ public final class ProduceHandler {
 
     private void countDown() {
       if (--pendingCount == 0) {
+        replicas.getBroker().getCopyPacer().recordProduce(startMs);
         producer.responder().accept(new ProduceResponse(topics, 0, endpoints));
       }
     }

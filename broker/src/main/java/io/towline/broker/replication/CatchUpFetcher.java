@@ -139,7 +139,7 @@ final class CatchUpFetcher {
       long delayMs =
           partition.replica.getStore().isCatchUpBacklogged()
               ? DISK_BACKOFF_MS
-              : partition.getThrottleDelayMs();
+              : partition.getCatchUpDelayMs();
       if (delayMs > 0) {
         delayPartition(partition, delayMs + delays.size() / MAX_RETRIES_PER_MS);
         return null;
@@ -175,7 +175,6 @@ final class CatchUpFetcher {
     private final long startMs;
     private final Map<PartitionId, FollowedPartition> partitions = new LinkedHashMap<>();
     private final Map<PartitionId, FetchRequest.Partition> positions = new LinkedHashMap<>();
-    private long initialLag;
     private long receivedBytes;
 
     Exchange(CatchUpSource source, long startMs) {
@@ -196,7 +195,7 @@ final class CatchUpFetcher {
           partitions.put(partition.getId(), partition);
           positions.put(partition.getId(), position);
           long lag = partition.replica.getFetches().getFollowerLag();
-          initialLag += lag;
+          partition.lagAtRequest = lag;
           expectedBytes +=
               partition.bytesPerOffset == 0
                   ? maxBytes
@@ -229,6 +228,7 @@ final class CatchUpFetcher {
     @Override
     public void handleProgress(FollowedPartition partition, int byteCount) {
       receivedBytes += byteCount;
+      partition.recordCatchUp(byteCount);
     }
 
     @Override
@@ -269,9 +269,9 @@ final class CatchUpFetcher {
     }
 
     private void finishExchange(RequestSender sender, long durationMs) {
-      long lag = 0;
+      long lagGrowth = 0;
       for (FollowedPartition partition : partitions.values()) {
-        lag += partition.replica.getFetches().getFollowerLag();
+        lagGrowth += partition.replica.getFetches().getFollowerLag() - partition.lagAtRequest;
         delayPartition(
             partition,
             Math.max(
@@ -279,7 +279,7 @@ final class CatchUpFetcher {
                 receivedBytes == 0 ? THROTTLED_LEADER_BACKOFF_MS : 0));
       }
       if (receivedBytes > 0) {
-        source.sizer.recordResponse(receivedBytes, durationMs, lag > initialLag);
+        source.sizer.recordResponse(receivedBytes, durationMs, lagGrowth > 0);
       }
       source.releaseSender(sender);
       releaseRequest();

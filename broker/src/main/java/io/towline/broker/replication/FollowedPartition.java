@@ -15,6 +15,9 @@ final class FollowedPartition {
   /** A throttle's delay is cut into steps, since the operator may raise the rate meanwhile. */
   private static final long MAX_THROTTLE_STEP_MS = 1_000;
 
+  /** The pacer raises its rate only in intervals in which a copy asks it. */
+  private static final long MAX_PACING_STEP_MS = 100;
+
   /** A partition that is not fetched before {@code untilMs}. */
   record Delay(long untilMs, FollowedPartition partition) {}
 
@@ -44,7 +47,11 @@ final class FollowedPartition {
   /** The bytes for each offset in the last response with records, or 0. */
   long bytesPerOffset;
 
+  /** The replica's lag in offsets when the latest catch-up request was sent. */
+  long lagAtRequest;
+
   private final LocalBroker broker;
+  private long minLag = Long.MAX_VALUE;
 
   FollowedPartition(LocalBroker broker, PartitionReplica replica, int leaderId, int leaderEpoch) {
     this.broker = broker;
@@ -63,6 +70,30 @@ final class FollowedPartition {
 
   boolean isAddedByReassignment() {
     return broker.isAddingReplica(getId(), broker.getId());
+  }
+
+  /** Returns the time until the catch-up of this replica may continue, or 0. */
+  long getCatchUpDelayMs() {
+    return isPaced()
+        ? Math.min(broker.getCopyPacer().requestCopy().getDelayMs(), MAX_PACING_STEP_MS)
+        : getThrottleDelayMs();
+  }
+
+  /**
+   * Charges a catch-up response of {@code byteCount} bytes as far as it has lowered the least lag
+   * so far, so that the replica catches up at any write rate.
+   */
+  void recordCatchUp(int byteCount) {
+    if (isPaced()) {
+      long previousLag = Math.min(minLag, lagAtRequest);
+      minLag = Math.min(previousLag, replica.getFetches().getFollowerLag());
+      long reducedBytes = Math.min(previousLag - minLag, byteCount) * bytesPerOffset;
+      broker.getCopyPacer().recordBytes((int) Math.min(reducedBytes, byteCount));
+    }
+  }
+
+  private boolean isPaced() {
+    return broker.isAddedByBalancer(getId(), broker.getId()) && findThrottle() == null;
   }
 
   /** Lowers {@code maxBytes} to what the follower's throttle allows in one response. */

@@ -6,11 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.metadata.ConfigResource;
 import io.towline.metadata.DirectoryIds;
+import io.towline.metadata.config.BalanceStore;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.metadata.ConfigRecord;
 import io.towline.storage.log.PartitionLog;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -125,6 +128,62 @@ class CatchUpTest {
     assertThat(third.readLog().size() - addedCount).isLessThan(BATCH_COUNT / 10);
     cluster.runFor(6_000);
     assertThirdJoins(first);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void pacesTheBalancersCopyOnEitherBroker(int pacingBrokerId) throws IOException {
+    setMinBalanceRates(pacingBrokerId, BATCH_BYTES);
+    storeBalancerMove();
+    addThirdReplica();
+    cluster.runFor(1_000);
+    assertThat(third.readLog()).hasSizeLessThan(BATCH_COUNT / 2);
+    cluster.runFor(10_000);
+    assertThirdJoins(first);
+  }
+
+  @Test
+  void doesNotPaceAnOperatorsCopy() throws IOException {
+    setMinBalanceRates(1, BATCH_BYTES);
+    addThirdReplica();
+    cluster.runFor(1_000);
+    assertThat(third.readLog()).hasSize(BATCH_COUNT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void keepsUpWithWritesFarAboveThePacedRate(int pacingBrokerId) throws IOException {
+    setMinBalanceRates(pacingBrokerId, BATCH_BYTES);
+    storeBalancerMove();
+    addThirdReplica();
+    var lags = new ArrayList<Long>();
+    for (int index = 0; index < BATCH_COUNT; index++) {
+      cluster.writeAndCommit("y".repeat(BATCH_BYTES));
+      lags.add(
+          first.getReplica(0).getLog().getEndOffset()
+              - third.getReplica(0).getLog().getEndOffset());
+    }
+    // The lag also grows while the copy waits for its next response.
+    assertThat(lags.subList(BATCH_COUNT / 3, BATCH_COUNT)).anyMatch(lag -> lag < lags.getFirst());
+  }
+
+  private void storeBalancerMove() {
+    cluster.applyRecord(
+        BalanceStore.createMoveRecord(
+            new BalanceStore.StoredMove(
+                third.getReplica(1).getId().topicId(), 0, "BALANCE", new int[] {1, 2, 3})));
+  }
+
+  /** Only broker {@code pacingBrokerId} gets a rate that can delay the copy. */
+  private void setMinBalanceRates(int pacingBrokerId, long bytesPerSecond) {
+    for (ScriptedBroker broker : List.of(first, third)) {
+      broker
+          .getPlane()
+          .getReplicas()
+          .getBroker()
+          .getCopyPacer()
+          .setMinRate(broker.id == pacingBrokerId ? bytesPerSecond : Long.MAX_VALUE);
+    }
   }
 
   private void setThrottle(String side, int bytesPerSecond) {
