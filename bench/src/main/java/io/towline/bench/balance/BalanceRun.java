@@ -3,9 +3,13 @@ package io.towline.bench.balance;
 import io.towline.bench.harness.LocalNodes;
 import io.towline.bench.harness.WorkloadProperties;
 import io.towline.testkit.AdminOperations;
-import io.towline.testkit.ClientAccess;
-import io.towline.testkit.SwapLoad;
 import io.towline.testkit.Waits;
+import io.towline.testkit.check.Report;
+import io.towline.testkit.history.History;
+import io.towline.testkit.history.HistoryWriter;
+import io.towline.testkit.load.Recorder;
+import io.towline.testkit.load.Target;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -15,8 +19,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-import java.util.SplittableRandom;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -27,23 +31,22 @@ import org.apache.kafka.common.config.ConfigResource;
  * balancer takes leaderships from stock brokers only on command, so with those each step ends with
  * {@code towline balance start}.
  */
-public final class BalanceRun implements ClientAccess {
+public final class BalanceRun {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
-  private static final Duration DOWNTIME = Duration.ofSeconds(2);
+  private static final Duration CREATION_DELAY = Duration.ofSeconds(2);
 
   private final WorkloadProperties workload;
   private final LocalNodes nodes;
   private final Admin admin;
   private final SkewedTraffic traffic;
-  private final SplittableRandom random = new SplittableRandom(1);
+  private final RandomKills kills;
+  private final boolean recordsHistory;
 
   /** The brokers that should have replicas. */
   private final List<Integer> brokerIds = new ArrayList<>();
 
   private final List<String> timeline =
       new ArrayList<>(List.of("step,seconds,changed_replicas,changed_leaders,p50_ms,p99_ms"));
-  private double nextKillSeconds;
-  private int killCount;
 
   private BalanceRun(
       WorkloadProperties workload, LocalNodes nodes, Admin admin, SkewedTraffic traffic) {
@@ -51,6 +54,8 @@ public final class BalanceRun implements ClientAccess {
     this.nodes = nodes;
     this.admin = admin;
     this.traffic = traffic;
+    kills = new RandomKills(workload, nodes);
+    recordsHistory = Boolean.parseBoolean(workload.getString("history"));
   }
 
   public static void main(String[] arguments) throws Exception {
@@ -70,24 +75,14 @@ public final class BalanceRun implements ClientAccess {
         var traffic = new SkewedTraffic(workload, nodes.getBootstrapServers())) {
       var run = new BalanceRun(workload, nodes, admin, traffic);
       try {
-        run.runSteps();
+        run.runSteps(Path.of(arguments[1]));
       } finally {
         Files.write(Path.of(arguments[1], "timeline.csv"), run.timeline);
       }
     }
   }
 
-  @Override
-  public Admin getAdmin() {
-    return admin;
-  }
-
-  @Override
-  public Map<String, String> buildClientProperties(String user) {
-    return Map.of("bootstrap.servers", nodes.getBootstrapServers());
-  }
-
-  private void runSteps() throws Exception {
+  private void runSteps(Path directory) throws Exception {
     nodes.getBrokerIds().limit(workload.getInt("initial.broker.count")).forEach(brokerIds::add);
     Waits.waitUntil(
         "every broker", () -> admin.describeCluster().nodes().get().size() == brokerIds.size());
@@ -98,37 +93,70 @@ public final class BalanceRun implements ClientAccess {
                     .configs(Map.of("min.insync.replicas", "2"))))
         .all()
         .get();
-    Waits.sleep(DOWNTIME);
+    Waits.sleep(CREATION_DELAY);
     traffic.start(workload.getInt("preload.megabytes") * 1_000_000L);
-    try (SwapLoad checkedLoad =
-        workload.getInt("kill.interval.seconds") > 0
-            ? new SwapLoad(this, 3, List.of("classic", "consumer"))
-            : null) {
-      Duration steadyTime = Duration.ofSeconds(workload.getInt("steady.seconds"));
-      Waits.sleep(steadyTime.dividedBy(2));
-      System.out.println(
-          "step,first_move_s,last_move_s,bytes_ratio,rack_bytes_ratio,traffic_ratio,copied_mb,least_mb,copy_ratio,p99_ms,quiet_p99_ms,kills");
-      traffic.takeLatenciesMicros();
-      Waits.sleep(steadyTime);
-      System.out.printf(
-          "steady,,,%s,,,,%.1f,,0%n", formatRatios(Assignment.describe(admin)), takeP99Ms());
-      for (String step : workload.getString("steps").split(",", -1)) {
-        runStep(
-            step,
-            switch (step) {
-              case "grow" -> this::addBrokers;
-              case "drain" -> this::cordonBrokers;
-              case "lose" -> () -> nodes.killNode(brokerIds.removeLast());
-              default -> throw new IllegalArgumentException("steps has the unknown value " + step);
-            });
-      }
-      System.out.printf("PASS: %d records read back at their offsets%n", traffic.verifyRecords());
-      if (checkedLoad != null) {
-        checkedLoad.stopProducers();
-        checkedLoad.verifyRecords();
-        System.out.println("PASS: " + checkedLoad.formatCounts());
-      }
+    if (recordsHistory) {
+      measureStepsWithHistory(directory);
+    } else {
+      measureSteps();
     }
+  }
+
+  private void measureStepsWithHistory(Path directory) throws Exception {
+    Path historyFile = directory.resolve("history.jsonl");
+    // The clients that address one broker use only those that outlast every step.
+    var target =
+        new Target(
+            listAddresses(IntStream.rangeClosed(1, workload.getInt("controller.count"))),
+            listAddresses(nodes.getBrokerIds().limit(workload.getInt("drained.broker.count") - 1)),
+            Set.of(),
+            nodes
+                .getBrokerIds()
+                .filter(_ -> nodes.hasStockBrokers())
+                .boxed()
+                .collect(Collectors.toSet()),
+            Map.of());
+    // A stock 4.4.0 coordinator breaks transactions (KAFKA-20734).
+    boolean usesTransactions = !nodes.hasStockBrokers();
+    try (var history = new HistoryWriter(historyFile);
+        var recorder =
+            new Recorder(target, /* changesQuorum= */ false, usesTransactions, history)) {
+      measureSteps();
+      recorder.finishRecording();
+    }
+    Report report = Report.checkHistory(History.read(historyFile));
+    Files.writeString(directory.resolve("report.txt"), report + "\n");
+    if (!report.getViolatedRules().isEmpty()) {
+      throw new AssertionError(
+          "The history violates %s; see report.txt".formatted(report.getViolatedRules()));
+    }
+    System.out.println("PASS: the history has no violation");
+  }
+
+  private Map<Integer, InetSocketAddress> listAddresses(IntStream nodeIds) {
+    return nodeIds.boxed().collect(Collectors.toMap(id -> id, nodes::getSocketAddress));
+  }
+
+  private void measureSteps() throws InterruptedException {
+    Duration steadyTime = Duration.ofSeconds(workload.getInt("steady.seconds"));
+    Waits.sleep(steadyTime.dividedBy(2));
+    System.out.println(
+        "step,first_move_s,last_move_s,bytes_ratio,rack_bytes_ratio,traffic_ratio,copied_mb,least_mb,copy_ratio,p99_ms,quiet_p99_ms,kills");
+    traffic.takeLatenciesMicros();
+    Waits.sleep(steadyTime);
+    System.out.printf(
+        "steady,,,%s,,,,%.1f,,0%n", formatRatios(Assignment.describe(admin)), takeP99Ms());
+    for (String step : workload.getString("steps").split(",", -1)) {
+      runStep(
+          step,
+          switch (step) {
+            case "grow" -> this::addBrokers;
+            case "drain" -> this::cordonBrokers;
+            case "lose" -> () -> nodes.killNode(brokerIds.removeLast());
+            default -> throw new IllegalArgumentException("steps has the unknown value " + step);
+          });
+    }
+    System.out.printf("PASS: %d records read back at their offsets%n", traffic.verifyRecords());
   }
 
   /**
@@ -203,7 +231,7 @@ public final class BalanceRun implements ClientAccess {
       boolean isPlaced = current.usesExactly(brokerIds);
       if (isPlaced
           && getSeconds() - lastMoveSeconds > workload.getInt("quiet.seconds")
-          && isBalancerIdle()) {
+          && isBalancerFinished(name)) {
         if (!needsCommand) {
           break;
         }
@@ -211,7 +239,7 @@ public final class BalanceRun implements ClientAccess {
       } else if (getSeconds() - startSeconds > workload.getInt("step.timeout.seconds")) {
         throw new IllegalStateException("Step %s has not ended: %s".formatted(name, current));
       } else if (getSeconds() - lastMoveSeconds < 5 && lastMoveSeconds > startSeconds) {
-        killNodeIfDue();
+        kills.killNodeIfDue(brokerIds);
       }
     }
     double leastBytes =
@@ -230,30 +258,14 @@ public final class BalanceRun implements ClientAccess {
         copiedBytes / leastBytes,
         movingLatencies.getValueAtPercentile(99) / 1e3,
         quietLatencies.getValueAtPercentile(99) / 1e3,
-        killCount);
+        kills.getKillCount());
   }
 
-  private boolean isBalancerIdle() {
-    return nodes
-        .runTool("balance", "status", "--json")
-        .output()
-        .toUpperCase(Locale.ROOT)
-        .contains("\"IDLE\"");
-  }
-
-  private void killNodeIfDue() {
-    int intervalSeconds = workload.getInt("kill.interval.seconds");
-    if (intervalSeconds > 0 && getSeconds() >= nextKillSeconds) {
-      int nodeId =
-          random.nextBoolean()
-              ? random.nextInt(1, workload.getInt("controller.count") + 1)
-              : brokerIds.get(random.nextInt(brokerIds.size()));
-      nodes.killNode(nodeId);
-      Waits.sleep(DOWNTIME);
-      nodes.startNode(nodeId);
-      killCount++;
-      nextKillSeconds = getSeconds() + intervalSeconds * random.nextDouble(0.5, 1.5);
-    }
+  /** The history's load has topics with one replica, which no move can rebuild after a loss. */
+  private boolean isBalancerFinished(String step) {
+    String status = nodes.runTool("balance", "status", "--json").output().toUpperCase(Locale.ROOT);
+    return status.contains("\"IDLE\"")
+        || (recordsHistory && step.equals("lose") && status.contains("\"BLOCKED\""));
   }
 
   /** Returns the bytes of each broker in the rack of {@code brokerId} if that rack is even. */

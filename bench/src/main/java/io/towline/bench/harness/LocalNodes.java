@@ -3,6 +3,8 @@ package io.towline.bench.harness;
 import io.towline.testkit.ChildProcess;
 import io.towline.testkit.Distribution;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -83,8 +85,13 @@ public final class LocalNodes implements AutoCloseable {
     Utils.delete(directory.resolve("data").toFile());
   }
 
+  public InetSocketAddress getSocketAddress(int nodeId) {
+    return new InetSocketAddress(
+        InetAddress.getLoopbackAddress(), workload.getInt("first.port") + nodeId);
+  }
+
   private String getAddress(int nodeId) {
-    return "127.0.0.1:" + (workload.getInt("first.port") + nodeId);
+    return "127.0.0.1:" + getSocketAddress(nodeId).getPort();
   }
 
   private String getLauncher(String kind) {

@@ -16,10 +16,12 @@ import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
 
@@ -33,12 +35,21 @@ final class Reassigner implements Client {
   private final HistoryWriter history;
   private final List<Integer> brokerIds;
   private final Admin admin;
+  private final Map<Integer, String> racksById;
   private final Set<TopicPartition> movedPartitions = new HashSet<>();
 
   Reassigner(Target target, HistoryWriter history) {
     this.history = history;
     brokerIds = new ArrayList<>(target.brokers().keySet());
     admin = target.createAdmin();
+    racksById =
+        Waits.retryUntilSuccess("the brokers' racks", () -> admin.describeCluster().nodes().get())
+            .stream()
+            .filter(Node::hasRack)
+            .collect(Collectors.toMap(Node::id, Node::rack, (first, _) -> first, HashMap::new));
+    if (Set.copyOf(racksById.values()).size() < DataTopics.REPLICATION_FACTOR) {
+      racksById.clear();
+    }
   }
 
   @Override
@@ -47,7 +58,13 @@ final class Reassigner implements Client {
     TopicPartition partition =
         PARTITIONS.get(ThreadLocalRandom.current().nextInt(PARTITIONS.size()));
     Collections.shuffle(brokerIds);
-    List<Integer> replicas = List.copyOf(brokerIds.subList(0, DataTopics.REPLICATION_FACTOR));
+    // The balancer would repair a choice of fewer racks, and so overwrite it.
+    var racks = new HashSet<String>();
+    List<Integer> replicas =
+        brokerIds.stream()
+            .filter(id -> !racksById.containsKey(id) || racks.add(racksById.get(id)))
+            .limit(DataTopics.REPLICATION_FACTOR)
+            .toList();
     long startMicros = history.getTimeMicros();
     var call =
         admin.alterPartitionReassignments(
