@@ -44,7 +44,7 @@ final class Archives {
         Path target = cluster.getDirectory().relativize(entry.getKey());
         Path source = entry.getValue();
         try (Stream<Path> paths = Files.walk(source)) {
-          for (Path file : paths.filter(Files::isRegularFile).sorted().toList()) {
+          for (Path file : paths.filter(Archives::isArchived).sorted().toList()) {
             zip.putNextEntry(new ZipEntry(target.resolve(source.relativize(file)).toString()));
             Files.copy(file, zip);
           }
@@ -66,6 +66,11 @@ final class Archives {
         Files.copy(zip, file);
       }
     }
+  }
+
+  /** The ballast has 4 MiB of random bytes without a meaning, and a start recreates it. */
+  private static boolean isArchived(Path path) {
+    return Files.isRegularFile(path) && !path.endsWith("towline-ballast");
   }
 
   static Path getWitnessDirectory(Node node) {
