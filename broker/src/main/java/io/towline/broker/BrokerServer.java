@@ -19,7 +19,7 @@ import io.towline.broker.transaction.SuccessorLookup;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
 import io.towline.config.NodeSettings.Role;
-import io.towline.config.plugin.PluginRuntime;
+import io.towline.config.PluginRuntime;
 import io.towline.coordinator.GroupCounts;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.config.ConfigValidator;

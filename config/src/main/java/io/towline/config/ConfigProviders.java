@@ -2,7 +2,6 @@ package io.towline.config;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.towline.config.plugin.PluginRuntime;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

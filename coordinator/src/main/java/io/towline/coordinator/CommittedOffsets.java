@@ -6,6 +6,7 @@ import io.towline.coordinator.record.PendingWrites;
 import io.towline.coordinator.record.RecordType;
 import io.towline.coordinator.shard.Group;
 import io.towline.coordinator.shard.GroupMemory;
+import io.towline.coordinator.shard.GroupSettings;
 import io.towline.coordinator.shard.ShardContext;
 import io.towline.metadata.Topic;
 import io.towline.protocol.ErrorCode;

@@ -4,6 +4,7 @@ import io.towline.config.Config;
 import io.towline.config.resource.MemoryPool;
 import io.towline.coordinator.shard.Coordinator;
 import io.towline.coordinator.shard.CoordinatorEnvironment;
+import io.towline.coordinator.shard.GroupSettings;
 import io.towline.coordinator.shard.MetadataCatchUp;
 import io.towline.coordinator.share.ShareStateStore;
 import io.towline.metadata.MetadataChanges;

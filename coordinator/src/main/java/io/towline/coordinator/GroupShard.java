@@ -11,10 +11,11 @@ import io.towline.coordinator.consumer.RegainedPartitions;
 import io.towline.coordinator.record.LatestRecords;
 import io.towline.coordinator.record.OffsetKey;
 import io.towline.coordinator.record.RecordType;
-import io.towline.coordinator.shard.Client;
 import io.towline.coordinator.shard.Group;
+import io.towline.coordinator.shard.GroupClient;
 import io.towline.coordinator.shard.GroupLookup;
 import io.towline.coordinator.shard.GroupMemory;
+import io.towline.coordinator.shard.GroupSettings;
 import io.towline.coordinator.shard.MetadataCatchUp;
 import io.towline.coordinator.shard.RequestOrder;
 import io.towline.coordinator.shard.Shard;
@@ -114,7 +115,7 @@ public final class GroupShard implements Shard {
     return shareGroups;
   }
 
-  public CompletableFuture<JoinGroupResponse> join(JoinGroupRequest request, Client client) {
+  public CompletableFuture<JoinGroupResponse> join(JoinGroupRequest request, GroupClient client) {
     validateJoin(request, client);
     Group group = groups.get(request.groupId());
     if (group instanceof ShareGroup || (group instanceof StreamsGroup && !group.isEmpty())) {
@@ -187,7 +188,7 @@ public final class GroupShard implements Shard {
   }
 
   public ConsumerGroupHeartbeatResponse handleHeartbeat(
-      ConsumerGroupHeartbeatRequest request, Client client) {
+      ConsumerGroupHeartbeatRequest request, GroupClient client) {
     ConsumerHeartbeats.validate(context, request, client);
     if (request.memberEpoch() == ConsumerGroupHeartbeatRequest.JOIN_EPOCH) {
       reserveMember(
@@ -238,7 +239,7 @@ public final class GroupShard implements Shard {
 
   /** Handles a heartbeat, and records {@code origin} for {@link #checkHeartbeatOrder}. */
   public ConsumerGroupHeartbeatResponse handleHeartbeatInOrder(
-      ConsumerGroupHeartbeatRequest request, Client client, RequestOrder.Origin origin) {
+      ConsumerGroupHeartbeatRequest request, GroupClient client, RequestOrder.Origin origin) {
     ConsumerGroupHeartbeatResponse response = handleHeartbeat(request, client);
     if (groups.get(request.groupId()) instanceof ConsumerGroup consumer
         && response.memberId() != null) {
@@ -349,7 +350,7 @@ public final class GroupShard implements Shard {
 
   /** Returns offsets. Each requested topic must have its name. */
   public List<OffsetFetchResponse.Topic> fetchOffsets(
-      OffsetFetchRequest.Group request, boolean requiresStable, Client client) {
+      OffsetFetchRequest.Group request, boolean requiresStable, GroupClient client) {
     offsetTopics.requireKnownTopics(request.groupId());
     Group group = groups.get(request.groupId());
     if (group != null) {
@@ -488,7 +489,7 @@ public final class GroupShard implements Shard {
     }
   }
 
-  private void validateJoin(JoinGroupRequest request, Client client) {
+  private void validateJoin(JoinGroupRequest request, GroupClient client) {
     if (request.sessionTimeoutMs() < context.getNumber(GroupSettings.MIN_SESSION_TIMEOUT_MS)
         || request.sessionTimeoutMs() > context.getNumber(GroupSettings.MAX_SESSION_TIMEOUT_MS)) {
       throw new ApiException(ErrorCode.INVALID_SESSION_TIMEOUT);

@@ -8,7 +8,7 @@ import static io.towline.coordinator.CoordinatorHarness.getError;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.towline.coordinator.shard.Client;
+import io.towline.coordinator.shard.GroupClient;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.group.ConsumerGroupDescribeResponse;
@@ -196,7 +196,8 @@ class ConsumerGroupTest {
         hasMemberId
             ? new OffsetFetchRequest.Group(GROUP, member.id, member.epoch, topics)
             : new OffsetFetchRequest.Group(GROUP, null, -1, topics);
-    var client = new Client(clientId, "/127.0.0.1", (short) 9, CompletableFuture::completedFuture);
+    var client =
+        new GroupClient(clientId, "/127.0.0.1", (short) 9, CompletableFuture::completedFuture);
     assertThat(harness.run(shard -> shard.fetchOffsets(request, true, client))).isCompleted();
     harness.advance(1);
     harness.failOver();

@@ -6,10 +6,10 @@ import io.towline.config.Config;
 import io.towline.config.resource.MemoryPool;
 import io.towline.coordinator.record.LatestRecords;
 import io.towline.coordinator.record.RecordType;
-import io.towline.coordinator.shard.Client;
 import io.towline.coordinator.shard.Coordinator;
 import io.towline.coordinator.shard.CoordinatorEnvironment;
 import io.towline.coordinator.shard.CoordinatorLog;
+import io.towline.coordinator.shard.GroupClient;
 import io.towline.coordinator.shard.RemoteClocks;
 import io.towline.coordinator.sharestate.ShareCoordinator;
 import io.towline.metadata.MetadataImage;
@@ -119,8 +119,8 @@ final class CoordinatorHarness implements CoordinatorEnvironment, CoordinatorLog
     failOver();
   }
 
-  static Client createClient(int version) {
-    return new Client(
+  static GroupClient createClient(int version) {
+    return new GroupClient(
         "client",
         "/127.0.0.1",
         (short) version,

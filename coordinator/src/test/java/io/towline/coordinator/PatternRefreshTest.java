@@ -3,7 +3,7 @@ package io.towline.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.coordinator.record.RecordType;
-import io.towline.coordinator.shard.Client;
+import io.towline.coordinator.shard.GroupClient;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.group.ConsumerGroupHeartbeatRequest;
 import io.towline.protocol.metadata.AccessControlEntryRecord;
@@ -112,7 +112,7 @@ class PatternRefreshTest {
             .run(shard ->
                 shard.handleHeartbeat(
                     request,
-                    new Client(
+                    new GroupClient(
                         "client",
                         "host",
                         (short) 1,

@@ -1,9 +1,9 @@
 package io.towline.plugins;
 
 import io.towline.config.Config;
+import io.towline.config.PluginRuntime;
 import io.towline.config.Setting;
 import io.towline.config.plugin.PluginExecutor;
-import io.towline.config.plugin.PluginRuntime;
 import java.util.HashMap;
 import java.util.Map;
 import org.apache.kafka.common.Configurable;

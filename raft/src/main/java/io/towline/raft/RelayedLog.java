@@ -3,7 +3,6 @@ package io.towline.raft;
 import io.towline.network.Exchange;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchResponse;
-import io.towline.raft.core.model.FetchSources;
 
 /** The metadata log of a broker as a node of the relay tree. Thread-safe, and nothing blocks. */
 public interface RelayedLog {

@@ -1,14 +1,19 @@
 package io.towline.systemtests;
 
+import static com.tngtech.archunit.base.DescribedPredicate.alwaysTrue;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.simpleName;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.library.dependencies.SliceAssignment;
+import com.tngtech.archunit.library.dependencies.SliceIdentifier;
 import io.towline.testkit.Distribution;
 import java.io.IOException;
 import java.net.URI;
@@ -70,24 +75,42 @@ class ArchitectureTest {
         .check(shippedClasses);
   }
 
+  /** The classes of {@code parent} itself count as one more subpackage. */
   @ParameterizedTest
   @ValueSource(
       strings = {
+        "protocol",
         "config",
         "storage",
         "network",
         "network.transport",
         "metadata",
         "raft",
+        "raft.core",
         "node",
         "controller",
+        "coordinator",
+        "broker",
         "server"
       })
   void hasNoCycleBetweenSubpackages(String parent) {
     slices()
-        .matching("io.towline." + parent + ".(*)..")
+        .assignedFrom(new Subpackages("io.towline." + parent))
         .should()
         .beFreeOfCycles()
+        // This generated class lists every codec.
+        .ignoreDependency(simpleName("SchemaIndex"), alwaysTrue())
+        .check(shippedClasses);
+  }
+
+  @Test
+  void keepsTheWriteAheadLogInsideStorage() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("io.towline.storage..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("io.towline.storage.wal..")
         .check(shippedClasses);
   }
 
@@ -120,6 +143,22 @@ class ArchitectureTest {
   private static List<String> listLibraries() throws IOException {
     try (Stream<Path> files = Files.list(LIBRARY_DIRECTORY)) {
       return files.map(file -> file.getFileName().toString()).toList();
+    }
+  }
+
+  private record Subpackages(String parent) implements SliceAssignment {
+    @Override
+    public SliceIdentifier getIdentifierOf(JavaClass javaClass) {
+      String name = javaClass.getPackageName() + ".";
+      return name.startsWith(parent + ".")
+          ? SliceIdentifier.of(
+              parent + "." + name.substring(parent.length() + 1).split("\\.", -1)[0])
+          : SliceIdentifier.ignore();
+    }
+
+    @Override
+    public String getDescription() {
+      return "the subpackages of " + parent;
     }
   }
 }

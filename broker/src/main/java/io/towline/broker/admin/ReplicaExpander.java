@@ -6,7 +6,7 @@ import io.towline.broker.forward.Forwarder;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
 import io.towline.coordinator.GroupCoordinator;
-import io.towline.coordinator.GroupSettings;
+import io.towline.coordinator.shard.GroupSettings;
 import io.towline.coordinator.transaction.TransactionCoordinator;
 import io.towline.coordinator.transaction.TransactionSettings;
 import io.towline.metadata.Broker;

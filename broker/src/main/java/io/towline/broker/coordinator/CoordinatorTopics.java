@@ -2,7 +2,7 @@ package io.towline.broker.coordinator;
 
 import io.towline.config.Config;
 import io.towline.config.Setting;
-import io.towline.coordinator.GroupSettings;
+import io.towline.coordinator.shard.GroupSettings;
 import io.towline.coordinator.sharestate.ShareSettings;
 import io.towline.coordinator.transaction.TransactionSettings;
 import io.towline.metadata.Cluster;

@@ -4,8 +4,8 @@ import io.towline.broker.coordinator.Responses;
 import io.towline.broker.metadata.TopicNameCheck;
 import io.towline.coordinator.GroupCoordinator;
 import io.towline.coordinator.GroupShard;
-import io.towline.coordinator.shard.Client;
 import io.towline.coordinator.shard.Coordinator;
+import io.towline.coordinator.shard.GroupClient;
 import io.towline.metadata.MetadataView;
 import io.towline.network.Caller;
 import io.towline.network.Exchange;
@@ -23,9 +23,9 @@ import java.util.function.Supplier;
 
 /** The steps that all group APIs share: authorize, run on the coordinator, and map a refusal. */
 record GroupRequests(GroupCoordinator coordinator, TopicNameCheck nameCheck) {
-  static Client describeClient(Exchange<?, ?> exchange) {
+  static GroupClient describeClient(Exchange<?, ?> exchange) {
     Caller caller = exchange.caller();
-    return new Client(
+    return new GroupClient(
         Objects.requireNonNullElse(exchange.clientId(), ""),
         "/" + caller.address().getHostAddress(),
         exchange.version(),

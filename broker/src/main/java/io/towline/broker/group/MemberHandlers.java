@@ -7,7 +7,7 @@ import static io.towline.protocol.acl.AclOperation.READ;
 import io.towline.broker.coordinator.RequestOrigins;
 import io.towline.broker.coordinator.Responses;
 import io.towline.coordinator.GroupShard;
-import io.towline.coordinator.shard.Client;
+import io.towline.coordinator.shard.GroupClient;
 import io.towline.coordinator.shard.RequestOrder;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.feature.Feature;
@@ -53,7 +53,7 @@ record MemberHandlers(GroupRequests requests, Supplier<MetadataImage> images) {
 
   private void handleJoin(Exchange<JoinGroupRequest, JoinGroupResponse> exchange) {
     JoinGroupRequest request = exchange.request();
-    Client client = describeClient(exchange);
+    GroupClient client = describeClient(exchange);
     respondDeferredFromShard(
         exchange,
         request.groupId(),
@@ -122,7 +122,7 @@ record MemberHandlers(GroupRequests requests, Supplier<MetadataImage> images) {
         topics.stream()
             .allMatch(topic ->
                 exchange.caller().authorize(AclOperation.DESCRIBE, ResourceType.TOPIC, topic));
-    Client client = describeClient(exchange);
+    GroupClient client = describeClient(exchange);
     if (!exchange.caller().authorize(READ, ResourceType.GROUP, request.groupId())) {
       exchange.sendResponse(createRefusal(new ApiException(ErrorCode.GROUP_AUTHORIZATION_FAILED)));
       return;

@@ -3,7 +3,7 @@ package io.towline.broker.group;
 import static io.towline.broker.coordinator.Responses.respond;
 
 import io.towline.broker.coordinator.Responses;
-import io.towline.coordinator.shard.Client;
+import io.towline.coordinator.shard.GroupClient;
 import io.towline.metadata.MetadataImage;
 import io.towline.network.ApiRegistry;
 import io.towline.network.Exchange;
@@ -110,7 +110,7 @@ record OffsetHandlers(GroupRequests requests, Supplier<MetadataImage> images) {
             group.memberId(),
             group.memberEpoch(),
             group.topics() == null ? null : allowed);
-    Client client = GroupRequests.describeClient(exchange);
+    GroupClient client = GroupRequests.describeClient(exchange);
     Predicate<String> isVisible =
         topic -> exchange.caller().isAllowed(AclOperation.DESCRIBE, ResourceType.TOPIC, topic);
     return requests.run(

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.config.Config;
 import io.towline.config.ConfigException;
+import io.towline.config.PluginRuntime;
 import io.towline.config.Setting;
 import java.lang.reflect.InvocationTargetException;
 import java.util.Objects;

@@ -1,12 +1,12 @@
 package io.towline.coordinator.classic;
 
-import io.towline.coordinator.GroupSettings;
 import io.towline.coordinator.record.ClassicGroupValue;
 import io.towline.coordinator.record.GroupKey;
 import io.towline.coordinator.record.RecordType;
-import io.towline.coordinator.shard.Client;
 import io.towline.coordinator.shard.Group;
+import io.towline.coordinator.shard.GroupClient;
 import io.towline.coordinator.shard.GroupMemory;
+import io.towline.coordinator.shard.GroupSettings;
 import io.towline.coordinator.shard.ShardContext;
 import io.towline.coordinator.shard.Timers;
 import io.towline.protocol.ApiException;
@@ -103,7 +103,7 @@ public final class ClassicGroup implements Group {
     }
   }
 
-  public CompletableFuture<JoinGroupResponse> join(JoinGroupRequest request, Client client) {
+  public CompletableFuture<JoinGroupResponse> join(JoinGroupRequest request, GroupClient client) {
     boolean isNew =
         request.memberId().isEmpty()
             || (request.groupInstanceId() == null && pendingIds.contains(request.memberId()));
@@ -291,7 +291,7 @@ public final class ClassicGroup implements Group {
   }
 
   private CompletableFuture<JoinGroupResponse> joinNewMember(
-      JoinGroupRequest request, Client client) {
+      JoinGroupRequest request, GroupClient client) {
     String memberId = request.memberId();
     if (!pendingIds.remove(memberId)) {
       if (members.getCount() + pendingIds.getCount()
@@ -324,7 +324,7 @@ public final class ClassicGroup implements Group {
   }
 
   private CompletableFuture<JoinGroupResponse> rejoinMember(
-      ClassicMember member, JoinGroupRequest request, Client client) {
+      ClassicMember member, JoinGroupRequest request, GroupClient client) {
     // A leader rejoins a stable group to reassign after a topic has changed. Anyone else with an
     // unchanged subscription has merely missed its response.
     boolean isRetry =
@@ -343,7 +343,7 @@ public final class ClassicGroup implements Group {
    * Gives a restarted static member the assignment of its previous incarnation, which is fenced.
    */
   private CompletableFuture<JoinGroupResponse> replaceStaticMember(
-      ClassicMember member, JoinGroupRequest request, Client client) {
+      ClassicMember member, JoinGroupRequest request, GroupClient client) {
     String previousLeaderId = leaderId;
     // Its predecessor would have rejoined, for the round that assigns the revoked partitions.
     boolean wasRevoking = member.isRevoking(protocolType, protocolName);
@@ -486,7 +486,7 @@ public final class ClassicGroup implements Group {
     startRebalance(member.id + " " + reason);
   }
 
-  private String generateMemberId(JoinGroupRequest request, Client client) {
+  private String generateMemberId(JoinGroupRequest request, GroupClient client) {
     return Objects.requireNonNullElse(request.groupInstanceId(), client.clientId())
         + "-"
         + context.generateId();

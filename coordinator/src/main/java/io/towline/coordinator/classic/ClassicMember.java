@@ -4,7 +4,7 @@ import io.towline.coordinator.record.ClassicGroupValue;
 import io.towline.coordinator.record.ConsumerAssignment;
 import io.towline.coordinator.record.ConsumerProtocol;
 import io.towline.coordinator.record.ConsumerSubscription;
-import io.towline.coordinator.shard.Client;
+import io.towline.coordinator.shard.GroupClient;
 import io.towline.coordinator.shard.GroupMemory;
 import io.towline.coordinator.shard.MemberIndex;
 import io.towline.coordinator.shard.Timers;
@@ -81,7 +81,7 @@ final class ClassicMember implements MemberIndex.Member {
   }
 
   /** Takes the member's new description and returns the response that it now waits for. */
-  CompletableFuture<JoinGroupResponse> beginJoin(JoinGroupRequest request, Client client) {
+  CompletableFuture<JoinGroupResponse> beginJoin(JoinGroupRequest request, GroupClient client) {
     // A retry on another connection replaces the earlier request.
     completeJoin(JoinGroupResponse.ofError(ErrorCode.REBALANCE_IN_PROGRESS, id));
     clientId = client.clientId();

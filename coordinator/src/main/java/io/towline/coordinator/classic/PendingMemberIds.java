@@ -1,6 +1,6 @@
 package io.towline.coordinator.classic;
 
-import io.towline.coordinator.shard.Client;
+import io.towline.coordinator.shard.GroupClient;
 import io.towline.coordinator.shard.GroupMemory;
 import io.towline.coordinator.shard.Timers;
 import io.towline.protocol.message.group.JoinGroupRequest;
@@ -21,7 +21,7 @@ public final class PendingMemberIds {
   }
 
   /** Returns whether a new member first gets its id and then joins with it. */
-  public static boolean isRequiredFor(JoinGroupRequest request, Client client) {
+  public static boolean isRequiredFor(JoinGroupRequest request, GroupClient client) {
     return request.groupInstanceId() == null && client.version() >= MEMBER_ID_REQUIRED_VERSION;
   }
 

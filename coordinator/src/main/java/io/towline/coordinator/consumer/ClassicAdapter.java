@@ -6,7 +6,7 @@ import io.towline.coordinator.record.ConsumerAssignment;
 import io.towline.coordinator.record.ConsumerProtocol;
 import io.towline.coordinator.record.ConsumerSubscription;
 import io.towline.coordinator.record.MemberValue;
-import io.towline.coordinator.shard.Client;
+import io.towline.coordinator.shard.GroupClient;
 import io.towline.coordinator.shard.GroupMemory;
 import io.towline.coordinator.shard.ShardContext;
 import io.towline.metadata.MetadataView;
@@ -96,7 +96,7 @@ public final class ClassicAdapter {
   }
 
   public static JoinGroupResponse joinGroup(
-      ConsumerGroup group, JoinGroupRequest request, Client client) {
+      ConsumerGroup group, JoinGroupRequest request, GroupClient client) {
     ConsumerSubscription subscription =
         ConsumerProtocol.readSubscription(request.protocols().getFirst().metadata())
             .filter(_ -> request.protocolType().equals(ConsumerProtocol.TYPE))

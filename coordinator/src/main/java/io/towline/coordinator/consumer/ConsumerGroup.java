@@ -1,14 +1,14 @@
 package io.towline.coordinator.consumer;
 
-import io.towline.coordinator.GroupSettings;
 import io.towline.coordinator.classic.PendingMemberIds;
 import io.towline.coordinator.record.ConsumerProtocol;
 import io.towline.coordinator.record.GroupEpochValue;
 import io.towline.coordinator.record.MemberValue;
 import io.towline.coordinator.record.TargetEpochValue;
-import io.towline.coordinator.shard.Client;
 import io.towline.coordinator.shard.Group;
+import io.towline.coordinator.shard.GroupClient;
 import io.towline.coordinator.shard.GroupMemory;
+import io.towline.coordinator.shard.GroupSettings;
 import io.towline.coordinator.shard.MemberIndex;
 import io.towline.coordinator.shard.ShardContext;
 import io.towline.metadata.Topic;
@@ -230,7 +230,7 @@ public final class ConsumerGroup implements Group {
       ConsumerMember member,
       MemberValue description,
       @Nullable Set<PartitionKey> owned,
-      Client client) {
+      GroupClient client) {
     MemberValue previous = member.description;
     boolean raisesEpoch = false;
     if (!description.equals(previous)) {

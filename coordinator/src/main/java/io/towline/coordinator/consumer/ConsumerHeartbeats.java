@@ -5,10 +5,11 @@ import static io.towline.protocol.message.group.ConsumerGroupHeartbeatRequest.JO
 import static io.towline.protocol.message.group.ConsumerGroupHeartbeatRequest.LEAVE_EPOCH;
 import static io.towline.protocol.message.group.ConsumerGroupHeartbeatRequest.STATIC_LEAVE_EPOCH;
 
-import io.towline.coordinator.GroupSettings;
 import io.towline.coordinator.record.MemberValue;
-import io.towline.coordinator.shard.Client;
+import io.towline.coordinator.shard.Assignor;
+import io.towline.coordinator.shard.GroupClient;
 import io.towline.coordinator.shard.GroupMemory;
+import io.towline.coordinator.shard.GroupSettings;
 import io.towline.coordinator.shard.ShardContext;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
@@ -31,7 +32,7 @@ public final class ConsumerHeartbeats {
 
   /** Refuses a request that is invalid in any state of the group. */
   public static void validate(
-      ShardContext context, ConsumerGroupHeartbeatRequest request, Client client) {
+      ShardContext context, ConsumerGroupHeartbeatRequest request, GroupClient client) {
     int epoch = request.memberEpoch();
     requireValidRequest(!request.groupId().isBlank(), "GroupId must not be empty");
     requireValidRequest(
@@ -81,7 +82,7 @@ public final class ConsumerHeartbeats {
 
   /** Applies a request that {@link #validate} has accepted. */
   public static ConsumerGroupHeartbeatResponse handle(
-      ConsumerGroup group, ConsumerGroupHeartbeatRequest request, Client client) {
+      ConsumerGroup group, ConsumerGroupHeartbeatRequest request, GroupClient client) {
     if (request.memberEpoch() < JOIN_EPOCH) {
       return handleLeave(group, request);
     }
@@ -133,7 +134,7 @@ public final class ConsumerHeartbeats {
   }
 
   /** Returns the estimated size of the member that {@code request} adds or replaces. */
-  public static long estimateJoinBytes(ConsumerGroupHeartbeatRequest request, Client client) {
+  public static long estimateJoinBytes(ConsumerGroupHeartbeatRequest request, GroupClient client) {
     return estimateBytes(mergeDescription(ConsumerMember.NO_DESCRIPTION, request, client))
         + GroupMemory.estimateBytes(request.memberId());
   }
@@ -184,7 +185,7 @@ public final class ConsumerHeartbeats {
 
   /** Applies the fields that the request gives. A join replaces the whole description. */
   private static MemberValue mergeDescription(
-      MemberValue current, ConsumerGroupHeartbeatRequest request, Client client) {
+      MemberValue current, ConsumerGroupHeartbeatRequest request, GroupClient client) {
     MemberValue base =
         request.memberEpoch() == JOIN_EPOCH ? ConsumerMember.NO_DESCRIPTION : current;
     List<String> names = request.subscribedTopicNames();

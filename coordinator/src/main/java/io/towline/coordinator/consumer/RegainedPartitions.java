@@ -1,7 +1,7 @@
 package io.towline.coordinator.consumer;
 
-import io.towline.coordinator.shard.Client;
 import io.towline.coordinator.shard.Group;
+import io.towline.coordinator.shard.GroupClient;
 import io.towline.metadata.Topic;
 import io.towline.protocol.message.group.ConsumerGroupHeartbeatRequest;
 import io.towline.protocol.message.group.OffsetCommitRequest;
@@ -93,7 +93,8 @@ public final class RegainedPartitions {
   }
 
   /** Clears the marks of the partitions in {@code request}, if their owner sent it. */
-  public void recordFetch(ConsumerGroup group, OffsetFetchRequest.Group request, Client client) {
+  public void recordFetch(
+      ConsumerGroup group, OffsetFetchRequest.Group request, GroupClient client) {
     for (ConsumerMember member : findSenders(group, request, client)) {
       Set<PartitionKey> partitions =
           request.topics() == null
@@ -108,7 +109,7 @@ public final class RegainedPartitions {
 
   /** A member that omits its id is known by its client id and host, and names its partitions. */
   private static List<ConsumerMember> findSenders(
-      ConsumerGroup group, OffsetFetchRequest.Group request, Client client) {
+      ConsumerGroup group, OffsetFetchRequest.Group request, GroupClient client) {
     if (request.memberId() != null) {
       return List.of(group.members.require(request.memberId(), null));
     }

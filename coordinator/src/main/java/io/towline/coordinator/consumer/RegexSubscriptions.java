@@ -5,7 +5,7 @@ import com.google.re2j.PatternSyntaxException;
 import io.towline.coordinator.record.MemberKey;
 import io.towline.coordinator.record.RecordType;
 import io.towline.coordinator.record.RegexValue;
-import io.towline.coordinator.shard.Client;
+import io.towline.coordinator.shard.GroupClient;
 import io.towline.coordinator.shard.GroupMemory;
 import io.towline.coordinator.shard.ShardContext;
 import io.towline.coordinator.shard.TopicChanges;
@@ -79,7 +79,7 @@ public final class RegexSubscriptions {
    * Matches {@code regex} again if that is due, and returns whether its topics changed. A long
    * match continues in the background, and takes effect at a later call.
    */
-  boolean refresh(String regex, Client client) {
+  boolean refresh(String regex, GroupClient client) {
     RegexValue previous = matches.get(regex);
     long nowMs = context.getWallClockMs();
     PatternScan scan = scans.get(regex);
@@ -116,7 +116,7 @@ public final class RegexSubscriptions {
     return hasChanged;
   }
 
-  private PatternScan startScan(String regex, @Nullable RegexValue previous, Client client) {
+  private PatternScan startScan(String regex, @Nullable RegexValue previous, GroupClient client) {
     TopicChanges changes = context.getTopicChanges();
     Optional<List<String>> createdNames =
         previous == null ? Optional.empty() : changes.findCreatedNames(previous.version());

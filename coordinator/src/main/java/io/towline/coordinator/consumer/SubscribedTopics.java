@@ -1,6 +1,7 @@
 package io.towline.coordinator.consumer;
 
-import io.towline.coordinator.GroupSettings;
+import io.towline.coordinator.shard.Assignor;
+import io.towline.coordinator.shard.GroupSettings;
 import io.towline.coordinator.shard.MemberIndex;
 import io.towline.coordinator.shard.MetadataHash;
 import io.towline.coordinator.shard.ShardContext;
@@ -75,15 +76,17 @@ final class SubscribedTopics {
         subscribers.computeIfAbsent(name, _ -> new ArrayList<>()).add(index);
       }
     }
-    var topics = new ArrayList<Assignor.Subscribers>();
+    var topics = new ArrayList<TargetAssignments.Subscribers>();
     subscribers.forEach((name, memberIndexes) -> {
       Topic topic = context.getMetadata().getTopic(name);
       if (topic != null) {
-        topics.add(new Assignor.Subscribers(topic.id(), topic.partitionCount(), memberIndexes));
+        topics.add(
+            new TargetAssignments.Subscribers(topic.id(), topic.partitionCount(), memberIndexes));
       }
     });
     List<SortedSet<PartitionKey>> targets =
-        selectAssignor().assign(topics, ordered.stream().map(member -> member.target).toList());
+        TargetAssignments.computeTargets(
+            selectAssignor(), topics, ordered.stream().map(member -> member.target).toList());
     for (int index = 0; index < ordered.size(); index++) {
       ConsumerMember member = ordered.get(index);
       if (!member.target.equals(targets.get(index))) {

@@ -33,7 +33,7 @@ final class UniformAssignment {
             .thenComparingInt(member -> member);
   }
 
-  void assign(List<Assignor.Subscribers> topics, List<SortedSet<PartitionKey>> previous) {
+  void assign(List<TargetAssignments.Subscribers> topics, List<SortedSet<PartitionKey>> previous) {
     Collection<Pool> pools = createPools(topics, previous);
     boolean hasMoved = true;
     // Each move lowers the sum of the squared loads, so this ends.
@@ -49,7 +49,7 @@ final class UniformAssignment {
   }
 
   private Collection<Pool> createPools(
-      List<Assignor.Subscribers> topics, List<SortedSet<PartitionKey>> previous) {
+      List<TargetAssignments.Subscribers> topics, List<SortedSet<PartitionKey>> previous) {
     var previousOwners = new HashMap<PartitionKey, Integer>();
     for (int member = 0; member < previous.size(); member++) {
       for (PartitionKey partition : previous.get(member)) {
@@ -57,7 +57,7 @@ final class UniformAssignment {
       }
     }
     var pools = new LinkedHashMap<List<Integer>, Pool>();
-    for (Assignor.Subscribers topic : topics) {
+    for (TargetAssignments.Subscribers topic : topics) {
       Pool pool =
           pools.computeIfAbsent(
               topic.memberIndexes(),

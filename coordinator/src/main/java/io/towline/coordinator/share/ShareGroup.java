@@ -10,8 +10,8 @@ import io.towline.coordinator.record.ShareEpochValue;
 import io.towline.coordinator.record.ShareMemberValue;
 import io.towline.coordinator.record.TargetAssignmentValue;
 import io.towline.coordinator.record.TargetEpochValue;
-import io.towline.coordinator.shard.Client;
 import io.towline.coordinator.shard.Group;
+import io.towline.coordinator.shard.GroupClient;
 import io.towline.coordinator.shard.GroupLookup;
 import io.towline.coordinator.shard.MemberIndex;
 import io.towline.coordinator.shard.MetadataHash;
@@ -91,7 +91,8 @@ public final class ShareGroup implements Group {
     return member;
   }
 
-  ShareGroupHeartbeatResponse handleHeartbeat(ShareGroupHeartbeatRequest request, Client client) {
+  ShareGroupHeartbeatResponse handleHeartbeat(
+      ShareGroupHeartbeatRequest request, GroupClient client) {
     var response = new ShareGroupHeartbeatResponseBuilder().setMemberId(request.memberId());
     if (request.memberEpoch() == ShareGroupHeartbeatRequest.LEAVE_EPOCH) {
       evictMember(members.require(request.memberId(), null));
@@ -133,7 +134,7 @@ public final class ShareGroup implements Group {
   }
 
   /** Checks the sender, and stores its description. A refusal changes nothing. */
-  private ShareMember admitMember(ShareGroupHeartbeatRequest request, Client client) {
+  private ShareMember admitMember(ShareGroupHeartbeatRequest request, GroupClient client) {
     boolean isJoin = request.memberEpoch() == ShareGroupHeartbeatRequest.JOIN_EPOCH;
     ShareMember known =
         isJoin ? members.find(request.memberId(), null) : members.require(request.memberId(), null);

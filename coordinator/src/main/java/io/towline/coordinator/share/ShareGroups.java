@@ -5,8 +5,8 @@ import io.towline.coordinator.record.MemberKey;
 import io.towline.coordinator.record.RecordType;
 import io.towline.coordinator.record.ShareKey;
 import io.towline.coordinator.record.ShareTopicsValue;
-import io.towline.coordinator.shard.Client;
 import io.towline.coordinator.shard.Group;
+import io.towline.coordinator.shard.GroupClient;
 import io.towline.coordinator.shard.GroupLookup;
 import io.towline.coordinator.shard.GroupMemory;
 import io.towline.coordinator.shard.ShardContext;
@@ -73,7 +73,7 @@ public final class ShareGroups {
   }
 
   public ShareGroupHeartbeatResponse handleHeartbeat(
-      ShareGroupHeartbeatRequest request, Client client) {
+      ShareGroupHeartbeatRequest request, GroupClient client) {
     boolean isJoin = request.memberEpoch() == ShareGroupHeartbeatRequest.JOIN_EPOCH;
     List<String> names = Objects.requireNonNullElse(request.subscribedTopicNames(), List.of());
     ApiException.requireValidRequest(!"".equals(request.rackId()), "RackId can't be empty.");

@@ -2,10 +2,10 @@ package io.towline.coordinator.sharestate;
 
 import io.towline.config.Config;
 import io.towline.config.resource.MemoryPool;
-import io.towline.coordinator.GroupSettings;
 import io.towline.coordinator.record.LatestRecords;
 import io.towline.coordinator.shard.Coordinator;
 import io.towline.coordinator.shard.CoordinatorEnvironment;
+import io.towline.coordinator.shard.GroupSettings;
 import io.towline.coordinator.shard.MetadataCatchUp;
 import io.towline.metadata.MetadataChanges;
 import io.towline.metadata.MetadataImage;

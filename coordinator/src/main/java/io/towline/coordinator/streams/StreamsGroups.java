@@ -6,17 +6,17 @@ import static io.towline.protocol.message.group.ConsumerGroupHeartbeatRequest.LE
 import static io.towline.protocol.message.group.ConsumerGroupHeartbeatRequest.STATIC_LEAVE_EPOCH;
 import static java.util.Objects.requireNonNull;
 
-import io.towline.coordinator.GroupSettings;
 import io.towline.coordinator.classic.ClassicGroup;
 import io.towline.coordinator.record.GroupKey;
 import io.towline.coordinator.record.LatestRecords;
 import io.towline.coordinator.record.MemberKey;
 import io.towline.coordinator.record.RecordType;
 import io.towline.coordinator.record.StreamsMemberValue;
-import io.towline.coordinator.shard.Client;
 import io.towline.coordinator.shard.Group;
+import io.towline.coordinator.shard.GroupClient;
 import io.towline.coordinator.shard.GroupLookup;
 import io.towline.coordinator.shard.GroupMemory;
+import io.towline.coordinator.shard.GroupSettings;
 import io.towline.coordinator.shard.ShardContext;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
@@ -122,7 +122,7 @@ public final class StreamsGroups {
     return requireGroup(groupId).describe();
   }
 
-  public Heartbeat handleHeartbeat(StreamsGroupHeartbeatRequest request, Client client) {
+  public Heartbeat handleHeartbeat(StreamsGroupHeartbeatRequest request, GroupClient client) {
     validateRequest(request, client);
     if (request.memberEpoch() < JOIN_EPOCH) {
       return new Heartbeat(handleLeave(requireGroup(request.groupId()), request), List.of());
@@ -163,7 +163,7 @@ public final class StreamsGroups {
         group.resolveTopology().getMissingTopics());
   }
 
-  private static void validateRequest(StreamsGroupHeartbeatRequest request, Client client) {
+  private static void validateRequest(StreamsGroupHeartbeatRequest request, GroupClient client) {
     int epoch = request.memberEpoch();
     requireValidRequest(
         !request.memberId().isBlank()
@@ -212,7 +212,7 @@ public final class StreamsGroups {
     return member;
   }
 
-  private StreamsMember admitMember(StreamsGroupHeartbeatRequest request, Client client) {
+  private StreamsMember admitMember(StreamsGroupHeartbeatRequest request, GroupClient client) {
     Topologies.validate(requireNonNull(request.topology()));
     Topology topology = Topologies.normalize(request.topology());
     StreamsMemberValue description =
@@ -283,7 +283,7 @@ public final class StreamsGroups {
       StreamsGroup group,
       StreamsMember member,
       StreamsGroupHeartbeatRequest request,
-      Client client) {
+      GroupClient client) {
     StreamsMemberValue previous = member.description;
     StreamsMemberValue description =
         mergeDescription(
@@ -312,7 +312,7 @@ public final class StreamsGroups {
   }
 
   private static StreamsMemberValue mergeDescription(
-      StreamsMemberValue base, StreamsGroupHeartbeatRequest request, Client client) {
+      StreamsMemberValue base, StreamsGroupHeartbeatRequest request, GroupClient client) {
     return new StreamsMemberValue(
         request.instanceId() != null ? request.instanceId() : base.instanceId(),
         request.rackId() != null ? request.rackId() : base.rackId(),

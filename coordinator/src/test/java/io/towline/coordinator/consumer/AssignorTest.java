@@ -2,6 +2,7 @@ package io.towline.coordinator.consumer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.towline.coordinator.shard.Assignor;
 import io.towline.protocol.Uuid;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -17,7 +18,7 @@ class AssignorTest {
   @Test
   void givesRangesWithEqualIndexesToOneMember() {
     List<SortedSet<PartitionKey>> result =
-        Assignor.RANGE.assign(createTopics(2, 5, 2), createEmpty(2));
+        TargetAssignments.computeTargets(Assignor.RANGE, createTopics(2, 5, 2), createEmpty(2));
     assertThat(result.get(0)).map(PartitionKey::index).containsExactly(0, 1, 2, 0, 1, 2);
     assertThat(result.get(1)).map(PartitionKey::index).containsExactly(3, 4, 3, 4);
   }
@@ -25,10 +26,12 @@ class AssignorTest {
   @Test
   void movesOnlyTheShareOfANewMember() {
     var previous =
-        new ArrayList<>(Assignor.UNIFORM.assign(createTopics(10, 12, 5), createEmpty(5)));
+        new ArrayList<>(
+            TargetAssignments.computeTargets(
+                Assignor.UNIFORM, createTopics(10, 12, 5), createEmpty(5)));
     previous.add(new TreeSet<>());
     List<SortedSet<PartitionKey>> result =
-        Assignor.UNIFORM.assign(createTopics(10, 12, 6), previous);
+        TargetAssignments.computeTargets(Assignor.UNIFORM, createTopics(10, 12, 6), previous);
     assertThat(result).allSatisfy(partitions -> assertThat(partitions).hasSize(20));
     IntStream.range(0, 5)
         .forEach(member -> assertThat(previous.get(member)).containsAll(result.get(member)));
@@ -39,18 +42,19 @@ class AssignorTest {
     var random = new SplittableRandom(1);
     List<SortedSet<PartitionKey>> previous = createEmpty(6);
     for (int round = 0; round < 200; round++) {
-      List<Assignor.Subscribers> topics =
+      List<TargetAssignments.Subscribers> topics =
           IntStream.range(0, 5)
               .mapToObj(topic ->
-                  new Assignor.Subscribers(
+                  new TargetAssignments.Subscribers(
                       new Uuid(1, topic),
                       1 + random.nextInt(20),
                       random.ints(3, 0, 6).distinct().sorted().boxed().toList()))
               .toList();
-      List<SortedSet<PartitionKey>> result = Assignor.UNIFORM.assign(topics, previous);
+      List<SortedSet<PartitionKey>> result =
+          TargetAssignments.computeTargets(Assignor.UNIFORM, topics, previous);
       assertThat(result.stream().mapToInt(Set::size).sum())
-          .isEqualTo(topics.stream().mapToInt(Assignor.Subscribers::partitionCount).sum());
-      for (Assignor.Subscribers topic : topics) {
+          .isEqualTo(topics.stream().mapToInt(TargetAssignments.Subscribers::partitionCount).sum());
+      for (TargetAssignments.Subscribers topic : topics) {
         int minLoad =
             topic.memberIndexes().stream()
                 .mapToInt(member -> result.get(member).size())
@@ -69,11 +73,11 @@ class AssignorTest {
     }
   }
 
-  private static List<Assignor.Subscribers> createTopics(
+  private static List<TargetAssignments.Subscribers> createTopics(
       int topicCount, int partitionCount, int memberCount) {
     return IntStream.range(0, topicCount)
         .mapToObj(topic ->
-            new Assignor.Subscribers(
+            new TargetAssignments.Subscribers(
                 new Uuid(1, topic),
                 partitionCount,
                 IntStream.range(0, memberCount).boxed().toList()))

@@ -2,8 +2,8 @@ package io.towline.network.sasl;
 
 import io.towline.config.Config;
 import io.towline.config.ConfigException;
+import io.towline.config.PluginRuntime;
 import io.towline.config.Setting;
-import io.towline.config.plugin.PluginRuntime;
 import io.towline.network.Listeners;
 import java.util.Locale;
 import java.util.Set;

@@ -2,8 +2,8 @@ package io.towline.plugins.store;
 
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
+import io.towline.config.PluginRuntime;
 import io.towline.config.plugin.PluginExecutor;
-import io.towline.config.plugin.PluginRuntime;
 import io.towline.storage.remote.RemoteStore;
 import io.towline.storage.remote.RemoteStoreSettings;
 import java.util.HashMap;

@@ -267,9 +267,9 @@ public final class PreflightCommand implements Callable<Integer> {
   }
 
   private void checkDurability(Config config) {
-    List<String> weaknesses = DurabilityChecks.findWeaknesses(config, image);
-    weaknesses.forEach(findings::reportWarning);
-    if (weaknesses.isEmpty()) {
+    List<String> risks = DurabilityChecks.findDurabilityRisks(config, image);
+    risks.forEach(findings::reportWarning);
+    if (risks.isEmpty()) {
       findings.reportSuccess("no setting weakens acks=all");
     }
   }

@@ -17,7 +17,7 @@ import io.towline.controller.cluster.ClusterSettings;
 import io.towline.controller.engine.EngineSettings;
 import io.towline.controller.partition.PartitionSettings;
 import io.towline.controller.topic.TopicSettings;
-import io.towline.coordinator.GroupSettings;
+import io.towline.coordinator.shard.GroupSettings;
 import io.towline.coordinator.sharestate.ShareSettings;
 import io.towline.coordinator.transaction.TransactionSettings;
 import io.towline.metadata.config.BrokerConfigs;

@@ -42,7 +42,7 @@ class StockCoordinatorWarningTest {
             .build());
 
     List<String> warnings =
-        DurabilityChecks.findWeaknesses(
+        DurabilityChecks.findDurabilityRisks(
             new Config("test", Map.of("node.id", "1")), builder.build());
 
     assertThat(warnings.stream().anyMatch(warning -> warning.contains("KAFKA-20734")))

@@ -1,7 +1,7 @@
 package io.towline.simulator.quorum;
 
 import io.towline.protocol.Uuid;
-import io.towline.raft.core.model.FetchSources;
+import io.towline.raft.FetchSources;
 import java.util.List;
 import java.util.stream.Collectors;
 

@@ -2,10 +2,10 @@ package io.towline.simulator.quorum;
 
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
+import io.towline.raft.RaftEndpoint;
 import io.towline.raft.RaftListener;
 import io.towline.raft.core.model.QuorumView;
 import io.towline.raft.core.model.RaftConfig;
-import io.towline.raft.core.model.RaftEndpoint;
 import io.towline.raft.core.model.RecoveryPhase;
 import io.towline.raft.core.model.RoleName;
 import io.towline.raft.core.model.Voter;

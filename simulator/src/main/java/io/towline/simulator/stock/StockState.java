@@ -1,13 +1,13 @@
 package io.towline.simulator.stock;
 
 import io.towline.protocol.ErrorCode;
+import io.towline.raft.RaftEndpoint;
 import io.towline.raft.core.io.DiskTask;
 import io.towline.raft.core.io.OutboundRequest;
 import io.towline.raft.core.log.RaftLog;
 import io.towline.raft.core.model.ElectionState;
 import io.towline.raft.core.model.QuorumView;
 import io.towline.raft.core.model.RaftConfig;
-import io.towline.raft.core.model.RaftEndpoint;
 import io.towline.raft.core.model.RecoveryPhase;
 import io.towline.raft.core.model.ReplicaKey;
 import io.towline.raft.core.model.RoleName;

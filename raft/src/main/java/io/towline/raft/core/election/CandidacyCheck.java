@@ -2,9 +2,9 @@ package io.towline.raft.core.election;
 
 import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.message.quorum.VoteRequest;
+import io.towline.raft.RaftEndpoint;
 import io.towline.raft.core.io.InboundRequest;
 import io.towline.raft.core.io.OutboundRequest;
-import io.towline.raft.core.model.RaftEndpoint;
 import io.towline.raft.core.model.Voter;
 import io.towline.raft.core.runtime.RequestTracker;
 import io.towline.raft.core.state.Replica;

@@ -2,9 +2,9 @@ package io.towline.raft.core.fetch;
 
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.fetch.FetchResponse;
+import io.towline.raft.RaftEndpoint;
 import io.towline.raft.core.io.OutboundRequest;
 import io.towline.raft.core.log.RaftLog;
-import io.towline.raft.core.model.RaftEndpoint;
 import io.towline.raft.core.model.RecoveryPhase;
 import io.towline.raft.core.model.Voter;
 import io.towline.raft.core.runtime.RequestTracker;

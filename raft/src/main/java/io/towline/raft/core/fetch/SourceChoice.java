@@ -1,7 +1,7 @@
 package io.towline.raft.core.fetch;
 
-import io.towline.raft.core.model.FetchSources;
-import io.towline.raft.core.model.RaftEndpoint;
+import io.towline.raft.FetchSources;
+import io.towline.raft.RaftEndpoint;
 import io.towline.raft.core.model.Voter;
 import io.towline.raft.core.model.VoterSet;
 import io.towline.raft.core.state.ReplicaContext;

@@ -2,8 +2,8 @@ package io.towline.raft.core.fetch;
 
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.quorum.BeginQuorumEpochResponse;
+import io.towline.raft.RaftEndpoint;
 import io.towline.raft.core.io.OutboundRequest;
-import io.towline.raft.core.model.RaftEndpoint;
 import io.towline.raft.core.model.ReplicaKey;
 import io.towline.raft.core.runtime.RequestTracker;
 import io.towline.raft.core.runtime.WarningTimer;

@@ -2,7 +2,7 @@ package io.towline.raft.core.handover;
 
 import io.towline.protocol.extension.HealthReport;
 import io.towline.protocol.message.fetch.FetchResponse;
-import io.towline.raft.core.model.RaftEndpoint;
+import io.towline.raft.RaftEndpoint;
 import io.towline.raft.core.model.Voter;
 import io.towline.raft.core.model.VoterSet;
 import io.towline.raft.core.runtime.RequestTracker;

@@ -1,7 +1,7 @@
 package io.towline.raft.core.io;
 
 import io.towline.protocol.Request;
-import io.towline.raft.core.model.RaftEndpoint;
+import io.towline.raft.RaftEndpoint;
 
 /**
  * A request for the host to send. The host passes it back exactly once, to {@link

@@ -1,8 +1,8 @@
 package io.towline.raft.core.io;
 
 import io.towline.protocol.Response;
+import io.towline.raft.FetchSources;
 import io.towline.raft.ReplicatedLog;
-import io.towline.raft.core.model.FetchSources;
 import io.towline.raft.core.model.SnapshotFile;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;

@@ -1,8 +1,8 @@
 package io.towline.raft.core.io;
 
 import io.towline.raft.Handovers;
+import io.towline.raft.RaftEndpoint;
 import io.towline.raft.core.model.QuorumView;
-import io.towline.raft.core.model.RaftEndpoint;
 
 /**
  * What the core asks of its host. No method may block or call back into the core.

@@ -5,7 +5,7 @@ import io.towline.protocol.control.ControlRecords;
 import io.towline.protocol.control.KRaftVersionRecord;
 import io.towline.protocol.control.VotersRecord;
 import io.towline.protocol.record.RecordBatch;
-import io.towline.raft.core.model.RaftEndpoint;
+import io.towline.raft.RaftEndpoint;
 import io.towline.raft.core.model.ReplicaKey;
 import io.towline.raft.core.model.Voter;
 import io.towline.raft.core.model.VoterHistory;

@@ -1,5 +1,6 @@
 package io.towline.raft.core.model;
 
+import io.towline.raft.RaftEndpoint;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

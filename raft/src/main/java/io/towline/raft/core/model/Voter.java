@@ -1,6 +1,7 @@
 package io.towline.raft.core.model;
 
 import io.towline.protocol.Uuid;
+import io.towline.raft.RaftEndpoint;
 import java.util.List;
 
 /** A member of the voter set, with the range of {@code kraft.version} that it supports. */

@@ -1,8 +1,8 @@
 package io.towline.raft.core.recovery;
 
 import io.towline.raft.LogPosition;
+import io.towline.raft.RaftEndpoint;
 import io.towline.raft.core.io.OutboundRequest;
-import io.towline.raft.core.model.RaftEndpoint;
 import io.towline.raft.core.model.Voter;
 import io.towline.raft.core.model.VoterSet;
 import io.towline.raft.core.state.ReplicaContext;

@@ -3,7 +3,7 @@ package io.towline.raft.core.recovery;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.message.quorum.DescribeQuorumResponse;
-import io.towline.raft.core.model.RaftEndpoint;
+import io.towline.raft.RaftEndpoint;
 import io.towline.raft.core.model.ReplicaKey;
 import io.towline.raft.core.runtime.RequestTracker;
 import io.towline.raft.core.state.ReplicaContext;

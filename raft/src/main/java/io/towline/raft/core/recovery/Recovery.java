@@ -2,10 +2,10 @@ package io.towline.raft.core.recovery;
 
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.quorum.VoteRequest;
+import io.towline.raft.RaftEndpoint;
 import io.towline.raft.core.io.DiskTask;
 import io.towline.raft.core.io.StoredState;
 import io.towline.raft.core.io.WitnessCheck;
-import io.towline.raft.core.model.RaftEndpoint;
 import io.towline.raft.core.model.RecoveryPhase;
 import io.towline.raft.core.model.Witness;
 import io.towline.raft.core.recovery.RecoveryState.CatchingUp;

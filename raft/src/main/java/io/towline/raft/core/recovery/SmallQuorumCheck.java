@@ -1,7 +1,7 @@
 package io.towline.raft.core.recovery;
 
 import io.towline.raft.LogPosition;
-import io.towline.raft.core.model.RaftEndpoint;
+import io.towline.raft.RaftEndpoint;
 import io.towline.raft.core.state.Replica;
 import io.towline.raft.core.state.ReplicaContext;
 import io.towline.raft.core.wire.ProbeResponse;

@@ -1,7 +1,7 @@
 package io.towline.raft.core.recovery;
 
+import io.towline.raft.RaftEndpoint;
 import io.towline.raft.core.io.OutboundRequest;
-import io.towline.raft.core.model.RaftEndpoint;
 import io.towline.raft.core.model.RecoveryPhase;
 import io.towline.raft.core.model.Voter;
 import io.towline.raft.core.model.Witness;

@@ -2,11 +2,11 @@ package io.towline.raft.core.runtime;
 
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
+import io.towline.raft.RaftEndpoint;
 import io.towline.raft.core.io.DiskTask;
 import io.towline.raft.core.io.InboundRequest;
 import io.towline.raft.core.io.OutboundRequest;
 import io.towline.raft.core.io.RaftEffects;
-import io.towline.raft.core.model.RaftEndpoint;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;

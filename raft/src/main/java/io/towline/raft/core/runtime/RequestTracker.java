@@ -2,8 +2,8 @@ package io.towline.raft.core.runtime;
 
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
+import io.towline.raft.RaftEndpoint;
 import io.towline.raft.core.io.OutboundRequest;
-import io.towline.raft.core.model.RaftEndpoint;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;

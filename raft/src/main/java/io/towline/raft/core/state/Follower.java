@@ -1,6 +1,6 @@
 package io.towline.raft.core.state;
 
-import io.towline.raft.core.model.RaftEndpoint;
+import io.towline.raft.RaftEndpoint;
 import io.towline.raft.core.runtime.RequestTracker;
 import java.util.List;
 

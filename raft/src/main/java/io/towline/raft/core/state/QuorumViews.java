@@ -1,8 +1,8 @@
 package io.towline.raft.core.state;
 
+import io.towline.raft.RaftEndpoint;
 import io.towline.raft.core.log.RaftLog;
 import io.towline.raft.core.model.QuorumView;
-import io.towline.raft.core.model.RaftEndpoint;
 import io.towline.raft.core.model.RecoveryPhase;
 import io.towline.raft.core.model.RoleName;
 import java.util.List;

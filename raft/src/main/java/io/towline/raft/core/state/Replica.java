@@ -2,13 +2,13 @@ package io.towline.raft.core.state;
 
 import io.towline.protocol.control.ControlRecord;
 import io.towline.protocol.control.ControlRecords;
+import io.towline.raft.RaftEndpoint;
 import io.towline.raft.core.io.DiskTask;
 import io.towline.raft.core.io.OutboundRequest;
 import io.towline.raft.core.log.RaftLog;
 import io.towline.raft.core.model.ElectionState;
 import io.towline.raft.core.model.QuorumView;
 import io.towline.raft.core.model.RaftConfig;
-import io.towline.raft.core.model.RaftEndpoint;
 import io.towline.raft.core.model.RecoveryPhase;
 import io.towline.raft.core.model.ReplicaKey;
 import io.towline.raft.core.model.Voter;

@@ -2,13 +2,13 @@ package io.towline.raft.core.state;
 
 import static java.util.Objects.requireNonNull;
 
+import io.towline.raft.RaftEndpoint;
 import io.towline.raft.core.io.OutboundRequest;
 import io.towline.raft.core.io.RaftEffects;
 import io.towline.raft.core.io.StoredState;
 import io.towline.raft.core.log.CommittedVotersTracker;
 import io.towline.raft.core.log.RaftLog;
 import io.towline.raft.core.model.RaftConfig;
-import io.towline.raft.core.model.RaftEndpoint;
 import io.towline.raft.core.model.ReplicaKey;
 import io.towline.raft.core.model.Voter;
 import io.towline.raft.core.model.VoterSet;

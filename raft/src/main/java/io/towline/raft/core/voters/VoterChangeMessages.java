@@ -1,6 +1,6 @@
 package io.towline.raft.core.voters;
 
-import io.towline.raft.core.model.RaftEndpoint;
+import io.towline.raft.RaftEndpoint;
 import io.towline.raft.core.model.ReplicaKey;
 import io.towline.raft.core.model.VoterSet;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.towline.raft.core.wire;
 
 import io.towline.protocol.message.quorum.Listener;
-import io.towline.raft.core.model.RaftEndpoint;
+import io.towline.raft.RaftEndpoint;
 import java.util.List;
 
 /** Converts between endpoints and their form in quorum messages. */

@@ -11,7 +11,7 @@ import java.util.function.Function;
  * @param topicFilter returns the topics that the client may describe, which limits what its regular
  *     expression matches
  */
-public record Client(
+public record GroupClient(
     String clientId,
     String host,
     short version,

@@ -1,4 +1,4 @@
-package io.towline.raft.core.model;
+package io.towline.raft;
 
 import io.towline.protocol.Uuid;
 import java.util.List;

@@ -1,7 +1,6 @@
-package io.towline.coordinator;
+package io.towline.coordinator.shard;
 
 import io.towline.config.Setting;
-import io.towline.coordinator.consumer.Assignor;
 import java.util.List;
 
 /** The broker keys of the group coordinator. */

@@ -1,4 +1,4 @@
-package io.towline.raft.core.model;
+package io.towline.raft;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,9 +1,8 @@
-package io.towline.config.plugin;
+package io.towline.config;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import io.towline.config.ConfigException;
 import java.io.File;
 import java.io.UncheckedIOException;
 import java.net.MalformedURLException;
