@@ -1,11 +1,12 @@
-# Q-181: a connected librdkafka client misses the groups of a returned broker
+# Q-181: a connected client misses the groups of a returned broker (partly open)
 
 - **Found by:** an independent test of listings in a rolling restart. 0.3.0 and stock share it.
-- **Symptom:** A client that had read its broker list while a broker was down listed that broker's groups for 60 s after its return. It then listed none of them, without an error, until its next Metadata request.
-- **Cause:** librdkafka sends a listing to the brokers that it knows, and an admin client refreshes them every 5 minutes. The former coordinators supply a returned broker's entries for 60 s ([T-22](../transactions/T-022-inexact-listings.md)).
-- **Why no rule serves every client:** A former coordinator cannot tell this client from one that also asks the returned broker, so supplying the entries for 5 minutes gives others duplicates for as long.
-- **Tried, and not kept:** a [claim](../../decisions/coordinators/listing-claims.md) of 5 minutes for every client id, by always using `MAX_DURATION_MS` in `ListingClaims.findClaimant`. In one run of each case on real processes,
-  the client then listed the group after a single restart. After a rolling restart it still missed groups in 24 of 24 listings, since a broker that has just returned sends no claim.
-  By reading, it would also withhold the entries from a client that asks only the returned broker for 5 minutes in place of one.
-- **Workaround:** Send a Metadata request before a listing, or lower `topic.metadata.refresh.interval.ms` to below 60 s.
-- **Expected to fail:** `KnownListingBugsTest.suppliesAClientWhoseBrokerListIsOlderThanTheOverlapPeriod`.
+- **Symptom:** A librdkafka client that had read its broker list while a broker was down listed that broker's groups for 60 s after its return. It then listed none of them, without an error, until its next Metadata request.
+- **Cause:** librdkafka and kafka-python send a listing to the brokers that they know, and refresh them every 5 minutes. The former coordinators supply a returned broker's entries for 60 s ([T-22](../transactions/T-022-inexact-listings.md)).
+- **Fix:** The broker that sent the outdated list [forwards the listing](../../decisions/coordinators/listing-forwarding.md). That page has the measurements and the failed attempts.
+- **Tests:** `GroupReadTest.forwardsAListingToABrokerThatItsConnectionsBrokerListLacks` and `ListingSourcesTest`.
+- **Open: the connection that carried the list is closed.** kafka-python closes its bootstrap connection, and a broker can restart. No broker then knows that list.
+  kafka-python's other connections send no software name, and forwarding without one gave kafkajs duplicates. librdkafka refreshes when it reconnects, so by reading it misses entries once.
+- **Open: another client with the same id lists at the same time.** The coordinator gets the same requests as when one client asks it and the forwarding broker, so no answer is right for both.
+- **Workaround:** Send a Metadata request before a listing, and use distinct client ids.
+- **Expected to fail:** `KnownListingBugsTest.admitsAForwardedListingIfAnotherClientWithTheSameIdHasJustListed`.

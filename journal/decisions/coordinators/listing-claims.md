@@ -22,17 +22,19 @@ The successor then omits the partition, and gives its entries to the claimant al
 
 - **The hand-back.** A listing may have asked one broker before the end of a claim and the other after it. So a claim ends for each client id only when that id has not listed for 60 s,
   and then neither error can occur. A fixed end would only have moved the duplicates by a minute.
-- **The limit.** A claim ends after 5 minutes in any case, so that a monitor does not depend on the claimant forever. An id that has listed all that time then gets duplicates for 60 s, as it did after the move before.
-- **Removing that limit** was considered and not built. A default client id is rarely idle for 60 s, so its claim would never end, and each bounded error would become permanent:
-  a client with that id that asks only the successor lacks the partitions, and one that sends version 0 gets them twice. The claimant would also have to query the successor forever,
-  since it cannot see whether an id still lists there. A successor that skips the images in which a restarted claimant was fenced would omit entries that no broker lists.
+- **No limit.** A claim first ended after 5 minutes in any case. An id that had listed all that time then got duplicates for 60 s, which weakened the guarantee of 0.3.0.
+  Any fixed end does, since each omission obliges the claimant for 60 s. So each query of the claimant now renews the claim for its client id, on both brokers (`ClaimRenewals`).
+  An id that asks only the successor renews nothing, and the claimant stops querying for an idle id. Clients that listed every 3 s for 400 s after a restart got no duplicate.
+- **Removing the claims** would also have restored that guarantee, but with the duplicates of the problem above.
 - **A further move to stock** suspends the claim after 60 s, since stock lists the partition whatever was claimed ([Q-180](../../bugs/quorum/Q-180-claim-outlasts-move-to-stock.md)).
 - **A new cluster** has no claims. The first version also claimed after a broker's first unfencing, and failed `GroupReadTest.listsIdsThatMoveBetweenTheRequestsOfASlowListing`, which asks the successor alone.
 - **A fenced claimant** loses its claims at once. The successor remembers its omissions, so a claimant that restarts within a listing still supplies the entries.
+  An id that has kept the claim therefore gets duplicates for up to 60 s after the claimant's fencing, as in any rolling restart.
 - **ListGroups version 0 ignores claims.** As far as we know, librdkafka's `rd_kafka_list_groups` sends it, and then describes each group at the broker that listed it, so it needs the entry from the coordinator.
 
 `known/listing-after-pause` now gets 30 entries from all five clients: a connected and a new librdkafka client, kafka-python, stock's tool and raw requests.
 
 ## Cost
 
-During a claim, a request to the returned broker alone lacks the claimed partitions. The rule adds about 100 lines and removes none, since a rolling restart, in which both brokers have just returned, still needs the former rule.
+During a claim, a request to the returned broker alone lacks the claimed partitions, and the claimant's response has groups that it does not coordinate.
+For a client id that lists at least once a minute, that lasts until the partition moves or the claimant restarts. The rule adds about 100 lines and removes none, since a rolling restart, in which both brokers have just returned, still needs the former rule.

@@ -44,7 +44,8 @@ class ExtensionTest {
 
   @Test
   void encodesListingSelectors() {
-    var selectors = new ListingSelectors(List.of(3, 49), 17, true, false, 2, false);
+    var selectors =
+        new ListingSelectors(List.of(3, 49), 17, true, false, 2, ListingSelectors.Purpose.QUERY);
 
     assertThat(selectors.encode())
         .containsExactly(
@@ -56,6 +57,8 @@ class ExtensionTest {
     assertThat(ListingSelectors.decode(selectors.encode())).isEqualTo(selectors);
     var claim = ListingSelectors.createClaim(List.of(3), 2);
     assertThat(ListingSelectors.decode(claim.encode())).isEqualTo(claim);
+    var forward = ListingSelectors.createForward(List.of(3), 17, 2);
+    assertThat(ListingSelectors.decode(forward.encode())).isEqualTo(forward);
     assertThat(ListingSelectors.removeFrom(List.of("Stable", "towline-partition-3")))
         .containsExactly("Stable");
   }

@@ -2,6 +2,7 @@ package io.towline.broker.admin;
 
 import static java.util.Objects.requireNonNull;
 
+import io.towline.broker.client.BrokerLists;
 import io.towline.broker.transaction.SuccessorLookup;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
@@ -52,6 +53,7 @@ final class MetadataHandler {
   private final TopicCreator topicCreator;
   private final SuccessorLookup successors;
   private final LargeResponseQueue largeResponses = new LargeResponseQueue();
+  private final BrokerLists brokerLists = new BrokerLists();
 
   MetadataHandler(
       Config config,
@@ -146,6 +148,7 @@ final class MetadataHandler {
           .setErrorCode(ErrorCode.INVALID_REQUEST.code())
           .build();
     }
+    brokerLists.recordResponse(exchange.connection(), view.getImage().cluster());
     return new MetadataResponse(
         0,
         view.listBrokers(

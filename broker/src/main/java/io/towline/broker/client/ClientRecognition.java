@@ -253,6 +253,12 @@ public final class ClientRecognition {
             || (handshake.software == Software.OTHER && hasBatchLeaderEpoch(request, 0)));
   }
 
+  /** Whether the connection's ApiVersions request has any software name. */
+  public static boolean hasSoftwareName(Connection connection) {
+    Handshake handshake = connection.attributes().attr(HANDSHAKE).get();
+    return handshake != null && handshake.software != Software.UNNAMED;
+  }
+
   public static boolean isJavaOrLibrdkafka(Connection connection) {
     Handshake handshake = connection.attributes().attr(HANDSHAKE).get();
     return handshake != null

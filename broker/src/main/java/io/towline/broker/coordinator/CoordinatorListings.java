@@ -3,6 +3,7 @@ package io.towline.broker.coordinator;
 import static io.towline.broker.coordinator.ListingHistory.OVERLAP_MS;
 import static java.util.Objects.requireNonNull;
 
+import io.towline.broker.client.BrokerLists;
 import io.towline.broker.client.ClientRecognition;
 import io.towline.broker.manager.DataPlane;
 import io.towline.broker.partition.LeadershipListener;
@@ -38,10 +39,13 @@ import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
-import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Collects this broker's share of a listing of groups or transactional ids.
@@ -51,7 +55,8 @@ import java.util.stream.Collectors;
  * overlap period, with entries that it gets from the current one. Some clients remove no
  * duplicates, so the current one returns only the partitions that it may have omitted from that
  * client's running listing. If the current one has just returned, clients may not know it, so the
- * former one lists the partition in its place ({@link ListingClaims}). Confined to {@code
+ * former one lists the partition in its place ({@link ListingClaims}). A broker that has given the
+ * client a broker list without a coordinator forwards the listing to it. Confined to {@code
  * scheduler}; any thread may call the public methods.
  *
  * @param <S> the state of one partition
@@ -61,9 +66,20 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
   private static final int BARRIER_TIMEOUT_MS = 1_000;
   private static final int PEER_TIMEOUT_MS = 2 * LeadershipConfirmer.TIMEOUT_MS;
 
+  /**
+   * The sender of a listing.
+   *
+   * @param brokerListTimeMs the earliest time at which it may have read its broker list
+   */
+  private record Client(int hash, int connectionId, long brokerListTimeMs, boolean honorsClaims) {}
+
   private final Coordinator<S> coordinator;
   private final LocalBroker broker;
   private final PeerSenders senders;
+
+  /** A forwarded listing waits for the receiver's queries, so those need other connections. */
+  private final PeerSenders forwardSenders;
+
   private final Scheduler scheduler;
   private final Supplier<CompletableFuture<Void>> metadataBarrier;
   private final Function<List<String>, Request<?>> claimRequest;
@@ -85,6 +101,7 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
   private final ListingHistory history = new ListingHistory();
   private final ListingClaims claims = new ListingClaims(history);
   private final SentClaims sentClaims = new SentClaims();
+  private final ListingSources sources = new ListingSources();
 
   /**
    * @param metadataBarrier waits until {@code plane} has applied all that is committed
@@ -100,16 +117,15 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
     this.coordinator = coordinator;
     broker = plane.getReplicas().getBroker();
     senders = new PeerSenders(broker, plane.getPeers());
+    forwardSenders = new PeerSenders(broker, plane.getPeers());
     this.scheduler = scheduler;
     this.metadataBarrier = metadataBarrier;
   }
 
-  /** Returns the partitions that another broker's {@code states} select, or none for a client's. */
-  public static List<Integer> parseSelectors(Caller caller, List<String> states) {
-    if (!caller.isAllowedOnCluster(AclOperation.CLUSTER_ACTION)) {
-      return List.of();
-    }
-    return ListingSelectors.decode(states).partitionIndexes();
+  /** Returns whether another broker has sent the state filter {@code states}. */
+  public static boolean isPeerRequest(Caller caller, List<String> states) {
+    return caller.isAllowedOnCluster(AclOperation.CLUSTER_ACTION)
+        && !ListingSelectors.decode(states).partitionIndexes().isEmpty();
   }
 
   /** Call it when the broker starts to accept connections. */
@@ -214,61 +230,136 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
     }
   }
 
+  /** Lists this broker's share, and those of the coordinators that the client may not know. */
+  public <T, R extends Response> CompletableFuture<List<T>> listForClient(
+      Exchange<?, R> exchange, ListingQuery<S, T, R> query) {
+    var client =
+        new Client(
+            Math.floorMod(Objects.hashCode(exchange.clientId()), CLIENT_HASH_BOUND),
+            System.identityHashCode(exchange.connection()),
+            // These clients read the broker list when they connect or list, and ask all brokers at
+            // once.
+            ClientRecognition.isJavaOrLibrdkafka(exchange.connection())
+                ? exchange.connection().getOpenTimeMs()
+                : Long.MIN_VALUE,
+            // Clients of version 0 describe each group at the broker that has listed it.
+            exchange.api() != ApiKey.LIST_GROUPS || exchange.version() > 0);
+    // A client that asks the brokers in sequence would get duplicates. Those known send no name.
+    IntPredicate isUnknownBroker =
+        client.honorsClaims() && ClientRecognition.hasSoftwareName(exchange.connection())
+            ? BrokerLists.selectOmittedIds(exchange.connection())
+            : _ -> false;
+    scheduler.execute(() -> sources.recordDirectRequest(client.hash(), scheduler.getNowMs()));
+    return waitForMetadata()
+        .thenComposeAsync(
+            _ ->
+                listShare(client, query)
+                    .thenCombine(
+                        forwardListing(client, isUnknownBroker, query),
+                        (own, forwarded) ->
+                            Stream.concat(own.stream(), forwarded.stream()).toList()),
+            scheduler);
+  }
+
+  /** Answers another broker, whose state filter is {@code states}. */
+  public <T, R extends Response> CompletableFuture<List<T>> listForPeer(
+      List<String> states, ListingQuery<S, T, R> query) {
+    return CompletableFuture.completedFuture(ListingSelectors.decode(states))
+        .thenComposeAsync(
+            selectors ->
+                switch (selectors.purpose()) {
+                  case QUERY -> listOmitted(selectors, query.localEntries());
+                  case FORWARD -> listForwarded(selectors, query);
+                  case CLAIM -> {
+                    selectors
+                        .partitionIndexes()
+                        .forEach(index -> acceptClaim(index, selectors.senderId()));
+                    yield CompletableFuture.completedFuture(List.<T>of());
+                  }
+                },
+            scheduler);
+  }
+
   /**
-   * Lists the partitions that this broker has led within the overlap period.
-   *
-   * @param peerRequest builds the request to a successor, with the given selectors in its state
-   *     filter
+   * The client may already omit a fenced broker whose partitions this one is about to take over.
+   * Without a quorum there is no such election, so the barrier may time out.
    */
-  public <T, R extends Response> CompletableFuture<List<T>> listShare(
-      Exchange<?, R> exchange,
-      Function<S, List<T>> query,
-      Function<List<String>, Request<R>> peerRequest,
-      ToIntFunction<R> peerErrorCode,
-      Function<R, List<T>> peerEntries,
-      Function<T, String> entryKey) {
-    // The client may already omit a fenced broker whose partitions this one is about to take over.
-    // Without a quorum there is no such election, so the barrier may time out.
+  private CompletableFuture<Boolean> waitForMetadata() {
     var barrier = new CompletableFuture<Boolean>();
     Futures.handleResult(metadataBarrier.get(), (_, _) -> barrier.complete(true));
     scheduler.schedule(() -> barrier.complete(false), BARRIER_TIMEOUT_MS);
-    int clientHash = Math.floorMod(Objects.hashCode(exchange.clientId()), CLIENT_HASH_BOUND);
-    int connectionId = System.identityHashCode(exchange.connection());
-    // These clients read the broker list when they connect or list, and ask all brokers at once.
-    long brokerListTimeMs =
-        ClientRecognition.isJavaOrLibrdkafka(exchange.connection())
-            ? exchange.connection().getOpenTimeMs()
-            : Long.MIN_VALUE;
-    // Clients of version 0 describe each group at the broker that has listed it.
-    boolean honorsClaims = exchange.api() != ApiKey.LIST_GROUPS || exchange.version() > 0;
-    return barrier.thenComposeAsync(
-        _ ->
-            Responses.mapAll(
-                    List.copyOf(planListing(clientHash, connectionId, honorsClaims).entrySet()),
-                    entry -> {
-                      if (entry.getKey() == broker.getId()) {
-                        return coordinator.collectAll(entry.getValue(), query);
-                      }
-                      Supplier<List<String>> selectors =
-                          () ->
-                              createSelectors(
-                                  entry.getKey(), entry.getValue(), clientHash, brokerListTimeMs);
-                      Supplier<CompletableFuture<List<T>>> peerQuery =
-                          () ->
-                              querySuccessor(
-                                      entry.getKey(),
-                                      peerRequest.apply(selectors.get()),
-                                      peerErrorCode)
-                                  .thenApply(peerEntries)
-                                  .thenApply(entries ->
-                                      filterEntries(entries, entryKey, entry.getValue()));
-                      return selectors.get().isEmpty()
-                          ? requireLoaded(entry.getKey(), entry.getValue())
-                              .thenComposeAsync(_ -> peerQuery.get(), scheduler)
-                          : repeatQueryUnlessEmpty(peerQuery);
-                    })
-                .thenApply(shares -> shares.stream().flatMap(List::stream).toList()),
-        scheduler);
+    return barrier;
+  }
+
+  /** Lists the partitions that this broker has claimed, or led within the overlap period. */
+  private <T, R extends Response> CompletableFuture<List<T>> listShare(
+      Client client, ListingQuery<S, T, R> query) {
+    return collectByLeader(
+        planListing(client),
+        (leaderId, indexes) ->
+            leaderId == broker.getId()
+                ? coordinator.collectAll(indexes, query.localEntries())
+                : querySuccessor(client, leaderId, indexes, query));
+  }
+
+  private <T, R extends Response> CompletableFuture<List<T>> querySuccessor(
+      Client client, int successorId, List<Integer> indexes, ListingQuery<S, T, R> query) {
+    Supplier<CompletableFuture<List<T>>> peerQuery =
+        () ->
+            queryPeer(
+                    senders.findSender(successorId),
+                    createSelectors(client, successorId, indexes),
+                    query)
+                .thenApply(entries -> filterEntries(entries, query.entryKey(), indexes));
+    if (!knowsSelectors(successorId)) {
+      return requireLoaded(successorId, indexes).thenComposeAsync(_ -> peerQuery.get(), scheduler);
+    }
+    // Otherwise the client's own request cannot change the successor's response.
+    return wasRecentlyUnfenced(successorId) || history.hasRecentlyStarted(scheduler.getNowMs())
+        ? repeatQueryUnlessEmpty(peerQuery)
+        : peerQuery.get();
+  }
+
+  private <T, R extends Response> CompletableFuture<List<T>> forwardListing(
+      Client client, IntPredicate isUnknownBroker, ListingQuery<S, T, R> query) {
+    Map<Integer, List<Integer>> indexesByLeader = new TreeMap<>();
+    Topic topic = broker.getImage().getTopic(coordinator.getTopicName());
+    for (int index = 0; topic != null && index < topic.partitionCount(); index++) {
+      int leaderId = topic.requirePartition(index).leader();
+      if (leaderId != broker.getId()
+          && isUnknownBroker.test(leaderId)
+          && knowsSelectors(leaderId)) {
+        indexesByLeader.computeIfAbsent(leaderId, _ -> new ArrayList<>()).add(index);
+      }
+    }
+    return collectByLeader(
+        indexesByLeader,
+        (leaderId, indexes) -> {
+          List<String> selectors =
+              ListingSelectors.createForward(indexes, client.hash(), broker.getId()).encode();
+          return repeatQueryUnlessEmpty(
+              () -> queryPeer(forwardSenders.findSender(leaderId), selectors, query));
+        });
+  }
+
+  private <T, R extends Response> CompletableFuture<List<T>> listForwarded(
+      ListingSelectors selectors, ListingQuery<S, T, R> query) {
+    int clientHash = selectors.clientHash();
+    if (!sources.admitForwardedRequest(clientHash, selectors.senderId(), scheduler.getNowMs())) {
+      return CompletableFuture.completedFuture(List.of());
+    }
+    var client =
+        new Client(clientHash, selectors.senderId(), Long.MIN_VALUE, /* honorsClaims= */ true);
+    return waitForMetadata().thenComposeAsync(_ -> listShare(client, query), scheduler);
+  }
+
+  private static <T> CompletableFuture<List<T>> collectByLeader(
+      Map<Integer, List<Integer>> indexesByLeader,
+      BiFunction<Integer, List<Integer>, CompletableFuture<List<T>>> query) {
+    return Responses.mapAll(
+            List.copyOf(indexesByLeader.entrySet()),
+            entry -> query.apply(entry.getKey(), entry.getValue()))
+        .thenApply(shares -> shares.stream().flatMap(List::stream).toList());
   }
 
   /**
@@ -288,7 +379,7 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
         });
   }
 
-  /** The delay lets the client's own request reach the successor. */
+  /** The delay lets the client's own request reach the other broker. */
   private <T> CompletableFuture<List<T>> repeatQueryUnlessEmpty(
       Supplier<CompletableFuture<List<T>>> peerQuery) {
     return peerQuery
@@ -303,32 +394,18 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
         });
   }
 
-  /**
-   * Answers a former coordinator of the partitions with {@code indexes}, whose filter is {@code
-   * states}.
-   */
-  public <T> CompletableFuture<List<T>> listOmitted(
-      List<Integer> indexes, List<String> states, Function<S, List<T>> query) {
-    ListingSelectors selectors = ListingSelectors.decode(states);
-    return CompletableFuture.completedFuture(indexes)
-        .thenComposeAsync(
-            requested -> {
-              if (selectors.isClaim()) {
-                requested.forEach(index -> acceptClaim(index, selectors.senderId()));
-                return CompletableFuture.completedFuture(List.<T>of());
-              }
-              Map<Boolean, List<Integer>> indexesByOmission =
-                  requested.stream()
-                      .collect(Collectors.partitioningBy(index -> mayBeOmitted(selectors, index)));
-              // Reading the others confirms that they have no later coordinator that omitted them.
-              return coordinator
-                  .collectAll(requireNonNull(indexesByOmission.get(true)), query)
-                  .thenCombine(
-                      coordinator.collectAll(
-                          requireNonNull(indexesByOmission.get(false)), _ -> List.of()),
-                      (omitted, _) -> omitted);
-            },
-            scheduler);
+  /** Answers a former coordinator. */
+  private <T> CompletableFuture<List<T>> listOmitted(
+      ListingSelectors selectors, Function<S, List<T>> query) {
+    Map<Boolean, List<Integer>> indexesByOmission =
+        selectors.partitionIndexes().stream()
+            .collect(Collectors.partitioningBy(index -> admitQuery(selectors, index)));
+    // Reading the others confirms that they have no later coordinator that omitted them.
+    return coordinator
+        .collectAll(requireNonNull(indexesByOmission.get(true)), query)
+        .thenCombine(
+            coordinator.collectAll(requireNonNull(indexesByOmission.get(false)), _ -> List.of()),
+            (omitted, _) -> omitted);
   }
 
   private void acceptClaim(int index, int claimantId) {
@@ -346,10 +423,15 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
     return claimant == null || claimant.isFenced() ? OptionalInt.empty() : claimantId;
   }
 
-  private boolean mayBeOmitted(ListingSelectors selectors, int index) {
+  /** Returns whether the sender gets partition {@code index}. That renews its claim. */
+  private boolean admitQuery(ListingSelectors selectors, int index) {
     OptionalInt claimantId = findClaimant(index, selectors.clientHash());
     if (claimantId.isPresent()) {
-      return claimantId.getAsInt() == selectors.senderId();
+      boolean isClaimant = claimantId.getAsInt() == selectors.senderId();
+      if (isClaimant) {
+        claims.renewClaim(index, selectors.clientHash(), scheduler.getNowMs());
+      }
+      return isClaimant;
     }
     Topic topic = broker.getImage().getTopic(coordinator.getTopicName());
     boolean hasMoved =
@@ -366,8 +448,7 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
   }
 
   /** Records a client's listing, and returns the indexes of its partitions by their leader. */
-  private Map<Integer, List<Integer>> planListing(
-      int clientHash, int connectionId, boolean honorsClaims) {
+  private Map<Integer, List<Integer>> planListing(Client client) {
     var ledIndexes = new BitSet();
     Map<Integer, List<Integer>> indexesByLeader = new TreeMap<>();
     Topic topic = broker.getImage().getTopic(coordinator.getTopicName());
@@ -376,21 +457,25 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
     for (int index = 0; index < partitionCount; index++) {
       Partition partition = requireNonNull(topic).requirePartition(index);
       boolean isLeader = partition.leader() == broker.getId();
-      if (isLeader && honorsClaims && findClaimant(index, clientHash).isPresent()) {
+      if (isLeader && client.honorsClaims() && findClaimant(index, client.hash()).isPresent()) {
         continue;
       }
       ledIndexes.set(index, isLeader);
       if (!partition.hasLeader()) {
         recordMissingLeader(index);
       }
+      boolean isClaimed =
+          client.honorsClaims()
+              && sentClaims.renewClaim(
+                  index,
+                  client.hash(),
+                  partition.leader(),
+                  partition.hasLeader() && !knowsSelectors(partition.leader()),
+                  scheduler.getNowMs());
       // Before a restart, this broker may have led any of its replicas. A partition without a
       // leader fails the listing, which would otherwise omit its entries.
       if (isLeader
-          || sentClaims.mustList(
-              index,
-              partition.leader(),
-              partition.hasLeader() && !knowsSelectors(partition.leader()),
-              scheduler.getNowMs())
+          || isClaimed
           || resignationTimesMs.getOrDefault(index, Long.MIN_VALUE) > overlapStartMs
           || (history.hasRecentlyStarted(scheduler.getNowMs())
               && partition.hasReplica(broker.getId()))) {
@@ -398,7 +483,7 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
       }
     }
     history.recordListing(
-        clientHash, connectionId, ledIndexes, partitionCount, scheduler.getNowMs());
+        client.hash(), client.connectionId(), ledIndexes, partitionCount, scheduler.getNowMs());
     return indexesByLeader;
   }
 
@@ -408,20 +493,26 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
     return peer != null && IncarnationIds.findBuild(peer.incarnationId()).isPresent();
   }
 
-  private List<String> createSelectors(
-      int successorId, List<Integer> indexes, int clientHash, long brokerListTimeMs) {
+  private long getUnfencingTimeMs(int brokerId) {
+    return unfencingTimesMs.getOrDefault(brokerId, Long.MIN_VALUE);
+  }
+
+  private boolean wasRecentlyUnfenced(int brokerId) {
+    return getUnfencingTimeMs(brokerId) > scheduler.getNowMs() - OVERLAP_MS;
+  }
+
+  private List<String> createSelectors(Client client, int successorId, List<Integer> indexes) {
     if (!knowsSelectors(successorId)) {
       return List.of();
     }
-    long unfencingTimeMs = unfencingTimesMs.getOrDefault(successorId, Long.MIN_VALUE);
-    long nowMs = scheduler.getNowMs();
     return new ListingSelectors(
             indexes,
-            clientHash,
-            unfencingTimeMs > nowMs - OVERLAP_MS,
-            brokerListTimeMs > unfencingTimeMs && !history.isClientIdShared(clientHash, nowMs),
+            client.hash(),
+            wasRecentlyUnfenced(successorId),
+            client.brokerListTimeMs() > getUnfencingTimeMs(successorId)
+                && !history.isClientIdShared(client.hash(), scheduler.getNowMs()),
             broker.getId(),
-            /* isClaim= */ false)
+            ListingSelectors.Purpose.QUERY)
         .encode();
   }
 
@@ -436,20 +527,20 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
         .toList();
   }
 
-  private <R extends Response> CompletableFuture<R> querySuccessor(
-      int leaderId, Request<R> request, ToIntFunction<R> errorCode) {
-    RequestSender sender = senders.findSender(leaderId);
+  private <T, R extends Response> CompletableFuture<List<T>> queryPeer(
+      @Nullable RequestSender sender, List<String> selectors, ListingQuery<S, T, R> query) {
     if (sender == null) {
       return CompletableFuture.failedFuture(new ApiException(ErrorCode.COORDINATOR_NOT_AVAILABLE));
     }
     return sender
-        .send(request, PEER_TIMEOUT_MS)
+        .send(query.peerRequest().apply(selectors), PEER_TIMEOUT_MS)
         .handle((response, failure) -> {
           if (failure != null
-              || errorCode.applyAsInt(requireNonNull(response)) != ErrorCode.NONE.code()) {
+              || query.peerErrorCode().applyAsInt(requireNonNull(response))
+                  != ErrorCode.NONE.code()) {
             throw new ApiException(ErrorCode.COORDINATOR_NOT_AVAILABLE);
           }
-          return response;
+          return query.peerEntries().apply(response);
         });
   }
 }

@@ -1,6 +1,7 @@
 package io.towline.broker.coordinator;
 
 import static io.towline.broker.coordinator.ListingHistory.OVERLAP_MS;
+import static java.util.Objects.requireNonNull;
 
 import java.util.HashMap;
 import java.util.Map;
@@ -12,10 +13,10 @@ import java.util.OptionalInt;
  * journal/decisions/coordinators/listing-claims.md. Not thread-safe.
  */
 final class ListingClaims {
-  /** Limits a claim for a client id that lists at least once in each overlap period. */
-  static final long MAX_DURATION_MS = 300_000;
+  /** No claim lasts longer after its latest renewal. */
+  static final long MAX_AGE_MS = 2 * OVERLAP_MS;
 
-  private record Claim(int brokerId, long timeMs) {}
+  private record Claim(int brokerId, ClaimRenewals renewals) {}
 
   /** By partition index. */
   private final Map<Integer, Claim> claims = new HashMap<>();
@@ -27,7 +28,12 @@ final class ListingClaims {
   }
 
   void addClaim(int index, int brokerId, long nowMs) {
-    claims.put(index, new Claim(brokerId, nowMs));
+    claims.put(index, new Claim(brokerId, new ClaimRenewals(nowMs, MAX_AGE_MS)));
+  }
+
+  /** Call it when the claimant gets partition {@code index} for the client id. */
+  void renewClaim(int index, int clientHash, long nowMs) {
+    requireNonNull(claims.get(index)).renewals().renewClaim(clientHash, nowMs);
   }
 
   void removeClaim(int index) {
@@ -40,16 +46,16 @@ final class ListingClaims {
 
   /**
    * Returns the broker that lists partition {@code index} for the client id in place of this one. A
-   * claim outlasts the overlap period while a listing with that id may be running, because the
-   * claimant would have to repeat the entries for it.
+   * claim lasts while a listing with that id may be running, because the claimant would have to
+   * repeat the entries for it.
    */
   OptionalInt findClaimant(int index, int clientHash, long nowMs) {
     Claim claim = claims.get(index);
     if (claim == null) {
       return OptionalInt.empty();
     }
-    long durationMs = history.hasOmitted(clientHash, index, nowMs) ? MAX_DURATION_MS : OVERLAP_MS;
-    return nowMs - claim.timeMs() < durationMs
+    long durationMs = history.hasOmitted(clientHash, index, nowMs) ? MAX_AGE_MS : OVERLAP_MS;
+    return claim.renewals().getAgeMs(clientHash, nowMs) < durationMs
         ? OptionalInt.of(claim.brokerId())
         : OptionalInt.empty();
   }

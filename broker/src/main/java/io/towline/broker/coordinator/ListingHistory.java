@@ -16,7 +16,7 @@ final class ListingHistory {
   /** A client's requests to two brokers within this time count as one listing. */
   static final long MAX_SKEW_MS = 2_000;
 
-  private static final int MAX_CLIENT_COUNT = 1_000;
+  static final int MAX_CLIENT_COUNT = 1_000;
 
   /**
    * The latest listing with a client id.

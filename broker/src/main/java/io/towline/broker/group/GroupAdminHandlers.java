@@ -5,6 +5,7 @@ import static io.towline.broker.coordinator.Responses.respond;
 import static io.towline.protocol.acl.AclOperation.DESCRIBE;
 
 import io.towline.broker.coordinator.CoordinatorListings;
+import io.towline.broker.coordinator.ListingQuery;
 import io.towline.broker.coordinator.Responses;
 import io.towline.coordinator.GroupShard;
 import io.towline.network.ApiRegistry;
@@ -33,6 +34,14 @@ import java.util.stream.Stream;
 /** Serves the requests that list, describe and delete groups. */
 record GroupAdminHandlers(GroupRequests requests, CoordinatorListings<GroupShard> listings) {
   private static final int GROUP_NOT_FOUND_VERSION = 6;
+  private static final ListingQuery<GroupShard, ListGroupsResponse.Group, ListGroupsResponse>
+      QUERY =
+          new ListingQuery<>(
+              GroupShard::listGroups,
+              selectors -> new ListGroupsRequest(selectors, List.of()),
+              ListGroupsResponse::errorCode,
+              ListGroupsResponse::groups,
+              ListGroupsResponse.Group::groupId);
 
   void registerApis(ApiRegistry registry) {
     registry.register(ListGroupsRequest.class, this::handleList);
@@ -70,12 +79,8 @@ record GroupAdminHandlers(GroupRequests requests, CoordinatorListings<GroupShard
     Predicate<String> hasState = compileFilter(request.statesFilter());
     Predicate<String> hasType = compileFilter(request.typesFilter());
 
-    List<Integer> partitionIndexes =
-        CoordinatorListings.parseSelectors(caller, request.statesFilter());
-    if (!partitionIndexes.isEmpty()) {
-      sendListing(
-          exchange,
-          listings.listOmitted(partitionIndexes, request.statesFilter(), GroupShard::listGroups));
+    if (CoordinatorListings.isPeerRequest(caller, request.statesFilter())) {
+      sendListing(exchange, listings.listForPeer(request.statesFilter(), QUERY));
       return;
     }
 
@@ -83,13 +88,7 @@ record GroupAdminHandlers(GroupRequests requests, CoordinatorListings<GroupShard
     sendListing(
         exchange,
         listings
-            .listShare(
-                exchange,
-                GroupShard::listGroups,
-                selectors -> new ListGroupsRequest(selectors, List.of()),
-                ListGroupsResponse::errorCode,
-                ListGroupsResponse::groups,
-                ListGroupsResponse.Group::groupId)
+            .listForClient(exchange, QUERY)
             .thenApply(groups ->
                 groups.stream()
                     .filter(group ->

@@ -1,6 +1,7 @@
 package io.towline.broker.transaction;
 
 import io.towline.broker.coordinator.CoordinatorListings;
+import io.towline.broker.coordinator.ListingQuery;
 import io.towline.broker.coordinator.Responses;
 import io.towline.coordinator.transaction.TransactionCoordinator;
 import io.towline.coordinator.transaction.TransactionFilter;
@@ -18,10 +19,9 @@ import io.towline.protocol.message.transaction.ListTransactionsResponse;
 import io.towline.protocol.message.transaction.ListTransactionsResponseBuilder;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** Serves ListTransactions to clients and to former coordinators. */
+/** Serves ListTransactions to clients and to other brokers. */
 record ListTransactionsHandler(
     TransactionCoordinator coordinator, CoordinatorListings<TransactionShard> listings) {
   void handle(Exchange<ListTransactionsRequest, ListTransactionsResponse> exchange) {
@@ -38,55 +38,57 @@ record ListTransactionsHandler(
   private CompletableFuture<ListTransactionsResponse> listTransactions(
       Exchange<ListTransactionsRequest, ListTransactionsResponse> exchange) {
     Caller caller = exchange.caller();
-    ListTransactionsRequest request = exchange.request();
-    List<String> states = request.stateFilters();
-    List<Integer> indexes = CoordinatorListings.parseSelectors(caller, states);
+    List<String> states = exchange.request().stateFilters();
+    boolean isPeerRequest = CoordinatorListings.isPeerRequest(caller, states);
+    ListTransactionsRequest request =
+        isPeerRequest
+            ? replaceStates(exchange.request(), ListingSelectors.removeFrom(states))
+            : exchange.request();
     TransactionFilter filter;
     try {
-      filter =
-          new TransactionFilter(
-              indexes.isEmpty()
-                  ? request
-                  : replaceStates(request, ListingSelectors.removeFrom(states)));
+      filter = new TransactionFilter(request);
     } catch (ApiException e) {
       return CompletableFuture.failedFuture(e);
     }
+    var query = createQuery(request, filter);
     CompletableFuture<List<ListTransactionsResponse.Transaction>> candidates =
-        indexes.isEmpty()
-            ? listVisibleShare(exchange, filter)
-            : listings.listOmitted(indexes, states, shard -> shard.listTransactions(filter));
+        isPeerRequest
+            ? listings.listForPeer(states, query)
+            : listings
+                .listForClient(exchange, query)
+                .thenApply(transactions -> filterVisible(caller, transactions));
     return candidates
         .thenCompose(transactions ->
             filter.applyPattern(transactions, coordinator, () -> !exchange.connection().isOpen()))
         .thenApply(transactions -> createResponse(filter, transactions));
   }
 
-  /** A successor gets no pattern, because matching it can exceed the request's timeout. */
-  private CompletableFuture<List<ListTransactionsResponse.Transaction>> listVisibleShare(
-      Exchange<ListTransactionsRequest, ListTransactionsResponse> exchange,
-      TransactionFilter filter) {
-    ListTransactionsRequest request =
-        new ListTransactionsRequestBuilder(exchange.request())
-            .setTransactionalIdPattern(null)
-            .build();
-    Predicate<String> isVisible =
-        name ->
-            exchange.caller().isAllowed(AclOperation.DESCRIBE, ResourceType.TRANSACTIONAL_ID, name);
-    return listings
-        .listShare(
-            exchange,
-            shard -> shard.listTransactions(filter),
-            selectors ->
-                replaceStates(
-                    request,
-                    Stream.concat(request.stateFilters().stream(), selectors.stream()).toList()),
-            ListTransactionsResponse::errorCode,
-            ListTransactionsResponse::transactionStates,
-            ListTransactionsResponse.Transaction::transactionalId)
-        .thenApply(transactions ->
-            transactions.stream()
-                .filter(transaction -> isVisible.test(transaction.transactionalId()))
-                .toList());
+  /** Another broker gets no pattern, because matching it can exceed the request's timeout. */
+  private static ListingQuery<
+          TransactionShard, ListTransactionsResponse.Transaction, ListTransactionsResponse>
+      createQuery(ListTransactionsRequest request, TransactionFilter filter) {
+    return new ListingQuery<>(
+        shard -> shard.listTransactions(filter),
+        selectors ->
+            new ListTransactionsRequestBuilder(request)
+                .setTransactionalIdPattern(null)
+                .setStateFilters(
+                    Stream.concat(request.stateFilters().stream(), selectors.stream()).toList())
+                .build(),
+        ListTransactionsResponse::errorCode,
+        ListTransactionsResponse::transactionStates,
+        ListTransactionsResponse.Transaction::transactionalId);
+  }
+
+  private static List<ListTransactionsResponse.Transaction> filterVisible(
+      Caller caller, List<ListTransactionsResponse.Transaction> transactions) {
+    return transactions.stream()
+        .filter(transaction ->
+            caller.isAllowed(
+                AclOperation.DESCRIBE,
+                ResourceType.TRANSACTIONAL_ID,
+                transaction.transactionalId()))
+        .toList();
   }
 
   private static ListTransactionsRequest replaceStates(

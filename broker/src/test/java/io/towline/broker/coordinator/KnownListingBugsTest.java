@@ -44,14 +44,13 @@ class KnownListingBugsTest {
 
   // journal/bugs/quorum/Q-181-outdated-broker-list.md
   @Test
-  void suppliesAClientWhoseBrokerListIsOlderThanTheOverlapPeriod() {
-    history.recordServingStart(0);
+  void admitsAForwardedListingIfAnotherClientWithTheSameIdHasJustListed() {
+    var sources = new ListingSources();
+    sources.recordDirectRequest(CLIENT_HASH, 0);
 
-    boolean isSupplied =
-        history.mayBeOmitted(
-            CLIENT_HASH, 0, /* hasReturned= */ false, /* hasCurrentBrokers= */ false, 70_000);
+    boolean isAdmitted = sources.admitForwardedRequest(CLIENT_HASH, /* senderId= */ 1, 1_500);
 
-    assertThatThrownBy(() -> assertThat(isSupplied).isTrue()).isInstanceOf(AssertionError.class);
+    assertThatThrownBy(() -> assertThat(isAdmitted).isTrue()).isInstanceOf(AssertionError.class);
   }
 
   /**

@@ -22,7 +22,7 @@ class ListingClaimsTest {
 
   @Test
   void endsAClaimWithoutADuplicateOnceTheClientIdIsIdle() {
-    recordOmission(50_000);
+    recordListing(50_000);
 
     assertThat(claims.findClaimant(0, CLIENT_HASH + 1, OVERLAP_MS - 1)).hasValue(CLAIMANT_ID);
     assertThat(claims.findClaimant(0, CLIENT_HASH + 1, OVERLAP_MS)).isEmpty();
@@ -31,14 +31,46 @@ class ListingClaimsTest {
     assertThat(mayBeOmitted(110_000)).isFalse();
   }
 
+  /** The claimant would repeat the entries for 60 s after the end of the claim. */
   @Test
-  void suppliesAListingThatSpansTheEndOfAClaim() {
-    long endMs = ListingClaims.MAX_DURATION_MS;
+  void keepsAClaimWhileTheClientIdKeepsListing() {
+    for (long nowMs = 0; nowMs < 3_600_000; nowMs += OVERLAP_MS - 1) {
+      assertThat(claims.findClaimant(0, CLIENT_HASH, nowMs)).hasValue(CLAIMANT_ID);
+      recordListing(nowMs);
+    }
+  }
+
+  @Test
+  void keepsAClaimForAListingThatReachedTheSuccessorLast() {
+    claims.renewClaim(0, CLIENT_HASH, 50_000);
+    recordOmission(51_000);
+
+    assertThat(claims.findClaimant(0, CLIENT_HASH, 110_999)).hasValue(CLAIMANT_ID);
+    assertThat(claims.findClaimant(0, CLIENT_HASH, 111_000)).isEmpty();
+    assertThat(mayBeOmitted(111_000)).isFalse();
+  }
+
+  @Test
+  void endsAClaimForAClientIdThatAsksOnlyTheSuccessor() {
+    long endMs = ListingClaims.MAX_AGE_MS;
     recordOmission(endMs - 1);
 
     assertThat(claims.findClaimant(0, CLIENT_HASH, endMs - 1)).hasValue(CLAIMANT_ID);
     assertThat(claims.findClaimant(0, CLIENT_HASH, endMs)).isEmpty();
     assertThat(mayBeOmitted(endMs + OVERLAP_MS - 2)).isTrue();
+  }
+
+  @Test
+  void renewsAClaimForAllClientIdsIfTooManyRenewIt() {
+    int clientCount = ListingHistory.MAX_CLIENT_COUNT;
+    for (int clientHash = 0; clientHash < clientCount; clientHash++) {
+      claims.renewClaim(0, clientHash, 50_000);
+    }
+    assertThat(claims.findClaimant(0, clientCount + 1, OVERLAP_MS)).isEmpty();
+
+    claims.renewClaim(0, clientCount, 50_000);
+
+    assertThat(claims.findClaimant(0, clientCount + 1, OVERLAP_MS)).hasValue(CLAIMANT_ID);
   }
 
   @Test
@@ -49,6 +81,11 @@ class ListingClaimsTest {
 
     assertThat(claims.findClaimant(0, CLIENT_HASH, 1)).isEmpty();
     assertThat(claims.findClaimant(1, CLIENT_HASH, 1)).hasValue(CLAIMANT_ID + 1);
+  }
+
+  private void recordListing(long nowMs) {
+    recordOmission(nowMs);
+    claims.renewClaim(0, CLIENT_HASH, nowMs);
   }
 
   private void recordOmission(long nowMs) {

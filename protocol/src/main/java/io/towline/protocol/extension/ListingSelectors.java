@@ -11,7 +11,6 @@ import java.util.List;
  * @param hasReceiverReturned whether the receiver was unfenced lately
  * @param hasCurrentBrokers whether the client has got its list of brokers since then
  * @param senderId the sender's broker id, or -1 from release 0.3.0
- * @param isClaim whether the sender promises to list the partitions, and needs no entries now
  */
 public record ListingSelectors(
     List<Integer> partitionIndexes,
@@ -19,16 +18,32 @@ public record ListingSelectors(
     boolean hasReceiverReturned,
     boolean hasCurrentBrokers,
     int senderId,
-    boolean isClaim) {
+    Purpose purpose) {
+  public enum Purpose {
+    /** The sender has coordinated the partitions, and needs those that the listing may lack. */
+    QUERY,
+    /** The sender promises to list the partitions, and needs no entries now. */
+    CLAIM,
+    /** The client may not know the receiver, so the sender needs the receiver's whole share. */
+    FORWARD
+  }
+
   private static final String PREFIX = "towline-partition-";
   private static final String CLIENT_PREFIX = PREFIX + "client-";
   private static final String RETURNED = PREFIX + "returned";
   private static final String CURRENT_BROKERS = PREFIX + "current-brokers";
   private static final String SENDER_PREFIX = PREFIX + "sender-";
   private static final String CLAIM = PREFIX + "claim";
+  private static final String FORWARD = PREFIX + "forward";
 
   public static ListingSelectors createClaim(List<Integer> partitionIndexes, int senderId) {
-    return new ListingSelectors(partitionIndexes, 0, false, false, senderId, true);
+    return new ListingSelectors(partitionIndexes, 0, false, false, senderId, Purpose.CLAIM);
+  }
+
+  /** Release 0.3.0 takes it for a query of {@code ledIndexes}. */
+  public static ListingSelectors createForward(
+      List<Integer> ledIndexes, int clientHash, int senderId) {
+    return new ListingSelectors(ledIndexes, clientHash, false, false, senderId, Purpose.FORWARD);
   }
 
   public static ListingSelectors decode(List<String> states) {
@@ -38,7 +53,7 @@ public record ListingSelectors(
         states.contains(RETURNED),
         states.contains(CURRENT_BROKERS),
         parseNumbers(states, SENDER_PREFIX).stream().findFirst().orElse(-1),
-        states.contains(CLAIM));
+        parsePurpose(states));
   }
 
   /** Returns {@code states} without any selector. */
@@ -55,10 +70,17 @@ public record ListingSelectors(
     if (hasCurrentBrokers) {
       states.add(CURRENT_BROKERS);
     }
-    if (isClaim) {
-      states.add(CLAIM);
+    if (purpose != Purpose.QUERY) {
+      states.add(purpose == Purpose.CLAIM ? CLAIM : FORWARD);
     }
     return states;
+  }
+
+  private static Purpose parsePurpose(List<String> states) {
+    if (states.contains(CLAIM)) {
+      return Purpose.CLAIM;
+    }
+    return states.contains(FORWARD) ? Purpose.FORWARD : Purpose.QUERY;
   }
 
   private static List<Integer> parseNumbers(List<String> states, String prefix) {

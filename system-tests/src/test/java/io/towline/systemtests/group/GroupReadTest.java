@@ -201,6 +201,39 @@ class GroupReadTest {
     }
   }
 
+  /** The groups are created after the broker's return, so no former coordinator lists them. */
+  @ParameterizedTest
+  @ValueSource(strings = {GroupCoordinator.TOPIC, TransactionCoordinator.TOPIC})
+  void forwardsAListingToABrokerThatItsConnectionsBrokerListLacks(String topic) throws Exception {
+    try (Cluster cluster = describeCluster().start();
+        var first = new WireConnection(cluster.getNode(101));
+        var second = new WireConnection(cluster.getNode(102))) {
+      cluster.getNode(103).terminate();
+      cluster.waitUntil("the fencing of broker 103", () -> countBrokers(first) == 2);
+      cluster.waitUntil("the fencing of broker 103", () -> countBrokers(second) == 2);
+      sendSoftwareName(first, "any-client");
+      cluster.getNode(103).start();
+      cluster.waitUntilServing();
+      cluster.waitUntilBrokersCaughtUp();
+      List<String> ids = createGroups(cluster);
+      cluster.getAdmin().fenceProducers(ids).all().get();
+
+      var listedIds = new ArrayList<String>();
+      for (WireConnection connection : List.of(first, second)) {
+        cluster.waitUntil("a listing", () -> addListedIds(connection, topic, listedIds));
+      }
+      assertThat(listedIds).containsExactlyInAnyOrderElementsOf(ids);
+
+      assertThat(countBrokers(first)).isEqualTo(3);
+      var currentIds = new ArrayList<String>();
+      for (WireConnection connection : List.of(first, second)) {
+        cluster.waitUntil("a listing", () -> addListedIds(connection, topic, currentIds));
+      }
+      currentIds.addAll(listIdsOf(cluster, topic, 103));
+      assertThat(currentIds).containsExactlyInAnyOrderElementsOf(ids);
+    }
+  }
+
   @Test
   void failsAListingWhileAPartitionHasNoCoordinator() throws Exception {
     try (Cluster cluster =
@@ -325,8 +358,12 @@ class GroupReadTest {
 
   private static int countBrokers(Cluster cluster) throws IOException {
     try (var connection = new WireConnection(cluster.getNode(101))) {
-      return connection.send(new MetadataRequestBuilder().build(), 4).brokers().size();
+      return countBrokers(connection);
     }
+  }
+
+  private static int countBrokers(WireConnection connection) throws IOException {
+    return connection.send(new MetadataRequestBuilder().build(), 4).brokers().size();
   }
 
   private static List<String> listGroupIds(Admin admin) throws Exception {
@@ -347,25 +384,34 @@ class GroupReadTest {
   private static boolean addListedIds(Node broker, String topic, List<String> ids)
       throws IOException {
     try (var connection = new WireConnection(broker)) {
-      if (topic.equals(GroupCoordinator.TOPIC)) {
-        return addGroupIds(connection, ids);
-      }
-      var response = connection.send(new ListTransactionsRequestBuilder().build(), 0);
-      response.transactionStates().forEach(state -> ids.add(state.transactionalId()));
-      return response.errorCode() == ErrorCode.NONE.code();
+      return addListedIds(connection, topic, ids);
     }
+  }
+
+  private static boolean addListedIds(WireConnection connection, String topic, List<String> ids)
+      throws IOException {
+    if (topic.equals(GroupCoordinator.TOPIC)) {
+      return addGroupIds(connection, ids);
+    }
+    var response = connection.send(new ListTransactionsRequestBuilder().build(), 0);
+    response.transactionStates().forEach(state -> ids.add(state.transactionalId()));
+    return response.errorCode() == ErrorCode.NONE.code();
   }
 
   private static boolean addIdsAsLibrdkafka(Node broker, List<String> ids) throws IOException {
     try (var connection = new WireConnection(broker)) {
-      connection.send(
-          new ApiVersionsRequestBuilder()
-              .setClientSoftwareName("librdkafka")
-              .setClientSoftwareVersion("2.14.0")
-              .build(),
-          3);
+      sendSoftwareName(connection, "librdkafka");
       return addGroupIds(connection, ids);
     }
+  }
+
+  private static void sendSoftwareName(WireConnection connection, String name) throws IOException {
+    connection.send(
+        new ApiVersionsRequestBuilder()
+            .setClientSoftwareName(name)
+            .setClientSoftwareVersion("2.14.0")
+            .build(),
+        3);
   }
 
   private static void rotateCoordinators(Admin admin, int round) throws Exception {

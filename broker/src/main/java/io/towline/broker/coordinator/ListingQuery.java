@@ -1,0 +1,23 @@
+package io.towline.broker.coordinator;
+
+import io.towline.protocol.Request;
+import io.towline.protocol.Response;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.ToIntFunction;
+
+/**
+ * How one listing gets its entries from this broker and from others.
+ *
+ * @param peerRequest builds the request to another broker, with the given selectors in its state
+ *     filter
+ * @param entryKey returns an entry's group id or transactional id
+ * @param <S> the state of one partition
+ * @param <T> an entry
+ */
+public record ListingQuery<S, T, R extends Response>(
+    Function<S, List<T>> localEntries,
+    Function<List<String>, Request<R>> peerRequest,
+    ToIntFunction<R> peerErrorCode,
+    Function<R, List<T>> peerEntries,
+    Function<T, String> entryKey) {}

@@ -1,0 +1,41 @@
+# Listings of a client whose broker list lacks a coordinator
+
+## Problem
+
+A client that read its broker list during a broker's restart sends no listing to that broker until its next Metadata request, which librdkafka sends every 5 minutes.
+The former coordinators covered it for 60 s, after which it missed that broker's groups without an error ([Q-181](../../bugs/quorum/Q-181-outdated-broker-list.md)).
+
+## Options
+
+| Rule | Result |
+|---|---|
+| [Claims](listing-claims.md) of 5 minutes for every client id | Built. It failed in a rolling restart, where no broker is known to every client |
+| Refuse the listing, or close its connection | Not built. As far as we know, librdkafka repeats no listing and selects the brokers before it reconnects, so the next listing would be incomplete too |
+| **The broker that sent the outdated list forwards the listing** | Chosen. The client knows that broker in any order of restarts |
+| That for every client | Built. kafkajs refreshes its list at one broker and then asks the brokers in sequence, so 3 of 4 idle clients got duplicates after 77 s. It did not help kafka-python |
+| Every broker forwards for 10 minutes after a return, whatever list it sent | Built, and as exact after a single restart. It could cover a list whose connection has closed. But each listing then costs a request from every broker to every returned coordinator, and every connected client can get the duplicates described below |
+
+## Decision
+
+A connection stores the brokers of its latest Metadata response for 10 minutes (`BrokerLists`). A listing on it is forwarded to each coordinator that those lack.
+The client may have read a later list elsewhere, so that coordinator answers only if the client id has not asked it within 1 s before or after, and only to one broker (`ListingSources`).
+It answers as it would the client, so claims and moves need no further rule. This applies to clients that send any software name, and not to ListGroups version 0.
+
+## Measurement
+
+Three brokers had 30 groups and 30 transactional ids. One broker was restarted, or all three in sequence. Clients connected before and during each outage, and listed every 3 s, or three times after 75 s without a request.
+The table counts the listings from 66 s after the last return. Each figure is one run on a busy machine.
+
+| Clients | Restart | Incomplete before | Incomplete now |
+|---|---|---|---|
+| librdkafka 2.14 | Single | 17 of 22 | 0 of 228, up to 400 s |
+| librdkafka 2.14 | Rolling | 26 of 56 | 0 of 57 |
+| kafka-python 2.3 | Single | 11 of 11 | 3 of 114: those of the idle client. The other keeps a claim |
+| kafka-python 2.3 | Rolling | 29 of 31 | 26 of 26 |
+| Java 4.4 and kafkajs | Both | 0 | 0 |
+
+None of those listings had a duplicate. kafka-python clients that had lost a connection failed every listing, before and now, and are not counted.
+
+## Cost
+
+A forwarded listing takes 1 s. A client that does know the coordinator, and whose request reaches it over 1 s late, gets duplicates while one of its connections has an outdated list.
