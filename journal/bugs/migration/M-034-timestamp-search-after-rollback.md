@@ -20,3 +20,4 @@ Doing so at each shutdown would copy segments for a rollback that rarely comes. 
 Tests: `RollbackTimestampTest.stockFindsARecordAfterASegmentWithoutRecords` and `StockConversionTest.mergesASegmentWithoutAMatchingRecordForARollback`.
 
 **Cost and limit:** The command copies those segments, and a merged one expires with its newest record. A merge ends at 2 GiB or at what `segment.index.bytes` can index, since stock could not open a larger segment.
+Expected to fail: `StockConversionTest.mergesASegmentWithoutARecordBeyondTheMaximumSegmentSize`.

@@ -23,7 +23,7 @@ now continues its predecessor's clock while it leads the quorum (`deletesNothing
 Tests: `SharedClockTest`, `ClusterClocksTest` and `RetentionTest.compactsNothingWithinTheMinimumLagByAFastClock`.
 
 **No fix exists** if no other host runs a Towline node that reports its clock. No request that a broker may send returns a stock node's time, and stored timestamps cannot tell a fast clock
-from an outage. Ignoring forward steps would stop retention on every host that boots with a slow clock.
+from an outage. Ignoring forward steps would stop retention on every host that boots with a slow clock. Expected to fail: `ClusterClocksTest.boundsAFastClockBesideOnlyStockPeers`.
 
 **Found by the test of this fix:** A leader of release 0.2.0 does not announce the new start offset of an idle partition, so its follower kept
 the expired records. A follower of 0.3.0 therefore lists all its partitions every 5 s for a leader of another build. That was removed with the

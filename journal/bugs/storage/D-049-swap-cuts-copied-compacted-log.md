@@ -48,4 +48,5 @@ No fix was built for either. Release 0.2.0 shares the first.
 ## Closed after release 0.3.0
 
 All of the mechanisms above and their tests were replaced by [the rule for gaps](../../decisions/storage/conversion-gaps.md). The log stays whole as a follower and in a comparison, under any controller.
-Tests: `ConversionGapTest.keepsItsWholeLogIfAnotherReplicaLeadsAndFails` and `StockConversionTest.keepsAWholeCopyOfACompactedLog`. A lost tail that no file of a compacted topic shows is served as stock serves it.
+Tests: `ConversionGapTest.keepsItsWholeLogIfAnotherReplicaLeadsAndFails` and `StockConversionTest.keepsAWholeCopyOfACompactedLog`. A lost tail that no file of a compacted topic shows is served as stock serves it,
+since its files equal those of a compacted log. Expected to fail: `ConversionGapTest.fetchesALostTailWithoutAProducerIdOrALaterTimestamp`.

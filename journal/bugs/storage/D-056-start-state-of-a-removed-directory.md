@@ -16,4 +16,4 @@
   It costs one more fetch for a log without either file, and a second read of the log if the leader has producers of deleted records. It restores no deleted open transaction.
 - **Fourth fix:** such a log could still lead first, or follow a leader that starts earlier. It now merges the [state of the other Towline replicas](../../decisions/replication/incomplete-producer-state.md) in either role, which replaces the replay
   (`.confirmsARetryIfItLeadsDirectlyAfterTheLossOfItsStateFiles`).
-- **Limit:** without another member of the ISR, no other copy of that state is available.
+- **Limit:** without another member of the ISR, no other copy of that state is available. Expected to fail: `ProducerStateTest.storesNoRetryIfItLeadsAloneAfterTheLossOfItsStateFiles`.

@@ -25,5 +25,6 @@ Adopting B's start offset deletes the only copy of committed records after a los
 since stock replicas apply retention independently. The same holds for the log comparison of [R-47](../replication/R-047-comparison-undoes-deletion.md).
 The deletion is in no metadata record, and a stock leader tells no Towline node of the request.
 
-A conversion could refuse a crashed log whose first leader epoch starts above its checkpointed start offset. That was not built. It would cover only a swap within a minute of the deletion and directly after the crash,
-and the converted log is the one that stock itself serves. A lower `log.flush.start.offset.checkpoint.interval.ms` shortens the window on every path.
+**Attempt, not kept:** the conversion refused a log whose first leader epoch starts above its start offset. On real processes, it refused the log with the forgotten deletion once stock had restarted and served those records again.
+It also refused an intact follower whose epoch file had been removed, where the remedy of repeating the deletion would delete committed records. Directly after the crash it did not run, since a log without a recovery point may lack that file.
+The converted log is the one that stock itself serves. A lower `log.flush.start.offset.checkpoint.interval.ms` shortens the window on every path.

@@ -8,4 +8,5 @@
 - **Test:** `ConversionGapTest.discardsALogThatAnEarlierConversionMarkedOnlyIfItLacksARecord`. On real processes, 10 of 10 keys are readable.
 - **Cost:** one read of each such log.
 - **Limits:** if the leader is lost before it answers, the logs stay whole, but lead only by an unclean election. A leader that has compacted less has records in the gap, so the log is copied again as before.
+  A log that did lose those records has the same files and gets the same response, so no rule is right for both. Expected to fail: `ConversionGapTest.keepsAMarkedLogWhoseLeaderHasCompactedLess`.
   By reading, a true mark is also cleared if the leader has compacted every lost record, including an expired tombstone.

@@ -5,4 +5,4 @@
 - **Cause:** nothing told a leader or the controller how much space the followers had.
 - **Fix:** heartbeats name the full directories. The controller moves their leaderships to ISR members with space, and elections prefer those.
 - **Limits:** a stock or 0.3.0 controller moves nothing. A broker that serves kafkajs keeps its leaderships, because of [T-33](../transactions/T-033-kafkajs-after-leader-move.md).
-- **Tests:** `FullLeadersTest`, `FullLeaderScenarioTest`.
+- **Tests:** `FullLeadersTest`, `FullLeaderScenarioTest`. Expected to fail: `FullLeadersTest.keepsTheLeadershipsOfAnExemptBroker`.

@@ -8,3 +8,4 @@
 - **Test:** `ServerTest.handlesALeaveWhileItsJoinWaits`.
 - **Cost:** none.
 - **Of the same kind:** a leave still waits behind heartbeats that follow a SyncGroup. The [other stalls](../../checks/leads-coordinators.md#stalls-under-repeated-restarts) are the protocol's.
+  Expected to fail: `KnownCoordinatorBugsTest.reassignsThePartitionsOfAMemberWhoseLeaveMetAMove`.

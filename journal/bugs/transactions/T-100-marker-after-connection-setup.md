@@ -11,4 +11,5 @@
   still due (`MarkerOrderTest`). Doing so always would cost each connection a round trip and a backoff for nothing.
 - **Open:** a stock leader applies a marker that the network delays after it was written, whoever sent it. No coordinator can prevent that: the marker has no field that the leader checks,
   and withholding the retry until the first copy is answered would block the transaction for as long as that leader is unreachable. A leader of 0.3.0 is unchanged too.
+  Expected to fail: `KnownStockLeaderBugsTest`, with stock 4.4.0.
 - **Simulator:** it transmits the setup and the first request as one message, and makes the same check when that arrives. A second seed with the symptom passed with that check.

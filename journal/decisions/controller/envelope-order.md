@@ -17,6 +17,6 @@ The controller checks at arrival, where it closes a superseded connection, and a
 **Cost.** A stock broker that kept an idle connection from this controller's earlier term reconnects and resends once.
 
 **What is left.** Both copies can execute, in order, so a resent creation can get `TOPIC_ALREADY_EXISTS`, and a resent change can follow another client's.
-The client is still waiting then. Under a stock leader nothing is ordered.
+The client is still waiting then. Under a stock leader nothing is ordered, and no Towline node takes part. That case of `ForwardedChangeTest` is expected to fail.
 
 **Tests.** `EnvelopeOrderTest` and `ForwardedChangeTest`.

@@ -1,6 +1,7 @@
 package io.towline.broker.lifecycle;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.broker.ScriptedLink;
 import io.towline.metadata.MetadataImage;
@@ -84,6 +85,16 @@ class ClusterClocksTest {
     registerPeer(Uuid.generate(random));
     assertThat(startClocks(1, "a", TRUE_TIME_MS).getEarliestTimeMs()).isEqualTo(TRUE_TIME_MS);
     assertThat(link.takeRequests(120_000)).isEmpty();
+  }
+
+  // Expected to fail: journal/bugs/replication/R-015-follower-clock.md
+  @Test
+  void boundsAFastClockBesideOnlyStockPeers() {
+    registerPeer(Uuid.generate(random));
+    long timeMs = startClocks(1, "a", TRUE_TIME_MS + ERROR_MS).getEarliestTimeMs();
+
+    assertThatThrownBy(() -> assertThat(timeMs).isLessThanOrEqualTo(TRUE_TIME_MS))
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.towline.controller.partition;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.controller.ControllerFixture;
 import io.towline.protocol.ErrorCode;
@@ -63,11 +64,15 @@ class FullLeadersTest {
     assertThat(getLeaderId()).isOne();
   }
 
+  // Expected to fail: journal/bugs/storage/D-150-full-broker-keeps-leaderships.md
   @Test
   void keepsTheLeadershipsOfAnExemptBroker() {
     controller.exemptions.put(1, SuspicionExemption.SENDER);
     fillDirectories(0, 1);
-    assertThat(getLeaderId()).isOne();
+    int leaderId = getLeaderId();
+    assertThat(leaderId).isOne();
+
+    assertThatThrownBy(() -> assertThat(leaderId).isIn(2, 3)).isInstanceOf(AssertionError.class);
   }
 
   @Test

@@ -98,6 +98,19 @@ class ConversionGapTest {
         .hasSize(lacksRecord ? 1 : 0);
   }
 
+  // Expected to fail: journal/bugs/storage/D-120-upgrade-discards-converted-log.md
+  @Test
+  void keepsAMarkedLogWhoseLeaderHasCompactedLess() throws IOException {
+    convertAsEarlierRelease(/* leaderHasRecord= */ true);
+    cluster.electLeader(2, 2, 3);
+    cluster.start(1);
+    cluster.electLeaderOnceInSync(1);
+    List<Path> paths = broker.disk.list(broker.paths.getFirst());
+
+    assertThatThrownBy(() -> assertThat(paths).noneMatch(DirectoryNames::isStray))
+        .isInstanceOf(AssertionError.class);
+  }
+
   // Expected to fail: journal/bugs/storage/D-049-swap-cuts-copied-compacted-log.md
   @Test
   void fetchesALostTailWithoutAProducerIdOrALaterTimestamp() throws IOException {

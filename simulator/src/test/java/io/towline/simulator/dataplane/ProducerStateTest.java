@@ -357,6 +357,26 @@ class ProducerStateTest {
     assertThat(cluster.writeAndCommit(createBatch(1, 0, 0))).isZero();
   }
 
+  // Expected to fail: journal/bugs/storage/D-056-start-state-of-a-removed-directory.md
+  @Test
+  void storesNoRetryIfItLeadsAloneAfterTheLossOfItsStateFiles() throws IOException {
+    cluster.setTopicConfig("min.insync.replicas", "1");
+    cluster.writeAndCommit(createBatch(3, 0, 0));
+    removeStateFilesOfSecond();
+    first.isIsolated = true;
+    cluster.getBroker(3).isIsolated = true;
+    cluster.electLeader(2, 2);
+    cluster.start(2);
+    cluster.electLeader(2, 2);
+    cluster.runFor(2 * ScriptedCluster.MAX_LAG_MS);
+    long endOffset = cluster.getBroker(2).getReplica(0).getLog().getEndOffset();
+
+    long offset = cluster.writeAndCommit(createBatch(3, 0, 0));
+
+    assertThatThrownBy(() -> assertThat(offset).isLessThan(endOffset))
+        .isInstanceOf(AssertionError.class);
+  }
+
   @ParameterizedTest
   @CsvSource({"false, false", "true, false", "false, true"})
   void storesNoRetryOfItsOwnUnverifiableBatchWithoutADescription(

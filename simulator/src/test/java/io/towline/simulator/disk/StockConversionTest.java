@@ -509,6 +509,23 @@ class StockConversionTest {
     }
   }
 
+  // Expected to fail: journal/bugs/migration/M-034-timestamp-search-after-rollback.md
+  @Test
+  void mergesASegmentWithoutARecordBeyondTheMaximumSegmentSize() throws IOException {
+    createDirectory(2);
+    writeSegment(
+        0,
+        ".log",
+        List.of(EmptyBatches.removeRecords(RecordBatch.wrap(createTimedBatch(0, 0)), 0)));
+    writeSegment(1, ".log", List.of(createTimedBatch(1, 1)));
+    try (LogStore store = openStore()) {
+      RollbackMerge.mergeSegments(disk, store.getLogs().getFirst(), /* maxSegmentBytes= */ 100);
+    }
+    var batches = RecordBatch.split(ByteBuffer.wrap(disk.readAll(getPath(0, ".log"))));
+
+    assertThatThrownBy(() -> assertThat(batches).hasSize(2)).isInstanceOf(AssertionError.class);
+  }
+
   /** Stock rebuilds its producer state from the batches below the start offset too. */
   @Test
   void keepsTheDeletedBatchesOfAMergedSegment() throws IOException {

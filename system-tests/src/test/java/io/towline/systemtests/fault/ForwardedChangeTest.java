@@ -68,6 +68,11 @@ class ForwardedChangeTest {
       verifyUndeliveredDeletionIsResent(cluster, network, broker);
       if (!controllers.isStock()) {
         verifySupersededCreationIsDiscarded(cluster, network, broker);
+      } else {
+        // Expected to fail: journal/decisions/controller/envelope-order.md
+        Node leader = cluster.findLeader();
+        assertThatThrownBy(() -> verifySupersededConnectionIsClosed(leader))
+            .hasMessageContaining("Expecting code to raise a throwable");
       }
     }
   }
