@@ -271,8 +271,8 @@ def check_retry_after_restart_of_emptied_log():
 
 @register_case
 def check_stock_discards_remote_snapshot():
-    """A stock replica starts from the store inside a transaction that is then aborted. CONTROL=1 reads from the former leader."""
-    with start_tiered_cluster(RELEASE, [TOWLINE, RELEASE]) as (cluster, _):
+    """A stock replica starts from a stock leader's upload, inside an aborted transaction. CONTROL=1 lets Towline upload."""
+    with start_tiered_cluster(RELEASE, [TOWLINE if IS_CONTROL else RELEASE, RELEASE]) as (cluster, _):
         def send_until_accepted(api, body):
             return wait_until(lambda: next((response for broker_id in (1, 2) if (response := cluster.send_request(broker_id, api, 1, body))["errorCode"] == 0), None), 60, api)
 
@@ -287,13 +287,12 @@ def check_stock_discards_remote_snapshot():
         cluster.commit_batch(1, "orders", [pad_value("plain", 2)])
         send_until_accepted("EndTxn", {"transactionalId": "writer", "producerId": identity["producerId"], "producerEpoch": identity["producerEpoch"], "committed": False})
         wait_for_offset(cluster, 1, EARLIEST_LOCAL, 1)
-        leader_id = 1 if IS_CONTROL else 2
-        assert cluster.reassign_partition(1, "orders", [leader_id]) == 0
-        cluster.wait_for_state(leader_id, "orders", leader=leader_id, replicas=[leader_id])
-        wait_for_offset(cluster, leader_id, LATEST_TIERED, 0)
+        assert cluster.reassign_partition(1, "orders", [2]) == 0
+        cluster.wait_for_state(2, "orders", leader=2, replicas=[2])
+        wait_for_offset(cluster, 2, LATEST_TIERED, 0)
         request = {"replicaId": -1, "maxWaitMs": 0, "minBytes": 0, "maxBytes": 1 << 20, "isolationLevel": 1,
                    "topics": [{"topic": "orders", "partitions": [{"partition": 0, "fetchOffset": 0, "partitionMaxBytes": 1 << 20}]}]}
-        result = wait_until(lambda: (result := cluster.send_request(leader_id, "Fetch", 4, request)["responses"][0]["partitions"][0])["records"] and result, 30, "records")
+        result = wait_until(lambda: (result := cluster.send_request(2, "Fetch", 4, request)["responses"][0]["partitions"][0])["records"] and result, 30, "records")
         return not result["abortedTransactions"], f"the aborted record at offset 0 came with the aborted transactions {result['abortedTransactions']}"
 
 

@@ -3,19 +3,14 @@ package io.towline.broker.tiered;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.towline.protocol.record.RecordBatch;
-import io.towline.protocol.record.TransactionMarker;
 import io.towline.storage.batch.AbortedTransactions;
 import io.towline.storage.batch.OpenTransactions;
-import io.towline.storage.log.BatchCursor;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.remote.ProducerReplay;
 import io.towline.storage.remote.RemoteSegment;
 import io.towline.storage.remote.RemoteStore;
 import io.towline.storage.stock.StockProducers;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -33,31 +28,6 @@ final class RemoteProducers {
       new ObjectCache.Kind<>(AbortedTransactions.class, AbortedTransactions::estimateBytes);
 
   private record AbortsKey(RemoteSegment.Id segment, long endOffset) {}
-
-  /** Finds the next marker of each open transaction. */
-  private static final class MarkerSearch implements SegmentReader.BatchVisitor {
-    final Map<Long, OpenTransactions.Transaction> open = new LinkedHashMap<>();
-    private final AbortedTransactions aborted;
-
-    MarkerSearch(List<OpenTransactions.Transaction> transactions, AbortedTransactions aborted) {
-      this.aborted = aborted;
-      transactions.forEach(transaction -> open.put(transaction.producerId(), transaction));
-    }
-
-    boolean isComplete() {
-      return open.isEmpty();
-    }
-
-    @Override
-    public boolean visitBatch(RecordBatch batch) {
-      TransactionMarker marker = TransactionMarker.parse(batch);
-      OpenTransactions.Transaction ended = marker == null ? null : open.remove(batch.producerId());
-      if (marker != null && ended != null && !marker.isCommit()) {
-        aborted.addRange(ended.producerId(), ended.firstOffset(), batch.baseOffset());
-      }
-      return !isComplete();
-    }
-  }
 
   private final RemoteStore store;
   private final SegmentReader reader;
@@ -133,7 +103,7 @@ final class RemoteProducers {
     }
     if (offset >= log.getStartOffset()) {
       return AsyncLoop.submitCall(
-              () -> scanLocalMarkers(log, new MarkerSearch(open, aborted), offset), diskExecutor)
+              () -> scanLocalMarkers(log, createSearch(open, aborted), offset), diskExecutor)
           .thenAccept(_ -> {});
     }
     SegmentCatalog.Span next = view.requireSpan(offset);
@@ -147,7 +117,7 @@ final class RemoteProducers {
                               .anyMatch(other ->
                                   other.producerId() == transaction.producerId()
                                       && other.firstOffset() < offset)));
-          var search = new MarkerSearch(requireNonNull(byStaysOpen.get(false)), aborted);
+          var search = createSearch(requireNonNull(byStaysOpen.get(false)), aborted);
           CompletableFuture<Void> scan =
               search.isComplete()
                   ? completedFuture(null)
@@ -158,24 +128,28 @@ final class RemoteProducers {
                   log,
                   Stream.concat(
                           requireNonNull(byStaysOpen.get(true)).stream(),
-                          search.open.values().stream())
+                          search.listOpen().stream())
                       .toList(),
                   next.endOffset(),
                   aborted));
         });
   }
 
+  private static MarkerSearch createSearch(
+      List<OpenTransactions.Transaction> open, AbortedTransactions aborted) {
+    return new MarkerSearch(
+        open,
+        (transaction, markerOffset) ->
+            aborted.addRange(transaction.producerId(), transaction.firstOffset(), markerOffset));
+  }
+
   private static MarkerSearch scanLocalMarkers(PartitionLog log, MarkerSearch search, long offset)
       throws IOException {
-    var batches = new BatchCursor(log, offset, log.getHighWatermark());
-    while (!search.isComplete()) {
-      ByteBuffer bytes = batches.next();
-      if (bytes == null || log.getStartOffset() > offset) {
-        throw new IOException(
-            "%s has no committed marker after offset=%d for the producers %s"
-                .formatted(log.getDirectory(), offset, search.open.keySet()));
-      }
-      search.visitBatch(RecordBatch.wrap(bytes));
+    search.scanLog(log, offset);
+    if (!search.isComplete()) {
+      throw new IOException(
+          "%s has no committed marker after offset=%d for %s"
+              .formatted(log.getDirectory(), offset, search.listOpen()));
     }
     return search;
   }

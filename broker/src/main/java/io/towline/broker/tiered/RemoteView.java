@@ -35,6 +35,21 @@ record RemoteView(SegmentCatalog catalog, EpochCache history, long startOffset) 
     return spans;
   }
 
+  /**
+   * Returns this log's part of a copy that starts below {@code endOffset}, ends in another lineage,
+   * and is the latest with its start offset.
+   */
+  Optional<SegmentCatalog.Span> findDivergedCopy(long endOffset) {
+    for (RemoteSegment copy : catalog.listLatestCopies()) {
+      long offset = Math.max(copy.baseOffset(), startOffset);
+      long sharedEnd = copy.findSharedEnd(offset, history);
+      if (offset < endOffset && offset < sharedEnd && sharedEnd < copy.endOffset()) {
+        return Optional.of(new SegmentCatalog.Span(copy, sharedEnd));
+      }
+    }
+    return Optional.empty();
+  }
+
   /** Returns a segment whose snapshot is the state of this log at {@code offset}. */
   Optional<RemoteSegment> findSegmentEndingAt(long offset) {
     return catalog.listCopiesAt(offset - 1).stream()

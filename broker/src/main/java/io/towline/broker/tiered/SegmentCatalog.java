@@ -30,6 +30,9 @@ final class SegmentCatalog {
   /** The finished copies. A change of leader can make them overlap. */
   private final NavigableMap<Long, List<RemoteSegment>> finishedByEndOffset = new TreeMap<>();
 
+  /** The last copy that was finished with each base offset, which is the one that stock reads. */
+  private final Map<Long, RemoteSegment> latestByBaseOffset = new TreeMap<>();
+
   /** When this broker first saw each unfinished upload, on its monotonic clock. */
   private final Map<Uuid, Long> startTimesMs = new HashMap<>();
 
@@ -86,6 +89,15 @@ final class SegmentCatalog {
 
   synchronized boolean isEmpty() {
     return segments.isEmpty() && abandoned.isEmpty();
+  }
+
+  synchronized List<RemoteSegment> listLatestCopies() {
+    return List.copyOf(latestByBaseOffset.values());
+  }
+
+  /** Returns the greatest end offset of the finished copies that have been deleted. */
+  synchronized long getDeletedEndOffset() {
+    return deletedEndOffset;
   }
 
   AbandonedUploads getAbandonedUploads() {
@@ -188,10 +200,11 @@ final class SegmentCatalog {
         .reduce(deletedEndOffset, Math::min);
   }
 
+  /** Stock finds a copy by its epochs, so one that ends with an epoch hides nothing. */
   private boolean isEnclosedInItsLineage(RemoteSegment segment) {
     return listEnclosingCopies(segment).stream()
         .anyMatch(copy ->
-            copy.findSharedEnd(segment.baseOffset(), segment.epochs()) >= segment.endOffset());
+            copy.findSharedEnd(segment.baseOffset(), segment.epochs()) > segment.endOffset());
   }
 
   private void replaceSegment(RemoteSegment previous, RemoteSegment next) {
@@ -201,6 +214,7 @@ final class SegmentCatalog {
     if (previous.state() == RemoteSegment.State.COPY_FINISHED) {
       List<RemoteSegment> copies = requireNonNull(finishedByEndOffset.get(previous.endOffset()));
       copies.remove(previous);
+      latestByBaseOffset.remove(previous.baseOffset(), previous);
       if (copies.isEmpty()) {
         finishedByEndOffset.remove(previous.endOffset());
       }
@@ -215,6 +229,7 @@ final class SegmentCatalog {
     }
     if (next.state() == RemoteSegment.State.COPY_FINISHED) {
       finishedByEndOffset.computeIfAbsent(next.endOffset(), _ -> new ArrayList<>(1)).add(next);
+      latestByBaseOffset.put(next.baseOffset(), next);
       maxOffsetCount = Math.max(maxOffsetCount, next.endOffset() - next.baseOffset());
     }
     if (next.state() == RemoteSegment.State.DELETE_FINISHED) {

@@ -37,7 +37,7 @@ final class SegmentReader {
 
   /** Receives batches in order, and returns whether it needs more. */
   interface BatchVisitor {
-    boolean visitBatch(RecordBatch batch);
+    boolean visitBatch(RecordBatch batch) throws IOException;
   }
 
   private record ChunkKey(RemoteSegment.Id segment, int chunkIndex) {}

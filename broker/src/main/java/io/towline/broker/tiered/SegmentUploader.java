@@ -9,6 +9,7 @@ import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.Throttle;
 import io.towline.broker.partition.TieredPolicy;
 import io.towline.config.Config;
+import io.towline.metadata.Partition;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
@@ -24,7 +25,8 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongPredicate;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,9 +39,21 @@ import org.slf4j.LoggerFactory;
 final class SegmentUploader {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentUploader.class);
 
+  /**
+   * An upload that is due.
+   *
+   * @param isNeeded whether it may be finished, given the latest catalog
+   */
+  private record Task(
+      long offset,
+      int sizeBytes,
+      Function<UploadBuilder, CompletableFuture<PreparedUpload>> preparation,
+      Predicate<SegmentCatalog> isNeeded) {}
+
   private final LocalBroker broker;
   private final TieredEnvironment environment;
   private final MetadataTopic metadata;
+  private final SegmentReader reader;
   private final RemoteProducers producers;
   private final Throttle throttle;
   private final Supplier<Uuid> segmentIds;
@@ -55,12 +69,14 @@ final class SegmentUploader {
       LocalBroker broker,
       TieredEnvironment environment,
       MetadataTopic metadata,
+      SegmentReader reader,
       RemoteProducers producers,
       Throttle throttle,
       Supplier<Uuid> segmentIds) {
     this.broker = broker;
     this.environment = environment;
     this.metadata = metadata;
+    this.reader = reader;
     this.producers = producers;
     this.throttle = throttle;
     this.segmentIds = segmentIds;
@@ -71,48 +87,104 @@ final class SegmentUploader {
   /** Uploads the next segment of {@code replica}, and returns whether one was due. */
   CompletableFuture<Boolean> uploadNext(PartitionReplica replica, SegmentCatalog catalog) {
     PartitionLog log = replica.getLog();
-    long offset = catalog.findTieredEnd(log);
-    int sizeBytes = findDueBytes(replica, log, offset);
-    if (sizeBytes == 0) {
+    if (!replica.getPolicy().tiered().copies() || log.getOrigin() == LogOrigin.MISSING_SEGMENTS) {
       return completedFuture(false);
     }
+    long offset = catalog.findTieredEnd(log);
+    int sizeBytes = mayUpload(replica, catalog, offset) ? findDueBytes(replica, log, offset) : 0;
+    if (sizeBytes == 0) {
+      return replica.isLeader()
+          ? replaceDivergedCopy(replica, log, catalog, offset)
+          : completedFuture(false);
+    }
+    var task =
+        new Task(
+            offset,
+            sizeBytes,
+            builder ->
+                AsyncLoop.submitCall(
+                    () -> builder.prepareLocalRange(offset), environment.diskExecutor()),
+            current ->
+                mayUpload(replica, current, offset)
+                    && current.findCopyEnd(offset, log.getEpochHistory()) == offset);
+    // A follower may see the deletion of the copies before the config that has caused it.
+    return (replica.isLeader() ? completedFuture(true) : broker.confirmMetadata())
+        .thenCompose(isCurrent ->
+            isCurrent && replica.getPolicy().tiered().copies()
+                ? runTask(replica, log, catalog, task)
+                : completedFuture(false));
+  }
+
+  /**
+   * Stock never uploads an offset twice, even if its copy was deleted while the topic had left
+   * tiered storage, and deletes the local record. So its follower uploads those.
+   */
+  private boolean mayUpload(PartitionReplica replica, SegmentCatalog catalog, long offset) {
+    Partition partition =
+        broker.getImage().getPartition(replica.getId().topicId(), replica.getId().index());
+    return replica.isLeader()
+        || (offset < catalog.getDeletedEndOffset()
+            && partition != null
+            && broker.isStockBroker(partition.leader()));
+  }
+
+  /**
+   * Stock reads a copy to its end, even into records that an unclean election has discarded. A copy
+   * of the other records with the same start offset hides it.
+   */
+  private CompletableFuture<Boolean> replaceDivergedCopy(
+      PartitionReplica replica, PartitionLog log, SegmentCatalog catalog, long tieredEnd) {
+    RemoteView view = RemoteView.of(catalog, log);
+    return view.findDivergedCopy(tieredEnd)
+        .map(span -> {
+          RemoteSegment source = span.segment();
+          return runTask(
+              replica,
+              log,
+              catalog,
+              new Task(
+                  source.baseOffset(),
+                  source.sizeBytes(),
+                  builder ->
+                      builder.prepareRemotePrefix(
+                          span, view.history(), reader, environment.diskExecutor()),
+                  current -> replica.isLeader() && current.listLatestCopies().contains(source)));
+        })
+        .orElseGet(() -> completedFuture(false));
+  }
+
+  private CompletableFuture<Boolean> runTask(
+      PartitionReplica replica, PartitionLog log, SegmentCatalog catalog, Task task) {
     if (throttle.getDelayMs() > 0) {
       var delay = new CompletableFuture<Boolean>();
       environment.scheduler().schedule(() -> delay.complete(true), throttle.getDelayMs());
       return delay;
     }
-    if (!mayAttempt(catalog, offset)) {
+    if (!mayAttempt(catalog, task.offset)) {
       return completedFuture(false);
     }
-    throttle.recordBytes(sizeBytes);
+    throttle.recordBytes(task.sizeBytes);
     var id =
         new RemoteSegment.Id(
             log.getTopic(), log.getTopicId(), log.getPartition(), segmentIds.get());
     Path directory =
         DirectoryNames.getScratchPath(
             Disk.getParent(log.getDirectory()), id.segmentId().toString());
-    LongPredicate isKnown =
-        producerId ->
-            replica.accessProducers(states -> states.findEntry(producerId) == null ? 0 : 1) == 1;
     return producers
-        .readProducers(RemoteView.of(catalog, log), offset)
+        .readProducers(RemoteView.of(catalog, log), task.offset)
         .thenCompose(initial ->
-            AsyncLoop.submitCall(
-                () ->
-                    PreparedUpload.create(
-                        environment.disk(),
-                        log,
-                        offset,
-                        id,
-                        broker.getId(),
-                        broker.getScheduler().getWallClockMs(),
-                        new ProducerReplay(initial),
-                        isKnown,
-                        directory),
-                environment.diskExecutor()))
+            task.preparation.apply(
+                new UploadBuilder(
+                    broker,
+                    environment.disk(),
+                    replica,
+                    log,
+                    id,
+                    directory,
+                    new ProducerReplay(initial))))
         .thenCompose(prepared ->
             startUpload(replica, prepared.segment())
-                .thenCompose(_ -> copySegment(replica, log, offset, prepared)))
+                .thenCompose(_ -> copySegment(replica, log, task, prepared)))
         .whenCompleteAsync((_, _) -> deleteDirectory(directory), environment.diskExecutor())
         .thenApply(_ -> true);
   }
@@ -123,10 +195,10 @@ final class SegmentUploader {
    */
   private int findDueBytes(PartitionReplica replica, PartitionLog log, long offset) {
     TieredPolicy policy = replica.getPolicy().tiered();
-    if (!replica.isLeader() || !policy.copies() || log.getOrigin() == LogOrigin.MISSING_SEGMENTS) {
-      return 0;
-    }
-    long stableOffset = log.getStateProvider().getTransactionOutcomes().lastStableOffset();
+    long stableOffset =
+        Math.min(
+            log.getHighWatermark(),
+            log.getStateProvider().getTransactionOutcomes().lastStableOffset());
     long nowMs = broker.getScheduler().getWallClockMs();
     synchronized (log) {
       if (offset < log.getStartOffset() || offset >= log.getEndOffset()) {
@@ -194,7 +266,7 @@ final class SegmentUploader {
   }
 
   private CompletableFuture<Void> copySegment(
-      PartitionReplica replica, PartitionLog log, long offset, PreparedUpload prepared) {
+      PartitionReplica replica, PartitionLog log, Task task, PreparedUpload prepared) {
     RemoteSegment segment = prepared.segment();
     return environment
         .store()
@@ -223,14 +295,12 @@ final class SegmentUploader {
           // that were the shorter one, stock would not find the records after it.
           return metadata
               .readCatalog(replica.getId())
-              .thenCompose(catalog -> {
-                if (!replica.isLeader()) {
-                  return discardCopy(finished, "the leadership ended during the upload");
-                }
-                return catalog.findCopyEnd(offset, log.getEpochHistory()) > offset
-                    ? discardCopy(finished, "a former leader has finished a copy of its start")
-                    : finishUpload(replica, finished);
-              });
+              .thenCompose(catalog ->
+                  task.isNeeded.test(catalog)
+                      ? finishUpload(replica, finished)
+                      : discardCopy(
+                          finished,
+                          "the leader has changed, or another broker has finished a copy of its start"));
         });
   }
 

@@ -102,6 +102,7 @@ public final class TieredStorage implements RemoteLogs {
             broker,
             environment,
             metadata,
+            reader,
             producers,
             copyThrottle,
             () -> Uuid.generate(random));

@@ -317,8 +317,9 @@ class TieredStorageTest {
         .allMatch(durationMs -> durationMs >= minDurationMs);
   }
 
-  @Test
-  void servesOnlyTheLineageOfAnUncleanLeader() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void servesOnlyTheLineageOfAnUncleanLeader(boolean returnsLeadershipFirst) {
     fixture.setConfigs(
         Map.of("unclean.leader.election.enable", "true", "min.insync.replicas", "1"));
     fixture.reassignPartition(2, 3);
@@ -328,12 +329,19 @@ class TieredStorageTest {
     fixture.produceRecords(RECORD_COUNT - 6);
     fixture.waitUntilTiered(TIERED_END);
     fixture.cluster.getQuorum().getNode(2).kill();
+    fixture.cluster.getStore().setPaused(returnsLeadershipFirst);
     fixture.cluster.getQuorum().getNode(3).start();
     fixture.waitUntil(() -> fixture.getPartition().leader() == 3);
     fixture.produceRecords(11);
     fixture.cluster.getQuorum().getNode(2).start();
     fixture.waitUntil(() -> fixture.getPartition().isr().length == 2);
+    if (returnsLeadershipFirst) {
+      // Broker 2 has the offsets 4 and 5 only in the copy that ends in its former lineage.
+      fixture.reassignPartition(2);
+      fixture.cluster.getStore().setPaused(false);
+    }
     fixture.waitUntilTiered(12);
+    fixture.scheduler.runFor(10_000);
 
     List<Long> expected =
         Stream.concat(
@@ -342,7 +350,8 @@ class TieredStorageTest {
     assertThat(fixture.readValues(0)).isEqualTo(expected);
     // Stock would read the former leader's copy of the offsets 4 to 8, unless a later one starts
     // there.
-    assertThat(fixture.listBaseOffsets()).containsSubsequence(4L, 4L).doesNotContain(6L);
+    assertThat(fixture.listBaseOffsets()).filteredOn(offset -> offset == 4).hasSize(2);
+    assertThat(fixture.listBaseOffsets().contains(6L)).isEqualTo(returnsLeadershipFirst);
     for (int brokerId : new int[] {2, 5}) {
       fixture.reassignPartition(brokerId);
       assertThat(fixture.readValues(0)).isEqualTo(expected);

@@ -79,6 +79,20 @@ public final class ProducerReplay {
     }
   }
 
+  /**
+   * Adds a transaction that a marker after the batches aborts to the index. A stock replica that
+   * starts after the batches does not know that the transaction began in them.
+   */
+  public void addLaterAbort(OpenTransactions.Transaction transaction, long markerOffset) {
+    // This last stable offset never ends stock's search early.
+    transactionIndex.writeBytes(
+        StockProducers.encodeAbort(
+            transaction.producerId(),
+            transaction.firstOffset(),
+            markerOffset,
+            transaction.firstOffset()));
+  }
+
   /** Forgets the producers that have no open transaction and fail {@code isKnown}. */
   public void retainProducers(LongPredicate isKnown) {
     producers
@@ -91,7 +105,7 @@ public final class ProducerReplay {
     return List.copyOf(producers.values());
   }
 
-  /** Returns the aborts among the added batches. */
+  /** Returns the aborts among the added batches, and the later ones. */
   public byte[] encodeTransactionIndex() {
     return transactionIndex.toByteArray();
   }

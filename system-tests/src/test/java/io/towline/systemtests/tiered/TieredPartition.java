@@ -109,7 +109,7 @@ final class TieredPartition implements AutoCloseable {
         .containsExactlyElementsOf(committedKeys);
   }
 
-  void verifyOffsets() {
+  private void verifyOffsets() {
     // A stock leader fails a search, and resets a consumer, until it has read the metadata.
     cluster.waitUntil(
         "the tiered offset",

@@ -46,10 +46,10 @@ class TieredSwapTest {
       partition.writeTransactions();
       partition.waitUntilTiered();
 
-      // A new stock replica discards its producer snapshot, so it shows the remote records of the
-      // last transaction as committed, and uploads indexes that agree with that.
+      // A new stock replica discards its producer snapshot. Only Towline's transaction indexes show
+      // it where the last transaction began, and its own uploads lack that.
       partition.moveTo(102);
-      partition.verifyOffsets();
+      partition.verifyReads();
       partition.writeTransactions();
       partition.waitUntilTiered();
 
