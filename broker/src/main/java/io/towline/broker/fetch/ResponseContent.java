@@ -2,7 +2,7 @@ package io.towline.broker.fetch;
 
 import static java.util.Objects.requireNonNull;
 
-import io.towline.broker.partition.LeaderHint;
+import io.towline.broker.partition.LeaderAddress;
 import io.towline.broker.partition.ReadBounds;
 import io.towline.broker.partition.Replicas;
 import io.towline.metadata.Topic;
@@ -95,7 +95,7 @@ final class ResponseContent {
       return plan.preferredReplicaId();
     }
     Topic topic = replicas.findTopic(plan.key().topic(), plan.key().topicId());
-    LeaderHint hint =
+    LeaderAddress hint =
         topic == null
             ? null
             : replicas.findLeaderHint(
@@ -104,7 +104,7 @@ final class ResponseContent {
   }
 
   private FetchResponse.CurrentLeader addLeaderHint(SessionEntry.Key key, ErrorCode error) {
-    LeaderHint hint =
+    LeaderAddress hint =
         replicas.findLeaderHint(error, key.topicId(), key.index(), fetcher.listenerName());
     if (hint == null || fetcher.version() < FIRST_LEADER_HINT_VERSION) {
       return FetchResponse.CurrentLeader.NONE;

@@ -189,7 +189,7 @@ final class ReplicaRoles {
     // the other's previous value: the leader could commit without a replica that is electable.
     changes.visitReplicas(broker.getId(), this::applyPartition);
     if (!changed.isEmpty()) {
-      reviewRefusedLogs();
+      recheckRefusedLogs();
     }
     if (changesDefaults) {
       applyRates();
@@ -208,7 +208,7 @@ final class ReplicaRoles {
     }
   }
 
-  private void reviewRefusedLogs() {
+  private void recheckRefusedLogs() {
     for (PartitionId id : incompleteLogs.listRefusedIds()) {
       Topic topic = requireNonNull(image.getTopic(id.topicId()));
       Partition state = topic.requirePartition(id.index());

@@ -177,7 +177,7 @@ public final class Replicas {
   }
 
   /** Returns where a client that got {@code error} should retry, or null if that is not known. */
-  public @Nullable LeaderHint findLeaderHint(
+  public @Nullable LeaderAddress findLeaderHint(
       ErrorCode error, Uuid topicId, int index, String listenerName) {
     if (error != ErrorCode.NOT_LEADER_OR_FOLLOWER && error != ErrorCode.FENCED_LEADER_EPOCH) {
       return null;
@@ -199,7 +199,7 @@ public final class Replicas {
     RegisteredEndpoint endpoint = leader == null ? null : leader.getEndpoint(listenerName);
     return leader == null || endpoint == null
         ? null
-        : new LeaderHint(
+        : new LeaderAddress(
             leader.id(), partition.leaderEpoch(), endpoint.host(), endpoint.port(), leader.rack());
   }
 }

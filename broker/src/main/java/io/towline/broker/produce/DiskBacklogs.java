@@ -8,7 +8,7 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** Decides whether a directory whose disk is behind takes a further batch. Thread-safe. */
 final class DiskBacklogs {
-  enum Verdict {
+  enum Decision {
     ACCEPT,
     ACCEPT_AND_PAUSE,
     REFUSE
@@ -32,10 +32,10 @@ final class DiskBacklogs {
 
   private final Map<LogStore, Overload> overloads = new ConcurrentHashMap<>();
 
-  Verdict admitBatch(LogStore store, int batchBytes, ProduceOrigin producer, long nowMs) {
+  Decision admitBatch(LogStore store, int batchBytes, ProduceOrigin producer, long nowMs) {
     if (!store.isOverloaded()) {
       overloads.remove(store);
-      return Verdict.ACCEPT;
+      return Decision.ACCEPT;
     }
     Overload overload =
         overloads.computeIfAbsent(store, _ -> new Overload(nowMs, new AtomicLong()));
@@ -45,6 +45,6 @@ final class DiskBacklogs {
                 && overload.usedReserveBytes.addAndGet(batchBytes)
                     <= Math.min(
                         MAX_RESERVE_BYTES, producer.memory().getLimitBytes() / RESERVE_DIVISOR));
-    return isAccepted ? Verdict.ACCEPT_AND_PAUSE : Verdict.REFUSE;
+    return isAccepted ? Decision.ACCEPT_AND_PAUSE : Decision.REFUSE;
   }
 }

@@ -3,7 +3,7 @@ package io.towline.broker.produce;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.broker.partition.AppendRequest;
-import io.towline.broker.partition.LeaderHint;
+import io.towline.broker.partition.LeaderAddress;
 import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.Replicas;
@@ -187,13 +187,13 @@ public final class ProduceHandler {
             || append.validationFailure != null) {
           continue;
         }
-        DiskBacklogs.Verdict verdict =
+        DiskBacklogs.Decision decision =
             backlogs.admitBatch(
                 append.target.getStore(), append.validBatch.sizeBytes(), producer, nowMs);
-        if (verdict != DiskBacklogs.Verdict.ACCEPT) {
+        if (decision != DiskBacklogs.Decision.ACCEPT) {
           producer.backpressure().run();
         }
-        if (verdict == DiskBacklogs.Verdict.REFUSE) {
+        if (decision == DiskBacklogs.Decision.REFUSE) {
           refuseAll(
               ErrorCode.REQUEST_TIMED_OUT,
               "The batch was not appended: the broker's disk is overloaded");
@@ -445,7 +445,7 @@ public final class ProduceHandler {
             new ProduceResponse.Partition(
                 index,
                 // Clients take this error for a success without an offset.
-                (result.equals(AppendResult.FORGOTTEN)
+                (result.equals(AppendResult.DUPLICATE_WITHOUT_OFFSET)
                         ? ErrorCode.DUPLICATE_SEQUENCE_NUMBER
                         : ErrorCode.NONE)
                     .code(),
@@ -528,7 +528,7 @@ public final class ProduceHandler {
       }
 
       private ProduceResponse.CurrentLeader addLeaderHint(ErrorCode error) {
-        LeaderHint hint =
+        LeaderAddress hint =
             topic == null
                 ? null
                 : replicas.findLeaderHint(error, topic.id(), index, producer.listenerName());

@@ -5,5 +5,5 @@ package io.towline.broker.producer;
  */
 public record AppendResult(long baseOffset, long maxTimestamp) {
   /** The result of a retry that is in the log, at an offset that is no longer remembered. */
-  public static final AppendResult FORGOTTEN = new AppendResult(-1, -1);
+  public static final AppendResult DUPLICATE_WITHOUT_OFFSET = new AppendResult(-1, -1);
 }

@@ -208,7 +208,7 @@ public final class ProducerEntry {
     return distance <= writtenCount
             && distance - batch.lastOffsetDelta() > countSequencesSince(oldestCached)
             && !hasNewRecords(batch)
-        ? AppendResult.FORGOTTEN
+        ? AppendResult.DUPLICATE_WITHOUT_OFFSET
         : null;
   }
 

@@ -55,7 +55,7 @@ public record RetryClassifier(
 
   private Decision classifyInEpoch(ProducerEntry entry) {
     AppendResult stored = findStoredBatch(entry);
-    if (stored != null && stored.equals(AppendResult.FORGOTTEN)) {
+    if (stored != null && stored.equals(AppendResult.DUPLICATE_WITHOUT_OFFSET)) {
       return client.restartsSequences() && entry.mayBeRestart(batch)
           ? checkSequence(entry, entry.getNextSequence())
           : new Duplicate(stored);
@@ -106,7 +106,9 @@ public record RetryClassifier(
    */
   private @Nullable AppendResult findStoredBatch(ProducerEntry entry) {
     AppendResult stored = entry.findDuplicate(batch);
-    if (stored == null || stored.equals(AppendResult.FORGOTTEN) || !batch.isTransactional()) {
+    if (stored == null
+        || stored.equals(AppendResult.DUPLICATE_WITHOUT_OFFSET)
+        || !batch.isTransactional()) {
       return stored;
     }
     PartitionTransactions.Open open = producers.getTransactions().findOpen(batch.producerId());

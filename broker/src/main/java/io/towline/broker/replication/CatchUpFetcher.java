@@ -214,13 +214,13 @@ final class CatchUpFetcher {
       source.requestCount++;
       countedExchanges.add(this);
       FetchRequest request =
-          ReplicaFetches.startRequest(broker)
+          FetchRequestParts.startRequest(broker)
               .setMaxBytes(maxBytes)
-              .setTopics(ReplicaFetches.listTopics(positions))
+              .setTopics(FetchRequestParts.listTopics(positions))
               .build();
       // The handler runs as a task of its own, since a sender may fail a request at once.
       Futures.handleResult(
-          sender.send(request, Fetches.VERSIONS, ReplicaFetches.TIMEOUT_MS),
+          sender.send(request, Fetches.VERSIONS, FetchRequestParts.TIMEOUT_MS),
           (response, failure) ->
               scheduler.execute(() -> handleResponse(sender, response, failure)));
     }

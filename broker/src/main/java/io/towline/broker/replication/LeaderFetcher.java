@@ -157,9 +157,9 @@ final class LeaderFetcher implements ResponseApplier.Listener {
       isInterrupted = true;
       var _ =
           sender.send(
-              ReplicaFetches.startRequest(broker).build(),
+              FetchRequestParts.startRequest(broker).build(),
               Fetches.VERSIONS,
-              ReplicaFetches.TIMEOUT_MS + limits.maxWaitMs());
+              FetchRequestParts.TIMEOUT_MS + limits.maxWaitMs());
     }
   }
 
@@ -270,21 +270,21 @@ final class LeaderFetcher implements ResponseApplier.Listener {
       return;
     }
     FetchRequest request =
-        ReplicaFetches.startRequest(broker)
+        FetchRequestParts.startRequest(broker)
             .setMaxWaitMs(maxWaitMs)
             .setMinBytes(1)
             .setMaxBytes(maxResponseBytes.getAsInt())
             .setSessionId(sessionId)
             .setSessionEpoch(sessionEpoch)
-            .setTopics(ReplicaFetches.listTopics(positions))
-            .setForgottenTopicsData(ReplicaFetches.listForgottenTopics(forgotten))
+            .setTopics(FetchRequestParts.listTopics(positions))
+            .setForgottenTopicsData(FetchRequestParts.listForgottenTopics(forgotten))
             .build();
     changed.clear();
     forgotten.clear();
     isInFlight = true;
     isInterrupted = false;
     Futures.handleResult(
-        sender.send(request, Fetches.VERSIONS, ReplicaFetches.TIMEOUT_MS + maxWaitMs),
+        sender.send(request, Fetches.VERSIONS, FetchRequestParts.TIMEOUT_MS + maxWaitMs),
         this::handleResponse);
   }
 

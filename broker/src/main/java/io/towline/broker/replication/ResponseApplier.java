@@ -72,7 +72,7 @@ final class ResponseApplier {
 
   /** Requests what a stock leader's response lacks, applies it, and runs {@code completion}. */
   void sendLookups(RequestSender sender, Runnable completion) {
-    Objects.requireNonNull(lookups).sendRequests(sender, ReplicaFetches.TIMEOUT_MS, completion);
+    Objects.requireNonNull(lookups).sendRequests(sender, FetchRequestParts.TIMEOUT_MS, completion);
   }
 
   private void applyBatches(

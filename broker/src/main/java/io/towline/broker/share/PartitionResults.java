@@ -1,6 +1,6 @@
 package io.towline.broker.share;
 
-import io.towline.broker.partition.LeaderHint;
+import io.towline.broker.partition.LeaderAddress;
 import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.Replicas;
 import io.towline.protocol.ApiException;
@@ -91,7 +91,7 @@ final class PartitionResults {
     if (refusal == null || refusal.error() != ErrorCode.NOT_LEADER_OR_FOLLOWER) {
       return CurrentLeader.UNSET;
     }
-    LeaderHint hint = replicas.findLeaderHint(refusal.error(), topicId, index, listenerName);
+    LeaderAddress hint = replicas.findLeaderHint(refusal.error(), topicId, index, listenerName);
     if (hint == null) {
       return CurrentLeader.UNKNOWN;
     }

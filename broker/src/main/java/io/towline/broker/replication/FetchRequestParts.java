@@ -13,11 +13,11 @@ import java.util.Map;
 import java.util.stream.Collectors;
 
 /** Builds the parts of a follower's Fetch requests. */
-final class ReplicaFetches {
+final class FetchRequestParts {
   /** How long a leader may take for a response, apart from the request's {@code maxWaitMs}. */
   static final int TIMEOUT_MS = 30_000;
 
-  private ReplicaFetches() {}
+  private FetchRequestParts() {}
 
   /** Returns a builder of a request from {@code broker} that has no session and does not wait. */
   static FetchRequestBuilder startRequest(LocalBroker broker) {
