@@ -1,5 +1,6 @@
 package io.towline.broker.replication;
 
+import io.towline.config.concurrent.Backoff;
 import io.towline.metadata.Broker;
 import io.towline.network.RequestSender;
 import java.util.ArrayDeque;
@@ -10,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class CatchUpSource {
   final int leaderId;
   final ResponseSizer sizer;
-  final Backoff reconnectBackoff = new Backoff();
+  final Backoff reconnectBackoff = FetchRequestParts.createBackoff();
 
   /** Returns a partition to its {@link LeaderFetcher}. */
   final Consumer<FollowedPartition> completionHandler;

@@ -2,6 +2,7 @@ package io.towline.broker.replication;
 
 import io.towline.broker.partition.LocalBroker;
 import io.towline.broker.partition.PartitionId;
+import io.towline.config.concurrent.Backoff;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchRequestBuilder;
@@ -17,7 +18,15 @@ final class FetchRequestParts {
   /** How long a leader may take for a response, apart from the request's {@code maxWaitMs}. */
   static final int TIMEOUT_MS = 30_000;
 
+  private static final int MIN_RETRY_DELAY_MS = 2;
+  private static final int MAX_RETRY_DELAY_MS = 1_000;
+
   private FetchRequestParts() {}
+
+  /** Returns the delay before a follower repeats a failed request. */
+  static Backoff createBackoff() {
+    return new Backoff(MIN_RETRY_DELAY_MS, MAX_RETRY_DELAY_MS);
+  }
 
   /** Returns a builder of a request from {@code broker} that has no session and does not wait. */
   static FetchRequestBuilder startRequest(LocalBroker broker) {

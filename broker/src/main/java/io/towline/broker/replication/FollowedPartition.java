@@ -4,6 +4,7 @@ import io.towline.broker.partition.LocalBroker;
 import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.Throttle;
+import io.towline.config.concurrent.Backoff;
 import io.towline.protocol.message.fetch.FetchRequest;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +25,7 @@ final class FollowedPartition {
   final PartitionReplica replica;
   final int leaderId;
   final int leaderEpoch;
-  final Backoff backoff = new Backoff();
+  final Backoff backoff = FetchRequestParts.createBackoff();
 
   /** The offset of the last fetch that the replica did not apply, or -1. */
   long failedOffset = -1;

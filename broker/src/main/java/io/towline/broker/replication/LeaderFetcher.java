@@ -7,6 +7,7 @@ import io.towline.broker.partition.LocalBroker;
 import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.replication.FollowedPartition.Delay;
+import io.towline.config.concurrent.Backoff;
 import io.towline.config.concurrent.Scheduler;
 import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataImage;
@@ -84,7 +85,7 @@ final class LeaderFetcher implements ResponseApplier.Listener {
   /** A store that was overloaded after an append from the last response. */
   private @Nullable LogStore overloadedStore;
 
-  private final Backoff reconnectBackoff = new Backoff();
+  private final Backoff reconnectBackoff = FetchRequestParts.createBackoff();
   private long reconnectMs = Long.MIN_VALUE;
 
   /** Other threads read it. */

@@ -4,6 +4,7 @@ import io.towline.broker.fetch.Fetches;
 import io.towline.broker.partition.LocalBroker;
 import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.ProducerStateTransfer;
+import io.towline.config.concurrent.Backoff;
 import io.towline.config.concurrent.Scheduler;
 import io.towline.metadata.Broker;
 import io.towline.network.Futures;
@@ -38,7 +39,7 @@ final class ProducerStateFetcher {
 
   // Confined to the scheduler. The head of the queue is in flight or waits for the backoff.
   private final Queue<PartitionReplica> queue = new ArrayDeque<>();
-  private final Backoff backoff = new Backoff();
+  private final Backoff backoff = FetchRequestParts.createBackoff();
   private @Nullable RequestSender sender;
   private int consecutiveFailureCount;
 

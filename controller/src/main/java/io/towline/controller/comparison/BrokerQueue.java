@@ -1,7 +1,7 @@
 package io.towline.controller.comparison;
 
-import io.towline.controller.partition.PartitionKey;
 import io.towline.metadata.Broker;
+import io.towline.metadata.PartitionKey;
 import io.towline.network.Futures;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Request;

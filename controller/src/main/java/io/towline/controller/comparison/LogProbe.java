@@ -2,8 +2,8 @@ package io.towline.controller.comparison;
 
 import static java.util.Objects.requireNonNull;
 
-import io.towline.controller.partition.PartitionKey;
 import io.towline.metadata.Broker;
+import io.towline.metadata.PartitionKey;
 import io.towline.protocol.extension.IncarnationIds;
 import io.towline.raft.LogPosition;
 import java.util.HashMap;

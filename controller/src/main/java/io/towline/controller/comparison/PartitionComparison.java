@@ -3,11 +3,11 @@ package io.towline.controller.comparison;
 import static io.towline.controller.comparison.LogRanking.MIN_COMPLETE_REPLICA_COUNT;
 import static java.util.Objects.requireNonNull;
 
-import io.towline.controller.partition.PartitionKey;
 import io.towline.metadata.Broker;
 import io.towline.metadata.BrokerIds;
 import io.towline.metadata.MetadataView;
 import io.towline.metadata.Partition;
+import io.towline.metadata.PartitionKey;
 import java.util.ArrayList;
 import java.util.List;
 

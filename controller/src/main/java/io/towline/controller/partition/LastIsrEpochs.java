@@ -2,6 +2,7 @@ package io.towline.controller.partition;
 
 import io.towline.metadata.BrokerIds;
 import io.towline.metadata.Partition;
+import io.towline.metadata.PartitionKey;
 import io.towline.protocol.Uuid;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.HashMap;

@@ -7,6 +7,7 @@ import io.towline.controller.election.PartitionTransition;
 import io.towline.controller.operation.ChangeSet;
 import io.towline.metadata.Partition;
 import io.towline.metadata.PartitionEntry;
+import io.towline.metadata.PartitionKey;
 import java.util.Arrays;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -4,6 +4,7 @@ import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataView;
 import io.towline.metadata.Partition;
 import io.towline.metadata.PartitionEntry;
+import io.towline.metadata.PartitionKey;
 import io.towline.node.PeerCapabilities;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.extension.PeerVersion;
@@ -16,9 +17,7 @@ import java.util.Map;
  * request must not add it.
  */
 public final class RefusedExpansions {
-  private record Key(Uuid topicId, int index) {}
-
-  private final Map<Key, Integer> partitionEpochs = new HashMap<>();
+  private final Map<PartitionKey, Integer> partitionEpochs = new HashMap<>();
 
   /** Begins a term as the active controller. A predecessor's refusal has left no record. */
   public void activate(MetadataView image) {
@@ -46,12 +45,15 @@ public final class RefusedExpansions {
 
   void recordRefusal(MetadataView image, Uuid topicId, int index, Partition partition) {
     if (partitionEpochs.size() > 2 * image.partitionCount()) {
-      partitionEpochs.keySet().removeIf(key -> image.getPartition(key.topicId, key.index) == null);
+      partitionEpochs
+          .keySet()
+          .removeIf(key -> image.getPartition(key.topicId(), key.index()) == null);
     }
-    partitionEpochs.put(new Key(topicId, index), partition.partitionEpoch());
+    partitionEpochs.put(new PartitionKey(topicId, index), partition.partitionEpoch());
   }
 
   boolean hasRefusal(Uuid topicId, int index, Partition partition) {
-    return partitionEpochs.getOrDefault(new Key(topicId, index), -1) == partition.partitionEpoch();
+    return partitionEpochs.getOrDefault(new PartitionKey(topicId, index), -1)
+        == partition.partitionEpoch();
   }
 }

@@ -2,6 +2,7 @@ package io.towline.controller.partition;
 
 import io.towline.controller.election.UnlistedReplicas;
 import io.towline.metadata.Partition;
+import io.towline.metadata.PartitionKey;
 import io.towline.protocol.Uuid;
 import java.util.HashMap;
 import java.util.Map;

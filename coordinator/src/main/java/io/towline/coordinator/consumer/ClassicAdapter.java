@@ -10,6 +10,7 @@ import io.towline.coordinator.shard.GroupClient;
 import io.towline.coordinator.shard.GroupMemory;
 import io.towline.coordinator.shard.ShardContext;
 import io.towline.metadata.MetadataView;
+import io.towline.metadata.PartitionKey;
 import io.towline.metadata.Topic;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
@@ -239,6 +240,6 @@ public final class ClassicAdapter {
         resolved.add(new TopicPartitions(topic.id(), entry.partitions()));
       }
     }
-    return PartitionKey.flatten(resolved);
+    return PartitionSets.flatten(resolved);
   }
 }

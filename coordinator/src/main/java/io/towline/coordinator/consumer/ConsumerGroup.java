@@ -11,6 +11,7 @@ import io.towline.coordinator.shard.GroupMemory;
 import io.towline.coordinator.shard.GroupSettings;
 import io.towline.coordinator.shard.MemberIndex;
 import io.towline.coordinator.shard.ShardContext;
+import io.towline.metadata.PartitionKey;
 import io.towline.metadata.Topic;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;

@@ -37,7 +37,7 @@ public final class ConsumerGroupLoader {
     records.forEach(RecordType.MEMBER, this::restoreDescription);
     records.forEach(
         RecordType.TARGET_ASSIGNMENT,
-        (key, value) -> getMember(key).target = PartitionKey.flatten(value.topicPartitions()));
+        (key, value) -> getMember(key).target = PartitionSets.flatten(value.topicPartitions()));
     records.forEach(
         RecordType.CURRENT_ASSIGNMENT, (key, value) -> getMember(key).assignment.restore(value));
   }

@@ -11,6 +11,7 @@ import io.towline.coordinator.shard.GroupClient;
 import io.towline.coordinator.shard.GroupMemory;
 import io.towline.coordinator.shard.GroupSettings;
 import io.towline.coordinator.shard.ShardContext;
+import io.towline.metadata.PartitionKey;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.group.ConsumerGroupHeartbeatRequest;
@@ -87,7 +88,7 @@ public final class ConsumerHeartbeats {
       return handleLeave(group, request);
     }
     Set<PartitionKey> owned =
-        request.topicPartitions() == null ? null : PartitionKey.flatten(request.topicPartitions());
+        request.topicPartitions() == null ? null : PartitionSets.flatten(request.topicPartitions());
     ConsumerMember member =
         request.memberEpoch() == JOIN_EPOCH
             ? admitMember(group, request)
@@ -129,7 +130,7 @@ public final class ConsumerHeartbeats {
             : Math.min(intervalMs, RECONCILING_INTERVAL_MS),
         mayBeOutdated
             ? new ConsumerGroupHeartbeatResponse.Assignment(
-                PartitionKey.groupByTopic(member.assignment.getAssigned()))
+                PartitionSets.groupByTopic(member.assignment.getAssigned()))
             : null);
   }
 

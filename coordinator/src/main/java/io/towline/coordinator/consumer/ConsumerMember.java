@@ -5,6 +5,7 @@ import io.towline.coordinator.shard.GroupMemory;
 import io.towline.coordinator.shard.MemberIndex;
 import io.towline.coordinator.shard.Timers;
 import io.towline.metadata.MetadataView;
+import io.towline.metadata.PartitionKey;
 import io.towline.metadata.Topic;
 import io.towline.protocol.message.group.ConsumerGroupDescribeResponse;
 import io.towline.protocol.message.group.TopicPartitions;
@@ -99,7 +100,7 @@ final class ConsumerMember implements MemberIndex.Member {
   static ConsumerGroupDescribeResponse.Assignment describePartitions(
       Set<PartitionKey> partitions, MetadataView metadata) {
     var topics = new ArrayList<ConsumerGroupDescribeResponse.Topic>();
-    for (TopicPartitions entry : PartitionKey.groupByTopic(partitions)) {
+    for (TopicPartitions entry : PartitionSets.groupByTopic(partitions)) {
       Topic topic = metadata.getTopic(entry.topicId());
       if (topic != null) {
         topics.add(

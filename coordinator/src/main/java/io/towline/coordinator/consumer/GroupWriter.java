@@ -42,7 +42,7 @@ record GroupWriter(ShardContext context, String groupId) {
     context.write(
         RecordType.TARGET_ASSIGNMENT,
         new MemberKey(groupId, member.id),
-        new TargetAssignmentValue(PartitionKey.groupByTopic(member.target)));
+        new TargetAssignmentValue(PartitionSets.groupByTopic(member.target)));
   }
 
   void saveAssignment(ConsumerMember member) {

@@ -1,6 +1,7 @@
 package io.towline.coordinator.consumer;
 
 import io.towline.coordinator.record.CurrentAssignmentValue;
+import io.towline.metadata.PartitionKey;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -236,7 +237,7 @@ final class MemberAssignment {
   }
 
   private List<CurrentAssignmentValue.Topic> toTopics(Map<PartitionKey, Integer> epochs) {
-    return PartitionKey.groupByTopic(epochs.keySet()).stream()
+    return PartitionSets.groupByTopic(epochs.keySet()).stream()
         .map(topic ->
             new CurrentAssignmentValue.Topic(
                 topic.topicId(),

@@ -2,6 +2,7 @@ package io.towline.coordinator.consumer;
 
 import io.towline.coordinator.shard.Group;
 import io.towline.coordinator.shard.GroupClient;
+import io.towline.metadata.PartitionKey;
 import io.towline.metadata.Topic;
 import io.towline.protocol.message.group.ConsumerGroupHeartbeatRequest;
 import io.towline.protocol.message.group.OffsetCommitRequest;

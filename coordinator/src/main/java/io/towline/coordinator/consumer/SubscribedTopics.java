@@ -5,6 +5,7 @@ import io.towline.coordinator.shard.GroupSettings;
 import io.towline.coordinator.shard.MemberIndex;
 import io.towline.coordinator.shard.MetadataHash;
 import io.towline.coordinator.shard.ShardContext;
+import io.towline.metadata.PartitionKey;
 import io.towline.metadata.Topic;
 import io.towline.protocol.Uuid;
 import java.util.ArrayList;

@@ -1,6 +1,7 @@
 package io.towline.coordinator.consumer;
 
 import io.towline.coordinator.shard.Assignor;
+import io.towline.metadata.PartitionKey;
 import io.towline.protocol.Uuid;
 import java.util.List;
 import java.util.SortedSet;

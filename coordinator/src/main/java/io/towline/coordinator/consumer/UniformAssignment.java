@@ -1,5 +1,6 @@
 package io.towline.coordinator.consumer;
 
+import io.towline.metadata.PartitionKey;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;

@@ -3,6 +3,7 @@ package io.towline.coordinator.consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.coordinator.shard.Assignor;
+import io.towline.metadata.PartitionKey;
 import io.towline.protocol.Uuid;
 import java.util.ArrayList;
 import java.util.Collections;

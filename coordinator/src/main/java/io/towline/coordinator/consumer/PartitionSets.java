@@ -1,6 +1,6 @@
 package io.towline.coordinator.consumer;
 
-import io.towline.protocol.Uuid;
+import io.towline.metadata.PartitionKey;
 import io.towline.protocol.message.group.TopicPartitions;
 import java.util.Arrays;
 import java.util.Collection;
@@ -10,8 +10,10 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 
-/** One partition of one topic. */
-record PartitionKey(Uuid topicId, int index) implements Comparable<PartitionKey> {
+/** Converts between sets of partitions and their form in group messages. */
+final class PartitionSets {
+  private PartitionSets() {}
+
   static SortedSet<PartitionKey> flatten(List<TopicPartitions> topics) {
     var keys = new TreeSet<PartitionKey>();
     for (TopicPartitions topic : topics) {
@@ -30,12 +32,5 @@ record PartitionKey(Uuid topicId, int index) implements Comparable<PartitionKey>
             new TopicPartitions(
                 topic.getKey(), topic.getValue().stream().mapToInt(PartitionKey::index).toArray()))
         .toList();
-  }
-
-  @Override
-  public int compareTo(PartitionKey other) {
-    return topicId.equals(other.topicId)
-        ? Integer.compare(index, other.index)
-        : topicId.compareTo(other.topicId);
   }
 }
