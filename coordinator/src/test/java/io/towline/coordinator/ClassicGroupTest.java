@@ -212,7 +212,9 @@ class ClassicGroupTest {
             Coordinator.Access.READ,
             shard ->
                 CompletableFuture.completedFuture(
-                    shard.handleHeartbeat(new HeartbeatRequest(GROUP, 1, "expired", null))));
+                    shard
+                        .getConsumerGroups()
+                        .handleHeartbeat(new HeartbeatRequest(GROUP, 1, "expired", null))));
     harness.advance(1000);
 
     assertThat(getError(response)).isEqualTo(expectedError);
@@ -246,21 +248,26 @@ class ClassicGroupTest {
                 .map(name -> new JoinGroupRequest.Protocol(name, new byte[0]))
                 .toList(),
             null);
-    return harness.runDeferred(shard -> shard.join(request, CoordinatorHarness.createClient(3)));
+    return harness.runDeferred(
+        shard -> shard.getConsumerGroups().join(request, CoordinatorHarness.createClient(3)));
   }
 
   private CompletableFuture<SyncGroupResponse> sync(
       String memberId, int generation, SyncGroupRequest.Assignment... assignments) {
     return harness.runDeferred(shard ->
-        shard.sync(
-            new SyncGroupRequest(
-                GROUP, generation, memberId, null, null, null, List.of(assignments))));
+        shard
+            .getConsumerGroups()
+            .sync(
+                new SyncGroupRequest(
+                    GROUP, generation, memberId, null, null, null, List.of(assignments))));
   }
 
   private ErrorCode sendHeartbeat(String memberId, int generation) {
     var response =
         harness.run(shard ->
-            shard.handleHeartbeat(new HeartbeatRequest(GROUP, generation, memberId, null)));
+            shard
+                .getConsumerGroups()
+                .handleHeartbeat(new HeartbeatRequest(GROUP, generation, memberId, null)));
     return response.isCompletedExceptionally() ? getError(response) : response.resultNow();
   }
 }

@@ -59,8 +59,8 @@ class ConsumerGroupTest {
               regex,
               assignor,
               owned);
-      return harness.run(
-          shard -> shard.handleHeartbeat(request, CoordinatorHarness.createClient(1)));
+      return harness.run(shard ->
+          shard.getConsumerGroups().handleHeartbeat(request, CoordinatorHarness.createClient(1)));
     }
 
     Member sendHeartbeat() {

@@ -156,7 +156,9 @@ class GroupConversionTest {
         harness.coordinator.runAfterLoad(
             GROUP,
             Coordinator.Access.READ,
-            shard -> CompletableFuture.completedFuture(shard.handleHeartbeat(request)));
+            shard ->
+                CompletableFuture.completedFuture(
+                    shard.getConsumerGroups().handleHeartbeat(request)));
     harness.advance(0);
     return response;
   }
@@ -180,7 +182,7 @@ class GroupConversionTest {
             null,
             null,
             List.of(new SyncGroupRequest.Assignment(leader.memberId(), assignment)));
-    assertThat(harness.runDeferred(shard -> shard.sync(request))).isCompleted();
+    assertThat(harness.runDeferred(shard -> shard.getConsumerGroups().sync(request))).isCompleted();
   }
 
   private CompletableFuture<JoinGroupResponse> joinGroup(
@@ -212,7 +214,7 @@ class GroupConversionTest {
                 .toList(),
             null);
     return harness.runDeferred(
-        shard -> shard.join(request, CoordinatorHarness.createClient(version)));
+        shard -> shard.getConsumerGroups().join(request, CoordinatorHarness.createClient(version)));
   }
 
   private CompletableFuture<ConsumerGroupHeartbeatResponse> sendConsumerHeartbeat(
@@ -229,6 +231,7 @@ class GroupConversionTest {
             null,
             null,
             List.of());
-    return harness.run(shard -> shard.handleHeartbeat(request, CoordinatorHarness.createClient(1)));
+    return harness.run(shard ->
+        shard.getConsumerGroups().handleHeartbeat(request, CoordinatorHarness.createClient(1)));
   }
 }

@@ -53,8 +53,10 @@ class GroupMemoryTest {
     fillWithGroups();
     assertRefused(join(GROUP, "", 5000));
     assertThat(
-            harness.run(
-                shard -> shard.handleHeartbeat(new HeartbeatRequest(GROUP, 1, memberId, null))))
+            harness.run(shard ->
+                shard
+                    .getConsumerGroups()
+                    .handleHeartbeat(new HeartbeatRequest(GROUP, 1, memberId, null))))
         .isCompletedWithValue(ErrorCode.NONE);
     for (int partition = 0; partition < CoordinatorHarness.PARTITION_COUNT; partition++) {
       assertThat(harness.commit(memberId, 1, partition, 7))
@@ -172,15 +174,18 @@ class GroupMemoryTest {
     var protocols = List.of(new JoinGroupRequest.Protocol("range", new byte[sizeBytes]));
     var request =
         new JoinGroupRequest(groupId, 30_000, 30_000, memberId, null, "custom", protocols, null);
-    return harness.runDeferred(shard -> shard.join(request, CoordinatorHarness.createClient(3)));
+    return harness.runDeferred(
+        shard -> shard.getConsumerGroups().join(request, CoordinatorHarness.createClient(3)));
   }
 
   private CompletableFuture<SyncGroupResponse> sync(
       String memberId, int generation, int sizeBytes) {
     var assignments = List.of(new SyncGroupRequest.Assignment(memberId, new byte[sizeBytes]));
     return harness.runDeferred(shard ->
-        shard.sync(
-            new SyncGroupRequest(GROUP, generation, memberId, null, null, null, assignments)));
+        shard
+            .getConsumerGroups()
+            .sync(
+                new SyncGroupRequest(GROUP, generation, memberId, null, null, null, assignments)));
   }
 
   private CompletableFuture<ConsumerGroupHeartbeatResponse> sendHeartbeat(
@@ -190,6 +195,7 @@ class GroupMemoryTest {
     var request =
         new ConsumerGroupHeartbeatRequest(
             GROUP, "member", epoch, null, null, 30_000, topics, null, null, List.of());
-    return harness.run(shard -> shard.handleHeartbeat(request, CoordinatorHarness.createClient(1)));
+    return harness.run(shard ->
+        shard.getConsumerGroups().handleHeartbeat(request, CoordinatorHarness.createClient(1)));
   }
 }

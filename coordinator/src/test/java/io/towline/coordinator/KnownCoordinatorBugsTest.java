@@ -130,7 +130,8 @@ class KnownCoordinatorBugsTest {
             null,
             null,
             List.of());
-    return harness.run(shard -> shard.handleHeartbeat(request, CoordinatorHarness.createClient(1)));
+    return harness.run(shard ->
+        shard.getConsumerGroups().handleHeartbeat(request, CoordinatorHarness.createClient(1)));
   }
 
   /** Accepts a connection of a client that sends no ApiVersions and retries no refusal. */

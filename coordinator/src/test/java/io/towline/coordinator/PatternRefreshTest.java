@@ -110,16 +110,18 @@ class PatternRefreshTest {
     memberEpoch =
         harness
             .run(shard ->
-                shard.handleHeartbeat(
-                    request,
-                    new GroupClient(
-                        "client",
-                        "host",
-                        (short) 1,
-                        topics -> {
-                          names.addAll(topics);
-                          return CompletableFuture.completedFuture(topics);
-                        })))
+                shard
+                    .getConsumerGroups()
+                    .handleHeartbeat(
+                        request,
+                        new GroupClient(
+                            "client",
+                            "host",
+                            (short) 1,
+                            topics -> {
+                              names.addAll(topics);
+                              return CompletableFuture.completedFuture(topics);
+                            })))
             .resultNow()
             .memberEpoch();
   }

@@ -57,7 +57,7 @@ record MemberHandlers(GroupRequests requests, Supplier<MetadataImage> images) {
     respondDeferredFromShard(
         exchange,
         request.groupId(),
-        shard -> shard.join(request, client),
+        shard -> shard.getConsumerGroups().join(request, client),
         refused -> JoinGroupResponse.ofError(refused.error(), request.memberId()));
   }
 
@@ -73,7 +73,7 @@ record MemberHandlers(GroupRequests requests, Supplier<MetadataImage> images) {
     respondDeferredFromShard(
         exchange,
         request.groupId(),
-        shard -> shard.sync(request),
+        shard -> shard.getConsumerGroups().sync(request),
         refused ->
             SyncGroupResponse.ofError(
                 isLoading(refused) ? ErrorCode.REBALANCE_IN_PROGRESS : refused.error()));
@@ -84,7 +84,8 @@ record MemberHandlers(GroupRequests requests, Supplier<MetadataImage> images) {
     respondFromShard(
         exchange,
         request.groupId(),
-        shard -> new HeartbeatResponse(0, shard.handleHeartbeat(request).code()),
+        shard ->
+            new HeartbeatResponse(0, shard.getConsumerGroups().handleHeartbeat(request).code()),
         refused -> new HeartbeatResponse(0, refused.error().code()));
   }
 
@@ -99,7 +100,8 @@ record MemberHandlers(GroupRequests requests, Supplier<MetadataImage> images) {
         exchange,
         request.groupId(),
         shard -> {
-          List<LeaveGroupResponse.Member> results = shard.leaveGroup(request.groupId(), members);
+          List<LeaveGroupResponse.Member> results =
+              shard.getConsumerGroups().leaveGroup(request.groupId(), members);
           return new LeaveGroupResponse(
               0, isBatched ? ErrorCode.NONE.code() : results.getFirst().errorCode(), results);
         },
@@ -136,11 +138,13 @@ record MemberHandlers(GroupRequests requests, Supplier<MetadataImage> images) {
                 .runInOrder(
                     request.groupId(),
                     origin,
-                    (shard, _) -> shard.checkHeartbeatOrder(request, origin),
+                    (shard, _) -> shard.getConsumerGroups().checkHeartbeatOrder(request, origin),
                     shard ->
                         CompletableFuture.completedFuture(
                             maySubscribe
-                                ? shard.handleHeartbeatInOrder(request, client, origin)
+                                ? shard
+                                    .getConsumerGroups()
+                                    .handleHeartbeatInOrder(request, client, origin)
                                 : createRefusal(
                                     new ApiException(ErrorCode.TOPIC_AUTHORIZATION_FAILED)))),
             MemberHandlers::createRefusal);

@@ -3,7 +3,6 @@ package io.towline.broker.produce;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.broker.partition.AppendRequest;
-import io.towline.broker.partition.LeaderAddress;
 import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.Replicas;
@@ -43,11 +42,6 @@ import org.jspecify.annotations.Nullable;
  * on disk, and otherwise once the leader has. Thread-safe.
  */
 public final class ProduceHandler {
-  private static final ProduceResponse.CurrentLeader NO_LEADER =
-      new ProduceResponse.CurrentLeader(-1, -1);
-  private static final int FIRST_STORAGE_ERROR_VERSION = 4;
-  private static final int FIRST_LEADER_HINT_VERSION = 10;
-
   private final Replicas replicas;
   private final Scheduler clock;
   private final TransactionalAppends transactionalAppends;
@@ -102,7 +96,7 @@ public final class ProduceHandler {
     private final ProduceRequest request;
     private final ProduceOrigin producer;
     private final List<ProduceResponse.Topic> topics;
-    private final List<ProduceResponse.NodeEndpoint> endpoints = new ArrayList<>(0);
+    private final PartitionResponses responses;
     private final List<Append> appends;
     private final ValidationBudget budget;
     private final long startMs = clock.getNowMs();
@@ -112,6 +106,7 @@ public final class ProduceHandler {
     Operation(ProduceRequest request, ProduceOrigin producer) {
       this.request = request;
       this.producer = producer;
+      responses = new PartitionResponses(replicas, producer);
       topics = new ArrayList<>(request.topicData().size());
       appends = new ArrayList<>(request.topicData().size());
       budget = new ValidationBudget(producer.memory());
@@ -228,7 +223,7 @@ public final class ProduceHandler {
     private void countDown() {
       if (--pendingCount == 0) {
         replicas.getBroker().getCopyPacer().recordProduce(startMs);
-        producer.responder().accept(new ProduceResponse(topics, 0, endpoints));
+        producer.responder().accept(new ProduceResponse(topics, 0, responses.getEndpoints()));
       }
     }
 
@@ -442,19 +437,16 @@ public final class ProduceHandler {
 
       private void setResult(AppendResult result) {
         results[slot] =
-            new ProduceResponse.Partition(
-                index,
-                // Clients take this error for a success without an offset.
-                (result.equals(AppendResult.DUPLICATE_WITHOUT_OFFSET)
-                        ? ErrorCode.DUPLICATE_SEQUENCE_NUMBER
-                        : ErrorCode.NONE)
-                    .code(),
-                result.baseOffset(),
-                usesLogAppendTime ? result.maxTimestamp() : -1,
-                logStartOffset,
-                List.of(),
-                null,
-                NO_LEADER);
+            PartitionResponses.createSuccess(index, result, usesLogAppendTime, logStartOffset);
+      }
+
+      private void fail(ApiException refusal) {
+        results[slot] = responses.createFailure(topic, index, refusal, logStartOffset);
+        traffic.recordProduceError(
+            target,
+            ErrorCode.forCode(results[slot].errorCode()),
+            records == null ? 0 : records.sizeBytes());
+        countDown();
       }
 
       /** Delays the response and not the append, which keeps a connection's batches in order. */
@@ -488,60 +480,6 @@ public final class ProduceHandler {
         }
         traffic.recordProduce(requireNonNull(target), batchRecordCount, batchBytes);
         countDown();
-      }
-
-      private void fail(ApiException refusal) {
-        ErrorCode error =
-            refusal.error() == ErrorCode.KAFKA_STORAGE_ERROR
-                    && producer.version() < FIRST_STORAGE_ERROR_VERSION
-                ? ErrorCode.NOT_LEADER_OR_FOLLOWER
-                : refusal.error();
-        List<ProduceResponse.RecordError> recordErrors =
-            refusal instanceof BatchValidator.InvalidRecordsException invalid
-                ? invalid.recordErrors
-                : List.of();
-        results[slot] =
-            new ProduceResponse.Partition(
-                index,
-                error.code(),
-                -1,
-                -1,
-                reportsLogStart(error) ? logStartOffset : -1,
-                recordErrors,
-                refusal.getMessage(),
-                addLeaderHint(error));
-        traffic.recordProduceError(target, error, records == null ? 0 : records.sizeBytes());
-        countDown();
-      }
-
-      /** A producer compares it with its last offset, to tell deleted records from lost ones. */
-      private static boolean reportsLogStart(ErrorCode error) {
-        return switch (error) {
-          case NOT_LEADER_OR_FOLLOWER,
-              KAFKA_STORAGE_ERROR,
-              CORRUPT_MESSAGE,
-              MESSAGE_TOO_LARGE,
-              RECORD_LIST_TOO_LARGE ->
-              false;
-          default -> true;
-        };
-      }
-
-      private ProduceResponse.CurrentLeader addLeaderHint(ErrorCode error) {
-        LeaderAddress hint =
-            topic == null
-                ? null
-                : replicas.findLeaderHint(error, topic.id(), index, producer.listenerName());
-        if (hint == null || producer.version() < FIRST_LEADER_HINT_VERSION) {
-          return NO_LEADER;
-        }
-        var endpoint =
-            new ProduceResponse.NodeEndpoint(
-                hint.leaderId(), hint.host(), hint.port(), hint.rack());
-        if (!endpoints.contains(endpoint)) {
-          endpoints.add(endpoint);
-        }
-        return new ProduceResponse.CurrentLeader(hint.leaderId(), hint.leaderEpoch());
       }
     }
   }
