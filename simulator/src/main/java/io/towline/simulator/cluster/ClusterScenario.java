@@ -1,15 +1,14 @@
 package io.towline.simulator.cluster;
 
+import static io.towline.simulator.cluster.ClusterProgress.MIN_RECOVERY_RECORD_COUNT;
+import static io.towline.simulator.cluster.ClusterProgress.PROGRESS_TIMEOUT_MS;
+import static io.towline.simulator.cluster.ClusterProgress.waitUntil;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.broker.lifecycle.LifecycleSettings;
 import io.towline.broker.manager.ReplicaSettings;
-import io.towline.broker.partition.PartitionReplica;
 import io.towline.controller.balance.BalanceSettings;
 import io.towline.controller.cluster.ClusterSettings;
-import io.towline.metadata.Broker;
-import io.towline.metadata.Partition;
-import io.towline.metadata.TopicNames;
 import io.towline.metadata.config.TopicConfigs;
 import io.towline.metadata.feature.MetadataVersion;
 import io.towline.node.follower.SnapshotSettings;
@@ -24,14 +23,12 @@ import io.towline.simulator.quorum.ClusterSpec;
 import io.towline.simulator.quorum.Implementation;
 import io.towline.simulator.quorum.QuorumCluster;
 import io.towline.storage.StorageSettings;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
 
 /**
  * Controllers and brokers under producers, consumers, admin requests and a random subset of the
@@ -40,14 +37,6 @@ import java.util.stream.Stream;
  * unclean election.
  */
 public final class ClusterScenario implements Scenario {
-  private static final int PROGRESS_TIMEOUT_MS = 120_000;
-
-  /** Outlasts the other faults, so that requests are also delayed in a healthy cluster. */
-  private static final int DELAY_PERIOD_MS = 15_000;
-
-  /** Enough that records which were in flight when the faults stopped do not count as recovery. */
-  private static final int MIN_RECOVERY_RECORD_COUNT = 5;
-
   /** Faults last longer with the balancer, which waits before each plan. */
   private static final int BALANCER_DURATION_FACTOR = 2;
 
@@ -205,10 +194,13 @@ public final class ClusterScenario implements Scenario {
                   new DataClients(cluster, tracker, (int) scheduler.drawLogUniform(30, 300)))
               .toList();
       clients.forEach(DataClients::start);
-      TransactionClients transactions = hasTransactions ? startTransactions(cluster) : null;
-      CompactedTable table = hasCompaction ? startTable(cluster) : null;
-      TieredWorkload tiered = isTiered ? startTiered(cluster) : null;
-      ShareClients shares = hasShareGroup ? startShareGroup(cluster) : null;
+      TransactionClients transactions =
+          hasTransactions
+              ? OptionalWorkloads.startTransactions(cluster, isTiered, sharesEpochs)
+              : null;
+      CompactedTable table = hasCompaction ? OptionalWorkloads.startTable(cluster) : null;
+      TieredWorkload tiered = isTiered ? OptionalWorkloads.startTiered(cluster) : null;
+      ShareClients shares = hasShareGroup ? OptionalWorkloads.startShareGroup(cluster) : null;
       BalanceOperator operator = hasBalancer ? new BalanceOperator(cluster) : null;
       if (operator != null) {
         operator.start();
@@ -222,15 +214,15 @@ public final class ClusterScenario implements Scenario {
         operator.stop();
         waitUntil(cluster, "the balancer completes its work", operator::isComplete);
       }
-      checkRecovery(cluster, clients);
+      ClusterProgress.checkRecovery(cluster, clients);
       if (transactions != null) {
-        checkTransactions(cluster, transactions);
+        OptionalWorkloads.checkTransactions(cluster, transactions);
       }
       if (shares != null) {
         waitUntil(cluster, "the share group completes every record", shares::isDrained);
       }
       if (table != null) {
-        checkTable(cluster, table);
+        OptionalWorkloads.checkTable(cluster, table);
       }
       if (tiered != null) {
         waitUntil(cluster, "every tiered record is read", tiered.expectWholePass());
@@ -241,101 +233,6 @@ public final class ClusterScenario implements Scenario {
             () -> cluster.getStore().getObjects().isEmpty());
       }
     }
-  }
-
-  private static TieredWorkload startTiered(SimulatedCluster cluster) {
-    var tiered = new TieredWorkload(cluster);
-    tiered.createTopic(TieredWorkload.TOPIC_NAME);
-    waitUntil(
-        cluster,
-        "the tiered topics exist",
-        () ->
-            Stream.of(TieredWorkload.TOPIC_NAME, TopicNames.REMOTE_LOG_METADATA)
-                .allMatch(name -> cluster.getHistory().getLatestImage().getTopic(name) != null));
-    tiered.start();
-    return tiered;
-  }
-
-  private static ShareClients startShareGroup(SimulatedCluster cluster) {
-    cluster.sendRequest(
-        requireNonNull(cluster.getQuorum().findLeader()),
-        new CreateTopicsRequest(ShareClients.listTopics(), 0, false),
-        _ -> {});
-    waitUntil(
-        cluster,
-        "the coordinators' topics exist",
-        () ->
-            ShareClients.listTopics().stream()
-                .allMatch(
-                    topic -> cluster.getHistory().getLatestImage().getTopic(topic.name()) != null));
-    var shares = new ShareClients(cluster);
-    shares.start();
-    return shares;
-  }
-
-  private static CompactedTable startTable(SimulatedCluster cluster) {
-    cluster.sendRequest(
-        requireNonNull(cluster.getQuorum().findLeader()),
-        new CreateTopicsRequest(List.of(CompactedTable.createTopic()), 0, false),
-        _ -> {});
-    waitUntil(
-        cluster,
-        "the compacted topic exists",
-        () -> cluster.getHistory().getLatestImage().getTopic(CompactedTable.TOPIC_NAME) != null);
-    var table = new CompactedTable(cluster);
-    table.start();
-    return table;
-  }
-
-  private static void checkTable(SimulatedCluster cluster, CompactedTable table) {
-    int recordCount = table.getRecordCount();
-    waitUntil(
-        cluster,
-        "the compacted topic takes new records",
-        () -> table.getRecordCount() > recordCount + MIN_RECOVERY_RECORD_COUNT);
-    table.stop();
-    waitUntil(cluster, "every compacted replica is in sync", table::isReplicated);
-  }
-
-  private TransactionClients startTransactions(SimulatedCluster cluster) {
-    List<CreateTopicsRequest.Topic> topics =
-        TransactionClients.TOPIC_NAMES.stream()
-            .map(name ->
-                new CreateTopicsRequest.Topic(
-                    name,
-                    TransactionClients.PARTITION_COUNT,
-                    (short) 3,
-                    List.of(),
-                    isTiered && name.equals(TransactionClients.TOPIC_NAME)
-                        ? TieredWorkload.drawTopicConfigs(cluster.getScheduler())
-                        : List.of()))
-            .toList();
-    cluster.sendRequest(
-        requireNonNull(cluster.getQuorum().findLeader()),
-        new CreateTopicsRequest(topics, 0, false),
-        _ -> {});
-    waitUntil(
-        cluster,
-        "the topics of transactions exist",
-        () ->
-            cluster.getHistory().getLatestImage().getTopic(TransactionClients.TOPIC_NAME) != null);
-    var transactions = new TransactionClients(cluster, sharesEpochs);
-    transactions.start();
-    if (sharesEpochs) {
-      TransactionDelays.start(cluster, cluster.getScheduler().getNowMs() + DELAY_PERIOD_MS);
-    }
-    return transactions;
-  }
-
-  private static void checkTransactions(SimulatedCluster cluster, TransactionClients transactions) {
-    long commitCount = transactions.getHistory().countCommits();
-    waitUntil(
-        cluster,
-        "transactions commit",
-        () -> transactions.getHistory().countCommits() > commitCount + MIN_RECOVERY_RECORD_COUNT);
-    transactions.stop();
-    waitUntil(cluster, "no transaction hangs", transactions::isDrained);
-    transactions.checkAtomicity();
   }
 
   private ClusterSpec drawSpec(Scheduler scheduler) {
@@ -384,7 +281,7 @@ public final class ClusterScenario implements Scenario {
         .getNodes()
         .forEach(node -> node.getMachine().setDiskLatencyUs(scheduler.drawLogUniform(200, 20_000)));
     quorum.startAll();
-    waitUntil(cluster, "every broker is active", () -> areBrokersActive(cluster));
+    waitUntil(cluster, "every broker is active", () -> ClusterProgress.areBrokersActive(cluster));
     var topic =
         new CreateTopicsRequest.Topic(
             SimulatedCluster.DATA_TOPIC_NAME,
@@ -451,69 +348,6 @@ public final class ClusterScenario implements Scenario {
                 > endOffset + MIN_RECOVERY_RECORD_COUNT;
     if (!cluster.runUntil(isCommitting, PROGRESS_TIMEOUT_MS) && faults.getOperator().isNeeded()) {
       faults.getOperator().recoverQuorum();
-    }
-  }
-
-  private static void checkRecovery(SimulatedCluster cluster, List<DataClients> clients) {
-
-    List<BooleanSupplier> progress = clients.stream().map(DataClients::expectProgress).toList();
-    waitUntil(
-        cluster,
-        "every partition takes and serves new records",
-        () -> progress.stream().allMatch(BooleanSupplier::getAsBoolean));
-    clients.forEach(DataClients::stopProducing);
-    waitUntil(
-        cluster,
-        "every replica is in sync",
-        () ->
-            areBrokersActive(cluster)
-                && cluster.getTrackers().stream()
-                    .allMatch(tracker -> isReplicated(cluster, tracker)));
-    waitUntil(
-        cluster,
-        "no broker is suspected",
-        () -> cluster.getControllers().stream().noneMatch(SimulatedController::suspectsAnyBroker));
-    for (RecordTracker tracker : cluster.getTrackers()) {
-      for (int brokerId : cluster.getPartition(tracker).replicas()) {
-        tracker.checkReplica(requireNonNull(cluster.findReplica(brokerId, tracker.getId())));
-      }
-    }
-  }
-
-  private static boolean areBrokersActive(SimulatedCluster cluster) {
-    return cluster.getBrokerNodes().stream()
-        .allMatch(node -> {
-          Broker registration = cluster.getHistory().getLatestImage().getBroker(node.getId());
-          SimulatedBroker broker = cluster.findBroker(node.getId());
-          return registration != null
-              && broker != null
-              && registration.isActive()
-              && registration.epoch() == broker.getBrokerEpoch();
-        });
-  }
-
-  private static boolean isReplicated(SimulatedCluster cluster, RecordTracker tracker) {
-    Partition partition = cluster.getPartition(tracker);
-    return !partition.isReassigning()
-        && Arrays.stream(partition.replicas())
-            .allMatch(brokerId -> {
-              PartitionReplica replica = cluster.findReplica(brokerId, tracker.getId());
-              return partition.isInIsr(brokerId)
-                  && replica != null
-                  && replica.getLog().getEndOffset() >= tracker.getEndOffset();
-            });
-  }
-
-  private static void waitUntil(
-      SimulatedCluster cluster, String description, BooleanSupplier condition) {
-    if (!cluster.runUntil(condition, PROGRESS_TIMEOUT_MS)) {
-      throw new IllegalStateException(
-          "Progress: expected that %s within %d ms%n%s%n%s"
-              .formatted(
-                  description,
-                  PROGRESS_TIMEOUT_MS,
-                  cluster.getTrackers().stream().map(cluster::getPartition).toList(),
-                  cluster.getQuorum().describeNodes()));
     }
   }
 }
