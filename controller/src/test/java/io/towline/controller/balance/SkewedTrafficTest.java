@@ -52,6 +52,11 @@ class SkewedTrafficTest {
     cluster.startBrokers(12, 16);
     expectedIds.addAll(cluster.liveIds);
     finishStep("grow");
+    var sizesBytes =
+        cluster.getStatus().brokers().stream()
+            .mapToLong(broker -> broker.usage().sizeBytes())
+            .summaryStatistics();
+    assertThat(sizesBytes.getMax() / sizesBytes.getAverage()).isLessThan(1.1);
     IntStream.range(10, 16).forEach(cluster.cordonedIds::add);
     expectedIds.removeAll(cluster.cordonedIds);
     finishStep("drain");

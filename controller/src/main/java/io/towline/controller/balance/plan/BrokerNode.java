@@ -18,6 +18,9 @@ final class BrokerNode {
   /** Moves continue to this fraction, so that noise does not start further ones. */
   private static final double PRECISION = 0.04;
 
+  private static final double MAX_RATIO_TO_MEAN = 1.09;
+  private static final double MIN_TOLERANCE = 0.01;
+
   private static final int METRIC_COUNT = Metric.values().length;
 
   final int id;
@@ -38,6 +41,7 @@ final class BrokerNode {
 
   private final long[] loads = new long[METRIC_COUNT];
   private final double[] targets = new double[METRIC_COUNT];
+  private double byteMarginScale = 1;
 
   BrokerNode(
       int id, int index, int rackIndex, BrokerRole role, boolean isTowline, boolean isExempt) {
@@ -70,14 +74,26 @@ final class BrokerNode {
     return loads[metric.getIndex()] - targets[metric.getIndex()];
   }
 
+  /**
+   * Lowers the margins for bytes if the target is above {@code meanBytes}, as in a smaller rack, so
+   * that they end below 10% above the mean. A target that excludes this retains its margins.
+   */
+  void limitByteMargins(double meanBytes) {
+    double tolerance = MAX_RATIO_TO_MEAN * meanBytes / targets[Metric.BYTES.getIndex()] - 1;
+    byteMarginScale = tolerance >= MIN_TOLERANCE ? Math.min(1, tolerance / TOLERANCE) : 1;
+  }
+
   double getTolerance(Metric metric) {
-    return metric.getMargin(
-        targets[metric.getIndex()],
-        metric == Metric.LEADER_TRAFFIC ? TRAFFIC_TOLERANCE : TOLERANCE);
+    return getMargin(metric, metric == Metric.LEADER_TRAFFIC ? TRAFFIC_TOLERANCE : TOLERANCE);
   }
 
   double getPrecision(Metric metric) {
-    return metric.getMargin(targets[metric.getIndex()], PRECISION);
+    return getMargin(metric, PRECISION);
+  }
+
+  private double getMargin(Metric metric, double fraction) {
+    return metric.getMargin(
+        targets[metric.getIndex()], metric == Metric.BYTES ? byteMarginScale * fraction : fraction);
   }
 
   boolean isOverloaded(Metric metric) {

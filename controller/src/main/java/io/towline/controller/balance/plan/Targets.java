@@ -43,6 +43,8 @@ final class Targets {
         setGroupTargets(groups.get(index), metric, shares[index], pinnedLoads);
       }
     }
+    double meanBytes = sumLoads(available, Metric.BYTES) / available.size();
+    available.forEach(broker -> broker.limitByteMargins(meanBytes));
   }
 
   private static double[] computeRackShares(

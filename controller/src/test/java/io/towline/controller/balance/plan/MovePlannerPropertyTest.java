@@ -72,6 +72,15 @@ class MovePlannerPropertyTest {
     assertThat(Arrays.stream(sizesBytes).skip(firstId)).allMatch(size -> size > minRatio * mean);
   }
 
+  /** Racks of 6, 5 and 5 brokers allow no less than 1.067 times the mean. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void staysWithinTenPercentOfTheMeanInSmallerRacks(int seed) {
+    var cluster = new ModelCluster(seed).addBrokers(12, 3).addRandomPartitions(600, 3, 1);
+    cluster.applyPlans();
+    assertBalancedCheaply(cluster.addBrokers(4, 3));
+  }
+
   @ParameterizedTest
   @MethodSource("listSeeds")
   void evacuatesBrokers(int seed) {
