@@ -3,18 +3,23 @@ package io.towline.bench.fleet;
 import io.towline.testkit.Waits;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
@@ -39,6 +44,7 @@ final class ConfigProbes {
   private final Target target;
   private final Threads senders = new Threads();
   private final Map<Integer, Poller> pollersByBrokerId = new ConcurrentHashMap<>();
+  private final Map<Long, Queue<Arrival>> arrivalsByProbe = new ConcurrentSkipListMap<>();
 
   /** The intended send times. Each set is confined to its sender until that has stopped. */
   private final List<TreeSet<Long>> probesBySender =
@@ -49,7 +55,7 @@ final class ConfigProbes {
     if (target.workload.getInt("config.probe.interval.ms") == 0) {
       return;
     }
-    target.admin.createTopics(ProbeConfigs.buildTopics()).all().get();
+    target.createMissingTopics(ProbeConfigs.buildTopics());
     List<Node> brokers = target.listProbedBrokers();
     Threads.runInParallel(
         brokers.size(),
@@ -64,7 +70,6 @@ final class ConfigProbes {
   void stopProbes() throws InterruptedException {
     senders.stopThreads();
     var pollers = List.copyOf(pollersByBrokerId.entrySet());
-    var arrivalsByProbe = new ConcurrentHashMap<Long, Queue<Arrival>>();
     Threads.runInParallel(
         pollers.size(),
         index -> {
@@ -93,6 +98,24 @@ final class ConfigProbes {
                 .sorted(Map.Entry.<Integer, Long>comparingByValue().reversed())
                 .limit(6)
                 .toList());
+  }
+
+  /** Writes a row for each probe: its intended send time, and each broker's latency in ms. */
+  void writeArrivals(Path directory) throws IOException {
+    var lines = new ArrayList<String>();
+    lines.add(formatRow("intended_ms", pollersByBrokerId.keySet().stream().sorted()));
+    arrivalsByProbe.forEach((intendedMs, arrivals) ->
+        lines.add(
+            formatRow(
+                intendedMs,
+                arrivals.stream()
+                    .sorted(Comparator.comparingInt(Arrival::brokerId))
+                    .map(arrival -> arrival.epochMicros / 1000 - intendedMs))));
+    Files.write(Files.createDirectories(directory).resolve("arrivals.csv"), lines);
+  }
+
+  private static String formatRow(Object first, Stream<?> others) {
+    return first + "," + others.map(String::valueOf).collect(Collectors.joining(","));
   }
 
   /** Probes that fall due while a request is in flight share the next request. */
@@ -147,17 +170,17 @@ final class ConfigProbes {
 
   private void printClockOffsets() {
     long maxOffsetMicros = 0;
-    long maxRoundTripMicros = 0;
+    var roundTrips = new LongSummaryStatistics();
     for (Poller poller : pollersByBrokerId.values()) {
       if (poller instanceof RemotePoller remote) {
         ClockOffset offset = remote.getStartOffset();
         maxOffsetMicros = Math.max(maxOffsetMicros, Math.abs(offset.offsetMicros()));
-        maxRoundTripMicros = Math.max(maxRoundTripMicros, offset.roundTripMicros());
+        roundTrips.accept(offset.roundTripMicros());
       }
     }
     System.out.printf(
-        "  largest clock offset: %d us; largest error bound: %d us%n",
-        maxOffsetMicros, maxRoundTripMicros / 2);
+        "  largest clock offset: %d us; largest error bound: %d us; mean least round trip: %.0f us%n",
+        maxOffsetMicros, Math.max(0, roundTrips.getMax() / 2), roundTrips.getAverage());
   }
 
   private ProbeVisibility waitForProbes(int brokerId, Poller poller) {

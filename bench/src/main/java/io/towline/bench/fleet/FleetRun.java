@@ -14,11 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One generator's part of a run. The generator that has phases marks their start and end with
- * topics, between which the other generators produce.
+ * topics, between which the other generators produce. All share the writes to new partitions.
  */
 record FleetRun(Target target, @Nullable LocalNodes nodes, Path directory) {
-  private static final String START_TOPIC = "run-started";
-  private static final String END_TOPIC = "run-ended";
   private static final long POLL_INTERVAL_MS = 500;
 
   void run() throws Exception {
@@ -26,32 +24,55 @@ record FleetRun(Target target, @Nullable LocalNodes nodes, Path directory) {
     boolean hasPhases = !target.workload.getList("phases").isEmpty();
     var windows = new ArrayList<Window>();
     var samplesByName = new TreeMap<String, Samples>();
-    if (hasPhases) {
-      windows.addAll(createPartitions(topics));
-      createMarker(START_TOPIC);
+    if (target.workload.getBoolean("create.topics")) {
+      windows.addAll(createPartitions(topics, hasPhases));
     }
-    waitForMarker(START_TOPIC);
     var faultProbes = new FaultProbes(target, topics, samplesByName);
     var producers = new Producers(target, topics, faultProbes::recordCompletion);
     samplesByName.put("produce", producers.latencies);
     if (hasPhases) {
-      windows.addAll(runPhases(new Phases(target, topics, nodes), samplesByName));
-      createMarker(END_TOPIC);
+      var moveRequests = new Samples();
+      samplesByName.put("move_request", moveRequests);
+      windows.addAll(runPhases(new Phases(target, topics, nodes, moveRequests), samplesByName));
+      createMarker("ended");
     }
-    waitForMarker(END_TOPIC);
+    waitForMarker("ended");
     producers.stopProducers();
     faultProbes.stopProbes();
     RunFiles.writeRun(directory, windows, samplesByName);
     producers.verifyRecords();
   }
 
-  private List<Window> createPartitions(LoadTopics topics) throws Exception {
+  private List<Window> createPartitions(LoadTopics topics, boolean hasPhases) throws Exception {
+    if (!hasPhases) {
+      waitForMarker("created");
+      writePartitions(topics);
+      return List.of();
+    }
     int brokerCount = target.workload.getInt("broker.count");
     Waits.waitUntil(brokerCount + " brokers", () -> target.listBrokers().size() >= brokerCount);
+    var windows = new ArrayList<>(List.of(Window.timeAction("creation", topics::createTopics)));
+    createMarker("created");
+    windows.addAll(writePartitions(topics));
+    return windows;
+  }
+
+  private List<Window> writePartitions(LoadTopics topics) throws Exception {
+    int initialBytes = target.workload.getInt("initial.record.bytes");
     return List.of(
-        Window.timeAction("creation", topics::createTopics),
-        Window.timeAction("first_write", () -> topics.writeRecords(Long.BYTES)),
-        Window.timeAction("upload", topics::writeInitialRecords));
+        Window.timeAction("first_write", () -> writeShare(topics, "written", Long.BYTES)),
+        Window.timeAction("upload", () -> writeShare(topics, "uploaded", initialBytes)));
+  }
+
+  /** Writes to this generator's topics, and waits until every generator has written to its own. */
+  private void writeShare(LoadTopics topics, String marker, int sizeBytes) throws Exception {
+    int generatorIndex = target.workload.getInt("generator.index");
+    int generatorCount = target.workload.getInt("generator.count");
+    topics.writeRecords(sizeBytes, generatorIndex, generatorCount);
+    createMarker(marker + generatorIndex);
+    for (int index = 0; index < generatorCount; index++) {
+      waitForMarker(marker + index);
+    }
   }
 
   private List<Window> runPhases(Phases phases, Map<String, Samples> samplesByName)
@@ -71,6 +92,7 @@ record FleetRun(Target target, @Nullable LocalNodes nodes, Path directory) {
     fencingCheck.stopThreads();
     leaderProbes.stopProbes();
     configProbes.stopProbes();
+    configProbes.writeArrivals(directory);
     samplesByName.put("acknowledged", configProbes.acknowledged);
     samplesByName.put("median_broker", configProbes.medianBroker);
     samplesByName.put("last_broker", configProbes.lastBroker);
@@ -90,14 +112,18 @@ record FleetRun(Target target, @Nullable LocalNodes nodes, Path directory) {
     }
   }
 
-  private void createMarker(String topic) throws ExecutionException, InterruptedException {
-    target.admin.createTopics(List.of(new NewTopic(topic, 1, (short) 3))).all().get();
+  private void createMarker(String name) throws ExecutionException, InterruptedException {
+    target.createMissingTopics(List.of(new NewTopic(getMarkerTopic(name), 1, (short) 3)));
   }
 
-  private void waitForMarker(String topic) throws ExecutionException, InterruptedException {
+  private String getMarkerTopic(String name) {
+    return "run-%s-%s".formatted(directory.getFileName().toString().replace('+', '-'), name);
+  }
+
+  private void waitForMarker(String name) throws ExecutionException, InterruptedException {
     while (true) {
       try {
-        target.admin.describeTopics(List.of(topic)).allTopicNames().get();
+        target.admin.describeTopics(List.of(getMarkerTopic(name))).allTopicNames().get();
         return;
       } catch (ExecutionException e) {
         if (!(e.getCause() instanceof UnknownTopicOrPartitionException)) {

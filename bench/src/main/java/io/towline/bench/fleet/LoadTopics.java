@@ -1,5 +1,7 @@
 package io.towline.bench.fleet;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -13,8 +15,10 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicCollection;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
+import org.apache.kafka.common.Uuid;
 
 /** Numbered topics of equal size. */
 record LoadTopics(Target target, String prefix, int topicCount) {
@@ -50,11 +54,12 @@ record LoadTopics(Target target, String prefix, int topicCount) {
   }
 
   void writeInitialRecords() throws InterruptedException {
-    writeRecords(target.workload.getInt("initial.record.bytes"));
+    writeRecords(
+        target.workload.getInt("initial.record.bytes"), /* shareIndex= */ 0, /* shareCount= */ 1);
   }
 
-  /** Writes one record to every partition. Each writer has its own topics. */
-  void writeRecords(int sizeBytes) throws InterruptedException {
+  /** Writes one record to every partition of one share of the topics. */
+  void writeRecords(int sizeBytes, int shareIndex, int shareCount) throws InterruptedException {
     byte[] value = new byte[sizeBytes];
     new Random(1).nextBytes(value);
     int writerCount = target.workload.getInt("initial.writer.count");
@@ -63,7 +68,9 @@ record LoadTopics(Target target, String prefix, int topicCount) {
         writerIndex -> {
           List<String> names =
               IntStream.iterate(
-                      writerIndex, index -> index < topicCount, index -> index + writerCount)
+                      shareIndex * writerCount + writerIndex,
+                      index -> index < topicCount,
+                      index -> index + writerCount * shareCount)
                   .mapToObj(index -> prefix + index)
                   .toList();
           try (var producer = target.createProducer(Map.of("linger.ms", "20"))) {
@@ -85,15 +92,20 @@ record LoadTopics(Target target, String prefix, int topicCount) {
   Map<TopicPartition, TopicPartitionInfo> describePartitions()
       throws ExecutionException, InterruptedException {
     var partitions = new HashMap<TopicPartition, TopicPartitionInfo>();
+    // By name, the client would ask for 2,000 partitions at a time.
+    var listings = target.admin.listTopics().namesToListings().get();
+    List<Uuid> topicIds =
+        getNames().stream().map(name -> requireNonNull(listings.get(name)).topicId()).toList();
     target
         .admin
-        .describeTopics(getNames())
-        .allTopicNames()
+        .describeTopics(TopicCollection.ofTopicIds(topicIds))
+        .allTopicIds()
         .get()
-        .forEach((name, topic) ->
+        .forEach((_, topic) ->
             topic
                 .partitions()
-                .forEach(info -> partitions.put(new TopicPartition(name, info.partition()), info)));
+                .forEach(info ->
+                    partitions.put(new TopicPartition(topic.name(), info.partition()), info)));
     return partitions;
   }
 }

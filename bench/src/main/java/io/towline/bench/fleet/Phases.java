@@ -15,7 +15,7 @@ import org.apache.kafka.common.config.ConfigResource;
 import org.jspecify.annotations.Nullable;
 
 /** The operations that are timed. Each prepares its input before its window starts. */
-record Phases(Target target, LoadTopics topics, @Nullable LocalNodes nodes) {
+record Phases(Target target, LoadTopics topics, @Nullable LocalNodes nodes, Samples moveRequests) {
   Window runPhase(String name) throws Exception {
     return switch (name) {
       case "steady" ->
@@ -33,7 +33,7 @@ record Phases(Target target, LoadTopics topics, @Nullable LocalNodes nodes) {
   }
 
   private Window runRebalance(String name) throws Exception {
-    var reassignments = new Reassignments(target, topics);
+    var reassignments = new Reassignments(target, topics, moveRequests);
     var moves = reassignments.planMoves(target.workload.getInt("move.count"));
     return Window.timeAction(name, () -> reassignments.executeMoves(moves));
   }
@@ -44,7 +44,7 @@ record Phases(Target target, LoadTopics topics, @Nullable LocalNodes nodes) {
             .limit(target.workload.getInt("move.concurrency"))
             .toList();
     try {
-      var reassignments = new Reassignments(target, topics);
+      var reassignments = new Reassignments(target, topics, moveRequests);
       var moves = reassignments.planMoves(target.workload.getInt("move.count"));
       return Window.timeAction(name, () -> reassignments.executeMoves(moves, admins));
     } finally {
@@ -83,7 +83,7 @@ record Phases(Target target, LoadTopics topics, @Nullable LocalNodes nodes) {
   }
 
   private Window runElection(String name) throws Exception {
-    var reassignments = new Reassignments(target, topics);
+    var reassignments = new Reassignments(target, topics, moveRequests);
     var rotations = reassignments.planRotations();
     reassignments.executeMoves(rotations);
     pauseBetweenPhases();

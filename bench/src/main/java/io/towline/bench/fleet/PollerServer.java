@@ -20,7 +20,7 @@ import org.apache.kafka.common.utils.Utils;
 public final class PollerServer {
   static final int READ_CLOCK = 1;
   static final int READ_OBSERVATIONS = 2;
-  private static final int POLL_INTERVAL_MS = 2;
+  private static final int POLL_INTERVAL_MS = Integer.getInteger("poll.interval.ms", 2);
 
   private PollerServer() {}
 

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.apache.kafka.clients.admin.Admin;
@@ -18,8 +19,12 @@ import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 
-/** Plans and executes changes of replica lists. */
-record Reassignments(Target target, LoadTopics topics) {
+/**
+ * Plans and executes changes of replica lists.
+ *
+ * @param requestTimes gets the time of each request, from the end of its client's previous one
+ */
+record Reassignments(Target target, LoadTopics topics, Samples requestTimes) {
   private static final int MOVES_PER_REQUEST = 1000;
 
   /** Listing every move in each poll would load the controller more than the moves do. */
@@ -77,9 +82,16 @@ record Reassignments(Target target, LoadTopics topics) {
   void executeMoves(List<Move> moves, List<Admin> admins)
       throws ExecutionException, InterruptedException {
     var responses = new ArrayList<KafkaFuture<Void>>();
+    List<AtomicLong> startTimesMs =
+        admins.stream().map(_ -> new AtomicLong(System.currentTimeMillis())).toList();
     for (List<Move> chunk :
         moves.stream().gather(Gatherers.windowFixed(MOVES_PER_REQUEST)).toList()) {
-      responses.add(sendMoves(admins.get(responses.size() % admins.size()), chunk));
+      int adminIndex = responses.size() % admins.size();
+      AtomicLong startMs = startTimesMs.get(adminIndex);
+      responses.add(
+          sendMoves(admins.get(adminIndex), chunk)
+              .whenComplete((_, _) ->
+                  requestTimes.addCompletion(startMs.getAndSet(System.currentTimeMillis()))));
     }
     for (KafkaFuture<Void> response : responses) {
       response.get();

@@ -55,7 +55,7 @@ record ScheduledActions(Target target, Path runDirectory) {
   private void runRebalance(long startMs) throws Exception {
     Threads.sleepUntil(startMs - PLANNING_MS);
     var topics = new LoadTopics(target, "fleet-", target.workload.getInt("topic.count"));
-    var reassignments = new Reassignments(target, topics);
+    var reassignments = new Reassignments(target, topics, new Samples());
     var moves = reassignments.planMoves(target.workload.getInt("move.count"));
     Threads.sleepUntil(startMs);
     var _ = Window.timeAction("rebalance", () -> reassignments.executeMoves(moves));

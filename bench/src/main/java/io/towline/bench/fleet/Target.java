@@ -13,9 +13,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.utils.Utils;
@@ -74,6 +76,19 @@ final class Target implements AutoCloseable {
   WireConnection openConnection(Node broker, Duration timeout) throws IOException {
     return new WireConnection(
         new InetSocketAddress(broker.host(), broker.port()), timeout, credentials);
+  }
+
+  /** Creates those of {@code topics} that an earlier run on this cluster has not created. */
+  void createMissingTopics(List<NewTopic> topics) throws ExecutionException, InterruptedException {
+    for (var result : admin.createTopics(topics).values().values()) {
+      try {
+        result.get();
+      } catch (ExecutionException e) {
+        if (!(e.getCause() instanceof TopicExistsException)) {
+          throw e;
+        }
+      }
+    }
   }
 
   /** Returns the unfenced brokers. */
