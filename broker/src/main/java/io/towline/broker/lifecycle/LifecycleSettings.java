@@ -15,7 +15,7 @@ public final class LifecycleSettings {
       Setting.defineDuration(
           "initial.broker.registration.timeout.ms",
           60_000,
-          "How long a starting broker tries to register before it exits.");
+          "How long a starting broker tries to register before it exits. It does not exit while a Towline controller is fencing its previous process.");
   public static final Setting<Boolean> CONTROLLED_SHUTDOWN_ENABLE =
       Setting.defineBoolean(
           "controlled.shutdown.enable",

@@ -73,9 +73,8 @@ public final class Registrar {
   /** The attempts of one registration, of which one is in flight at a time. */
   private final class Registration {
     private final Supplier<MetadataView> metadata;
-    private final long deadlineMs =
-        link.getNowMs() + config.get(LifecycleSettings.REGISTRATION_TIMEOUT_MS);
     private final CompletableFuture<Long> epoch = new CompletableFuture<>();
+    private long deadlineMs = computeDeadlineMs();
     private BrokerRegistrationRequest request;
     private ErrorCode previousError = ErrorCode.NONE;
 
@@ -103,6 +102,10 @@ public final class Registrar {
 
     private void handleResponse(BrokerRegistrationResponse response) {
       ErrorCode error = ErrorCode.forCode(response.errorCode());
+      if (error == ErrorCode.BROKER_NOT_AVAILABLE) {
+        // The fence of a whole zone can take longer than the timeout.
+        deadlineMs = computeDeadlineMs();
+      }
       if (error == ErrorCode.NONE) {
         LOG.info(
             "Registered broker {} with epoch {} (previous epoch {})",
@@ -148,6 +151,10 @@ public final class Registrar {
     }
   }
 
+  private long computeDeadlineMs() {
+    return link.getNowMs() + config.get(LifecycleSettings.REGISTRATION_TIMEOUT_MS);
+  }
+
   private BrokerRegistrationRequest createRequest(
       Uuid incarnationId, List<Uuid> directoryIds, long previousEpoch) {
     return new BrokerRegistrationRequest(
@@ -168,6 +175,7 @@ public final class Registrar {
         + switch (error) {
           case DUPLICATE_BROKER_REGISTRATION ->
               "another process has this node.id, or the lease of the previous one has not expired yet";
+          case BROKER_NOT_AVAILABLE -> "the controller is still fencing the previous process";
           case STALE_BROKER_EPOCH ->
               "this broker has not yet fetched the metadata with its previous registration";
           case INCONSISTENT_CLUSTER_ID ->

@@ -60,6 +60,20 @@ final class RegistrarTest {
   }
 
   @Test
+  void timesOutOnlyAfterThePreviousProcessIsFenced() {
+    for (int elapsedMs = 0; elapsedMs < 70_000; elapsedMs += 100) {
+      answerRegistration(ErrorCode.BROKER_NOT_AVAILABLE);
+    }
+    assertThat(registration).isNotDone();
+
+    while (!registration.isDone()) {
+      answerRegistration(ErrorCode.DUPLICATE_BROKER_REGISTRATION);
+    }
+    assertThat(link.getNowMs()).isGreaterThan(120_000);
+    assertThat(registration.exceptionNow()).isInstanceOf(BrokerStartException.class);
+  }
+
+  @Test
   void failsImmediatelyOnAnotherCluster() {
     answerRegistration(ErrorCode.INCONSISTENT_CLUSTER_ID);
     assertThat(registration.exceptionNow())

@@ -12,6 +12,7 @@ import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.acl.AclOperation;
+import io.towline.protocol.extension.IncarnationIds;
 import io.towline.protocol.extension.RegistrationOrder;
 import io.towline.protocol.message.cluster.BrokerRegistrationRequest;
 import io.towline.protocol.message.cluster.BrokerRegistrationResponse;
@@ -145,6 +146,11 @@ public final class BrokerRegistrationHandler
     if (previous != null
         && !previous.incarnationId().equals(request.incarnationId())
         && (sessions.hasLease(previous, nowMs) || !previous.isFenced())) {
+      if (!sessions.hasLease(previous, nowMs)
+          && IncarnationIds.isFromTowline(request.incarnationId())) {
+        throw new ApiException(
+            ErrorCode.BROKER_NOT_AVAILABLE, "its previous process is not fenced yet");
+      }
       throw new ApiException(
           ErrorCode.DUPLICATE_BROKER_REGISTRATION, "another process holds the lease of this id");
     }

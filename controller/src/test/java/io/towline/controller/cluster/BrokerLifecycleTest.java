@@ -208,6 +208,21 @@ class BrokerLifecycleTest {
   }
 
   @Test
+  void tellsATowlineBrokerThatItsPreviousProcessAwaitsTheFence() {
+    BrokerRegistrationRequestBuilder towline =
+        controller
+            .beginRegistration(1)
+            .setPreviousBrokerEpoch(controller.getBroker(1).epoch())
+            .setIncarnationId(IncarnationIds.generateWithLeases(new SplittableRandom(1)));
+    assertThat(register(towline)).isEqualTo(ErrorCode.DUPLICATE_BROKER_REGISTRATION);
+
+    controller.pause(10_000);
+    assertThat(register(towline)).isEqualTo(ErrorCode.BROKER_NOT_AVAILABLE);
+    controller.runFor(10_000, 2, 3);
+    assertThat(register(towline)).isEqualTo(ErrorCode.NONE);
+  }
+
+  @Test
   void renewsALeaseWhenTheHeartbeatArrives() {
     controller.pause(8_000);
     BrokerHeartbeatRequest heartbeat = controller.beginHeartbeat(1).build();

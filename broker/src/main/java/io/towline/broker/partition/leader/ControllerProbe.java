@@ -34,10 +34,16 @@ import java.util.function.Function;
  * block.
  */
 record ControllerProbe(LocalBroker broker, ControllerChannel controller) {
+  /** Calls back, on any thread, with the result on each of its claims. */
+  interface Verifier {
+    void verifyClaims(
+        List<LeadershipClaim> claims, Consumer<Function<LeadershipClaim, CheckResult>> callback);
+  }
+
   /** The controller paces a request of 1,000 partitions as bulk work. */
   static final int MAX_CLAIM_COUNT = 999;
 
-  /** Calls back, on any thread, with the result on each of {@code claims}. */
+  /** A {@link Verifier} that names each claim to the controller. */
   void verifyClaims(
       List<LeadershipClaim> claims, Consumer<Function<LeadershipClaim, CheckResult>> callback) {
     if (PeerCapabilities.hasOnlyTowlineControllers(broker.getImage().cluster())) {
@@ -58,6 +64,28 @@ record ControllerProbe(LocalBroker broker, ControllerChannel controller) {
             callback.accept(_ -> CheckResult.UNKNOWN);
           }
         });
+  }
+
+  /**
+   * Decides the claims that were made before this call by an image that has reached the read index.
+   * Unlike a probe, that gives no result while this broker's metadata lags.
+   */
+  void verifyImage(Consumer<Function<LeadershipClaim, CheckResult>> callback) {
+    Futures.handleResult(
+        broker.confirmMetadata(),
+        (isCurrent, _) ->
+            callback.accept(claim -> {
+              if (!Objects.equals(isCurrent, true)) {
+                return CheckResult.UNKNOWN;
+              }
+              PartitionId id = claim.replica().getId();
+              Partition partition = broker.getImage().getPartition(id.topicId(), id.index());
+              return partition != null
+                      && partition.leader() == broker.getId()
+                      && partition.leaderEpoch() == claim.leaderEpoch()
+                  ? CheckResult.SUPPORTED
+                  : CheckResult.REFUTED;
+            }));
   }
 
   private void sendProbe(

@@ -6,6 +6,7 @@ import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.leader.LeadershipClaim.CheckResult;
 import io.towline.config.concurrent.Scheduler;
 import io.towline.node.ControllerChannel;
+import io.towline.node.PeerCapabilities;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -34,13 +35,21 @@ public final class LeadershipConfirmer {
 
   private static final long CHECK_INTERVAL_MS = 20;
 
+  /**
+   * A larger call uses the read index, which costs the controller the same for any number of
+   * partitions. See journal/bugs/replication/R-201-confirmations-saturate-controller.md.
+   */
+  private static final int MAX_PROBED_REPLICA_COUNT = 100;
+
   /** One call of {@link #confirm}. */
   private static final class Call {
     final Map<PartitionReplica, Integer> confirmedEpochs = new HashMap<>();
     final Consumer<ConfirmedLeaders> callback;
+    final Source controller;
     int pendingCount = 1;
 
-    Call(Consumer<ConfirmedLeaders> callback) {
+    Call(Source controller, Consumer<ConfirmedLeaders> callback) {
+      this.controller = controller;
       this.callback = callback;
     }
 
@@ -72,7 +81,9 @@ public final class LeadershipConfirmer {
   }
 
   private final Scheduler scheduler;
-  private final ControllerSource controller;
+  private final LocalBroker broker;
+  private final Source probes;
+  private final Source readIndex;
 
   /** A source for each session of a follower, the newest last. */
   private final Map<Integer, List<FollowerSource>> followers = new HashMap<>();
@@ -82,7 +93,11 @@ public final class LeadershipConfirmer {
 
   public LeadershipConfirmer(LocalBroker broker, ControllerChannel channel) {
     scheduler = broker.getScheduler();
-    controller = new ControllerSource(new ControllerProbe(broker, channel));
+    this.broker = broker;
+    var probe = new ControllerProbe(broker, channel);
+    probes = new ControllerSource(ControllerProbe.MAX_CLAIM_COUNT, probe::verifyClaims);
+    readIndex =
+        new ControllerSource(Integer.MAX_VALUE, (_, callback) -> probe.verifyImage(callback));
   }
 
   /**
@@ -93,7 +108,13 @@ public final class LeadershipConfirmer {
    */
   public void confirm(
       Set<PartitionReplica> replicas, Executor executor, Consumer<ConfirmedLeaders> callback) {
-    var call = new Call(result -> executor.execute(() -> callback.accept(result)));
+    boolean usesReadIndex =
+        replicas.size() > MAX_PROBED_REPLICA_COUNT
+            && PeerCapabilities.hasOnlyTowlineControllers(broker.getImage().cluster());
+    var call =
+        new Call(
+            usesReadIndex ? readIndex : probes,
+            result -> executor.execute(() -> callback.accept(result)));
     scheduler.execute(() -> {
       for (PartitionReplica replica : replicas) {
         LeadershipClaim claim = replica.getLeadership().createClaim();
@@ -169,7 +190,7 @@ public final class LeadershipConfirmer {
   private void askController(Query query) {
     if (!query.usesController) {
       query.usesController = true;
-      controller.enqueue(query);
+      query.call.controller.enqueue(query);
     }
   }
 
@@ -306,17 +327,17 @@ public final class LeadershipConfirmer {
   }
 
   private final class ControllerSource extends Source {
-    private final ControllerProbe probe;
+    private final ControllerProbe.Verifier verifier;
 
-    ControllerSource(ControllerProbe probe) {
-      super(ControllerProbe.MAX_CLAIM_COUNT);
-      this.probe = probe;
+    ControllerSource(int maxRoundSize, ControllerProbe.Verifier verifier) {
+      super(maxRoundSize);
+      this.verifier = verifier;
     }
 
     @Override
     void requestResults(
         List<Query> round, Consumer<Function<LeadershipClaim, CheckResult>> callback) {
-      probe.verifyClaims(round.stream().map(query -> query.claim).toList(), callback);
+      verifier.verifyClaims(round.stream().map(query -> query.claim).toList(), callback);
     }
 
     @Override
