@@ -8,4 +8,8 @@ Fixed.
 
 **Fix.** Before it finishes an upload, a broker reads the metadata. It discards the upload if it no longer leads, or if a copy has its first record. `TieredStorageTest.finishesOneCopyWhenTheLeaderChangesDuringAnUpload` covers it.
 
-**What remains.** The check and the write are two steps. A former leader's write would have to be delayed past its successor's check, and the two segments would have to end at different offsets. Towline leaders read every record even then.
+The check and the write are two steps, and a write can be delayed between them. So a copy that is finished after a longer one is withdrawn, by its uploader or by a Towline leader:
+one batch repeats the longer copy's state, which stock accepts, and starts the shorter one's deletion. `StockLeaderRepairTest` covers that on a stock leader.
+
+**The interval.** Between the delayed write and the withdrawal, a stock leader can still give that error. The uploader withdraws its copy as soon as it reads its own write.
+The topic has no conditional write. By its source, a deposed stock leader's write has the same effect and is never withdrawn; that was not run.
