@@ -14,6 +14,8 @@ A model held each acknowledged record. After each step, librdkafka read all of t
 | [D-204](../bugs/migration/D-204-stock-skips-uploads-after-enabling-again.md) | Enabling tiered storage again under a stock leader | Yes | Open in stock |
 | [D-205](../bugs/storage/D-205-late-write-outlives-topic.md) | A store that completes a write after more than four copy timeouts | Not run | Open |
 
+The states are those at the end of this check. The later fixes in each bug's file have had no independent test.
+
 ## Without a find
 
 - 32 random steps of swaps, rollbacks, kills, moves and DeleteRecords in mixed clusters, with transactions that span segments.

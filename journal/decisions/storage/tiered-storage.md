@@ -32,7 +32,7 @@ Stock's data leader deletes the objects, once, as it removes its replica. Towlin
 
 ## Transactions
 
-The log's own list of aborted transactions is not used for remote records, since a rebuilt state lacks those that began before the local start. The next segment's transaction index is not used either: see [D-180](../../bugs/migration/D-180-stock-discards-remote-snapshot.md).
+The log's own list of aborted transactions is not used for remote records, since a rebuilt state lacks those that began before the local start. The next segment's transaction index is not used either: see [D-180](../../bugs/migration/D-180-stock-discards-remote-snapshot.md). No index is trusted without a check: see [D-201](../../bugs/storage/D-201-damaged-remote-index.md).
 
 ## Stores
 
@@ -48,17 +48,33 @@ Chunks evicted the indexes that located them, so the two now have separate budge
 
 `bench/tiered` delays each call of the directory store by 30 ms. The bound that this sets is threads x bytes per call / 30 ms: 2,133 MiB/s for 32 threads and chunks of 2 MiB, and 1,067 MiB/s for stock with as many threads and the consumer's 1 MiB per partition.
 
-Three runs at c0094bbd on an idle machine with 32 cores gave:
+All figures are from an idle machine with 32 cores. `bench/tiered DIRECTORY catch-up 4` at 5e445bc5, alternating with stock 4.4.0 on 32 reader threads:
 
-| Measure | Runs |
+| Measure | Towline | Stock |
+|---|---|---|
+| Catch-up of 32 partitions, MiB/s | 1,294, 1,373, 1,283 | 356, 365, 350 |
+| Produce p99 when quiet, ms | 3.90, 2.97, 4.49 | 2.19, 2.02, 2.67 |
+| Produce p99 during the catch-up, ms | 7.23, 6.21, 7.84 | 17.50, 19.15, 17.91 |
+| Their ratio, with a target of 2 | 1.85, **2.09**, 1.75 | 8.0, 9.5, 6.7 |
+
+The ratio was first 2.1 to 3.2, with the producer in the consumers' JVM. That guess at the cause was wrong: from its own JVM, one run at 812733ae gave 11.50 ms against 3.26, or 3.5.
+The broker's collection log showed a marking cycle every 0.4 s. With its header, a chunk of 2 MiB was a humongous object that took a region of 4 MiB, so the cache also used twice its budget.
+
+| Option | Outcome on four busy cores |
 |---|---|
-| Catch-up of 32 partitions, MiB/s | 1,419, 1,434, 1,413 |
-| Produce p99 when quiet, ms | 4.9, 4.2, 5.2 |
-| Produce p99 during the catch-up, ms | 15.8, 10.1, 10.7 |
-| Move of 3 GiB of which 5.7% is local, s | 0.90, 0.89, 0.54 |
-| The same at a throttle of 100 MiB/s, s. Without tiering, that rate allows no less than 30 | 1.38, 1.40, 1.39 |
+| Chunks of 2 MiB less 64 bytes, whose arrays are reused when the store responds | A young collection every 0.4 s, of 8 to 23 ms. The pool could not hold the arrays of all running reads |
+| **The same, with the array reserved at the request, which has just evicted one** | A young collection every 1.7 s, of 2 to 3 ms, and no marking |
+| Reference counts | Not built: a poll drops its plans without notice. A reader pins a chunk only for each access |
 
-The p99 misses its target of twice the quiet one, and has not been profiled. The producer shares its JVM with the consumers, which is the first thing to rule out.
-Stock's runs in that series did not finish: the benchmark wrote before the leaders existed, and stock then refused each partition's first batch as out of order.
+The remaining rise has not been profiled. The median also rises by 0.7 ms, and stock's by 0.3.
+
+One run each of `drain 8` and `drain-untiered 8` at 812733ae moved 8 GiB in 16 partitions:
+
+| Throttle | 5.5% local | Without tiering | Ratio |
+|---|---|---|---|
+| None | 0.87 s | 11.20 s | 12.9 |
+| 273 MiB/s | 1.32 s | 29.85 s | 22.6 |
+
+Much of the tiered time is fixed: 3 GiB took 0.54 to 0.90 s at c0094bbd. So the ratio is lower for a smaller broker. A throttle's initial burst lifts it above the 18 that the bytes allow.
 
 The directory store first refused to start without its directory. The fault harness restarted a broker during an outage, which then stopped producers too. Each call now checks the directory.

@@ -32,8 +32,9 @@ public final class NodeSettings {
           .map(Path::of);
 
   /**
-   * Off until share groups have been tested independently: see
-   * journal/decisions/coordinators/share-groups.md.
+   * Enables tiered storage, with which a move copies only local records. Off until produce p99
+   * beside remote reads meets its target in every run: see
+   * journal/decisions/storage/tiered-storage.md.
    */
   public static final Setting<Boolean> UNSTABLE_API_VERSIONS_ENABLE =
       Setting.defineBoolean(
