@@ -18,7 +18,8 @@ def start_tiered_cluster(release, broker_kinds):
             f"remote.log.storage.manager.class.path={plugin_jar}", f"rsm.config.directory={store}", "remote.log.metadata.manager.listener.name=INTERNAL",
             metadata_prefix + "num.partitions=1", metadata_prefix + "replication.factor=1", metadata_prefix + "min.isr=1",
             "transaction.state.log.num.partitions=1", "transaction.state.log.replication.factor=1", "transaction.state.log.min.isr=1",
-            "remote.log.manager.task.interval.ms=300", "log.retention.check.interval.ms=300", "log.initial.task.delay.ms=0"]) as cluster:
+            "remote.log.manager.task.interval.ms=300", "log.retention.check.interval.ms=300", "log.initial.task.delay.ms=0",
+            "auto.leader.rebalance.enable=false"]) as cluster:
         yield cluster, pathlib.Path(store)
 
 
