@@ -1,7 +1,8 @@
-"""Cases for clusters that mix stock and Towline nodes. Each returns (has_bug, verdict)."""
+"""Cases for clusters of stock nodes, Towline nodes or both. Each returns (has_bug, description)."""
 import fcntl, traceback
 from harness import *
 from tiered import *
+from voters import *
 
 CASES = {}
 
@@ -339,14 +340,39 @@ def check_stock_skips_uploads_after_enabling_again():
         return names.get(0) != "first", f"a Fetch at offset 0 returned {names} and error_code={error_code}"
 
 
+@register_case
+def check_replaced_and_restored_of_three():
+    """Of three voters, one has a new disk, one a restored volume, and one lags: the shorter log is elected. CONTROL=1 restores nothing."""
+    with Cluster(RELEASE if IS_STOCK else TOWLINE, [TOWLINE] * 3, []) as cluster:
+        wait_for_voters(cluster)
+        commit_retention(cluster, OLD_RETENTION_MS)
+        time.sleep(2)
+        leader_id = wait_for_voters(cluster)
+        restored_id, lagging_id = [node_id for node_id in cluster.controller_ids if node_id != leader_id]
+        copy_volume(cluster, restored_id)
+        cluster.kill_nodes(lagging_id)
+        commit_retention(cluster, NEW_RETENTION_MS)
+        cut_power(cluster, leader_id, restored_id)
+        shutil.rmtree(cluster.nodes[leader_id].log_directories[0])
+        cluster.format_node(leader_id)
+        if not IS_CONTROL:
+            restore_volume(cluster, restored_id)
+        cluster.start_nodes(*cluster.controller_ids)
+        if not poll_until(cluster.find_quorum_leader, 65):
+            return False, "the quorum waits, and has elected no outdated log"
+        time.sleep(10)
+        value = read_retention(cluster)
+        return value != NEW_RETENTION_MS, f"log.retention.ms={value} on the leader, and {NEW_RETENTION_MS} was acknowledged"
+
+
 def run_case(name):
     try:
-        has_bug, verdict = CASES[name]()
+        has_bug, description = CASES[name]()
     except Exception as error:
         traceback.print_exc()
         print(f"HARNESS ERROR: {error}")
         return 2
-    print(f"{'BUG' if has_bug else 'OK'}: {verdict}")
+    print(f"{'BUG' if has_bug else 'OK'}: {description}")
     return int(has_bug)
 
 
