@@ -104,6 +104,14 @@ class ArchitectureTest {
   }
 
   @Test
+  void hasNoRepeatedClassName() {
+    assertThat(shippedClasses.stream().filter(JavaClass::isTopLevelClass))
+        .extracting(JavaClass::getSimpleName)
+        .filteredOn(name -> !name.equals("package-info"))
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
   void keepsTheWriteAheadLogInsideStorage() {
     noClasses()
         .that()

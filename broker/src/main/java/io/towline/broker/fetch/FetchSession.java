@@ -43,7 +43,7 @@ final class FetchSession implements FollowerSession {
   private static final long SHORT_POLL_PERIOD_MS = 1_000;
 
   /**
-   * A review of {@code outsideIsr} at every request would saturate the leaders when a rack returns.
+   * A check of {@code outsideIsr} at every request would saturate the leaders when a rack returns.
    */
   private static final long OUTSIDE_ISR_CHECK_INTERVAL_MS = 200;
 
@@ -88,7 +88,7 @@ final class FetchSession implements FollowerSession {
   @GuardedBy("this")
   private Set<SessionEntry> joining = new LinkedHashSet<>();
 
-  /** A follower's entries that wait outside their ISR, whose leaders review them periodically. */
+  /** A follower's entries that wait outside their ISR, whose leaders check them periodically. */
   @GuardedBy("this")
   private Set<SessionEntry> outsideIsr = new LinkedHashSet<>();
 

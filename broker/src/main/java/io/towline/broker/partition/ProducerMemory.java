@@ -9,7 +9,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a quarter of the producer state's memory free, at the cost of expired producers, and then
- * of the partitions that hold the most. If the pool fills between two reviews, the partition that
+ * of the partitions that hold the most. If the pool fills between two checks, the partition that
  * grows evicts its own entries.
  *
  * <p>Open and aborted transactions cannot be evicted. Once they take half of the pool, the
@@ -19,7 +19,7 @@ public final class ProducerMemory {
   private static final Logger LOG = LoggerFactory.getLogger(ProducerMemory.class);
   private static final long WARNING_INTERVAL_MS = 60_000;
 
-  /** A review visits every replica, and only releases memory while little is in use. */
+  /** A check visits every replica, and only releases memory while little is in use. */
   private static final long LOW_USAGE_CHECK_INTERVAL_MS = 30_000;
 
   private final Replicas replicas;
@@ -39,7 +39,7 @@ public final class ProducerMemory {
     if (isUsageLow && nowMs < nextLowUsageCheckMs) {
       return;
     }
-    // A review that follows high usage may have to lift the limit on transactions.
+    // A check that follows high usage may have to lift the limit on transactions.
     nextLowUsageCheckMs = isUsageLow ? nowMs + LOW_USAGE_CHECK_INTERVAL_MS : Long.MIN_VALUE;
     long usedBytes = Arrays.stream(mapProducers(ProducerStates::getSizeBytes)).sum();
     long[] transactionSizes =

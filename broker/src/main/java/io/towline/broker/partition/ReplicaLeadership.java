@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Connects the {@link LeaderRole} of one {@link PartitionReplica} to the controller and to the
- * broker's periodic reviews: ISR changes, confirmations and the {@code acks=1} backlog.
- * Thread-safe, by the replica's lock.
+ * broker's periodic checks: ISR changes, confirmations and the {@code acks=1} backlog. Thread-safe,
+ * by the replica's lock.
  */
 public final class ReplicaLeadership implements LeaderEffects {
   private final PartitionReplica replica;

@@ -274,7 +274,7 @@ public final class ProducerStates {
       evictedPositions.evictDownTo(maxBytes / POSITION_MEMORY_DIVISOR);
       releaseBytes(previousBytes - evictedPositions.estimateBytes());
     }
-    // Removal through an iterator never shrinks the table. The slack avoids a rehash per review.
+    // Removal through an iterator never shrinks the table. The slack avoids a rehash per check.
     entries.trim(entries.size() + entries.size() / 4);
     return sizeBytes;
   }

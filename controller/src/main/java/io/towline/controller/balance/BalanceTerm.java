@@ -179,7 +179,7 @@ final class BalanceTerm {
     scheduler.revertMoves(changes, demand.roles());
   }
 
-  /** Returns the brokers that were above the mean of their rack at the last review. */
+  /** Returns the brokers that were above the mean of their rack at the last check. */
   Set<Integer> getOverloadedIds() {
     return overloadedIds;
   }

@@ -26,7 +26,7 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** A node whose ACLs and credentials are still loading gives no verdict on them. */
+/** A node whose ACLs and credentials are still loading gives no result on them. */
 @Timeout(60)
 final class LoadingSecurityTest {
   private record LoadingAuthorizer(Principal superUser) implements Authorizer {

@@ -429,7 +429,7 @@ class DelayedRequestTest {
   private void assertCommitClosesConnection(WireConnection connection, Client client, long offset) {
     var isClosed = new AtomicBoolean();
     cluster.waitUntil(
-        "the coordinator's verdict",
+        "the coordinator's result",
         () -> {
           try {
             var response = connection.send(createPlainCommit(offset), client.commitVersion);
