@@ -123,6 +123,7 @@ time at which it was written. [docs/](../docs) describes today's product.
 - [One assembly of the broker](decisions/platform/broker-assembly.md)
 - [Broker metrics](decisions/platform/broker-metrics.md)
 - [The build id](decisions/platform/build-id.md)
+- [The clean-up before 0.4.0](decisions/platform/code-structure.md)
 - [Command start-up](decisions/platform/command-start-up.md)
 - [The first rebalance on 18 brokers](decisions/platform/first-rebalance.md)
 - [Codecs generated from annotated records](decisions/platform/generated-codecs.md)
@@ -183,6 +184,7 @@ time at which it was written. [docs/](../docs) describes today's product.
 - [Independent test: producer state, retries, lost segments and racks](checks/producers-and-elections-0.4.0.md)
 - [Promise check](checks/promise-check.md)
 - [Independent test of the relay tree, idle polls and zone failures](checks/relays-0.4.0.md)
+- [Stored formats and input checks of release 0.4.0](checks/release-0.4.0.md)
 - [Independent test of share groups and streams groups](checks/share-and-streams-0.4.0.md)
 - [Independent test of the data path](checks/storage-0.4.0.md)
 - [Independent test of swaps and rollbacks](checks/swap-0.4.0.md)
