@@ -90,6 +90,10 @@ A failover erases them, and that test has one every few seconds. A first attempt
 
 The repetitions cost no record and no sync. No earlier release writes any, and every controller clears the list when it elects. The registration of a stock controller cuts it back to one id.
 
+That does not happen if all controllers are rolled back at once, and stock elects an unverified last leader only from a list of one id. Each rolled-back broker is unverified.
+The first version therefore broke a rollback of a cluster that had been shut down broker by broker. Now a clean shutdown of the last leader writes no repetition.
+After crashes, such a rollback needs an unclean election, as it already did once a second replica had registered. Repeating an id in the ELR instead was rejected, since stock indexes that list by broker.
+
 | Simulated runs | Partitions that needed an operator, before | After | Failed seeds |
 |---|---|---|---|
 | `cascades`, 2,000 seeds with about 5,000 outages | 16 | 11 | 0 |

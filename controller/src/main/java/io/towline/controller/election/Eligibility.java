@@ -189,6 +189,11 @@ final class Eligibility {
 
   /** Repeats the first of {@code brokerIds} for each epoch since the last one that could commit. */
   private int[] appendBlockedEpochs(int[] brokerIds) {
+    // A last leader that has shut down cleanly needs no comparison. If all nodes are then rolled
+    // back to stock at once, stock elects it only as the sole entry.
+    if (brokerIds.length == 1 && current.countBlockedEpochs() == 0 && !hasLeaderFailed()) {
+      return brokerIds;
+    }
     int previousEpoch =
         current.leaderEpoch() - (next.bumpsLeaderEpoch(Partition.NO_LEADER) ? 0 : 1);
     int count = previousEpoch - inputs.findLastCommitEpoch(next.entry, listCompleteReplicas());

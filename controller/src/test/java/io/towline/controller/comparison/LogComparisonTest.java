@@ -196,6 +196,19 @@ class LogComparisonTest {
     assertThat(controller.getPartition("a").lastKnownElr()).isEmpty();
   }
 
+  @Test
+  void lastLeaderThatShutsDownCleanlyStaysTheSoleEntryForAStockController() {
+    registerController(IncarnationIds.generate(new SplittableRandom(1)));
+    controller.killBrokers(1, 2);
+    controller.call(controller.beginHeartbeat(3).setWantShutDown(true).build());
+    controller.killBrokers(3);
+    assertThat(controller.getPartition("a").hasLeader()).isFalse();
+    assertThat(controller.getPartition("a").lastKnownElr()).containsExactly(3);
+
+    startBroker(2, 1, 100, 101);
+    assertThat(controller.getPartition("a").lastKnownElr()).containsExactly(3, 2, 3);
+  }
+
   @ParameterizedTest
   @CsvSource({"false, 2", "true, -1"})
   void onlyTheActiveControllerKnowsBlockedEpochsBesideAStockController(

@@ -105,6 +105,29 @@ class LeaderlessPartitionTest {
     }
   }
 
+  @Test
+  void partitionReturnsOnStockAfterEveryNodeWasShutDownInTurn() throws Exception {
+    try (Cluster cluster = describeCluster(Distribution.TOWLINE).start()) {
+      var topic = TopicFixture.create(cluster, "events");
+      topic.sendRecords(10);
+      topic.waitForIsrSize(3);
+      for (Node broker : cluster.getBrokers()) {
+        broker.terminate();
+        ChildProcess.run(
+                Distribution.TOWLINE.createCommand("checkpoint", broker.getConfigFile().toString()),
+                directory)
+            .requireSuccess();
+      }
+      cluster.getControllers().forEach(Node::terminate);
+
+      cluster.getNodes().forEach(node -> node.start(Distribution.STOCK_4_4));
+
+      cluster.waitUntilServing();
+      topic.waitForIsrSize(3);
+      topic.assertRecords();
+    }
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"STOCK_4_4", "STOCK_4_0"})
   void stockBrokersKeepEveryRecordAfterACrashOfAllAndAVolumeRollback(Distribution distribution)
