@@ -38,3 +38,14 @@ A superseded directory then elected a lagging candidate. It equals a voter that 
   `.dynamicVoterThatReachesNoVoterVotesForARecoveredLog`.
 - **Cost:** An operator's command, if such a voter reaches no majority of its former voters and no leader can be elected without it.
 - **Failed attempt:** 75ae68a6 accepted only `quorum trust`. After `quorum recover --voters` the other voters never voted, which broke the procedure for changed host names (`QuorumRecoveryTest`).
+
+## A copy that runs stock
+
+- **Found by:** an independent test of the promises. A voter was rolled back to stock on a copy of its directory, and committed a change with one other voter. The original and a lagging voter then elected a leader without it.
+- **Cause:** Stock raises no generation.
+- **Fix:** A controller that sees a registration change from Towline to stock raises that node's generation by one (`RollbackObserver`). A directory on which stock did run recovers at its next start anyway, and then takes the wall clock.
+  Storing the registration's time or offset would also cover a replay at start-up. But a wrong clock, or `quorum recover`, would then send healthy voters into recovery.
+- **Tests:** `RollbackObserverTest` and `OutdatedWitnessTest.directoryDoesNotVoteWithAVoterThatSawItsRollback`.
+- **Cost:** A directory that is swapped back must start once before `quorum trust`, or the others take it for superseded.
+- **No fix exists** if the lagging voter was down for the whole time of the copy, or `metadata.version` has no registrations. It and the original then have the disks and messages of a plain restart of both, after which they must elect.
+  Expected to fail: `OutdatedWitnessTest.directoryDoesNotVoteWithAVoterThatMissedItsRollback`.

@@ -11,6 +11,7 @@ import io.towline.controller.cluster.BrokerExitDetector;
 import io.towline.controller.cluster.ClusterSettings;
 import io.towline.controller.cluster.ControllerRegistrar;
 import io.towline.controller.cluster.DescribeControllersHandler;
+import io.towline.controller.cluster.RollbackObserver;
 import io.towline.controller.comparison.NetworkBrokerChannel;
 import io.towline.controller.engine.EngineStatistics;
 import io.towline.controller.engine.RequestOperation;
@@ -187,6 +188,7 @@ public final class ControllerServer implements AutoCloseable {
 
     registrationChannel = new ActiveControllerChannel(link, Integer.toString(identity.nodeId()));
     publisher.addListener(new LogListener());
+    publisher.addListener(new RollbackObserver(raft::supersedeDirectory));
     if (exitDetector != null) {
       publisher.addListener(exitDetector);
     }

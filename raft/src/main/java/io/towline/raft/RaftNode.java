@@ -51,6 +51,12 @@ public interface RaftNode extends ReplicatedLog, RelayedLog, AutoCloseable {
    */
   CompletableFuture<Void> upgradeKraftVersion(int epoch, short version, boolean validateOnly);
 
+  /**
+   * Records that the voter {@code nodeId} may have run on another directory, so that its current
+   * one recovers before it votes with this node.
+   */
+  void supersedeDirectory(int nodeId);
+
   /** Hands leadership over, stops and closes the files. Blocks for a few seconds at most. */
   @Override
   void close();

@@ -34,6 +34,7 @@ import io.towline.raft.core.recovery.Recovery;
 import io.towline.raft.core.runtime.Outbox;
 import io.towline.raft.core.runtime.ReplicaClock;
 import io.towline.raft.core.state.Follower;
+import io.towline.raft.core.state.Generations;
 import io.towline.raft.core.state.Leader;
 import io.towline.raft.core.state.Replica;
 import io.towline.raft.core.state.ReplicaContext;
@@ -218,6 +219,13 @@ public final class RaftCore extends AbstractReplica {
   @Override
   public CompletableFuture<Void> upgradeKraftVersion(int epoch, boolean isValidateOnly) {
     return voterUpdates.upgradeKraftVersion(epoch, isValidateOnly);
+  }
+
+  @Override
+  public void supersedeDirectory(int nodeId) {
+    // The node's next recovery exceeds this value, since it takes the wall clock.
+    Generations generations = context.generations();
+    generations.recordGeneration(nodeId, generations.getGeneration(nodeId) + 1, () -> {});
   }
 
   @Override

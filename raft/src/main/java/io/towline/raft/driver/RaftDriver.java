@@ -381,6 +381,11 @@ public final class RaftDriver implements RaftNode {
   }
 
   @Override
+  public void supersedeDirectory(int nodeId) {
+    raftThread.submit(replica -> replica.supersedeDirectory(nodeId));
+  }
+
+  @Override
   public void close() {
     raftThread.stop();
     peers.close();

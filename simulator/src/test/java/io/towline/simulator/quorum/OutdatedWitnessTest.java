@@ -15,6 +15,7 @@ import io.towline.raft.LogPosition;
 import io.towline.raft.core.model.RecoveryPhase;
 import io.towline.raft.core.wire.QuorumRequests;
 import io.towline.raft.disk.MetadataPaths;
+import io.towline.simulator.check.SafetyViolation;
 import io.towline.simulator.disk.MemoryDisk;
 import io.towline.storage.disk.DiskFile;
 import java.io.IOException;
@@ -178,6 +179,51 @@ class OutdatedWitnessTest {
     leader.start();
     quorum.cluster.startAll();
     quorum.waitForConvergence();
+  }
+
+  @Test
+  void directoryDoesNotVoteWithAVoterThatSawItsRollback() {
+    ScriptedQuorum quorum = restartOriginalAfterARollback(/* isRollbackKnown= */ true);
+    quorum.runFor(20_000);
+    assertThat(quorum.cluster.findLeader()).isNull();
+
+    quorum.cluster.startAll();
+    quorum.waitForConvergence();
+  }
+
+  // Expected to fail: journal/bugs/quorum/Q-012-original-volume-restarts.md
+  @Test
+  void directoryDoesNotVoteWithAVoterThatMissedItsRollback() {
+    ScriptedQuorum quorum = restartOriginalAfterARollback(/* isRollbackKnown= */ false);
+
+    assertThatThrownBy(() -> quorum.runFor(20_000))
+        .isInstanceOf(SafetyViolation.class)
+        .hasMessageContaining("lacks the committed");
+  }
+
+  /** The copy keeps its witness, so that like stock it raises no generation. */
+  private static ScriptedQuorum restartOriginalAfterARollback(boolean isRollbackKnown) {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(3));
+    quorum.waitForConvergence();
+    QuorumNode moved = quorum.getFollowers().getFirst();
+    QuorumNode lagging = quorum.getFollowers().getLast();
+    moved.kill();
+    MemoryDisk.Backup original = moved.createBackup(QuorumNode.METADATA_DIRECTORY);
+    MemoryDisk.Backup originalWitness = moved.createBackup(QuorumNode.WITNESS_DIRECTORY);
+    moved.start();
+    quorum.waitForConvergence();
+    if (isRollbackKnown) {
+      lagging.getHost().submit(replica -> replica.supersedeDirectory(moved.getId()));
+      quorum.runFor(1_000);
+    }
+    lagging.kill();
+    quorum.commitRecord();
+    quorum.cluster.getNodes().forEach(QuorumNode::kill);
+    moved.restore(original);
+    moved.restore(originalWitness);
+    moved.start();
+    lagging.start();
+    return quorum;
   }
 
   @Test

@@ -53,6 +53,9 @@ public interface QuorumReplica {
    */
   CompletableFuture<Void> upgradeKraftVersion(int epoch, boolean isValidateOnly);
 
+  /** Implements {@link io.towline.raft.RaftNode#supersedeDirectory}. Stock has no such record. */
+  default void supersedeDirectory(int nodeId) {}
+
   /** Hands over any leadership and stops campaigning. */
   void beginShutdown();
 

@@ -11,7 +11,8 @@ import java.util.TreeMap;
 /**
  * The latest known generation of each controller. A controller raises its own whenever it recovers,
  * and the voters that answer its survey store that. A directory with a lower generation has been
- * superseded by a copy or a replacement, although it still matches its witness.
+ * superseded by a copy or a replacement, although it still matches its witness. Stock raises none,
+ * so the other voters do at a rollback.
  */
 public final class Generations {
   private static final int MAX_NODE_COUNT = 256;
