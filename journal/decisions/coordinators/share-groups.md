@@ -38,6 +38,12 @@ The first runs reported duplicates among the last records. The benchmark had clo
 - `ShareDifferentialTest` sends about 55 requests to stock and to Towline. It found one difference, the leader epoch of a reset partition, which was a wrong guess of -1.
 - The simulator's `share-groups` scenario passed its first 400 seeds. `PlantedShareBugTest` shows that its rules catch an early confirmation and a skipped record.
   Seed 208 caught a delivery without the round trip, which takes too long to repeat in every build.
+- One round of the fault harness with `--voters 3 --variants SHARE_GROUP --seed 1` had 47 faults, 246,451 confirmed acknowledgements and 19,791 redeliveries, and no violation. Its first run passed
+  although only the Java client had received records. The low count of redeliveries showed [why](../../bugs/transactions/T-146-redirect-starves-share-fetch.md).
+- With `MIXED_BROKERS` and 14 faults, no record was skipped or held twice. 20 were delivered after a confirmed acknowledgement, all by a stock leader that was isolated and deposed.
+- A stock cluster of one controller and three brokers with only default settings was swapped and rolled back, broker by broker, from a program that is not kept. Six share groups, of which three started after the first swap,
+  each got all 18,074 records. An exactly-once streams group counted them correctly, and both tools showed the offsets after each step.
+- An idle node had 66 threads with both features enabled or disabled, and used 4.2 s of CPU time in a minute either way, in one concurrent run on an overloaded machine. The `share-groups` thread starts with its first task.
 - A unit test found that the offsets' expiry asked a share group for its subscriptions, which would have halted the broker after 10 minutes. No system test runs that long.
 - The first swap test expected each start offset to reach the log's end. Stock stores it one write late, and reports the rest as complete records.
 
