@@ -16,6 +16,20 @@ system tests were then read for steps whose outcome legitimately varies. The rea
 Tests whose subject is a response keep the direct call: `ClientCompatibilityTest`, `ForwardedChangeTest`, `ControlPlaneTest` and the expected refusals.
 Three tests that need the topic id keep it too. They have one controller and no fault.
 
+## RandomFaultTest under load
+
+The variant with stock brokers failed in CI at a1cb8fb1, and its logs are gone. The stock and the mixed variant then ran at the same time on four cores, beside builds:
+twice each before the fix, and six times each at 5a053851. Two mixed runs failed, both in a new way. No run met diverged logs; `DivergedLogsTest` provokes them.
+
+| Failure | Cause | Change |
+|---|---|---|
+| `plain-2` stayed offline (CI) | By its offsets, a last leader below the minimum ISR had a diverged tail | The controller [decides that case](../decisions/controller/log-comparison.md#the-last-epoch-that-could-commit) |
+| `reader order` in `compacted-0` (CI) | The checker accepted a gap only if a final read showed the superseding record, and the final reads never ran. Five passing histories, stripped of those reads, gave 0, 3, 25, 545 and 639 such violations. The CI history itself could not be checked | Without final reads, every acknowledged or read record can supersede. The five then violate only `recovery` |
+| `end offset only grows`: 1,907, then 1,857 | A stock leader began its epoch at 1,907 with a high watermark of 1,857. Stock reads that before it checks that it has reached the epoch's start, and a fetch can come in between. Its next reply was 1,907 | Counted, for the first reply of a stock leader's epoch only |
+| Seven records got `UNKNOWN_SERVER_ERROR` | The outage outlasted the retention of 30 s. A stock leader had emptied its log, a Towline replica restarted from that, took over, and could not tell whether the retries were stored. That refusal is [documented](../../docs/design/replication.md#idempotent-producers) | Counted, only for that message, and if stock led the partition between the end of the record's retention and the refusal |
+
+With the new checker, both failed histories pass.
+
 ## What can still fail
 
 - Some tests promise that nothing moves with the default timeouts: `PausedVoterTest`, `StalledDiskTest`, the leader epochs of `ControllerSwapTest`, and
@@ -24,6 +38,7 @@ Three tests that need the topic id keep it too. They have one controller and no 
 - `RandomFaultTest` can meet what remains of [R-8](../bugs/replication/R-008-diverged-tail-wins.md), where no election is safe. It demanded a recovery without an operator there, which no controller can give.
   `DivergenceOperator` now sends the documented unclean election, only after the controller's warning about diverged tails, and fails the run if that warning's own epochs or high watermarks decide the case.
   The run can still fail if the fault also restored a volume and that election takes the wrong tail, or on the waits of R-46 and R-47.
+  An outage of over 2 minutes fails it too, and so would the refusal of a deleted batch's retry if it met `RetryingProducer`.
 
 ## Simulator and unit tests
 

@@ -18,11 +18,8 @@ The `leads-*.md` files have the verdicts on the other suspicions, and [changed-t
 - `mixed/all-stock-brokers-crash` left a partition offline once under load, and passed on an idle machine.
 - `RandomFaultTest` with stock brokers failed once under load: an outage outlasted `delivery.timeout.ms`, and later batches got sequence errors.
 - `RandomFaultTest` failed twice at 07002760, at a load of over 300. One run timed out before each transactional id had been fenced. In the other, all brokers were stopped over 6 s, and a partition
-  stayed offline with diverged logs, which matches R-8. The test is unchanged, and [can still fail that way](../checks/chance-failures.md#what-can-still-fail).
+  stayed offline with diverged logs, which matches R-8. The harness now [applies the remedy](../checks/chance-failures.md#randomfaulttest-under-load) there.
 - After a rollback, a stock controller did not end four reassignments. One all-stock control did not show that, although stock is known to do so after a new target ([check](../checks/relays-0.4.0.md)).
 - Three of a share consumer's acknowledgements got UNKNOWN_SERVER_ERROR in a run with kills and pauses. That was not traced.
 - A delegation-token case of `SecuredClusterTest` timed out once with an authorizer plug-in and a principal builder. That was not traced.
 - T-100 under a stock leader has no expected-to-fail test.
-- `RandomFaultTest` with stock brokers failed at a1cb8fb1 while the reproductions ran beside it, after passing with the same code on an otherwise idle machine. All four brokers were killed, and `plain-2` stayed offline:
-  one replica had epoch 2 from offset 1,640, another had epoch 1 up to 1,649, and the highest saved high watermark was 1,634. That is [R-8](../bugs/replication/R-008-diverged-tail-wins.md).
-  The final reads therefore never ran. The rule `reader order` also failed three times in `compacted-0`, which was not traced. The test is unchanged.

@@ -58,7 +58,7 @@ final class CleanupCheck {
   }
 
   /** Returns whether {@code record} can have reached {@code age} by {@code timeMicros}. */
-  private static boolean isOlderThan(Produced record, Duration age, long timeMicros) {
+  static boolean isOlderThan(Produced record, Duration age, long timeMicros) {
     return timeMicros - record.startMicros()
         >= TimeUnit.MICROSECONDS.convert(age.minus(MAX_CLOCK_SKEW));
   }

@@ -6,6 +6,7 @@ import io.towline.testkit.history.Event.Completion;
 import io.towline.testkit.history.Event.Consumed;
 import io.towline.testkit.history.Event.Produced;
 import io.towline.testkit.history.Event.SequenceFailure;
+import io.towline.testkit.history.Event.UndecidedRetry;
 import io.towline.testkit.history.History;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -55,6 +56,9 @@ final class RecordCheck {
               .getOrDefault(partition.name(), List.of())
               .forEach(check::reportFailure);
         });
+    for (UndecidedRetry retry : history.selectEvents(UndecidedRetry.class)) {
+      report.addWrongAnswer(!origins.mayBeDeletedByStock(retry.record()), "no fatal error", retry);
+    }
     report.addRequiredCount(
         "acknowledged records",
         history.selectEvents(Produced.class).stream().filter(Produced::acknowledged).count());

@@ -1,5 +1,6 @@
 package io.towline.testkit.check;
 
+import io.towline.testkit.history.DataTopic;
 import io.towline.testkit.history.Event.BatchReply;
 import io.towline.testkit.history.Event.Consumed;
 import io.towline.testkit.history.Event.EndOffset;
@@ -7,6 +8,7 @@ import io.towline.testkit.history.Event.Produced;
 import io.towline.testkit.history.Event.Setup;
 import io.towline.testkit.history.Event.StockRefusal;
 import io.towline.testkit.history.History;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -26,6 +28,7 @@ final class RecordOrigins {
   private final boolean areAllBrokersStock;
   private final Set<PartitionEpoch> stockEpochs = new HashSet<>();
   private final Map<String, NavigableMap<Long, Integer>> epochsByPartition = new HashMap<>();
+  private final List<EndOffset> stockLeaderReplies = new ArrayList<>();
   private final Map<String, List<StockRefusal>> refusalsByPartition;
 
   /** These keep their epoch after a refusal, so none explains a duplicate. */
@@ -41,6 +44,7 @@ final class RecordOrigins {
     for (EndOffset reply : history.selectEvents(EndOffset.class)) {
       if (setup.stockBrokerIds().contains(reply.brokerId())) {
         stockEpochs.add(new PartitionEpoch(reply.partition(), reply.leaderEpoch()));
+        stockLeaderReplies.add(reply);
       }
     }
     for (Consumed record : history.selectEvents(Consumed.class)) {
@@ -75,6 +79,19 @@ final class RecordOrigins {
             offset < refusal.endOffset()
                 && record.startMicros() < refusal.timeMicros()
                 && refusal.timeMicros() < record.endMicros());
+  }
+
+  /**
+   * Returns whether a stock broker led the partition of the unanswered {@code record} after its
+   * retention had ended. A Towline replica that then copies that log cannot recognize its retry.
+   */
+  boolean mayBeDeletedByStock(Produced record) {
+    return DataTopic.forPartition(record.partition()).hasRetention()
+        && stockLeaderReplies.stream()
+            .anyMatch(reply ->
+                reply.partition().equals(record.partition())
+                    && reply.startMicros() < record.endMicros()
+                    && CleanupCheck.isOlderThan(record, DataTopic.RETENTION, reply.endMicros()));
   }
 
   private NavigableMap<Long, Integer> getOrCreateEpochsByOffset(String partition) {

@@ -123,6 +123,9 @@ public sealed interface Event {
   /** The client gave {@code record} up after OUT_OF_ORDER_SEQUENCE_NUMBER. */
   record SequenceFailure(Produced record) implements Event {}
 
+  /** The client gave {@code record} up, because its leader could not tell whether it is stored. */
+  record UndecidedRetry(Produced record) implements Event {}
+
   /** A stock leader whose log ended at {@code endOffset} answered OUT_OF_ORDER_SEQUENCE_NUMBER. */
   record StockRefusal(String partition, long producerId, long endOffset, long timeMicros)
       implements Event {}

@@ -213,6 +213,26 @@ class ReportTest {
   }
 
   @Test
+  void allowsOnlyTheFirstEndOffsetOfAStockLeaderToBeLower() {
+    var first = new EndOffset(PLAIN, 105, 3, 0, 20, 21);
+    assertThat(findViolationsWithStockBroker(first, new EndOffset(PLAIN, 105, 3, 1, 22, 23)))
+        .isEmpty();
+    assertThat(findViolationsWithStockBroker(first, new EndOffset(PLAIN, 105, 3, 0, 22, 23)))
+        .containsExactly("end offset only grows");
+    assertThat(findViolationsWithStockBroker(new EndOffset(PLAIN, 101, 3, 0, 20, 21)))
+        .contains("end offset only grows");
+  }
+
+  @Test
+  void allowsAnUndecidedRetryOnlyAfterAStockLeaderCouldDeleteItsRecord() {
+    assertThat(findViolationsOfUndecidedRetry(EXPIRING, 105, 40)).isEmpty();
+    assertThat(findViolationsOfUndecidedRetry(EXPIRING, 105, 20)).containsExactly("no fatal error");
+    assertThat(findViolationsOfUndecidedRetry(EXPIRING, 105, 60)).containsExactly("no fatal error");
+    assertThat(findViolationsOfUndecidedRetry(EXPIRING, 101, 40)).containsExactly("no fatal error");
+    assertThat(findViolationsOfUndecidedRetry(PLAIN, 105, 40)).containsExactly("no fatal error");
+  }
+
+  @Test
   void rejectsOutdatedOffsetOfTowlineCoordinatorBesideStockBrokers() {
     for (int brokerId : List.of(101, -1)) {
       assertThat(
@@ -654,6 +674,16 @@ class ReportTest {
         createFinalRecord(3, 1, 3),
         createFinalRecord(2, 2, 4),
         createLeaderReply(leaderId, 3));
+  }
+
+  /** The record is unanswered for the first 50 s, and {@code leaderId} leads at the given time. */
+  private static Set<String> findViolationsOfUndecidedRetry(
+      String partition, int leaderId, long timeSeconds) {
+    var record = new Produced(partition, 0, 1, "key", false, false, -1, 0, 50 * SECOND);
+    return findViolationsWithStockBroker(
+        record,
+        new Event.UndecidedRetry(record),
+        new EndOffset(partition, leaderId, 3, 1, timeSeconds * SECOND, timeSeconds * SECOND));
   }
 
   /** Here every controller is Towline, and broker 105 is stock. */
