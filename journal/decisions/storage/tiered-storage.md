@@ -44,11 +44,16 @@ The S3 store uses the SDK's Apache client, since the JDK's `HttpURLConnection` k
 A poll holds no data while it waits: it plans again once the cache has the range. Two livelocks followed from that in the simulator, with caches of 20 KB.
 Chunks evicted the indexes that located them, so the two now have separate budgets. A consumer with `fetch.max.wait.ms=0` found its range evicted at each request, so a poll now waits 500 ms for the store, as on stock.
 
+## Fault runs after the repairs for stock leaders
+
+200 seeds of the simulator's `tiered` scenario passed. So did one round of the fault harness with five kinds of fault, and one beside stock brokers with four and without transactions.
+In that round, stock brokers answered `OFFSET_OUT_OF_RANGE` for 122 acknowledged offsets. With only stock brokers it was 435, and both counts include topics without tiering.
+
 ## Measurements
 
 `bench/tiered` delays each call of the directory store by 30 ms. The bound that this sets is threads x bytes per call / 30 ms: 2,133 MiB/s for 32 threads and chunks of 2 MiB, and 1,067 MiB/s for stock with as many threads and the consumer's 1 MiB per partition.
 
-All figures are from an idle machine with 32 cores. `bench/tiered DIRECTORY catch-up 4` at 5e445bc5, alternating with stock 4.4.0 on 32 reader threads:
+Unless stated, the figures are from an idle machine with 32 cores. `bench/tiered DIRECTORY catch-up 4` at 5e445bc5, alternating with stock 4.4.0 on 32 reader threads:
 
 | Measure | Towline | Stock |
 |---|---|---|
@@ -74,6 +79,8 @@ One run each of `drain 8` and `drain-untiered 8` at 812733ae moved 8 GiB in 16 p
 |---|---|---|---|
 | None | 0.87 s | 11.20 s | 12.9 |
 | 273 MiB/s | 1.32 s | 29.85 s | 22.6 |
+
+Two alternating pairs with 4 GiB, 6.2% of it local, on four cores of an overloaded machine at 7d27122e, gave 0.71 and 1.10 s against 8.88 and 8.01 s: ratios of 12.5 and **7.3**. With the throttle, they gave 19.4 and 18.0.
 
 Much of the tiered time is fixed: 3 GiB took 0.54 to 0.90 s at c0094bbd. So the ratio is lower for a smaller broker. A throttle's initial burst lifts it above the 18 that the bytes allow.
 
