@@ -9,4 +9,4 @@
   kafka-python's other connections send no software name, and forwarding without one gave kafkajs duplicates. librdkafka refreshes when it reconnects, so by reading it misses entries once.
 - **Open: another client with the same id lists at the same time.** The coordinator gets the same requests as when one client asks it and the forwarding broker, so no answer is right for both.
 - **Workaround:** Send a Metadata request before a listing, and use distinct client ids.
-- **Expected to fail:** `KnownListingBugsTest.admitsAForwardedListingIfAnotherClientWithTheSameIdHasJustListed`.
+- **Expected to fail:** `KnownListingBugsTest.admitsAForwardedListingIfAnotherClientWithTheSameIdHasJustListed`, and the listing on new connections in that test of `GroupReadTest`.

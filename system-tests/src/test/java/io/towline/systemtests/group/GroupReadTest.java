@@ -1,6 +1,7 @@
 package io.towline.systemtests.group;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.coordinator.GroupCoordinator;
 import io.towline.coordinator.transaction.TransactionCoordinator;
@@ -223,6 +224,11 @@ class GroupReadTest {
         cluster.waitUntil("a listing", () -> addListedIds(connection, topic, listedIds));
       }
       assertThat(listedIds).containsExactlyInAnyOrderElementsOf(ids);
+
+      // Expected to fail: journal/bugs/quorum/Q-181-outdated-broker-list.md
+      List<String> reconnectedIds = listIdsOf(cluster, topic, 101, 102);
+      assertThatThrownBy(() -> assertThat(reconnectedIds).containsAll(ids))
+          .isInstanceOf(AssertionError.class);
 
       assertThat(countBrokers(first)).isEqualTo(3);
       var currentIds = new ArrayList<String>();
