@@ -2,6 +2,7 @@ package io.towline.broker.latency;
 
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.LongStream;
 
 /**
  * Samples the latency of a broker's Produce requests, and compares each interval with the usual
@@ -49,13 +50,22 @@ public final class ProduceLatency {
 
   /** Returns whether {@code peakMs} is over twice the median of the baseline's intervals. */
   public boolean exceedsBaseline(long peakMs) {
-    if (!hasBaseline()) {
-      return false;
-    }
-    long[] sorted =
-        Arrays.copyOf(baselinePeaksMs, (int) Math.min(baselineCount, BASELINE_INTERVAL_COUNT));
-    Arrays.sort(sorted);
-    long medianMs = sorted[sorted.length / 2];
-    return peakMs > medianMs + Math.max(medianMs, MIN_INCREASE_MS);
+    return hasBaseline() && peakMs > computeThresholdMs();
+  }
+
+  /** Returns the fraction of the baseline's own intervals that exceed it, which is below 0.5. */
+  public double computeOutlierFraction() {
+    long thresholdMs = computeThresholdMs();
+    return streamBaseline().mapToInt(peakMs -> peakMs > thresholdMs ? 1 : 0).average().orElse(0);
+  }
+
+  private long computeThresholdMs() {
+    long[] sorted = streamBaseline().sorted().toArray();
+    long medianMs = sorted.length == 0 ? 0 : sorted[sorted.length / 2];
+    return medianMs + Math.max(medianMs, MIN_INCREASE_MS);
+  }
+
+  private LongStream streamBaseline() {
+    return Arrays.stream(baselinePeaksMs).limit(baselineCount);
   }
 }

@@ -109,13 +109,22 @@ public final class CopyPacer {
     if (nowMs >= idleFromMs) {
       setRate(minBytesPerSecond);
     } else if (latency.exceedsBaseline(peakMs)) {
-      setRate(Math.max(minBytesPerSecond, bytesPerSecond / 2));
+      setRate(Math.max(minBytesPerSecond, (long) ((double) bytesPerSecond / computeDivisor())));
     } else if (hasDelayedCopy) {
       setRate((long) Math.ceil((double) bytesPerSecond * INCREASE_FACTOR));
     }
     hasDelayedCopy = false;
     exemptByteCount = Math.min(exemptByteCount, intervalExemptByteCount);
     intervalExemptByteCount = 0;
+  }
+
+  /**
+   * Returns 2, or less if the latency often spikes without copies. Such spikes then cancel only
+   * half of the increases between them, and cannot hold the rate at the minimum.
+   */
+  private double computeDivisor() {
+    double fraction = latency.computeOutlierFraction();
+    return Math.min(2, Math.pow(INCREASE_FACTOR, (1 - fraction) / fraction / 2));
   }
 
   @GuardedBy("this")

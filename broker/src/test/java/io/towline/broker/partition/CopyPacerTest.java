@@ -52,6 +52,14 @@ class CopyPacerTest {
   }
 
   @Test
+  void acceptsSpikesThatAlsoOccurWithoutCopies() {
+    latencyMs = _ -> clock.getNowMs() % 750 == 0 ? 50 : 5;
+    runFor(60, /* isCopying= */ false);
+    runFor(40, /* isCopying= */ true);
+    assertThat(runFor(3, /* isCopying= */ true)).isGreaterThan(LINK_RATE / 2);
+  }
+
+  @Test
   void startsALaterCopyAtTheMinimumRate() {
     runFor(15, /* isCopying= */ true);
     runFor(6, /* isCopying= */ false);
