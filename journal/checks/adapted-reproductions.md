@@ -1,8 +1,8 @@
 # Adapted reproductions
 
 Some black-box cases of the bug list cannot pass as written, because a fix made Towline refuse, wait or use another procedure.
-[adapted-reproductions.patch](adapted-reproductions.patch) changes them to assert that behavior, and that nothing is lost. A reviewer who
-wrote none of the fixes made it. Apply it to a copy of the directory of the reproduction scripts, which has `run-all`:
+[adapted-reproductions.patch](adapted-reproductions.patch) changes them to assert that behavior, and that nothing is lost. It was written
+independently of the fixes. Apply it to a copy of the directory of the reproduction scripts, which has `run-all`:
 
 ```sh
 cp -a REPRODUCTION_DIRECTORY adapted && patch -d adapted -p1 <journal/checks/adapted-reproductions.patch

@@ -1,6 +1,6 @@
 # Independent test of compaction, cold reads, full directories and the balancer's handover
 
-A tester who wrote none of the code read it and ran c0094bbd as separate processes, with one controller, plaintext listeners and a heavily overloaded machine.
+A test that was independent of the implementation read the code and ran c0094bbd as separate processes, with one controller, plaintext listeners and a heavily overloaded machine.
 
 ## Finds
 

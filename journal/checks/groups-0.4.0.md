@@ -2,7 +2,7 @@
 
 ## Method
 
-A tester who had not written the changes ran one controller and three brokers as separate processes, with Java 4.0.2 and 4.4.0 consumers, kafka-python and stock's tools.
+A test that was independent of the implementation ran one controller and three brokers as separate processes, with Java 4.0.2 and 4.4.0 consumers, kafka-python and stock's tools.
 The cases ran on commit 9296675c, and for comparison on release 0.3.0 and on stock 4.4.0.
 
 ## Finds

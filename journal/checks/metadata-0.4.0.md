@@ -1,6 +1,6 @@
 # Independent test of name reuse, clocks and forwarded changes
 
-The tester read the code of 1b0a13df and ran it as separate processes on one host, with proxies that hold frames between nodes. The comparisons are release 0.3.0 and stock 4.4.0.
+This independent test read the code of 1b0a13df and ran it as separate processes on one host, with proxies that hold frames between nodes. The comparisons are release 0.3.0 and stock 4.4.0.
 
 ## Finds
 

@@ -1,6 +1,6 @@
 # Independent test of the packed image, deferred work, listing claims and a zone's failure
 
-The tester read the code of 72bf20b2 and ran it as separate processes on one host. The comparisons are release 0.3.0 and stock 4.4.0.
+This independent test read the code of 72bf20b2 and ran it as separate processes on one host. The comparisons are release 0.3.0 and stock 4.4.0.
 
 ## Finds
 

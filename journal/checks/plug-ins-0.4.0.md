@@ -1,6 +1,6 @@
 # Independent test of plug-ins, OAUTHBEARER and GSSAPI
 
-A tester who did not write the code ran stock 4.4.0 and c0094bbd as separate processes on the same properties, and compared their answers.
+A test that was independent of the implementation ran stock 4.4.0 and c0094bbd as separate processes on the same properties, and compared their answers.
 
 ## Method
 

@@ -1,6 +1,6 @@
 # Independent test: producer state, retries, lost segments and racks
 
-The tester read f33181ba, 83c2248a, 7031bc39, ab513b35, 78b257ac, 7aed2084, cd00f228 and 5ec3da70, and ran the likeliest failures on real processes, on four shared cores.
+This independent test read f33181ba, 83c2248a, 7031bc39, ab513b35, 78b257ac, 7aed2084, cd00f228 and 5ec3da70, and ran the likeliest failures on real processes, on four shared cores.
 Each case ran once unless a count is given.
 
 ## Finds

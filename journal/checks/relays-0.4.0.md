@@ -1,6 +1,6 @@
 # Independent test of the relay tree, idle polls and zone failures
 
-A tester who wrote none of the code read it and ran 72d786c2 as separate processes, with `towline.metadata.delivery=tree` and proxies between the nodes.
+A test that was independent of the implementation read the code and ran 72d786c2 as separate processes, with `towline.metadata.delivery=tree` and proxies between the nodes.
 The machine was heavily overloaded. No run had TLS, more than six real brokers, or relays for each rack.
 
 ## Finds

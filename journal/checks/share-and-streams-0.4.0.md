@@ -2,7 +2,7 @@
 
 ## Method
 
-A tester who had not written the code ran one controller and one or three brokers as separate processes, with `unstable.api.versions.enable=true`, the Java 4.4.0 clients and stock's tools.
+A test that was independent of the implementation ran one controller and one or three brokers as separate processes, with `unstable.api.versions.enable=true`, the Java 4.4.0 clients and stock's tools.
 The cases ran on commit c0094bbd, and the single-broker ones also on stock 4.4.0.
 
 ## Finds

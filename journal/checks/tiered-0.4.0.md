@@ -1,6 +1,6 @@
 # Independent check of tiered storage
 
-A tester who did not write the code read the uploader, retention, deleter, readers and stores at c0094bbd, and ran real processes: one controller and up to three brokers, Towline and stock 4.4.0.
+A test that was independent of the implementation read the uploader, retention, deleter, readers and stores at c0094bbd, and ran real processes: one controller and up to three brokers, Towline and stock 4.4.0.
 A model held each acknowledged record. After each step, librdkafka read all of them in both isolation levels, and the start offset and six timestamp lookups were compared.
 
 ## Finds
