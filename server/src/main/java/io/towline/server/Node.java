@@ -3,6 +3,7 @@ package io.towline.server;
 import static java.util.Objects.requireNonNullElse;
 
 import io.towline.broker.BrokerServer;
+import io.towline.broker.tiered.TieredSettings;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
 import io.towline.config.NodeSettings.Role;
@@ -73,6 +74,7 @@ public final class Node implements AutoCloseable {
     }
     Set<Role> roles = config.get(NodeSettings.PROCESS_ROLES);
     NodePlugins.checkClasses(config);
+    TieredSettings.checkClasses(config);
     var security = new ClusterSecurity(config);
     network = new NettyNetwork(StoredTlsSettings.replaceExpiredStores(config), security);
     directories = new NodeDirectories(config);
