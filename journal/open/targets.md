@@ -79,7 +79,7 @@ Tiered storage, share groups and streams groups are refused without `unstable.ap
 |---|---|---|---|
 | Plug-ins, OAuth and Kerberos: swap and rollback with unchanged files and decisions; Strimzi's plug-ins; bad tokens refused | Met | Eight kinds and both mechanisms. An independent test left three differences in access | efca0d1d |
 | No cost without plug-ins; a connection storm and a policy beside stock | Not measured | One run on an overloaded machine | 5cbf339f |
-| Tiered storage: every record with stock and Towline leaders in turn | Missed | Four [cases](../../docs/known-issues.md#unfinished-features) with stock leaders remain | 2494ad43 |
+| Tiered storage: every record with stock and Towline leaders in turn | Missed | Four cases with stock leaders remain | 2494ad43 |
 | Nothing is lost under faults, and no object outlives its topic | Missed for D-205 | 300 simulator seeds, and one run of the fault harness with four kinds of fault | ecaeefe6 |
 | A 95% tiered broker drains ten times as fast | Not measured | 0.5 to 0.9 s for 3 GiB; the run without tiering did not finish | ecaeefe6 |
 | Catch-up reads 2x | Not measured | One pair on an idle machine gave 3.3x, and one on an overloaded machine 0.75x | ecaeefe6 |
