@@ -19,7 +19,7 @@ limit of docs/reference/guarantees.md, the warnings and safety options of the ot
 | Without ELR, a stock last in-sync replica leads from a backup of a stopped broker | `LogComparisonTest` | Its shutdown epoch shows the rollback. A crash between its registration and the loading of its logs looks the same, and costs a comparison |
 | Two restored voters of five lose a commit beside two that never rebooted | `RebootTest` | [witness-location.md](../decisions/quorum/witness-location.md) |
 
-The limits that are a loss or a wrong answer are bugs, with a `bug-*.md` file each. The README's [known issues](../../README.md#known-issues) list the
+The limits that are a loss or a wrong answer are bugs, with a file in [bugs/](../bugs) each. The [known issues](../../docs/known-issues.md) list the
 open ones. The tables below have the others.
 
 ## Limits of guarantees.md
