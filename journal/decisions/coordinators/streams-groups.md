@@ -16,16 +16,16 @@ Stock 4.4.0 enables streams groups by default. Their records and messages are fi
 
 ## Measurement
 
-One broker with default group settings had an application with 24 tasks and two threads in each instance. Stock and Towline ran alternately on a busy machine, from a test that is not kept, and timers dominate the figures.
-Each is the time in seconds until all instances are running with their share of the tasks.
+`bench/streams-rebalance` ran stock and Towline alternately on a machine with 32 cores, at 5e445bc5 and twice at 98af0de2. The last two runs shared it with `bench/share-load`, and about 7 cores were busy.
+Three brokers had default group settings. Each of 20 applications had 24 tasks, and two threads in each instance. A figure is their mean time in seconds until all instances run their share of the tasks.
 
 | Event | Stock 4.4.0 | Towline |
 |---|---|---|
-| The first instance starts | 7.0; 6.3; 6.3 | 4.2; 4.1; 4.0 |
-| A second one joins | 6.1; 6.0; 6.1 | 4.1; 2.4; 5.9 |
-| It leaves | 0.9; 3.0; 5.0 | 3.1; 1.7; 5.2 |
+| The first instance starts | 6.00; 6.01; 6.03 | 4.03; 4.02; 4.02 |
+| A second one joins | 6.75; 6.76; 6.75 | 3.82; 3.83; 3.81 |
+| It leaves | 3.40; 3.37; 3.39 | 3.15; 3.39; 3.20 |
 
-After a leave, both wait for the remaining members' next heartbeats, which come every 5 s. Those figures show only the phase of that timer.
+After a leave, both wait for the remaining members' next heartbeats, which come every 5 s. Single applications took 0.9 to 5.2 s on either system, by the phase of that timer, so the benchmark spreads its events over it.
 
 ## Checks
 
