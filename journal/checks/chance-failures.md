@@ -27,8 +27,9 @@ twice each before the fix, and six times each at 5a053851. Two mixed runs failed
 | `reader order` in `compacted-0` (CI) | The checker accepted a gap only if a final read showed the superseding record, and the final reads never ran. Five passing histories, stripped of those reads, gave 0, 3, 25, 545 and 639 such violations. The CI history itself could not be checked | Without final reads, every acknowledged or read record can supersede. The five then violate only `recovery` |
 | `end offset only grows`: 1,907, then 1,857 | A stock leader began its epoch at 1,907 with a high watermark of 1,857. Stock reads that before it checks that it has reached the epoch's start, and a fetch can come in between. Its next reply was 1,907 | Counted, for the first reply of a stock leader's epoch only |
 | Seven records got `UNKNOWN_SERVER_ERROR` | The outage outlasted the retention of 30 s. A stock leader had emptied its log, a Towline replica restarted from that, took over, and could not tell whether the retries were stored. That refusal is [documented](../../docs/design/replication.md#idempotent-producers) | Counted, only for that message, and if stock led the partition between the end of the record's retention and the refusal |
+| `one record per offset`, in one of four more mixed runs at 684ebd5e | A stock follower [kept the state of a diverged record](../bugs/replication/R-014-deleted-divergence.md) that retention had passed, and confirmed its retry with the old offset | Counted, only if stock led after the record's retention and the record was read at a later offset. Otherwise the run still fails |
 
-With the new checker, both failed histories pass.
+With the new checker, the three failed histories pass.
 
 ## What can still fail
 

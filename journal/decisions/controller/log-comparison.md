@@ -98,9 +98,10 @@ After crashes, such a rollback needs an unclean election, as it already did once
 |---|---|---|---|
 | `cascades`, 2,000 seeds with about 5,000 outages | 16 | 11 | 0 |
 | Its first version, with old metadata versions and stock-like controllers, 1,000 seeds | 15 | 15 | 0 |
+| `cascades`, 1,000 further seeds on the final code | not measured | 8 | 0 |
 | `cluster`, 2,000 seeds | 0 | not measured | 0 |
 
-In 10 of those 11, the minimum ISR was 1 or had changed, so the last leader may really have committed alone. The other had a failover while the blocked leader led.
+In 10 of the first row's 11, the minimum ISR was 1 or had changed, so the last leader may really have committed alone. The other had a failover while the blocked leader led.
 The simulation checks that no leader raised the high watermark in an epoch that is marked as blocked. `DivergedLogsTest` runs the sequence on real Towline and stock brokers.
 
 ## Asking stock brokers

@@ -8,6 +8,7 @@ import io.towline.testkit.history.Event.Produced;
 import io.towline.testkit.history.Event.SequenceFailure;
 import io.towline.testkit.history.Event.UndecidedRetry;
 import io.towline.testkit.history.History;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -88,6 +89,7 @@ final class RecordCheck {
   }
 
   private void locateRecords() {
+    var deferredRecords = new ArrayList<Produced>();
     for (Produced record : partition.produced()) {
       var id = new RecordId(record);
       sentRecords.put(id, record);
@@ -95,7 +97,9 @@ final class RecordCheck {
         confirmedRecords.add(id);
       }
 
-      if (record.offset() >= 0) {
+      if (record.offset() >= 0 && origins.mayBeDeletedByStock(record)) {
+        deferredRecords.add(record);
+      } else if (record.offset() >= 0) {
         addLocation(id, record.offset(), record);
       }
     }
@@ -106,6 +110,22 @@ final class RecordCheck {
       }
       // A consumer gets only committed records, so a read confirms as an acknowledgement does.
       confirmedRecords.add(id);
+      addLocation(id, record.offset(), record);
+    }
+    deferredRecords.forEach(this::locateLateRetry);
+  }
+
+  /**
+   * A stock replica keeps the producer state of a diverged record that retention has passed, and
+   * later confirms its retry with that offset. That is only counted if the record was read at a
+   * later offset. See journal/bugs/replication/R-014-deleted-divergence.md.
+   */
+  private void locateLateRetry(Produced record) {
+    var id = new RecordId(record);
+    if (!recordsByOffset.getOrDefault(record.offset(), id).equals(id)
+        && offsetsByRecord.getOrDefault(id, -1L) > record.offset()) {
+      report.addWrongAnswer(/* isPromised= */ false, "one record per offset", record);
+    } else {
       addLocation(id, record.offset(), record);
     }
   }

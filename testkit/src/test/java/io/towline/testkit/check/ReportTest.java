@@ -233,6 +233,20 @@ class ReportTest {
   }
 
   @Test
+  void allowsStockToConfirmALateRetryWithAnotherOffsetOnlyIfItIsStored() {
+    var other = new Produced(EXPIRING, 1, 0, "other", false, true, 0, 0, 1);
+    var late = new Produced(EXPIRING, 0, 0, "key", false, true, 0, 0, 50 * SECOND);
+    var deletion = new LogStart(EXPIRING, 1, 45 * SECOND);
+    Consumed read = createConsumed(FINAL, EXPIRING, 0, 1);
+    var stockReply = new EndOffset(EXPIRING, 105, 3, 2, 49 * SECOND, 49 * SECOND);
+    assertThat(findViolationsWithStockBroker(other, late, deletion, stockReply, read)).isEmpty();
+    assertThat(findViolationsWithStockBroker(other, late, deletion, stockReply))
+        .contains("one record per offset");
+    assertThat(findViolationsWithStockBroker(other, late, deletion, read))
+        .contains("one record per offset");
+  }
+
+  @Test
   void rejectsOutdatedOffsetOfTowlineCoordinatorBesideStockBrokers() {
     for (int brokerId : List.of(101, -1)) {
       assertThat(
