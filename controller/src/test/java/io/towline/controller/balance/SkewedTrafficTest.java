@@ -4,6 +4,8 @@ import static io.towline.controller.balance.BalancedCluster.MINUTE_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.metadata.PartitionEntry;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.extension.balance.BalanceCommand;
 import io.towline.protocol.extension.balance.BalanceStatus.Activity;
 import java.util.Arrays;
 import java.util.Map;
@@ -40,6 +42,7 @@ class SkewedTrafficTest {
   void endsEachStepWithinTenPercentOfMeanTraffic(int seed) {
     random = new SplittableRandom(seed);
     hasFailovers = seed % 2 == 1;
+    cluster.startsStockBrokers = seed % 3 == 2;
     cluster.initialSizeBytes = 0;
     cluster.byteRates = this::drawByteRate;
     cluster.startBrokers(0, 12).runFor(random.nextInt(10_000));
@@ -66,6 +69,22 @@ class SkewedTrafficTest {
   }
 
   private void finishStep(String name) {
+    runUntilIdle(name);
+    if (cluster.startsStockBrokers) {
+      // Only a command takes leaderships from stock brokers.
+      assertThat(cluster.sendCommand(new BalanceCommand.Start(false))).isEqualTo(ErrorCode.NONE);
+      runUntilIdle(name);
+    }
+    double[] weights = new double[16];
+    for (PartitionEntry entry : cluster.listPartitions()) {
+      weights[entry.partition().leader()] += getWeight(entry.index());
+    }
+    assertThat(Arrays.stream(weights).max().orElseThrow() * expectedIds.size() / TOTAL_WEIGHT)
+        .as("the highest leader traffic over the mean after the step %s", name)
+        .isLessThan(1.1);
+  }
+
+  private void runUntilIdle(String name) {
     long endMs = cluster.elapsedMs + 20 * MINUTE_MS;
     do {
       assertThat(cluster.elapsedMs).as("the end of the step %s", name).isLessThan(endMs);
@@ -77,13 +96,6 @@ class SkewedTrafficTest {
     } while (cluster.getStatus().activity() != Activity.IDLE
         || IntStream.range(0, 16)
             .anyMatch(id -> expectedIds.contains(id) != (cluster.countReplicas(id) > 0)));
-    double[] weights = new double[16];
-    for (PartitionEntry entry : cluster.listPartitions()) {
-      weights[entry.partition().leader()] += getWeight(entry.index());
-    }
-    assertThat(Arrays.stream(weights).max().orElseThrow() * expectedIds.size() / TOTAL_WEIGHT)
-        .as("the highest leader traffic over the mean after the step %s", name)
-        .isLessThan(1.1);
   }
 
   /** Returns the rate of half a second of Poisson arrivals. */
