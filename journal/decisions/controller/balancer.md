@@ -186,7 +186,7 @@ The first precedes the change for smaller racks, and all precede the change of t
 | | One lost | 5.2 after the timeout | 1.02 | 1.12 | 0.97 | |
 
 A step's p99 covers its first move until its last. It omits the lost broker's failover, whose half second had a p99 of 278 ms. The last run's traffic omits the history's own 0.6 MB/s, which the balancer counts.
-The stock brokers stalled for seconds in their run. Whether that explains the 1.108 is not known.
+The stock brokers stalled for seconds in their run. Whether that explains the 1.108 is not known. In simulated time, 120 steps with stock brokers stayed below 1.10.
 
 ## History check
 
@@ -195,6 +195,7 @@ All 85 rules held, and the metadata logs agreed. The cluster had megabytes of da
 
 `bench/balance history=true` records that workload during the whole scenario. It found no violation in the run above, or in one with 14 kills and suspicion off on five overloaded cores.
 A third, on those cores with suspicion on, was stopped unchecked: the balancer had finished the growth, but suspicions kept leaders from being the preferred ones, for which the benchmark waits.
+With stock brokers on those cores, the growth alone took 11 minutes and copied 5.3 times the least bytes, as absent brokers exceeded the benchmark's absence timeout of 45 s and were rebuilt. That run was stopped unchecked too.
 The workload reassigns a partition every 2 s. It now chooses distinct racks, since the balancer would repair any other choice.
 
 ## The broker's replica expansion stays
