@@ -9,7 +9,7 @@ The last column names the archive in [fixtures/releases](../../fixtures/releases
 | Producer state row -9, the missing batches | f33181ba | None: it needs a copy from stock |
 | Producer state row -10, the checksums of deleted batches | ab513b35 | `0.4.0.zip` |
 | Producer state row -11, the positions of evicted producers | ab513b35 | None: it needs an eviction |
-| Rows -4 and -8 without their trailing zeros | ff42c418 | `0.4.0.zip` |
+| Row -4, and so row -8, without trailing zeros | ff42c418 | `0.4.0.zip` |
 | `towline-trusted-end` | c2c508c9. 75ae68a6 had added it, and 88a58944 removed it | `features/0.4.0.zip` |
 | `towline-remote-prefix`, its write-ahead log entry, `__remote_log_metadata`, and the stores' object names | 7df4d863 | `features/0.4.0.zip` |
 | The remote prefixes at the end of `towline-checkpoint` | b16e1993 | `features/0.4.0.zip` |
@@ -20,7 +20,7 @@ The last column names the archive in [fixtures/releases](../../fixtures/releases
 | The balancer's keys `towline.balance.*`, `.drain.*`, `.factor.*`, `.absent.*`, `.manual.*` and `.move.*` | e8d03f14 | `features/0.4.0.zip` has the switch and a manual assignment |
 | `towline.deleted.*`, the names that cannot be reused yet | 3cdc1b78 | `0.4.0.zip` |
 | `towline.exited.*` | 546fd757 | None |
-| The registered features `towline.peer.version` and `towline.relay` | b2953422, c2e28936 | Both have the first |
+| The registered features `towline.peer.version` and `towline.relay` | b2953422, c2e28936 | Both |
 | Repetitions of the first id in a leaderless partition's `lastKnownElr` | 5a053851 | None |
 
 Three new files hold no state: `towline-ballast` (320dc990), the temporary `towline-compaction-keys` (2a61f538), and the operator's `towline-accept-gaps` (8093ae18).
