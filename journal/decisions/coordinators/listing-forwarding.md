@@ -39,3 +39,18 @@ None of those listings had a duplicate. kafka-python clients that had lost a con
 ## Cost
 
 A forwarded listing takes 1 s. A client that does know the coordinator, and whose request reaches it over 1 s late, gets duplicates while one of its connections has an outdated list.
+
+## Late forwards
+
+A connection keeps its outdated list although the client has refreshed it elsewhere. When its broker paused for 2.6 s, the forward arrived too late to match the client's own request, and the client [got duplicates](../../checks/last-fixes-0.4.0.md) that 0.3.0 did not give.
+
+| Rule | Result |
+|---|---|
+| Drop a forward if its client id and host have asked directly since the return | Not built. Of two clients with the default id on one host, the one with the outdated list would miss entries without an error |
+| Fail such a forward | Not built. That client would get errors until its next refresh |
+| **Drop it if the id has asked directly within 30 s, and has listed on only one connection of the forwarding broker within 60 s** | Chosen |
+
+A client asks every broker that it knows, so the forwarding broker sees a second client too, and then sends an ordinary forward. A direct request from before the coordinator's latest unfencing does not count.
+With this rule, the reproduction had no missing or repeated entry in 12 listings during four pauses, in one run.
+
+A client with an outdated list now misses entries for 30 s after another with its id has asked the returned broker but not the forwarding one, as on 0.3.0. Clients that share an id still get duplicates from a late forward.

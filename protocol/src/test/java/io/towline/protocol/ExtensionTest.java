@@ -57,8 +57,10 @@ class ExtensionTest {
     assertThat(ListingSelectors.decode(selectors.encode())).isEqualTo(selectors);
     var claim = ListingSelectors.createClaim(List.of(3), 2);
     assertThat(ListingSelectors.decode(claim.encode())).isEqualTo(claim);
-    var forward = ListingSelectors.createForward(List.of(3), 17, 2);
-    assertThat(ListingSelectors.decode(forward.encode())).isEqualTo(forward);
+    for (boolean isExclusive : List.of(false, true)) {
+      var forward = ListingSelectors.createForward(List.of(3), 17, 2, isExclusive);
+      assertThat(ListingSelectors.decode(forward.encode())).isEqualTo(forward);
+    }
     assertThat(ListingSelectors.removeFrom(List.of("Stable", "towline-partition-3")))
         .containsExactly("Stable");
   }

@@ -269,7 +269,7 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
             selectors ->
                 switch (selectors.purpose()) {
                   case QUERY -> listOmitted(selectors, query.localEntries());
-                  case FORWARD -> listForwarded(selectors, query);
+                  case FORWARD, EXCLUSIVE_FORWARD -> listForwarded(selectors, query);
                   case CLAIM -> {
                     selectors
                         .partitionIndexes()
@@ -335,8 +335,10 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
     return collectByLeader(
         indexesByLeader,
         (leaderId, indexes) -> {
+          boolean isExclusive = history.hasSingleConnection(client.hash(), scheduler.getNowMs());
           List<String> selectors =
-              ListingSelectors.createForward(indexes, client.hash(), broker.getId()).encode();
+              ListingSelectors.createForward(indexes, client.hash(), broker.getId(), isExclusive)
+                  .encode();
           return repeatQueryUnlessEmpty(
               () -> queryPeer(forwardSenders.findSender(leaderId), selectors, query));
         });
@@ -345,7 +347,13 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
   private <T, R extends Response> CompletableFuture<List<T>> listForwarded(
       ListingSelectors selectors, ListingQuery<S, T, R> query) {
     int clientHash = selectors.clientHash();
-    if (!sources.admitForwardedRequest(clientHash, selectors.senderId(), scheduler.getNowMs())) {
+    long nowMs = scheduler.getNowMs();
+    boolean isKnownToClient =
+        selectors.purpose() == ListingSelectors.Purpose.EXCLUSIVE_FORWARD
+            && sources.hasRecentDirectRequest(
+                clientHash, getUnfencingTimeMs(broker.getId()), nowMs);
+    if (isKnownToClient
+        || !sources.admitForwardedRequest(clientHash, selectors.senderId(), nowMs)) {
       return CompletableFuture.completedFuture(List.of());
     }
     var client =

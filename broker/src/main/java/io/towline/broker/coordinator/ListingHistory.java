@@ -81,6 +81,13 @@ final class ListingHistory {
     return listing != null && listing.otherConnectionTimeMs > nowMs - 2 * MAX_SKEW_MS;
   }
 
+  /** Returns whether only one connection has listed with the client id in the overlap period. */
+  boolean hasSingleConnection(int clientHash, long nowMs) {
+    Listing listing = listings.get(clientHash);
+    return listing != null
+        && Math.max(listing.otherConnectionTimeMs, unknownUntilMs) <= nowMs - OVERLAP_MS;
+  }
+
   /** Returns whether a response within the overlap period lacked partition {@code index}. */
   boolean hasOmitted(int clientHash, int index, long nowMs) {
     Listing listing = listings.get(clientHash);

@@ -29,4 +29,23 @@ class ListingSourcesTest {
 
     assertThat(sources.admitForwardedRequest(CLIENT_HASH, 1, MAX_SKEW_MS / 2)).isFalse();
   }
+
+  @Test
+  void reportsADirectRequestAfterTheUnfencingUntilTheMaximumDelay() {
+    sources.recordDirectRequest(CLIENT_HASH, 10);
+    long expirationMs = 10 + ListingSources.MAX_FORWARD_DELAY_MS;
+
+    assertThat(sources.hasRecentDirectRequest(CLIENT_HASH, 0, expirationMs - 1)).isTrue();
+    assertThat(sources.hasRecentDirectRequest(CLIENT_HASH, 0, expirationMs)).isFalse();
+    assertThat(sources.hasRecentDirectRequest(CLIENT_HASH, /* unfencingTimeMs= */ 11, 12))
+        .isFalse();
+    assertThat(sources.hasRecentDirectRequest(CLIENT_HASH + 1, 0, 12)).isFalse();
+  }
+
+  @Test
+  void reportsNoForwardedRequestAsDirect() {
+    assertThat(sources.admitForwardedRequest(CLIENT_HASH, 1, 10)).isTrue();
+
+    assertThat(sources.hasRecentDirectRequest(CLIENT_HASH, 0, 11)).isFalse();
+  }
 }

@@ -25,7 +25,9 @@ public record ListingSelectors(
     /** The sender promises to list the partitions, and needs no entries now. */
     CLAIM,
     /** The client may not know the receiver, so the sender needs the receiver's whole share. */
-    FORWARD
+    FORWARD,
+    /** A {@link #FORWARD} from the sender's only connection that lists with the client id. */
+    EXCLUSIVE_FORWARD
   }
 
   private static final String PREFIX = "towline-partition-";
@@ -35,6 +37,7 @@ public record ListingSelectors(
   private static final String SENDER_PREFIX = PREFIX + "sender-";
   private static final String CLAIM = PREFIX + "claim";
   private static final String FORWARD = PREFIX + "forward";
+  private static final String EXCLUSIVE_FORWARD = PREFIX + "exclusive-forward";
 
   public static ListingSelectors createClaim(List<Integer> partitionIndexes, int senderId) {
     return new ListingSelectors(partitionIndexes, 0, false, false, senderId, Purpose.CLAIM);
@@ -42,8 +45,9 @@ public record ListingSelectors(
 
   /** Release 0.3.0 takes it for a query of {@code ledIndexes}. */
   public static ListingSelectors createForward(
-      List<Integer> ledIndexes, int clientHash, int senderId) {
-    return new ListingSelectors(ledIndexes, clientHash, false, false, senderId, Purpose.FORWARD);
+      List<Integer> ledIndexes, int clientHash, int senderId, boolean isExclusive) {
+    Purpose purpose = isExclusive ? Purpose.EXCLUSIVE_FORWARD : Purpose.FORWARD;
+    return new ListingSelectors(ledIndexes, clientHash, false, false, senderId, purpose);
   }
 
   public static ListingSelectors decode(List<String> states) {
@@ -70,8 +74,11 @@ public record ListingSelectors(
     if (hasCurrentBrokers) {
       states.add(CURRENT_BROKERS);
     }
-    if (purpose != Purpose.QUERY) {
-      states.add(purpose == Purpose.CLAIM ? CLAIM : FORWARD);
+    switch (purpose) {
+      case QUERY -> {}
+      case CLAIM -> states.add(CLAIM);
+      case FORWARD -> states.add(FORWARD);
+      case EXCLUSIVE_FORWARD -> states.add(EXCLUSIVE_FORWARD);
     }
     return states;
   }
@@ -79,6 +86,9 @@ public record ListingSelectors(
   private static Purpose parsePurpose(List<String> states) {
     if (states.contains(CLAIM)) {
       return Purpose.CLAIM;
+    }
+    if (states.contains(EXCLUSIVE_FORWARD)) {
+      return Purpose.EXCLUSIVE_FORWARD;
     }
     return states.contains(FORWARD) ? Purpose.FORWARD : Purpose.QUERY;
   }

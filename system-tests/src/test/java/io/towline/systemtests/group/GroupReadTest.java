@@ -46,6 +46,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Reads of groups and offsets while coordinators move or cannot commit. */
 class GroupReadTest {
   private static final int GROUP_COUNT = 30;
+
+  /** Above the skew within which two requests count as one listing. */
+  private static final int LATE_REQUEST_DELAY_MS = 2_100;
+
   private static final int OFFSETS_PARTITION_COUNT = 12;
   private static final int MOVE_COUNT = 40;
   private static final TopicPartition PARTITION = new TopicPartition("events", 0);
@@ -209,13 +213,7 @@ class GroupReadTest {
     try (Cluster cluster = describeCluster().start();
         var first = new WireConnection(cluster.getNode(101));
         var second = new WireConnection(cluster.getNode(102))) {
-      cluster.getNode(103).terminate();
-      cluster.waitUntil("the fencing of broker 103", () -> countBrokers(first) == 2);
-      cluster.waitUntil("the fencing of broker 103", () -> countBrokers(second) == 2);
-      sendSoftwareName(first, "any-client");
-      cluster.getNode(103).start();
-      cluster.waitUntilServing();
-      cluster.waitUntilBrokersCaughtUp();
+      readBrokerListsDuringRestart(cluster, first, second);
       List<String> ids = createGroups(cluster);
       cluster.getAdmin().fenceProducers(ids).all().get();
 
@@ -237,6 +235,36 @@ class GroupReadTest {
       }
       currentIds.addAll(listIdsOf(cluster, topic, 103));
       assertThat(currentIds).containsExactlyInAnyOrderElementsOf(ids);
+    }
+  }
+
+  @Test
+  void answersALateForwardOnlyIfAnotherClientMayHaveSentTheDirectRequest() throws Exception {
+    try (Cluster cluster = describeCluster().start();
+        var first = new WireConnection(cluster.getNode(101));
+        var second = new WireConnection(cluster.getNode(102))) {
+      readBrokerListsDuringRestart(cluster, first, second);
+      List<String> ids = createGroups(cluster);
+
+      List<String> lateIds = listIdsOf(cluster, GroupCoordinator.TOPIC, 103);
+      assertThat(lateIds).isNotEmpty();
+      Thread.sleep(LATE_REQUEST_DELAY_MS);
+      addGroupIds(cluster, lateIds, first, second);
+      assertThat(lateIds).containsExactlyInAnyOrderElementsOf(ids);
+
+      // Another client with the same id knows broker 103.
+      List<String> directIds = listIdsOf(cluster, GroupCoordinator.TOPIC, 103);
+      listIdsOf(cluster, GroupCoordinator.TOPIC, 101, 102);
+      Thread.sleep(LATE_REQUEST_DELAY_MS);
+      var sharedIds = new ArrayList<String>();
+      addGroupIds(cluster, sharedIds, first, second);
+      assertThat(sharedIds).containsExactlyInAnyOrderElementsOf(ids);
+
+      // Expected to fail if the late client has sent the direct request:
+      // journal/bugs/quorum/Q-181-outdated-broker-list.md
+      sharedIds.addAll(directIds);
+      assertThatThrownBy(() -> assertThat(sharedIds).doesNotHaveDuplicates())
+          .isInstanceOf(AssertionError.class);
     }
   }
 
@@ -402,6 +430,25 @@ class GroupReadTest {
     var response = connection.send(new ListTransactionsRequestBuilder().build(), 0);
     response.transactionStates().forEach(state -> ids.add(state.transactionalId()));
     return response.errorCode() == ErrorCode.NONE.code();
+  }
+
+  private static void addGroupIds(
+      Cluster cluster, List<String> ids, WireConnection... connections) {
+    for (WireConnection connection : connections) {
+      cluster.waitUntil("a listing", () -> addGroupIds(connection, ids));
+    }
+  }
+
+  /** Both connections get a list without broker 103. Only {@code first} has a software name. */
+  private static void readBrokerListsDuringRestart(
+      Cluster cluster, WireConnection first, WireConnection second) throws Exception {
+    cluster.getNode(103).terminate();
+    cluster.waitUntil("the fencing of broker 103", () -> countBrokers(first) == 2);
+    cluster.waitUntil("the fencing of broker 103", () -> countBrokers(second) == 2);
+    sendSoftwareName(first, "any-client");
+    cluster.getNode(103).start();
+    cluster.waitUntilServing();
+    cluster.waitUntilBrokersCaughtUp();
   }
 
   private static boolean addIdsAsLibrdkafka(Node broker, List<String> ids) throws IOException {
