@@ -13,7 +13,7 @@ Each was repeated, and does not occur without its trigger. An all-stock cluster 
 |---|---|---|
 | **Committed metadata is lost if a superseding copy ran stock** ([Q-12](../bugs/quorum/Q-012-original-volume-restarts.md)) | Of three Towline voters, run stock on a copy of voter 1's directory. Commit on 1 and 2 while 3 is down. Stop both, and start Towline on the original, and 3. The copy raised no generation, so they elect a leader | Fixed in d2c5dedc, unless the lagging voter was down for the copy's whole run |
 | **A stock leader loses a committed record of librdkafka** ([T-39](../bugs/transactions/T-039-sequence-of-aborted-batch.md)) | Pause a follower, and abort while a stored batch waits for its retry. The next transaction reuses that sequence, gets the aborted offset, and commits without its record | A bug of stock. A Towline leader gives a fatal error and loses nothing, and only that was documented |
-| **A deposed leader serves deleted records** | Cut the leader off, delete records on its successor, and fetch from the former. It serves them until it learns of its successor, also on a new connection | Open. No guarantee covers it, and no limit named it |
+| **A deposed leader serves deleted records** ([R-202](../bugs/replication/R-202-deposed-leader-serves-deleted-records.md)) | Cut the leader off, delete records on its successor, and fetch from the former. It serves them until it learns of its successor, also on a new connection | Open. No guarantee covers it, and no limit named it |
 
 The librdkafka thread that did not end in [earlier runs](relays-0.4.0.md#runs-without-a-find) hung in these too. Its stack was in `send_offsets_to_transaction`, which is [T-46](../bugs/transactions/T-046-librdkafka-offsets-hang.md).
 

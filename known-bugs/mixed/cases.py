@@ -270,6 +270,99 @@ def check_retry_after_restart_of_emptied_log():
         return result == (0, 1), f"the retry of the batch at offset 0 got (error code, offset) {result}"
 
 
+def create_isolable_cluster(kind):
+    """Broker 1 runs Towline, and broker 2 has the given kind."""
+    return Cluster(RELEASE, [TOWLINE], [TOWLINE, kind], properties=SHORT_SESSIONS, uses_proxies=True)
+
+
+def isolate_leader(cluster):
+    """Commits offset 0 on leader 2, isolates it from the other nodes and waits for the election of broker 1. Clients still reach broker 2."""
+    cluster.create_topic(1, "orders", [[2, 1]], {"min.insync.replicas": 1})
+    cluster.commit_batch(2, "orders", ["shared"])
+    cluster.frame_filter = lambda client_id, server_id, *_: 2 in (client_id, server_id)
+    cluster.wait_for_state(1, "orders", leader=1)
+    wait_until(lambda: cluster.list_brokers(1) == {1}, 45, "the fencing of broker 2")
+
+
+@register_case
+def check_deposed_leader_serves_deleted_records():
+    """An isolated former leader serves a record that its successor has deleted. CONTROL=1 ends the isolation before the deletion."""
+    with create_isolable_cluster(TOWLINE) as cluster:
+        isolate_leader(cluster)
+        cluster.commit_batch(1, "orders", ["kept"])
+        if IS_CONTROL:
+            cluster.heal_links()
+            cluster.wait_for_state(1, "orders", isr=[1, 2])
+        delete_records(cluster, 1)
+        result = cluster.fetch_partition(2, "orders", 0, timeout_ms=20000)
+        return (0, "shared", "shared") in result["rows"], f"a Fetch at the deleted offset 0 returned {result['rows']} and error_code={result['errorCode']}"
+
+
+@register_case
+def check_stock_leader_lists_outdated_end():
+    """An isolated former stock leader lists an end offset below an acknowledged record, and below its successor's. CONTROL=1 isolates Towline."""
+    with create_isolable_cluster(TOWLINE if IS_CONTROL else RELEASE) as cluster:
+        def list_end_offset(broker_id):
+            result = cluster.send_request(broker_id, "ListOffsets", 5, {"replicaId": -1, "isolationLevel": 0, "topics": [
+                {"name": "orders", "partitions": [{"partitionIndex": 0, "currentLeaderEpoch": -1, "timestamp": -1}]}]}, 20000)["topics"][0]["partitions"][0]
+            return result["errorCode"], result["offset"]
+
+        isolate_leader(cluster)
+        cluster.commit_batch(1, "orders", ["acknowledged"])
+        wait_until(lambda: list_end_offset(1) == (0, 2), 20, "the end offset 2 on the successor")
+        result = list_end_offset(2)
+        return result == (0, 1), f"after the successor listed the end offset 2, broker 2 listed (error code, offset) {result}"
+
+
+@register_case
+def check_stock_follower_keeps_deleted_divergence():
+    """A stock replica confirms the retry of its diverged batch, whose offset the next leader reused and deleted. CONTROL=1 deletes nothing."""
+    with create_isolable_cluster(RELEASE) as cluster:
+        batch = encode_batch(["retried"], cluster.create_producer_id(1), 0, 0)
+        isolate_leader(cluster)
+        result = cluster.produce_batch(2, "orders", batch, timeout_ms=500)
+        assert result[0] == 7, f"Expected REQUEST_TIMED_OUT, and got (error code, offset) {result}"
+        cluster.commit_batch(1, "orders", ["deleted"])
+        cluster.commit_batch(1, "orders", ["kept"])
+        if not IS_CONTROL:
+            delete_records(cluster, 2)
+        cluster.heal_links()
+        cluster.wait_for_state(1, "orders", isr=[1, 2])
+        move_leader(cluster, "orders", [2, 1])
+        offset = cluster.commit_batch(2, "orders", batch)
+        values = [value for _, _, value in cluster.read_partition(2, "orders", offset=2)]
+        return "retried" not in values, f"the retry was confirmed at offset {offset}, and the log has {values} from offset 2"
+
+
+@register_case
+def check_stock_leader_confirms_aborted_sequence():
+    """A stock leader confirms, and does not store, a batch with an aborted batch's sequence, as librdkafka sends it. CONTROL=1 lets Towline lead."""
+    properties = [f"transaction.state.log.{key}=1" for key in ("num.partitions", "replication.factor", "min.isr")]
+    with Cluster(RELEASE, [TOWLINE], [TOWLINE if IS_CONTROL else RELEASE], properties=properties) as cluster:
+        def send_until_accepted(api, body):
+            return wait_until(lambda: (response := cluster.send_request(1, api, 1, body))["errorCode"] == 0 and response, 60, api)
+
+        cluster.create_topic(1, "orders", [[1]], {"min.insync.replicas": 1})
+        cluster.commit_batch(1, "orders", ["plain"])
+        send_until_accepted("FindCoordinator", {"key": "writer", "keyType": 1})
+        identity = send_until_accepted("InitProducerId", {"transactionalId": "writer", "transactionTimeoutMs": 300000})
+        producer_id, producer_epoch = identity["producerId"], identity["producerEpoch"]
+        add_request = {"v3AndBelowTransactionalId": "writer", "v3AndBelowProducerId": producer_id, "v3AndBelowProducerEpoch": producer_epoch,
+                       "v3AndBelowTopics": [{"name": "orders", "partitions": [0]}]}
+        for value in ("aborted", "committed"):
+            wait_until(lambda: cluster.send_request(1, "AddPartitionsToTxn", 1, add_request)["resultsByTopicV3AndBelow"][0]["resultsByPartition"][0]["partitionErrorCode"] == 0,
+                       30, "AddPartitionsToTxn")
+            records = base64.b64encode(encode_transactional_batch([value], producer_id, producer_epoch)).decode()
+            result = cluster.send_request(1, "Produce", 9, {"transactionalId": "writer", "acks": -1, "timeoutMs": 5000, "topicData": [
+                {"name": "orders", "partitionData": [{"index": 0, "records": records}]}]})["responses"][0]["partitionResponses"][0]
+            if value == "committed" and result["errorCode"] == 45:
+                return False, "the reused sequence got OUT_OF_ORDER_SEQUENCE_NUMBER"
+            assert result["errorCode"] == 0, result
+            send_until_accepted("EndTxn", {"transactionalId": "writer", "producerId": producer_id, "producerEpoch": producer_epoch, "committed": value == "committed"})
+        is_stored = any(value == "committed" for _, _, value in cluster.read_partition(1, "orders"))
+        return not is_stored, f"the committed record was confirmed at offset {result['baseOffset']}, and is_stored={is_stored}"
+
+
 @register_case
 def check_stock_discards_remote_snapshot():
     """A stock replica starts from a stock leader's upload, inside an aborted transaction. CONTROL=1 lets Towline upload."""

@@ -18,4 +18,6 @@ below its own high watermark.
 
 **Open on stock followers:** In a mixed run of the fault harness, an outage outlasted retention. The new Towline leader replaced offset 4,047 and moved its start
 to 4,048 before a stock follower fetched. That follower truncated to 4,048, later led, and confirmed the retry of its diverged record with offset 4,047. The record was stored at 4,072.
-The fix is on the follower's side, and both alternatives for a leader were rejected above. An all-stock cluster was not run for this, and it has no expected-to-fail test.
+The fix is on the follower's side, and both alternatives for a leader were rejected above.
+
+**Expected to fail:** `known-bugs/mixed/run stock-follower-keeps-deleted-divergence`. There the confirmed retry is in no log. An all-stock cluster does the same, and without the deletion the retry is stored.

@@ -14,4 +14,8 @@
 - **Cost:** librdkafka treats that error as fatal, so the application must create a new producer. Appending the batch would also admit a
   delayed copy of the aborted one into the next transaction.
   `KnownCompatibilityBugsTest.acceptsTheTransactionAfterAnAbortWithAnUnansweredBatch` is expected to fail.
+- **Open under a stock leader:** it still confirms the batch at the aborted offset, and the transaction commits without it. With librdkafka 2.14, one paused follower and an abort suffice
+  ([check](../../checks/promise-check-0.4.0.md#finds)); an all-stock cluster lost the record in 2 of 2 runs. No fix exists in Towline: the leader answers from its own cache and appends nothing, so no follower sees the batch.
+  A coordinator sees the same requests as for a stored batch. It cannot raise the epoch at the abort either, because the EndTxn response of such a client has no epoch, so every abort would fence its producer.
+  `known-bugs/mixed/run stock-leader-confirms-aborted-sequence` is expected to fail.
 - **Of the same kind:** [T-1](T-001-reused-sequences.md) and T-37.
