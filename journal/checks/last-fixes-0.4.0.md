@@ -22,6 +22,7 @@ librdkafka 2.14, the Java client 4.4, stock 4.4.0 and release 0.3.0, on four cor
 - **Result:** two of three clients get each of broker 3's groups twice, without an error, at both pauses of one run. [Q-181](../bugs/quorum/Q-181-outdated-broker-list.md) covered only a late request to the returned broker, before a refresh.
 - **Cause:** the connection to broker 2 keeps the old list for 10 minutes. Its forwarded listing arrives over 2 s after the client's own, so broker 3 answers both.
 - **Controls:** there was no duplicate without a pause, in 16 pauses without the restart, or on release 0.3.0. Stock forwards no listing.
+- **State:** [fixed](../decisions/coordinators/listing-forwarding.md#late-forwards) in bac3ed8f, unless clients share an id.
 
 In a further control run, broker 1 ended directly after its pause. The shell that had started the cluster ended in the same second, and the logs were not kept. That was not traced, and did not recur.
 
