@@ -24,6 +24,7 @@ import io.towline.metadata.MetadataChanges;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Partition;
 import io.towline.metadata.Topic;
+import io.towline.metadata.config.TopicConfigs;
 import io.towline.protocol.ErrorCode;
 import io.towline.storage.log.LogOrigin;
 import java.util.ArrayList;
@@ -227,7 +228,7 @@ final class ReplicaRoles {
 
   private TopicPolicy getPolicy(String topic) {
     return policies.computeIfAbsent(
-        image.configs().get(ConfigResource.ofTopic(topic)),
+        TopicConfigs.getAppliedOverrides(image, topic),
         overrides -> configs.resolvePolicy(image, overrides));
   }
 

@@ -44,6 +44,16 @@ public final class ReplicaCleanupGuard implements CleanupGuard {
     }
   }
 
+  /** Compaction cannot change remote segments, so a value there would outlive its tombstone. */
+  @Override
+  public boolean allowsCompaction(PartitionLog log) {
+    PartitionReplica replica = findReplica(log);
+    return replica != null
+        && !replica.getPolicy().tiered().isEnabled()
+        && log.getLogStartOffset() >= log.getStartOffset()
+        && allowsCleanup(log);
+  }
+
   @Override
   public CompletableFuture<Boolean> confirmPolicies() {
     return broker

@@ -10,6 +10,8 @@ import static io.towline.metadata.config.ValueRules.require;
 import io.towline.config.Setting;
 import io.towline.metadata.ConfigResource;
 import io.towline.metadata.MetadataView;
+import io.towline.metadata.TopicNames;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -313,7 +315,21 @@ public final class TopicConfigs {
   private TopicConfigs() {}
 
   public static boolean isTiered(MetadataView metadata, String topicName) {
-    return isTiered(metadata.configs().get(ConfigResource.ofTopic(topicName)));
+    return isTiered(getAppliedOverrides(metadata, topicName));
+  }
+
+  /**
+   * Returns the overrides that a broker applies. As on stock, they lack {@code
+   * remote.storage.enable} for the topics from which brokers load their own state.
+   */
+  public static Map<String, String> getAppliedOverrides(MetadataView metadata, String topicName) {
+    Map<String, String> overrides = metadata.configs().get(ConfigResource.ofTopic(topicName));
+    if (!TopicNames.isInternal(topicName) && !topicName.equals(TopicNames.REMOTE_LOG_METADATA)) {
+      return overrides;
+    }
+    var applied = new HashMap<>(overrides);
+    applied.remove(REMOTE_STORAGE_ENABLE.name());
+    return applied;
   }
 
   /**

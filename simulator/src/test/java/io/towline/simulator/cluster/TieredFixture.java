@@ -138,7 +138,10 @@ final class TieredFixture implements AutoCloseable {
     waitUntil(() -> {
       ByteBuffer batch =
           new RecordBatchBuilder()
-              .append(timestamp, null, ByteBuffer.allocate(Long.BYTES).putLong(0, value))
+              .append(
+                  timestamp,
+                  ByteBuffer.allocate(0),
+                  ByteBuffer.allocate(Long.BYTES).putLong(0, value))
               .build(0, -1);
       var topic =
           new ProduceRequest.Topic(

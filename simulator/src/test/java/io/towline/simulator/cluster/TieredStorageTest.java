@@ -3,6 +3,7 @@ package io.towline.simulator.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.broker.tiered.TieredSettings;
+import io.towline.metadata.TopicNames;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.data.ListOffsetsRequest;
@@ -277,6 +278,42 @@ class TieredStorageTest {
     fixture.waitUntilTiered(24);
     fixture.reassignPartition(5);
     assertValues(TIERED_END, RECORD_COUNT + 7);
+  }
+
+  @Test
+  void neverTiersTheMetadataTopic() {
+    tierRecords();
+    Map<String, String> configs =
+        Map.of("remote.storage.enable", "true", "local.retention.bytes", "0");
+    fixture
+        .cluster
+        .getControllers()
+        .forEach(controller -> controller.setTopicConfigs(TopicNames.REMOTE_LOG_METADATA, configs));
+    fixture.scheduler.runFor(10_000);
+    assertThat(fixture.listObjects()).hasSize(TIERED_END / TieredFixture.RECORDS_PER_SEGMENT);
+    fixture.restartBrokers();
+    assertValues(0, RECORD_COUNT);
+  }
+
+  /** All records have the same key, so a compaction pass would keep only the last local one. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void neverCompactsALogThatIsTieredOrHasRemoteRecords(boolean isEnabled) {
+    if (isEnabled) {
+      fixture.cluster.getStore().setPaused(true);
+      fixture.produceRecords(RECORD_COUNT);
+    } else {
+      tierRecords();
+    }
+    fixture.setConfigs(
+        Map.of("remote.storage.enable", Boolean.toString(isEnabled), "cleanup.policy", "compact"));
+    for (int round = 0; round < 3; round++) {
+      fixture.cluster.findBroker(fixture.getPartition().leader()).compactLogs();
+      fixture.scheduler.runFor(1_000);
+    }
+    assertThat(fixture.getLeaderLog().getSizeBytes())
+        .isEqualTo((RECORD_COUNT - (isEnabled ? 0L : TIERED_END)) * TieredFixture.BATCH_BYTES);
+    assertValues(0, RECORD_COUNT);
   }
 
   @Test

@@ -15,6 +15,9 @@ public interface CleanupGuard {
   /** Returns whether {@code log} may lose records now, if its policy is current. */
   boolean allowsCleanup(PartitionLog log);
 
+  /** Returns whether a compaction pass over {@code log} may start now, if its policy is current. */
+  boolean allowsCompaction(PartitionLog log);
+
   /**
    * Returns whether every log has each change of its policy that was committed at this call. A
    * check that cannot complete yields false.
@@ -34,6 +37,11 @@ public interface CleanupGuard {
   record Constant(boolean isAllowed) implements CleanupGuard {
     @Override
     public boolean allowsCleanup(PartitionLog log) {
+      return isAllowed;
+    }
+
+    @Override
+    public boolean allowsCompaction(PartitionLog log) {
       return isAllowed;
     }
 

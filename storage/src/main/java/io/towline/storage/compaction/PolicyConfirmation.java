@@ -60,7 +60,7 @@ public final class PolicyConfirmation {
     hasDeferredPass |= state == Future.State.RUNNING;
     return state == Future.State.SUCCESS
         && result.resultNow()
-        && guard.allowsCleanup(log)
+        && guard.allowsCompaction(log)
         && log.getPolicy().equals(policy);
   }
 }

@@ -84,13 +84,14 @@ public final class ProducerReplay {
    * starts after the batches does not know that the transaction began in them.
    */
   public void addLaterAbort(OpenTransactions.Transaction transaction, long markerOffset) {
-    // This last stable offset never ends stock's search early.
+    // Stock ends its search at the first entry whose last stable offset is at or above the end of
+    // the fetch, so that offset must not exceed the start of any transaction that is still open.
     transactionIndex.writeBytes(
         StockProducers.encodeAbort(
             transaction.producerId(),
             transaction.firstOffset(),
             markerOffset,
-            transaction.firstOffset()));
+            open.getFirstOffset()));
   }
 
   /** Forgets the producers that have no open transaction and fail {@code isKnown}. */

@@ -411,6 +411,11 @@ class CompactorTest {
     }
 
     @Override
+    public boolean allowsCompaction(PartitionLog log) {
+      return allowsCleanup(log);
+    }
+
+    @Override
     public CompletableFuture<Boolean> confirmPolicies() {
       return confirmation.get();
     }
