@@ -13,6 +13,7 @@ def start_tiered_cluster(release, broker_kinds):
     plugin_jar = next((pathlib.Path(os.environ["TOWLINE"]).resolve().parent.parent / "lib/plugin-runtime").glob("towline-plugins*.jar"))
     metadata_prefix = "rlmm.config.remote.log.metadata.topic."
     with tempfile.TemporaryDirectory(prefix="towline-store-") as store, Cluster(release, [TOWLINE], broker_kinds, properties=[
+            "unstable.api.versions.enable=true",
             "remote.log.storage.system.enable=true", "remote.log.storage.manager.class.name=io.towline.plugins.store.DirectoryStore",
             f"remote.log.storage.manager.class.path={plugin_jar}", f"rsm.config.directory={store}", "remote.log.metadata.manager.listener.name=INTERNAL",
             metadata_prefix + "num.partitions=1", metadata_prefix + "replication.factor=1", metadata_prefix + "min.isr=1",

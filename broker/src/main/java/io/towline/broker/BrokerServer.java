@@ -111,7 +111,7 @@ public final class BrokerServer implements Closeable {
     dataPlaneChannel = new ActiveControllerChannel(dataPlaneLink, Integer.toString(brokerId));
     expansionChannel = new ActiveControllerChannel(dataPlaneLink, Integer.toString(brokerId));
     remoteStore =
-        config.get(ConfigValidator.REMOTE_STORAGE_SYSTEM_ENABLE)
+        ConfigValidator.supportsTieredTopics(config)
             ? PluginRuntime.loadAdapter(RemoteStore.Factory.class).createStore(config)
             : null;
     directories = LocalDirectories.openAll(config, identities, network.resources());

@@ -31,6 +31,17 @@ public final class NodeSettings {
               "The directory of the metadata log. Default: the first of log.dirs.")
           .map(Path::of);
 
+  /**
+   * Enables tiered storage, with which a move copies only local records. Off until produce p99
+   * beside remote reads meets its target in every run: see
+   * journal/decisions/storage/tiered-storage.md.
+   */
+  public static final Setting<Boolean> UNSTABLE_API_VERSIONS_ENABLE =
+      Setting.defineBoolean(
+          "unstable.api.versions.enable",
+          false,
+          "Whether a broker serves unfinished features, for tests. Set it on all brokers or none.");
+
   private NodeSettings() {}
 
   public static List<Path> getLogDirectories(Config config) {

@@ -3,7 +3,6 @@ package io.towline.server;
 import static java.util.Objects.requireNonNullElse;
 
 import io.towline.broker.BrokerServer;
-import io.towline.broker.tiered.TieredSettings;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
 import io.towline.config.NodeSettings.Role;
@@ -74,7 +73,6 @@ public final class Node implements AutoCloseable {
     }
     Set<Role> roles = config.get(NodeSettings.PROCESS_ROLES);
     NodePlugins.checkClasses(config);
-    TieredSettings.checkClasses(config);
     var security = new ClusterSecurity(config);
     network = new NettyNetwork(StoredTlsSettings.replaceExpiredStores(config), security);
     directories = new NodeDirectories(config);

@@ -39,6 +39,7 @@ public final class TieredClusters {
       ClusterBuilder builder, String className, int replicationFactor) throws IOException {
     return builder
         .setProperty("remote.log.storage.manager.class.path", findPluginJar().toString())
+        .setProperty("unstable.api.versions.enable", "true")
         .setProperty("remote.log.storage.system.enable", "true")
         .setProperty("remote.log.storage.manager.class.name", className)
         .setProperty("remote.log.metadata.manager.listener.name", "BROKER")

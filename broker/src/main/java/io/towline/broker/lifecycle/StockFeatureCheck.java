@@ -8,6 +8,7 @@ import io.towline.metadata.config.ConfigValidator;
 import io.towline.metadata.config.TopicConfigs;
 import io.towline.metadata.feature.Feature;
 import io.towline.node.PeerCapabilities;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -15,6 +16,8 @@ import java.util.List;
  * before the registration, because controllers assign replicas even to a broker that stays fenced.
  */
 public final class StockFeatureCheck {
+  private static final int MAX_NAMED_COUNT = 20;
+
   private StockFeatureCheck() {}
 
   /**
@@ -25,15 +28,24 @@ public final class StockFeatureCheck {
       throws BrokerStartException {
     int brokerId = config.get(NodeSettings.NODE_ID);
     List<Integer> stockIds = PeerCapabilities.listStockBrokerIds(image);
-    if (image.getBroker(brokerId) != null && !stockIds.contains(brokerId)) {
+    if (stockIds.isEmpty() || (image.getBroker(brokerId) != null && !stockIds.contains(brokerId))) {
       return;
     }
-    if (!config.get(ConfigValidator.REMOTE_STORAGE_SYSTEM_ENABLE)) {
-      requireNoTieredTopic(image, brokerId);
+    List<String> uses = listTopicUses(image, ConfigValidator.supportsTieredTopics(config));
+    if (!uses.isEmpty()) {
+      throw new BrokerStartException(
+          ("Broker %d cannot run Towline, because the cluster uses features that Towline brokers lack: %s%s."
+                  + " Delete those, or keep stock Kafka on all brokers. See docs/operations/swap.md.")
+              .formatted(
+                  brokerId,
+                  String.join(", ", uses.subList(0, Math.min(uses.size(), MAX_NAMED_COUNT))),
+                  uses.size() > MAX_NAMED_COUNT
+                      ? " and %d more".formatted(uses.size() - MAX_NAMED_COUNT)
+                      : ""));
     }
     // This broker would refuse the groups that the stock coordinators serve.
     List<String> featureNames = listUnsupportedFeatureNames(image);
-    if (!stockIds.isEmpty() && !featureNames.isEmpty()) {
+    if (!featureNames.isEmpty()) {
       throw new BrokerStartException(
           "Broker %d cannot start as Towline beside the brokers %s. %s. See docs/operations/swap.md."
               .formatted(
@@ -60,15 +72,13 @@ public final class StockFeatureCheck {
         .formatted(featureNames, String.join(" --feature ", featureNames));
   }
 
-  private static void requireNoTieredTopic(MetadataImage image, int brokerId)
-      throws BrokerStartException {
+  private static List<String> listTopicUses(MetadataImage image, boolean supportsTieredTopics) {
+    var uses = new ArrayList<String>();
     for (Topic topic : image.getTopics()) {
-      if (TopicConfigs.isTiered(image, topic.name())) {
-        throw new BrokerStartException(
-            "Broker %d cannot serve the tiered topic %s. Set %s=true, and the other brokers' store. See docs/operations/tiered-storage.md."
-                .formatted(
-                    brokerId, topic.name(), ConfigValidator.REMOTE_STORAGE_SYSTEM_ENABLE.name()));
+      if (!supportsTieredTopics && TopicConfigs.isTiered(image, topic.name())) {
+        uses.add("the tiered topic " + topic.name());
       }
     }
+    return uses;
   }
 }

@@ -1,14 +1,10 @@
 package io.towline.broker.tiered;
 
 import io.towline.config.Config;
-import io.towline.config.NodeSettings;
-import io.towline.config.PluginRuntime;
 import io.towline.config.Setting;
 import io.towline.metadata.TopicNames;
-import io.towline.metadata.config.ConfigValidator;
 import io.towline.protocol.message.topic.CreateTopicsRequest;
 import io.towline.protocol.record.RecordBatch;
-import io.towline.storage.remote.RemoteStore;
 import java.util.List;
 
 /** The settings of tiered storage. */
@@ -66,18 +62,13 @@ public final class TieredSettings {
 
   private TieredSettings() {}
 
-  /** Throws if {@code config} gives a broker a store or a metadata manager that it cannot run. */
-  public static void checkClasses(Config config) {
-    if (!config.get(ConfigValidator.REMOTE_STORAGE_SYSTEM_ENABLE)
-        || !config.get(NodeSettings.PROCESS_ROLES).contains(NodeSettings.Role.BROKER)) {
-      return;
-    }
+  /** Throws if {@code config} names a metadata manager that Towline cannot run. */
+  static void requireTopicBasedMetadata(Config config) {
     if (!config.get(METADATA_MANAGER_CLASS).equals(TOPIC_BASED_MANAGER)) {
       throw config.createError(
           METADATA_MANAGER_CLASS,
           "Towline supports only " + TOPIC_BASED_MANAGER + ". Keep stock Kafka on this broker");
     }
-    PluginRuntime.loadAdapter(RemoteStore.Factory.class).checkClass(config);
   }
 
   /** Returns the metadata topic as stock creates it. */

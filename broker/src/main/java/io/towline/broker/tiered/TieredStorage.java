@@ -68,6 +68,7 @@ public final class TieredStorage implements RemoteLogs {
       TieredEnvironment environment,
       RandomGenerator random,
       Consumer<CreateTopicsRequest.Topic> topicCreator) {
+    TieredSettings.requireTopicBasedMetadata(config);
     this.config = config;
     this.environment = environment;
     configs = new DynamicConfigs(config);

@@ -232,7 +232,7 @@ final class ConfigEditor {
     switch (resource.type()) {
       case ConfigResource.TOPIC -> {
         validator.validateTopic(image, previous, next);
-        TieredTopics.validateChange(image, previous, next);
+        TieredTopics.validateChange(image, previous, next, validator.supportsTieredTopics());
         Lookups.requireTopic(image, resource.name());
       }
       case ConfigResource.GROUP -> validator.validateGroup(image, previous, next);

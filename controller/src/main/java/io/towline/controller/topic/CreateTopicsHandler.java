@@ -174,7 +174,7 @@ public final class CreateTopicsHandler
     checkNameAvailable(image, name);
     Map<String, String> overrides = readOverrides(topic);
     validator.validateTopic(image, Map.of(), overrides);
-    TieredTopics.validateChange(image, Map.of(), overrides);
+    TieredTopics.validateChange(image, Map.of(), overrides, validator.supportsTieredTopics());
     PluginAnswers answers = context.pluginAnswers();
     if (!overrides.isEmpty()) {
       answers.checkPolicy(

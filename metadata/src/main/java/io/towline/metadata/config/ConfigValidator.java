@@ -3,6 +3,7 @@ package io.towline.metadata.config;
 import static io.towline.protocol.ApiException.requireValidConfig;
 
 import io.towline.config.Config;
+import io.towline.config.NodeSettings;
 import io.towline.config.Setting;
 import io.towline.metadata.MetadataView;
 import io.towline.protocol.ApiException;
@@ -32,6 +33,19 @@ public final class ConfigValidator {
     this.defaults = new EffectiveConfigs(config);
     this.isRemoteStorageAllowed = config.get(REMOTE_STORAGE_SYSTEM_ENABLE);
     GroupConfigs.getLimitSettings().forEach(config::get);
+  }
+
+  /**
+   * Whether a Towline broker with {@code config} serves tiered topics, and a controller expects
+   * that.
+   */
+  public static boolean supportsTieredTopics(Config config) {
+    return config.get(REMOTE_STORAGE_SYSTEM_ENABLE)
+        && config.get(NodeSettings.UNSTABLE_API_VERSIONS_ENABLE);
+  }
+
+  public boolean supportsTieredTopics() {
+    return supportsTieredTopics(config);
   }
 
   /** Checks the change of a topic's overrides; {@code previous} is empty for a new topic. */

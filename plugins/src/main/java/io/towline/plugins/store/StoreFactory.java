@@ -12,14 +12,14 @@ import org.apache.kafka.server.log.remote.storage.RemoteStorageManager;
 /** Starts the {@link RemoteStorageManager} that a broker's configuration names. */
 public final class StoreFactory implements RemoteStore.Factory {
   @Override
-  public void checkClass(Config config) {
-    var _ =
-        loadClass(
-            config, PluginRuntime.createChildLoader(config.get(RemoteStoreSettings.CLASS_PATH)));
-  }
-
-  @Override
   public RemoteStore createStore(Config config) {
+    String className =
+        config
+            .find(RemoteStoreSettings.CLASS_NAME)
+            .orElseThrow(() ->
+                config.createError(
+                    RemoteStoreSettings.CLASS_NAME,
+                    "remote.log.storage.system.enable=true needs a store. See docs/operations/tiered-storage.md"));
     String prefix = config.get(RemoteStoreSettings.CONFIG_PREFIX);
     var properties = new HashMap<String, Object>();
     config
@@ -50,29 +50,13 @@ public final class StoreFactory implements RemoteStore.Factory {
             () -> {
               Thread.currentThread().setContextClassLoader(loader);
               RemoteStorageManager created =
-                  loadClass(config, loader).getDeclaredConstructor().newInstance();
+                  Class.forName(className, true, loader)
+                      .asSubclass(RemoteStorageManager.class)
+                      .getDeclaredConstructor()
+                      .newInstance();
               created.configure(properties);
               return created;
             });
     return new ManagerAdapter(manager, loader, readers, writers);
-  }
-
-  private static Class<? extends RemoteStorageManager> loadClass(
-      Config config, ClassLoader loader) {
-    String className =
-        config
-            .find(RemoteStoreSettings.CLASS_NAME)
-            .orElseThrow(() ->
-                config.createError(
-                    RemoteStoreSettings.CLASS_NAME,
-                    "remote.log.storage.system.enable=true needs a store. See docs/operations/tiered-storage.md"));
-    try {
-      return Class.forName(className, false, loader).asSubclass(RemoteStorageManager.class);
-    } catch (ClassNotFoundException | ClassCastException | LinkageError e) {
-      throw config.createError(
-          RemoteStoreSettings.CLASS_NAME,
-          "cannot load it as a RemoteStorageManager (%s). List its JAR files in %s"
-              .formatted(e, RemoteStoreSettings.CLASS_PATH.name()));
-    }
   }
 }

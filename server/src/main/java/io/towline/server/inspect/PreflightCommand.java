@@ -3,7 +3,6 @@ package io.towline.server.inspect;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.broker.lifecycle.StockFeatureCheck;
-import io.towline.broker.tiered.TieredSettings;
 import io.towline.config.Config;
 import io.towline.config.ConfigFile;
 import io.towline.config.NodeSettings;
@@ -100,7 +99,6 @@ public final class PreflightCommand implements Callable<Integer> {
   private void checkConfig(Config config) {
     List<String> ignoredKeys = SettingCatalog.validate(config);
     NodePlugins.checkClasses(config);
-    TieredSettings.checkClasses(config);
     var _ = new Listeners(config);
     var _ = new EffectiveConfigs(config);
     findings.reportSuccess(

@@ -117,7 +117,7 @@ public record ClusterLayout(Path directory, int controllerCount, int brokerCount
    * other.
    */
   private Map<String, String> buildStoreConfig(Map<String, String> overrides) throws IOException {
-    if (!new Config("--set", overrides).get(ConfigValidator.REMOTE_STORAGE_SYSTEM_ENABLE)
+    if (!ConfigValidator.supportsTieredTopics(new Config("--set", overrides))
         || overrides.containsKey(RemoteStoreSettings.CLASS_NAME.name())) {
       return Map.of();
     }

@@ -158,7 +158,7 @@ public final class SettingCatalog {
     new TreeMap<>(config.values())
         .forEach((key, value) -> {
           if (knownKeys.contains(LISTENER_PREFIX.matcher(key).replaceFirst(""))
-              || (config.get(ConfigValidator.REMOTE_STORAGE_SYSTEM_ENABLE)
+              || (ConfigValidator.supportsTieredTopics(config)
                   && key.startsWith(config.get(RemoteStoreSettings.CONFIG_PREFIX)))
               || key.startsWith(
                   config.get(TieredSettings.METADATA_MANAGER_PREFIX) + "remote.log.metadata.topic.")

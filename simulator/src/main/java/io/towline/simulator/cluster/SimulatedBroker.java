@@ -449,7 +449,7 @@ final class SimulatedBroker implements MetadataListener, Peers {
 
     @Override
     public Optional<TieredEnvironment> createTieredEnvironment() {
-      if (!cluster.createConfig(host.getNode()).get(ConfigValidator.REMOTE_STORAGE_SYSTEM_ENABLE)) {
+      if (!ConfigValidator.supportsTieredTopics(cluster.createConfig(host.getNode()))) {
         return Optional.empty();
       }
       MemoryDisk disk = host.getNode().getMachine().getDisk();

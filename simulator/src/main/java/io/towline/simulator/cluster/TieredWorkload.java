@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.towline.broker.partition.PartitionId;
 import io.towline.broker.tiered.TieredSettings;
+import io.towline.config.NodeSettings;
 import io.towline.metadata.Topic;
 import io.towline.metadata.config.ConfigValidator;
 import io.towline.protocol.ErrorCode;
@@ -61,6 +62,8 @@ final class TieredWorkload {
   static Map<String, String> drawSettings(Scheduler scheduler) {
     return Map.of(
         ConfigValidator.REMOTE_STORAGE_SYSTEM_ENABLE.name(),
+        "true",
+        NodeSettings.UNSTABLE_API_VERSIONS_ENABLE.name(),
         "true",
         TieredSettings.TASK_INTERVAL_MS.name(),
         Long.toString(scheduler.drawLogUniform(100, 600)),

@@ -12,9 +12,6 @@ import java.util.function.Supplier;
 public interface RemoteStore extends AutoCloseable {
   /** Starts the store that a broker's configuration names. */
   interface Factory {
-    /** Throws unless the store's class can be loaded. It does not run that class. */
-    void checkClass(Config config);
-
     RemoteStore createStore(Config config);
   }
 

@@ -1,6 +1,7 @@
 package io.towline.systemtests.swap;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.testkit.AdminOperations;
 import io.towline.testkit.ChildProcess;
@@ -9,15 +10,20 @@ import io.towline.testkit.ClusterBuilder;
 import io.towline.testkit.Distribution;
 import io.towline.testkit.Node;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A broker without a usable remote store stays out of a cluster with tiered topics. */
+/** Clusters that use what only stock brokers serve. */
 class StockFeatureTest {
   private static final String TOPIC = "jobs";
+  private static final NewTopic TIERED_TOPIC =
+      new NewTopic("archive", 1, (short) 1).configs(Map.of("remote.storage.enable", "true"));
 
   @TempDir Path directory;
 
@@ -32,6 +38,7 @@ class StockFeatureTest {
         Admin controllerAdmin = cluster.createControllerAdmin(cluster.getBootstrapControllers())) {
       Node broker = cluster.getNode(101);
       Node newBroker = cluster.getNode(102);
+      Admin admin = cluster.getAdmin();
       cluster.getNode(1).setProperty("remote.log.storage.system.enable", "true");
       cluster.getNode(1).start();
       broker.start();
@@ -70,13 +77,9 @@ class StockFeatureTest {
       broker.swap(Distribution.TOWLINE);
       cluster.waitUntilServing();
 
-      newBroker.terminate();
-      newBroker.setProperty("remote.log.storage.system.enable", "true");
-      newBroker.setProperty("remote.log.storage.manager.class.name", "example.AbsentStore");
-      newBroker.start();
-      assertThat(newBroker.waitForExit()).contains("cannot load it as a RemoteStorageManager");
-      assertThat(runPreflight(newBroker).output())
-          .contains("cannot load it as a RemoteStorageManager");
+      assertThatThrownBy(() -> admin.createTopics(List.of(TIERED_TOPIC)).all().get())
+          .hasCauseInstanceOf(InvalidConfigurationException.class)
+          .hasMessageContaining("Towline");
       assertThat(cluster.findStockFaults()).isEmpty();
     }
   }
