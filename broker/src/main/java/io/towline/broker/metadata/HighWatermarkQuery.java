@@ -16,9 +16,10 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Asks the active controller for the metadata log's high watermark. DescribeQuorum needs Describe
- * on the cluster, which a stock broker's principal may lack. After a denial, a Fetch without a
- * replica id replaces it: that needs only ClusterAction, but makes the leader read a batch.
+ * Asks the active controller for the metadata log's high watermark. On a stock or 0.3.0 controller,
+ * DescribeQuorum needs Describe on the cluster, which a broker's principal may lack. After a
+ * denial, a Fetch without a replica id replaces it: that needs only ClusterAction, but a deposed
+ * leader answers it too.
  */
 public final class HighWatermarkQuery implements AutoCloseable {
   private final QuorumLink link;

@@ -6,6 +6,7 @@ import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
 import io.towline.protocol.acl.AclOperation;
+import io.towline.protocol.extension.ClientIds;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.message.quorum.AddRaftVoterRequest;
@@ -87,12 +88,7 @@ final class QuorumApis {
             AclOperation.CLUSTER_ACTION,
             new UpdateRaftVoterResponseBuilder().setErrorCode(DENIED).build(),
             raftThread::submitRequest));
-    registry.register(
-        DescribeQuorumRequest.class,
-        requirePermission(
-            AclOperation.DESCRIBE,
-            new DescribeQuorumResponse(DENIED, DENIED_MESSAGE, List.of(), List.of()),
-            this::handleDescribeQuorum));
+    registry.register(DescribeQuorumRequest.class, this::handleDescribeQuorum);
     registry.register(
         AddRaftVoterRequest.class,
         requirePermission(
@@ -135,6 +131,16 @@ final class QuorumApis {
 
   private void handleDescribeQuorum(
       Exchange<DescribeQuorumRequest, DescribeQuorumResponse> exchange) {
+    // A broker's read index must not fall back to a Fetch, for which no leadership is confirmed.
+    boolean isBrokerQuery =
+        !exchange.isForwarded()
+            && ClientIds.isQuery(exchange.clientId())
+            && exchange.caller().authorizeCluster(AclOperation.CLUSTER_ACTION);
+    if (!isBrokerQuery && !exchange.caller().authorizeCluster(AclOperation.DESCRIBE)) {
+      exchange.sendResponse(
+          new DescribeQuorumResponse(DENIED, DENIED_MESSAGE, List.of(), List.of()));
+      return;
+    }
     boolean isFromClient = !probingConnections.remove(exchange.connection());
     raftThread.submit(
         replica -> replica.handleRequest(new ExchangeRequest<>(exchange, isFromClient)));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.leader.ConfirmedLeaders;
 import io.towline.broker.partition.leader.LeadershipConfirmer;
+import io.towline.node.PeerCapabilities;
 import io.towline.protocol.extension.IncarnationIds;
 import io.towline.protocol.metadata.RegisterControllerRecord;
 import java.io.IOException;
@@ -81,7 +82,7 @@ class MassConfirmationTest {
             IncarnationIds.generateWithLeases(new SplittableRandom(1)),
             false,
             List.of(),
-            List.of()));
+            PeerCapabilities.listControllerFeatures(600)));
   }
 
   /** Returns the result once the leader has stopped waiting for the follower. */

@@ -7,6 +7,7 @@ import io.towline.broker.partition.leader.LeadershipClaim.CheckResult;
 import io.towline.config.concurrent.Scheduler;
 import io.towline.node.ControllerChannel;
 import io.towline.node.PeerCapabilities;
+import io.towline.protocol.extension.PeerVersion;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -110,7 +111,8 @@ public final class LeadershipConfirmer {
       Set<PartitionReplica> replicas, Executor executor, Consumer<ConfirmedLeaders> callback) {
     boolean usesReadIndex =
         replicas.size() > MAX_PROBED_REPLICA_COUNT
-            && PeerCapabilities.hasOnlyTowlineControllers(broker.getImage().cluster());
+            && PeerCapabilities.areAllControllersAtLeast(
+                broker.getImage().cluster(), PeerVersion.RELEASE_0_4);
     var call =
         new Call(
             usesReadIndex ? readIndex : probes,
