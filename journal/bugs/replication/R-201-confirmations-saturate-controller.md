@@ -11,4 +11,4 @@
 - **Gain:** In one run on another cluster, the leaderships moved in 25 s and the fences began after about 60 s, despite a second change of controller. No producer's latency was fetched, and what limits that run was not profiled.
 - **Cost:** While a broker's metadata lags by over 2 s, such a call confirms no partition that has a silent follower, and their consumers retry.
 - **Rejected without a run:** A lower priority for probes would let them time out for the whole pass, which redirects consumers. Confirming only recently used partitions would leave the first send to an idle one waiting on an isolated leader.
-- **Tests:** `MassConfirmationTest`, `RegistrarTest.timesOutOnlyAfterThePreviousProcessIsFenced`, `BrokerLifecycleTest.tellsATowlineBrokerThatItsPreviousProcessAwaitsTheFence`.
+- **Tests:** `MassConfirmationTest`, `ReadIndexAccessTest`, `RegistrarTest.timesOutOnlyAfterThePreviousProcessIsFenced`, `BrokerLifecycleTest.tellsATowlineBrokerThatItsPreviousProcessAwaitsTheFence`.
