@@ -110,6 +110,7 @@ time at which it was written. [docs/](../docs) describes today's product.
 - [Requests that arrive after their own retry](decisions/coordinators/delayed-requests.md)
 - [Keeping coordinator state consistent with its log](decisions/coordinators/group-coordinator.md)
 - [Who lists the partitions of a returned broker](decisions/coordinators/listing-claims.md)
+- [Listings of a client whose broker list lacks a coordinator](decisions/coordinators/listing-forwarding.md)
 - [Pairing the requests of a listing](decisions/coordinators/listing-pairs.md)
 - [Transactions of a member that has regained a partition](decisions/coordinators/regained-partitions.md)
 - [Share groups](decisions/coordinators/share-groups.md)
@@ -158,8 +159,10 @@ time at which it was written. [docs/](../docs) describes today's product.
 - [Floors and remaining gaps on real brokers](measurements/real-broker-rooflines.md)
 - [Relays on 300 real brokers](measurements/relays-at-300-brokers.md)
 - [Towline 0.3.0 (3a880973) beside stock 4.4.0](measurements/release-0.3.0-at-scale.md)
+- [Release 0.4.0 on separate machines](measurements/release-0.4.0-at-scale.md)
 - [The three scale failures with and without relays](measurements/scale-failures-with-relays.md)
 - [Metadata delivery on shaped links, before relays](measurements/shaped-link-baseline.md)
+- [Where a rebalance's time goes](measurements/where-time-goes.md)
 
 ## Checks and reviews
 
@@ -171,6 +174,7 @@ time at which it was written. [docs/](../docs) describes today's product.
 - [Independent test of compaction, cold reads, full directories and the balancer's handover](checks/data-0.4.0.md)
 - [Independent test of listings, regained partitions and stock-only features](checks/groups-0.4.0.md)
 - [Known failures and their tests](checks/known-failures.md)
+- [Independent test of the last fixes and changed tests of 0.4.0](checks/last-fixes-0.4.0.md)
 - [Leads about producers, limits and security](checks/leads-clients.md)
 - [Leads about groups and transactions](checks/leads-coordinators.md)
 - [Leads about replication and elections](checks/leads-elections.md)
@@ -182,6 +186,7 @@ time at which it was written. [docs/](../docs) describes today's product.
 - [Independent test of the packed image, deferred work, listing claims and a zone's failure](checks/packed-image-and-listings-0.4.0.md)
 - [Independent test of plug-ins, OAUTHBEARER and GSSAPI](checks/plug-ins-0.4.0.md)
 - [Independent test: producer state, retries, lost segments and racks](checks/producers-and-elections-0.4.0.md)
+- [Promise check of release 0.4.0](checks/promise-check-0.4.0.md)
 - [Promise check](checks/promise-check.md)
 - [Independent test of the relay tree, idle polls and zone failures](checks/relays-0.4.0.md)
 - [Stored formats and input checks of release 0.4.0](checks/release-0.4.0.md)

@@ -1,6 +1,6 @@
 # Speed targets that are still missed
 
-Figures are in docs/reference/performance.md. The table predates [serial-executor.md](../decisions/platform/serial-executor.md), which removed the inline paths and the scheduling
+[where-time-goes.md](../measurements/where-time-goes.md#what-stands-in-the-way) has the gaps on real brokers, and docs/reference/performance.md the figures. The table predates [serial-executor.md](../decisions/platform/serial-executor.md), which removed the inline paths and the scheduling
 policies, and [uncompressed-bursts.md](../decisions/delivery/uncompressed-bursts.md), which has the later figures for simulated bursts and a returning zone.
 
 | Gap | Floor | Profile | Tried | What to try next |
