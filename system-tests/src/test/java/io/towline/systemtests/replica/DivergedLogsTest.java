@@ -82,6 +82,8 @@ class DivergedLogsTest {
         .addBrokers(3, brokerDistribution)
         .disableBrokerTimeouts()
         .setProperty("replica.lag.time.max.ms", "600000")
+        // Otherwise the first leader removes the paused follower, which then cannot succeed it.
+        .setProperty("towline.replica.stall.timeout.ms", "0")
         .start();
   }
 
