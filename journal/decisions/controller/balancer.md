@@ -195,7 +195,8 @@ All 85 rules held, and the metadata logs agreed. The cluster had megabytes of da
 
 `bench/balance history=true` records that workload during the whole scenario. It found no violation in the run above, or in one with 14 kills and suspicion off on five overloaded cores.
 A third, on those cores with suspicion on, was stopped unchecked: the balancer had finished the growth, but suspicions kept leaders from being the preferred ones, for which the benchmark waits.
-With stock brokers on those cores, the growth alone took 11 minutes and copied 5.3 times the least bytes, as absent brokers exceeded the benchmark's absence timeout of 45 s and were rebuilt. That run was stopped unchecked too.
+With stock brokers on those cores, the growth alone took 11 minutes and copied 5.3 times the least bytes, as absent brokers exceeded the benchmark's absence timeout of 45 s and were rebuilt. That run was stopped unchecked too, and so was a second whose growth had not ended after nine minutes.
+A small one (5 to 7 to 6 stock brokers, 450 MB, 2 kills) had no violation.
 The workload reassigns a partition every 2 s. It now chooses distinct racks, since the balancer would repair any other choice.
 
 ## The broker's replica expansion stays
