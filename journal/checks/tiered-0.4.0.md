@@ -69,6 +69,7 @@ The mixed runs also showed aborted and discarded records on stock leaders that m
 
 The first runs' timestamp lookups were weak, since markers had later timestamps than all records and answered most of them. Only the last all-Towline run had later records than markers.
 It ended after seven steps, at a lookup in a damaged time index, which gets the documented error. The states above are those at the end of this check.
+The first three finds were then fixed as [D-206](../bugs/migration/D-206-later-abort-ends-search.md), [D-207](../bugs/storage/D-207-tiered-metadata-topic.md) and [D-208](../bugs/storage/D-208-compaction-of-tiered-log.md), and their cases passed. The others are [D-209](../bugs/replication/D-209-leader-change-after-disabling.md) and [D-210](../bugs/migration/D-210-stock-lookup-skips-remote-records.md).
 
 ### Not checked
 

@@ -4,11 +4,12 @@ from harness import *
 
 SEGMENT_BYTES = 1000
 TOPIC_CONFIGS = {"remote.storage.enable": "true", "local.retention.bytes": 1, "internal.segment.bytes": SEGMENT_BYTES, "min.insync.replicas": 1}
-EARLIEST_LOCAL, LATEST_TIERED = -4, -5
+EARLIEST, EARLIEST_LOCAL, LATEST_TIERED = -2, -4, -5
+OFFSET_OUT_OF_RANGE = 1
 
 
 @contextlib.contextmanager
-def start_tiered_cluster(release, broker_kinds):
+def start_tiered_cluster(release, broker_kinds, metadata_replica_count=1):
     """Yields the cluster and its store's directory."""
     plugin_jar = next((pathlib.Path(os.environ["TOWLINE"]).resolve().parent.parent / "lib/plugin-runtime").glob("towline-plugins*.jar"))
     metadata_prefix = "rlmm.config.remote.log.metadata.topic."
@@ -16,7 +17,7 @@ def start_tiered_cluster(release, broker_kinds):
             "unstable.api.versions.enable=true",
             "remote.log.storage.system.enable=true", "remote.log.storage.manager.class.name=io.towline.plugins.store.DirectoryStore",
             f"remote.log.storage.manager.class.path={plugin_jar}", f"rsm.config.directory={store}", "remote.log.metadata.manager.listener.name=INTERNAL",
-            metadata_prefix + "num.partitions=1", metadata_prefix + "replication.factor=1", metadata_prefix + "min.isr=1",
+            metadata_prefix + "num.partitions=1", metadata_prefix + f"replication.factor={metadata_replica_count}", metadata_prefix + "min.isr=1",
             "transaction.state.log.num.partitions=1", "transaction.state.log.replication.factor=1", "transaction.state.log.min.isr=1",
             "remote.log.manager.task.interval.ms=300", "log.retention.check.interval.ms=300", "log.initial.task.delay.ms=0",
             "auto.leader.rebalance.enable=false"]) as cluster:
@@ -28,10 +29,13 @@ def pad_value(name, batches_per_segment=1):
     return name.ljust((SEGMENT_BYTES // batches_per_segment - 100) // 2)
 
 
-def wait_for_offset(cluster, broker_id, timestamp, min_offset):
+def list_offset(cluster, broker_id, timestamp):
     request = {"replicaId": -1, "isolationLevel": 0, "topics": [{"name": "orders", "partitions": [{"partitionIndex": 0, "currentLeaderEpoch": -1, "timestamp": timestamp}]}]}
-    wait_until(lambda: cluster.send_request(broker_id, "ListOffsets", 9, request)["topics"][0]["partitions"][0]["offset"] >= min_offset,
-               60, f"offset {min_offset} for timestamp={timestamp}")
+    return cluster.send_request(broker_id, "ListOffsets", 9, request)["topics"][0]["partitions"][0]["offset"]
+
+
+def wait_for_offset(cluster, broker_id, timestamp, min_offset):
+    wait_until(lambda: list_offset(cluster, broker_id, timestamp) >= min_offset, 60, f"offset {min_offset} for timestamp={timestamp}")
 
 
 def read_names(cluster, broker_id, offset):
