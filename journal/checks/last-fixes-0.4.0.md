@@ -14,6 +14,7 @@ librdkafka 2.14, the Java client 4.4, stock 4.4.0 and release 0.3.0, on four cor
 - **Cause:** after a denied DescribeQuorum, the read index comes from a Fetch. `LeaderConfirmation` does not hold that, so a deposed controller answers until it resigns after 3 s.
   `ControllerProbe.verifyImage` takes the answer as proof. Retention trusts the same read index, which was not run.
 - **Controls:** with `Describe`, or with 100 partitions, broker 1 answers NOT_LEADER_OR_FOLLOWER. An all-stock cluster lists the outdated offset too.
+- **State:** fixed in 51317ace, and [tested again](#second-test-the-fixes-of-both-finds).
 
 ### A client with a current broker list gets duplicates (d10d446c)
 
@@ -75,3 +76,36 @@ These verdicts are from the diffs. No test was run against a planted bug.
 | `KnownCompatibilityBugsTest`, five cases of T-48 and T-72 | Moved to `RetryComparisonTest` | Stricter: they must pass. The open part of each bug is expected to fail there |
 | `KnownCompatibilityBugsTest`, kafkajs's equal send | Replaced by tests of its refusal | Stricter: they must pass |
 | `KnownCompatibilityBugsTest`, T-55 and T-73 | Only with stock's state, and only for unrecognized franz-go | As strict: those are the documented remainders |
+
+## Second test: the fixes of both finds
+
+The build was a8df8a4a with the change of 51317ace, so it had both fixes. The method and harness were the same, with librdkafka for the listings. Each row is one run unless it says otherwise.
+
+### Find: a paused forwarding broker causes a silent miss for clients that share an id (bac3ed8f)
+
+- **Setup:** two librdkafka clients have one id, which has not listed before. One read its broker list at broker 1 during broker 3's restart, over 75 s earlier. The other has a current list. Suspicion is off.
+- **Fault:** broker 1 pauses for 4 s. The current client lists at the start of the pause, and the outdated one 3.5 s later.
+- **Result:** the outdated client misses all of broker 3's groups without an error, in 6 of 20 pairs, and in each of three runs. Its next listing was exact in the one run that repeated it.
+- **Cause, by reading:** the resumed broker can handle the later request first. It has then seen one connection, and sends an exclusive forward. Broker 3 drops that, because the other client has asked it.
+- **Controls:** none of 16 pairs missed an entry without the pause, with distinct ids, after an earlier listing of the current client, or on 684ebd5e. On 0.3.0 and on an all-stock cluster, the outdated client misses those groups without a pause too.
+- **State:** open. The two listings overlap, so it is a further path to the case of [Q-181](../bugs/quorum/Q-181-outdated-broker-list.md) in which another client with the same id lists at the same time. No test has this order of requests.
+
+### What held in the second test
+
+| Fix | Runs | Result |
+|---|---|---|
+| Late forwards | The first test's reproduction | All 12 listings during four pauses were exact |
+| | Clients that share an id and list 3 to 4 s apart without a pause: an outdated and a current one, an outdated one and short-lived ones, and two that read their lists during different restarts | All 24 listings were exact, as were four of a single outdated client |
+| Read index | The first test's reproduction, without `Describe`: current controllers (two runs), 0.3.0 controllers (two runs), an active controller that was rolled back to 0.3.0, and stock controllers. Also 0.3.0 controllers with `Describe` | Broker 1 answered NOT_LEADER_OR_FOLLOWER in all seven. On 684ebd5e, the same script got the outdated offset |
+| | Without `Describe`, the current leader cannot reach one follower, under current and under 0.3.0 controllers | It listed the correct end offset, in requests for 101 partitions |
+| Access to DescribeQuorum | 48 combinations: no ACL, `ClusterAction`, `Describe`, or `ClusterAction` with a denied `Describe`; three client ids; at the controller, and through a current, a 0.3.0 and a stock broker | Without `Describe`, only `ClusterAction` with a `towline-query-` id at the controller is answered. A denial of `Describe` does not prevent that, but such a principal can fetch the whole metadata log |
+
+Not tested: the read index's other users, such as retention, under 0.3.0 or stock controllers without `Describe`. By reading, they still use the unconfirmed Fetch there; the manual requires `Describe`.
+Also not tested: late forwards of transaction listings or of the Java client, pauses with suspicion on, and the interval before a rolled-back controller has registered.
+
+### `DivergedLogsTest` (794c41ff)
+
+**As strict.** The change sets `towline.replica.stall.timeout.ms=0`, and changes no assertion, step or timeout. The setup needs the paused broker 102 in the ISR, so every former run that passed had the same ISR.
+The setting also turns off the removal of slow followers after the reboot, on which no assertion depends.
+
+With a delay of 3 s added while broker 102 is paused, the former test timed out waiting for the append on that broker, as it had on a loaded machine. The new test passed its three cases with and without that delay. It was not run against a planted bug.
