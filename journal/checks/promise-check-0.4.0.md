@@ -3,17 +3,27 @@
 A tester who wrote none of the product listed the promises, recorded what clients sent and received on real processes during faults, and checked those histories.
 [promise-check.md](promise-check.md) has the check of an earlier release.
 
-**No run up to 3162b251 lost an acknowledged record or change in a cluster of only Towline nodes.** The check on the release's last commit is pending.
+**On 794c41ff, whose last product commit is 51317ace, no run lost an acknowledged record or change. One promise was broken:** in a cluster of only Towline nodes,
+two listings of groups lacked the entries of one coordinator. That no child of a failed relay is suspected was shown only with a timeout that overload had lengthened.
 
 ## Finds
 
-Each was repeated, and does not occur without its trigger. An all-stock cluster has all three.
+Each of these three was repeated, and does not occur without its trigger. An all-stock cluster has all three.
 
 | Find | Steps | State |
 |---|---|---|
 | **Committed metadata is lost if a superseding copy ran stock** ([Q-12](../bugs/quorum/Q-012-original-volume-restarts.md)) | Of three Towline voters, run stock on a copy of voter 1's directory. Commit on 1 and 2 while 3 is down. Stop both, and start Towline on the original, and 3. The copy raised no generation, so they elect a leader | Fixed in d2c5dedc, unless the lagging voter was down for the copy's whole run |
-| **A stock leader loses a committed record of librdkafka** ([T-39](../bugs/transactions/T-039-sequence-of-aborted-batch.md)) | Pause a follower, and abort while a stored batch waits for its retry. The next transaction reuses that sequence, gets the aborted offset, and commits without its record | A bug of stock. A Towline leader gives a fatal error and loses nothing, and only that was documented |
-| **A deposed leader serves deleted records** ([R-202](../bugs/replication/R-202-deposed-leader-serves-deleted-records.md)) | Cut the leader off, delete records on its successor, and fetch from the former. It serves them until it learns of its successor, also on a new connection | Open. No guarantee covers it, and no limit named it |
+| **A stock leader loses a committed record of librdkafka** ([T-39](../bugs/transactions/T-039-sequence-of-aborted-batch.md)) | Pause a follower, and abort while a stored batch waits for its retry. The next transaction reuses that sequence, gets the aborted offset, and commits without its record | A bug of stock. A Towline leader gives a fatal error and loses nothing, and the known issues now name both |
+| **A deposed leader serves deleted records** ([R-202](../bugs/replication/R-202-deposed-leader-serves-deleted-records.md)) | Cut the leader off, delete records on its successor, and fetch from the former. It serves them until it learns of its successor, also on a new connection | Open, and now a known issue |
+
+### A listing lacks one coordinator's groups
+
+This occurred in one run, in the last minutes of the check. It was not repeated, its cause is not established, and stock was not compared.
+
+Two Java admin clients with different ids each got a successful listing without any group of one partition of `__consumer_offsets`. The listings took 2 and 6.5 s, and those before and after were complete.
+A partition of the network and overload had left that partition's coordinator fenced. It was unfenced 2.2 s before its successor gave the leadership up again, and both listings ended within 0.5 s of that move. No documented limit applies.
+
+The code suggests a race with the [claim](../decisions/coordinators/listing-claims.md) that a former coordinator sends to a returned one: if the claimant's query finds no claim, and the client's own request then does, both brokers can omit the partition. That is a guess.
 
 The librdkafka thread that did not end in [earlier runs](relays-0.4.0.md#runs-without-a-find) hung in these too. Its stack was in `send_offsets_to_transaction`, which is [T-46](../bugs/transactions/T-046-librdkafka-offsets-hang.md).
 
@@ -49,7 +59,7 @@ The sources are the requirements and [the guarantees](../../docs/reference/guara
 
 The script `check-all` extends the history check of the project's black-box reproductions, which shares no code with the product or its tests. [The patch](promise-check-0.4.0.patch) has the additions.
 The clients are Java 4.4.0, librdkafka 2.14, and single requests without retries to every broker. Proxies between the nodes block links, and delay or repeat single requests.
-Two or three clusters run at a time on five cores, which they saturate. The relay run is alone, because overload lengthens the suspicion timeout.
+On five cores, up to three clusters run at a time and saturate them, and the whole script takes over 20 minutes. The relay run has its own cores, because overload lengthens the suspicion timeout.
 
 | Run | Nodes | Faults and changes |
 |---|---|---|
@@ -105,7 +115,32 @@ After 9 s the others start, and every log must have the change.
 | The copy runs stock, and the lagging voter is down for all of that time | Lost, as the known issues now say |
 | The lagging voter is stock; the witness is copied too; `quorum trust` runs on the copy; all voters are stock | Lost, as [the limits](../../docs/design/quorum.md#limits) and that command's help say |
 
-## Runs
+## Result on 794c41ff
+
+Five clusters ran at a time on 16 cores of an overloaded machine. Tiered topics needed `unstable.api.versions.enable=true`. Records are those of the idempotent Java producers, and changes are acknowledged creations and config changes.
+
+| Run | Faults | Records | Changes | Committed transactions | Result |
+|---|---|---|---|---|---|
+| `relays` | 14; 15 | 18,785; 21,459 | 1,102; 1,953 | | Every rule holds, and no broker had an uncommitted topic. See below for suspicions |
+| `towline` | 7 | 17,703 | 749 | 150 | Pass, with 5,627 records of a share group and 235 assignments of streams tasks |
+| `racks` | 6 | 13,921 | 523 | 73 | Pass |
+| `balancer` | 6, and 26 commands | 23,691 | 1,077 | 730 | **Fails `listing-has-every-group` in 2 of 76 listings.** The other rules hold |
+| `handover` | 10 commands | 35,443 | 987 | | Pass |
+| `wide`; with TLS and without `Describe` | 6; 4 | 47,433; 31,089 | 1,165; 748 | | Pass |
+| `crashes` | 6 | 52,026 | 543 | | Pass |
+| `mixed` | 8 | 18,669 | 1,032 | 350 | Pass |
+| `stock` | 6 | 11,485 | 439 | 90 | Pass |
+| `upgrade` | 3, and 14 replacements | 35,685 | 1,903 | 567 | Pass |
+| [A deposed leader without `Describe`](last-fixes-0.4.0.md) | 1 | | | | Pass. At 1f051b35 this case showed its wrong end offset, which `wide` missed even without `Describe` |
+| Six superseded directories | | | | | As in the table above |
+
+- No child was suspected or fenced, except when the brokers were left in the minority too. A silent relay was itself suspected after 1.4 to 1.8 s in the second run, within faults of 3.5 s, and in the first run once not at all.
+  The script requires 1.2 s once, so it reports both as inconclusive. At 1c521ed5 and 1f09ab7c it was conclusive, and passed.
+- The first start of `balancer` recorded nothing: the load's creation of its topics timed out while five clusters started.
+- The broker on a superseded directory first failed, because one Fetch during a leader's move returned only the first of two records. All three replicas had both, and a high watermark is only a lower bound.
+  The case now reads up to the listed end offset, and passed three times.
+
+## Earlier runs
 
 | Commit | Runs | Result |
 |---|---|---|
@@ -113,7 +148,7 @@ After 9 s the others start, and every log must have the change.
 | 1c521ed5 | All but `wide` and `crashes` | The second and third find. `balancer` and `mixed` failed on documented limits. After all three racks were killed, the saturated cluster took 100 s to recover |
 | 1f09ab7c | The same, with another seed | All histories pass |
 | fa985d44 | `wide` and `crashes`, three times each | Pass |
-| 3162b251 | Five cases with a copy that runs stock | As in the table above |
+| 1f051b35 | `towline`, `racks`, and all 23 superseded directories | Pass, with the losses that the table above names |
 
 ## Not covered
 
