@@ -160,6 +160,8 @@ time at which it was written. [docs/](../docs) describes today's product.
 - [Relays on 300 real brokers](measurements/relays-at-300-brokers.md)
 - [Towline 0.3.0 (3a880973) beside stock 4.4.0](measurements/release-0.3.0-at-scale.md)
 - [Release 0.4.0 on separate machines](measurements/release-0.4.0-at-scale.md)
+- [Figures up to release 0.3.0](measurements/figures-up-to-0.3.0.md)
+- [Release 0.4.0 on one machine](measurements/release-0.4.0-one-machine.md)
 - [The three scale failures with and without relays](measurements/scale-failures-with-relays.md)
 - [Metadata delivery on shaped links, before relays](measurements/shaped-link-baseline.md)
 - [Where a rebalance's time goes](measurements/where-time-goes.md)

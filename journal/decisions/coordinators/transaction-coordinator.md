@@ -43,7 +43,7 @@ in the others. Stock's later figures for 64 producers reflect that load, so only
 
 ## Separate machines
 
-The 4x above was mostly stock's retry backoff of 20 ms, which is a setting. [Tuned](../../../docs/reference/performance.md#transactions), stock comes within 1.2x to 1.5x with few
+The 4x above was mostly stock's retry backoff of 20 ms, which is a setting. [Tuned](../../measurements/figures-up-to-0.3.0.md#transactions), stock comes within 1.2x to 1.5x with few
 producers. Version 1 without verification, and a backoff of 5 ms with `replica.fetch.wait.max.ms=10`, were no faster: 315 and 298 commits/s for 64
 producers and 21 and 20 for one, in single runs. An earlier series, whose warm-up had failed, gave ratios of 4.7, 1.5 and 2.0 in rate for 64, 8 and 1 producers.
 

@@ -90,7 +90,7 @@ One of three brokers with 1,200 replicas and 714 MB in the page cache, without t
 | Stock to Towline | 4.9, 4.3, 3.8 |
 | Towline to stock | 19.3, 16.6 |
 
-That was the scan. On [separate machines](../../../docs/reference/performance.md#swapping-a-broker) with a cold cache, it needed 4.4 s for 1 GB and 13.4 s for 17 GB in single runs,
+That was the scan. On [separate machines](../../measurements/figures-up-to-0.3.0.md#swapping-a-broker) with a cold cache, it needed 4.4 s for 1 GB and 13.4 s for 17 GB in single runs,
 and so lost to stock's 8.6 s. With stock's indexes it needs 3.2 and 4.1 s.
 
 ## Following the page
@@ -108,7 +108,7 @@ The pass was not clean:
 - A step took 10 to 72 s. The brokers that we looked up were in sync 3 to 5 s after their start, but Towline leaders removed 10 of the first 19 from a few ISRs again,
   as slow followers, for up to 49 s. Their code was cold, and the page started a `status` JVM every 2 s on the same core. It now starts one.
 
-The [second pass](../../../docs/reference/performance.md#a-whole-cluster), at 21397c3e on new machines, was clean: 103 blocks succeeded in the page's order, and no Towline node logged an error.
+The [second pass](../../measurements/figures-up-to-0.3.0.md#a-whole-cluster), at 21397c3e on new machines, was clean: 103 blocks succeeded in the page's order, and no Towline node logged an error.
 Its load first had 60 partitions. Before any step, the cold stock brokers, which were also running `towline train`, did not commit 12 such transactions in two minutes, so it
 was restarted with 30. A tenth run of the transaction benchmark was still going at the end. Five replicas of a benchmark topic that was deleted during a swap became strays.
 
