@@ -103,7 +103,7 @@ bench/restart-time bin/towline HOST:9093 101 START_TIME
 
 ### A whole cluster
 
-The commands of [swap.md](../operations/swap.md) replaced 3 controllers and 30 brokers of stock 4.4.0, and rolled one broker back, at commit 21397c3e. Each node was a
+The commands of [swap.md](../../docs/operations/swap.md) replaced 3 controllers and 30 brokers of stock 4.4.0, and rolled one broker back, at commit 21397c3e. Each node was a
 virtual machine of one core, and each broker had about 85 replicas. The load was 3,000 idempotent records/s, two groups and 12 transactional producers.
 
 | Step, from its safety check until in sync | Seconds |

@@ -31,7 +31,8 @@ The two modes ran once, at the same time, on 16 cores each. Both passed the log 
 | S3, a broker 3 million records behind: used a snapshot; caught up after | **No**; 339 | **No**; 313 |
 | The probes' commit p99 meanwhile | 14 | 8 |
 
-**S3 requires a snapshot, and the generator counted no snapshot bytes.**
+**S3 requires a snapshot, and the generator counted no snapshot bytes.** The likely cause is that no snapshot existed yet: from 50,000 partitions, a node defers its snapshot by up to 60 s,
+and the broker returns as soon as the records are written.
 
 ## 18 real brokers, beside stock and 0.3.0
 
