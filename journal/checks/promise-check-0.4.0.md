@@ -24,6 +24,7 @@ Two Java admin clients with different ids each got a successful listing without 
 A partition of the network and overload had left that partition's coordinator fenced. It was unfenced 2.2 s before its successor gave the leadership up again, and both listings ended within 0.5 s of that move. No documented limit applies.
 
 The code suggests a race with the [claim](../decisions/coordinators/listing-claims.md) that a former coordinator sends to a returned one: if the claimant's query finds no claim, and the client's own request then does, both brokers can omit the partition. That is a guess.
+A directed case did not reproduce it: 747 listings of new clients were complete during 95 moves between a restarted broker and another. It had no lagging broker.
 
 The librdkafka thread that did not end in [earlier runs](relays-0.4.0.md#runs-without-a-find) hung in these too. Its stack was in `send_offsets_to_transaction`, which is [T-46](../bugs/transactions/T-046-librdkafka-offsets-hang.md).
 
