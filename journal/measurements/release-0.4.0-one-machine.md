@@ -32,7 +32,7 @@ The two modes ran once, at the same time, on 16 cores each. Both passed the log 
 | The probes' commit p99 meanwhile | 14 | 8 |
 
 **S3 requires a snapshot, and the generator counted no snapshot bytes.** The likely cause is that no snapshot existed yet: from 50,000 partitions, a node defers its snapshot by up to 60 s,
-and the broker returns as soon as the records are written.
+and the broker returns as soon as the records are written. That is not confirmed: a run with `catch_up.concurrency=400`, which writes them more slowly, had not finished at its timeout of 135 s.
 
 ## 18 real brokers, beside stock and 0.3.0
 
