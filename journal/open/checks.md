@@ -22,4 +22,7 @@ The `leads-*.md` files have the verdicts on the other suspicions, and [changed-t
 - After a rollback, a stock controller did not end four reassignments. One all-stock control did not show that, although stock is known to do so after a new target ([check](../checks/relays-0.4.0.md)).
 - Three of a share consumer's acknowledgements got UNKNOWN_SERVER_ERROR in a run with kills and pauses. That was not traced.
 - A delegation-token case of `SecuredClusterTest` timed out once with an authorizer plug-in and a principal builder. That was not traced.
-- T-100 under a stock leader has no expected-to-fail test.
+- Under stock or 0.3.0 controllers, a broker without `Describe` on the cluster takes its read index from a Fetch that a deposed controller can answer. By reading, retention trusts that; it was not run.
+- A zone's partition at 300 brokers stalled producers with short timeouts for 12.5 s, and a zone's leaderships at 1,008 took 25 s to move ([runs](../measurements/release-0.4.0-at-scale.md)). Neither was traced.
+- `towline train` failed once on saturated cores, after an election. A broker once exited after a pause as its tester's shell ended, without a kept log.
+- Two outages in docs/known-issues.md have no bug id or expected-to-fail test: nothing expires by age after a start, and writes wait for many copies.

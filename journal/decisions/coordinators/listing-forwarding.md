@@ -50,7 +50,7 @@ A connection keeps its outdated list although the client has refreshed it elsewh
 | Fail such a forward | Not built. That client would get errors until its next refresh |
 | **Drop it if the id has asked directly within 30 s, and has listed on only one connection of the forwarding broker within 60 s** | Chosen |
 
-A client asks every broker that it knows, so the forwarding broker sees a second client too, and then sends an ordinary forward. A direct request from before the coordinator's latest unfencing does not count.
+A client asks every broker that it knows, so the forwarding broker usually sees a second client too, and then sends an ordinary forward. After a pause it can read the outdated client's request first, which then [misses the entries](../../checks/last-fixes-0.4.0.md). A direct request from before the coordinator's latest unfencing does not count.
 With this rule, the reproduction had no missing or repeated entry in 12 listings during four pauses, in one run. In another, a client with an outdated list missed nothing in four listings, 3 to 25 s after a current client with its id.
 
 A client with an outdated list now misses entries for 30 s after another with its id has asked the returned broker but not the forwarding one, as on 0.3.0. Clients that share an id still get duplicates from a late forward.
