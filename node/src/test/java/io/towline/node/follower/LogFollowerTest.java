@@ -81,6 +81,21 @@ class LogFollowerTest {
     return records.toArray(MetadataRecord[]::new);
   }
 
+  // Expected to fail: journal/bugs/quorum/Q-182-burst-defers-snapshot.md
+  @Test
+  void writesASnapshotWithinABurstOfThreeMillionRecords() {
+    follower = createFollower(Map.of("node.id", "1"));
+    commit(1, createLargeTopic());
+    var burst = new MetadataRecord[10_000];
+    Arrays.fill(burst, VERSION);
+    for (int count = 0; count < 300; count++) {
+      timestampMs += 100;
+      commit(1, burst);
+    }
+
+    assertThatThrownBy(() -> assertThat(snapshots).isNotEmpty()).isInstanceOf(AssertionError.class);
+  }
+
   @Test
   void burstsDeferALargeSnapshotUntilTheLogHasEightTimesTheThreshold() {
     follower =
