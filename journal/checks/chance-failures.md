@@ -31,6 +31,9 @@ twice each before the fix, and six times each at 5a053851. Two mixed runs failed
 
 With the new checker, the three failed histories pass.
 
+Two tests failed in their set-up in runs of CI. `DivergedLogsTest`'s leader removed a paused follower after 300 ms on a loaded machine, so it now disables that timeout.
+`KnownStockLeaderBugsTest`'s reader asked the stock one of two brokers for a coordinator, which could not create three replicas of `__consumer_offsets`, so it now sets one.
+
 ## What can still fail
 
 - Some tests promise that nothing moves with the default timeouts: `PausedVoterTest`, `StalledDiskTest`, the leader epochs of `ControllerSwapTest`, and

@@ -39,6 +39,7 @@ class KnownStockLeaderBugsTest {
                 .addFormatArguments("--feature", "transaction.version=1")
                 .disableBrokerTimeouts()
                 .setProperty("min.insync.replicas", "1")
+                .setProperty("offsets.topic.replication.factor", "1")
                 .setProperty("transaction.state.log.min.isr", "1")
                 .setProperty("transaction.state.log.num.partitions", "1")
                 .start();
