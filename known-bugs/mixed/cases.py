@@ -316,16 +316,15 @@ def check_stock_leader_lists_outdated_end():
 
 @register_case
 def check_stock_follower_keeps_deleted_divergence():
-    """A stock replica confirms the retry of its diverged batch, whose offset the next leader reused and deleted. CONTROL=1 deletes nothing."""
-    with create_isolable_cluster(RELEASE) as cluster:
+    """A stock replica confirms the retry of its diverged batch, whose offset the next stock leader reused and deleted. CONTROL=1 makes that leader Towline."""
+    with Cluster(RELEASE, [TOWLINE], [TOWLINE if IS_CONTROL else RELEASE, RELEASE], properties=SHORT_SESSIONS, uses_proxies=True) as cluster:
         batch = encode_batch(["retried"], cluster.create_producer_id(1), 0, 0)
         isolate_leader(cluster)
         result = cluster.produce_batch(2, "orders", batch, timeout_ms=500)
         assert result[0] == 7, f"Expected REQUEST_TIMED_OUT, and got (error code, offset) {result}"
         cluster.commit_batch(1, "orders", ["deleted"])
         cluster.commit_batch(1, "orders", ["kept"])
-        if not IS_CONTROL:
-            delete_records(cluster, 2)
+        delete_records(cluster, 2)
         cluster.heal_links()
         cluster.wait_for_state(1, "orders", isr=[1, 2])
         move_leader(cluster, "orders", [2, 1])

@@ -249,6 +249,28 @@ class StockFollowerTest {
     assertThat(fetchAsFollower(1).divergingEpoch().endOffset()).isZero();
   }
 
+  /** Stock would confirm the retry of its diverged batch at offset 1. */
+  @Test
+  void restartsAFollowerThatEndsAtTheStartOffsetInADeletedEpoch() {
+    deleteFirstEpoch();
+
+    assertThat(sendFetch(3, /* lastFetchedEpoch= */ 1).divergingEpoch().endOffset()).isEqualTo(2);
+    assertThat(sendFetch(2, /* lastFetchedEpoch= */ 1).divergingEpoch().endOffset()).isZero();
+  }
+
+  @Test
+  void keepsTheStateOfAFollowerThatCannotHaveDivergedBelowTheStartOffset() {
+    deleteFirstEpoch();
+    cluster.electLeader(1, 1);
+
+    assertThat(Batches.readValues(sendFetch(2, /* lastFetchedEpoch= */ 2))).containsExactly("kept");
+    followerStartOffset = 2;
+    assertThat(Batches.readValues(sendFetch(2, /* lastFetchedEpoch= */ 1))).containsExactly("kept");
+    followerStartOffset = 0;
+    cluster.applyRecord(cluster.buildChange().setEligibleLeaderReplicas(new int[] {2}).build());
+    assertThat(Batches.readValues(sendFetch(2, /* lastFetchedEpoch= */ 1))).containsExactly("kept");
+  }
+
   @Test
   void neverRestartsAnElectableFollower() throws IOException {
     expireTombstoneWithoutFollower(/* sharesBatch= */ false);
@@ -434,11 +456,26 @@ class StockFollowerTest {
     return sendFetch(offset);
   }
 
+  /** Epoch 1 has offset 0 and epoch 2 the offsets 1 and 2, of which only the last remains. */
+  private void deleteFirstEpoch() {
+    leadWithoutFollower();
+    cluster.writeAndCommit("shared");
+    cluster.electLeader(1, 1);
+    cluster.writeAndCommit("deleted");
+    cluster.writeAndCommit("kept");
+    leader.getReplica(0).deleteRecords(2);
+    cluster.runFor(1_000);
+  }
+
   private FetchResponse.Partition sendFetch(long offset) {
+    return sendFetch(offset, leader.getReplica(0).getLog().getEpochs().getEpochAt(offset - 1));
+  }
+
+  private FetchResponse.Partition sendFetch(long offset, int lastFetchedEpoch) {
     FetchRequest.Partition position =
         new FetchRequestBuilder.Partition(Batches.createPosition(0, offset))
             .setCurrentLeaderEpoch(leader.getReplica(0).getLeaderEpoch())
-            .setLastFetchedEpoch(leader.getReplica(0).getLog().getEpochs().getEpochAt(offset - 1))
+            .setLastFetchedEpoch(lastFetchedEpoch)
             .setLogStartOffset(followerStartOffset)
             .setPartitionMaxBytes(partitionMaxBytes)
             .build();

@@ -138,8 +138,12 @@ public final class LeaderRole {
       return ReadBounds.ofError(ErrorCode.UNKNOWN_LEADER_EPOCH);
     }
     follower.recordRead(position, leaderEpoch, getLog().getHighWatermark());
-    return LogBounds.computeReadBounds(
-        replica.getReplicaLog(), position, leaderEpoch, /* isFollower= */ true);
+    ReadBounds bounds =
+        LogBounds.computeReadBounds(
+            replica.getReplicaLog(), position, leaderEpoch, /* isFollower= */ true);
+    return !bounds.isRefusal() && getStockFollowerCopies().hasUnverifiableEnd(followerId, position)
+        ? bounds.withDivergence(position.lastFetchedEpoch(), 0)
+        : bounds;
   }
 
   public StockFollowerCopies getStockFollowerCopies() {

@@ -7,6 +7,7 @@ import io.towline.metadata.TopicNames;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Records;
+import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.batch.Batches;
 import io.towline.storage.batch.FillerBatches;
@@ -18,12 +19,38 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Decides for one leader epoch whether a stock follower must discard its log and copy it again,
- * because compaction or a lost segment has removed records that it needs. The replica's lock guards
- * it.
+ * because compaction, a deletion or a lost segment has removed records that it needs. The replica's
+ * lock guards it.
  */
 public record StockFollowerCopies(
     ReplicaState replica, LocalBroker broker, ReplicationTracker leadership, int leaderEpoch) {
   private static final Logger LOG = LoggerFactory.getLogger(StockFollowerCopies.class);
+
+  /**
+   * Returns whether a follower ends at the start offset with records that this log cannot verify,
+   * because their epoch is deleted. Stock would keep the producer state of a diverged batch among
+   * them, and confirm its retry. An electable replica has not diverged below the high watermark.
+   */
+  boolean hasUnverifiableEnd(int followerId, FetchRequest.Partition position) {
+    long offset = position.fetchOffset();
+    int lastEpoch = position.lastFetchedEpoch();
+    if (offset != getLog().getLogStartOffset()
+        || offset <= position.logStartOffset()
+        || lastEpoch < 0
+        || lastEpoch == leaderEpoch
+        || lastEpoch == getLog().getEpochHistory().getEpochAt(offset)
+        || !broker.isStockBroker(followerId)
+        || findUnelectableFollower(followerId) == null) {
+      return false;
+    }
+    LOG.info(
+        "Stock broker {} must copy {} again: it ends at start offset {} in the deleted epoch {}",
+        followerId,
+        replica,
+        offset,
+        lastEpoch);
+    return true;
+  }
 
   /** See {@link ReplicaReads#requiresNewCopy}. */
   public boolean requiresNewCopy(int followerId, long fetchOffset, Records records) {
