@@ -86,7 +86,9 @@ class SwapRunbookTest {
       cluster.waitUntil("2 brokers", () -> admin.describeCluster().nodes().get().size() == 2);
       var partition = new TopicPartition("shipments", 0);
       AdminOperations.createTopics(
-          admin, List.of(new NewTopic(partition.topic(), Map.of(0, List.of(1)))));
+          admin,
+          List.of(new NewTopic(partition.topic(), Map.of(0, List.of(1)))),
+          cluster::hasStockNode);
       AdminOperations.reassignPartition(admin, partition.topic(), 0, List.of(101));
       cluster.waitUntil(
           "reassignment", () -> admin.listPartitionReassignments().reassignments().get().isEmpty());
@@ -95,7 +97,7 @@ class SwapRunbookTest {
       Files.writeString(node.getConfigFile(), controllerConfig);
       node.start();
       cluster.waitUntilServing();
-      AdminOperations.unregisterBroker(admin, node.getId());
+      AdminOperations.unregisterBroker(admin, node.getId(), cluster::hasStockNode);
       // Stock reports a fatal fault if SIGTERM closes its log during its start-up.
       cluster.waitUntil(
           "the end of the start-up", () -> node.readLog().contains("Kafka Server started"));

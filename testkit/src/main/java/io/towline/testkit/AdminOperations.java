@@ -7,6 +7,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
@@ -41,55 +43,102 @@ public final class AdminOperations {
   /** Creates each of {@code topics}, and fails if one existed before the call. */
   public static void createTopics(Admin admin, List<NewTopic> topics)
       throws ExecutionException, InterruptedException {
+    createTopics(admin, topics, () -> false);
+  }
+
+  /** See {@link #applyChange(Admin, Supplier, Class, BooleanSupplier)} for {@code hasStockNode}. */
+  public static void createTopics(Admin admin, List<NewTopic> topics, BooleanSupplier hasStockNode)
+      throws ExecutionException, InterruptedException {
     Set<String> previousNames = listTopicNames(admin);
     for (NewTopic topic : topics) {
-      applyChange(
-          () -> admin.createTopics(List.of(topic)).all(),
-          previousNames.contains(topic.name()) ? Set.of() : Set.of(TopicExistsException.class));
+      Supplier<KafkaFuture<Void>> creation = () -> admin.createTopics(List.of(topic)).all();
+      if (previousNames.contains(topic.name())) {
+        applyChange(creation);
+      } else {
+        applyChange(admin, creation, TopicExistsException.class, hasStockNode);
+      }
       Waits.waitUntil("topic " + topic.name(), () -> listTopicNames(admin).contains(topic.name()));
     }
   }
 
   /** Deletes the topic, and fails if it does not exist. */
-  public static void deleteTopic(Admin admin, String name)
+  public static void deleteTopic(Admin admin, String name, BooleanSupplier hasStockNode)
       throws ExecutionException, InterruptedException {
     Waits.waitUntil("topic " + name, () -> listTopicNames(admin).contains(name));
     applyChange(
+        admin,
         () -> admin.deleteTopics(List.of(name)).all(),
-        Set.of(UnknownTopicOrPartitionException.class));
+        UnknownTopicOrPartitionException.class,
+        hasStockNode);
     Waits.waitUntil("the deletion of topic " + name, () -> !listTopicNames(admin).contains(name));
   }
 
-  public static void unregisterBroker(Admin admin, int brokerId)
+  public static void unregisterBroker(Admin admin, int brokerId, BooleanSupplier hasStockNode)
       throws ExecutionException, InterruptedException {
     applyChange(
-        () -> admin.unregisterBroker(brokerId).all(), Set.of(BrokerIdNotRegisteredException.class));
+        admin,
+        () -> admin.unregisterBroker(brokerId).all(),
+        BrokerIdNotRegisteredException.class,
+        hasStockNode);
   }
 
-  /**
-   * Repeats {@code change} while it times out, for up to {@link Waits#TIMEOUT}. A timeout leaves
-   * the outcome unknown, and clients and stock brokers also resend by themselves, so {@code
-   * duplicateErrors}, which mean that an earlier attempt took effect, count as success.
-   *
-   * @return false if the change ended with one of {@code duplicateErrors}
-   */
-  public static boolean applyChange(
-      Supplier<? extends KafkaFuture<?>> change, Set<Class<? extends ApiException>> duplicateErrors)
+  /** Repeats {@code change} while it times out, for up to {@link Waits#TIMEOUT}. */
+  public static void applyChange(Supplier<? extends KafkaFuture<?>> change)
       throws ExecutionException, InterruptedException {
     long deadlineNanos = System.nanoTime() + Waits.TIMEOUT.toNanos();
     while (true) {
       try {
         change.get().get();
-        return true;
+        return;
       } catch (ExecutionException e) {
-        if (duplicateErrors.stream().anyMatch(type -> type.isInstance(e.getCause()))) {
-          return false;
-        }
         if (!(e.getCause() instanceof TimeoutException) || System.nanoTime() - deadlineNanos > 0) {
           throw e;
         }
       }
     }
+  }
+
+  /**
+   * Applies a change whose second execution gets {@code duplicateError}. That error is a success
+   * only if the change may have been sent twice: after a timeout, after the client has lost a
+   * connection, or beside a stock node, which resends by itself. Otherwise Towline ran it twice.
+   *
+   * @return false if the change ended with {@code duplicateError}
+   */
+  public static boolean applyChange(
+      Admin admin,
+      Supplier<? extends KafkaFuture<?>> change,
+      Class<? extends ApiException> duplicateError,
+      BooleanSupplier hasStockNode)
+      throws ExecutionException, InterruptedException {
+    boolean hadStockNode = hasStockNode.getAsBoolean();
+    long closedCount = countClosedConnections(admin);
+    var attemptCount = new AtomicInteger();
+    try {
+      applyChange(() -> {
+        attemptCount.incrementAndGet();
+        return change.get();
+      });
+      return true;
+    } catch (ExecutionException e) {
+      boolean mayBeResent =
+          attemptCount.get() > 1
+              || countClosedConnections(admin) > closedCount
+              || hadStockNode
+              || hasStockNode.getAsBoolean();
+      if (mayBeResent && duplicateError.isInstance(e.getCause())) {
+        return false;
+      }
+      throw e;
+    }
+  }
+
+  private static long countClosedConnections(Admin admin) {
+    return admin.metrics().values().stream()
+        .filter(metric -> metric.metricName().name().equals("connection-close-total"))
+        .map(metric -> ((Number) metric.metricValue()).longValue())
+        .findAny()
+        .orElseThrow();
   }
 
   /** Sets {@code key}, or deletes it if {@code value} is null. */
@@ -98,8 +147,7 @@ public final class AdminOperations {
       throws ExecutionException, InterruptedException {
     var type = value == null ? AlterConfigOp.OpType.DELETE : AlterConfigOp.OpType.SET;
     var operation = new AlterConfigOp(new ConfigEntry(key, value), type);
-    applyChange(
-        () -> admin.incrementalAlterConfigs(Map.of(resource, List.of(operation))).all(), Set.of());
+    applyChange(() -> admin.incrementalAlterConfigs(Map.of(resource, List.of(operation))).all());
   }
 
   /** Starts a reassignment, and does not wait for its completion. */
@@ -110,7 +158,7 @@ public final class AdminOperations {
         Map.of(
             new TopicPartition(topic, index),
             Optional.of(new NewPartitionReassignment(replicaIds)));
-    applyChange(() -> admin.alterPartitionReassignments(targets).all(), Set.of());
+    applyChange(() -> admin.alterPartitionReassignments(targets).all());
   }
 
   private static Set<String> listTopicNames(Admin admin) {

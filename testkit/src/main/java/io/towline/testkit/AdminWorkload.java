@@ -7,7 +7,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -78,12 +77,9 @@ public final class AdminWorkload extends Workload {
       var operation =
           new AlterConfigOp(
               new ConfigEntry(CONFIG_KEY, Integer.toString(index)), AlterConfigOp.OpType.SET);
-      applyChange(
-          () ->
-              admin
-                  .incrementalAlterConfigs(Map.of(createResource(topic), List.of(operation)))
-                  .all(),
-          Set.of());
+      AdminOperations.applyChange(() ->
+          admin.incrementalAlterConfigs(Map.of(createResource(topic), List.of(operation))).all());
+      acknowledgedCount.incrementAndGet();
       expectedConfigValues.put(topic, Integer.toString(index));
     } else {
       deleteTopic(topic);
@@ -98,7 +94,7 @@ public final class AdminWorkload extends Workload {
   private void createTopic(String topic) throws ExecutionException, InterruptedException {
     applyChange(
         () -> admin.createTopics(List.of(new NewTopic(topic, 1, (short) 1))).all(),
-        Set.of(TopicExistsException.class));
+        TopicExistsException.class);
   }
 
   /**
@@ -111,7 +107,7 @@ public final class AdminWorkload extends Workload {
       boolean isConfirmed =
           applyChange(
               () -> admin.deleteTopics(List.of(topic)).all(),
-              Set.of(UnknownTopicOrPartitionException.class));
+              UnknownTopicOrPartitionException.class);
       if (isConfirmed || !hasStockController()) {
         return;
       }
@@ -162,11 +158,12 @@ public final class AdminWorkload extends Workload {
     return cluster.getControllers().stream().anyMatch(node -> node.getDistribution().isStock());
   }
 
-  /** Returns false if the change ended with one of {@code duplicateErrors}. */
+  /** Returns false if the change ended with {@code duplicateError}. */
   private boolean applyChange(
-      Supplier<KafkaFuture<Void>> change, Set<Class<? extends ApiException>> duplicateErrors)
+      Supplier<KafkaFuture<Void>> change, Class<? extends ApiException> duplicateError)
       throws ExecutionException, InterruptedException {
-    boolean isConfirmed = AdminOperations.applyChange(change, duplicateErrors);
+    boolean isConfirmed =
+        AdminOperations.applyChange(admin, change, duplicateError, cluster::hasStockNode);
     if (isConfirmed) {
       acknowledgedCount.incrementAndGet();
     }

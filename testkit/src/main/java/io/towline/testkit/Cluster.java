@@ -78,6 +78,10 @@ public final class Cluster implements AutoCloseable, ClientAccess {
     return Stream.concat(controllers.stream(), brokers.stream()).toList();
   }
 
+  public boolean hasStockNode() {
+    return getNodes().stream().anyMatch(node -> node.getDistribution().isStock());
+  }
+
   public Node getNode(int id) {
     return getNodes().stream().filter(node -> node.getId() == id).findFirst().orElseThrow();
   }
@@ -165,20 +169,20 @@ public final class Cluster implements AutoCloseable, ClientAccess {
 
   /** Applies {@link AdminOperations#createTopics}, and waits until the brokers have the topics. */
   public void createTopics(NewTopic... topics) throws ExecutionException, InterruptedException {
-    AdminOperations.createTopics(admin, List.of(topics));
+    AdminOperations.createTopics(admin, List.of(topics), this::hasStockNode);
     waitUntilBrokersCaughtUp();
   }
 
   /** Applies {@link AdminOperations#deleteTopic}, and waits until no broker has the topic. */
   public void deleteTopic(String name) throws ExecutionException, InterruptedException {
-    AdminOperations.deleteTopic(admin, name);
+    AdminOperations.deleteTopic(admin, name, this::hasStockNode);
     waitUntilBrokersCaughtUp();
   }
 
   /** Creates {@code bindings}, and waits until the brokers have them. */
   public void createAcls(List<AclBinding> bindings)
       throws ExecutionException, InterruptedException {
-    AdminOperations.applyChange(() -> admin.createAcls(bindings).all(), Set.of());
+    AdminOperations.applyChange(() -> admin.createAcls(bindings).all());
     waitUntilCaughtUp();
     waitUntilBrokersCaughtUp();
   }

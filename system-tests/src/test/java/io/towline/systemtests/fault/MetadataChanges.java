@@ -5,7 +5,6 @@ import io.towline.testkit.Cluster;
 import io.towline.testkit.Node;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.FeatureUpdate;
@@ -68,8 +67,10 @@ final class MetadataChanges {
 
     AdminOperations.reassignPartition(admin, "updated", 0, List.of(102));
     AdminOperations.applyChange(
+        admin,
         () -> admin.createPartitions(Map.of("added", NewPartitions.increaseTo(30))).all(),
-        Set.of(InvalidPartitionsException.class));
+        InvalidPartitionsException.class,
+        cluster::hasStockNode);
     var updated = new ConfigResource(ConfigResource.Type.TOPIC, "updated");
     AdminOperations.setConfig(admin, updated, "retention.bytes", null);
     AdminOperations.setConfig(admin, updated, "cleanup.policy", "compact");
@@ -79,14 +80,12 @@ final class MetadataChanges {
         "log.retention.bytes",
         "2000000");
     configureUser("updated", "second-password", 2000.0);
-    AdminOperations.unregisterBroker(admin, 103);
+    AdminOperations.unregisterBroker(admin, 103, cluster::hasStockNode);
     var downgrade = new FeatureUpdate((short) 0, FeatureUpdate.UpgradeType.SAFE_DOWNGRADE);
-    AdminOperations.applyChange(
-        () ->
-            admin
-                .updateFeatures(Map.of("group.version", downgrade), new UpdateFeaturesOptions())
-                .all(),
-        Set.of());
+    AdminOperations.applyChange(() ->
+        admin
+            .updateFeatures(Map.of("group.version", downgrade), new UpdateFeaturesOptions())
+            .all());
     allocateProducerIds(cluster.getNode(102));
   }
 
@@ -100,12 +99,13 @@ final class MetadataChanges {
 
   private void deleteEntries(String name) throws ExecutionException, InterruptedException {
     cluster.deleteTopic(name);
-    AdminOperations.applyChange(
-        () -> admin.deleteAcls(List.of(buildAcl(name).toFilter())).all(), Set.of());
+    AdminOperations.applyChange(() -> admin.deleteAcls(List.of(buildAcl(name).toFilter())).all());
     var deletion = new UserScramCredentialDeletion(name, ScramMechanism.SCRAM_SHA_256);
     AdminOperations.applyChange(
+        admin,
         () -> admin.alterUserScramCredentials(List.of(deletion)).all(),
-        Set.of(ResourceNotFoundException.class));
+        ResourceNotFoundException.class,
+        cluster::hasStockNode);
     setQuota(name, null);
   }
 
@@ -113,8 +113,7 @@ final class MetadataChanges {
       throws ExecutionException, InterruptedException {
     var mechanism = new ScramCredentialInfo(ScramMechanism.SCRAM_SHA_256, 4096);
     var upsertion = new UserScramCredentialUpsertion(user, mechanism, password);
-    AdminOperations.applyChange(
-        () -> admin.alterUserScramCredentials(List.of(upsertion)).all(), Set.of());
+    AdminOperations.applyChange(() -> admin.alterUserScramCredentials(List.of(upsertion)).all());
     setQuota(user, byteRate);
   }
 
@@ -124,7 +123,7 @@ final class MetadataChanges {
         new ClientQuotaAlteration(
             new ClientQuotaEntity(Map.of(ClientQuotaEntity.USER, user)),
             List.of(new ClientQuotaAlteration.Op("consumer_byte_rate", byteRate)));
-    AdminOperations.applyChange(() -> admin.alterClientQuotas(List.of(alteration)).all(), Set.of());
+    AdminOperations.applyChange(() -> admin.alterClientQuotas(List.of(alteration)).all());
   }
 
   private static void allocateProducerIds(Node broker)

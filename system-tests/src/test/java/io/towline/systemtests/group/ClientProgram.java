@@ -1,9 +1,7 @@
 package io.towline.systemtests.group;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
-
 import io.towline.protocol.record.Compression;
+import io.towline.systemtests.Prerequisites;
 import io.towline.testkit.ChildProcess;
 import io.towline.testkit.Distribution;
 import java.nio.file.Files;
@@ -43,9 +41,8 @@ public enum ClientProgram {
           case LIBRDKAFKA, LIBRDKAFKA_KIP_848, KAFKA_PYTHON -> Files.isExecutable(PYTHON);
           case KAFKAJS -> Files.exists(INSTALL_DIRECTORY.resolve("node_modules/kafkajs"));
         };
-    String reason = this + " is not installed. See scripts/install-test-clients.";
-    assumeTrue(isInstalled || "true".equals(System.getenv("CI")), reason);
-    assertThat(isInstalled).as(reason).isTrue();
+    Prerequisites.requireInstalled(
+        isInstalled, this + " is not installed. See scripts/install-test-clients.");
   }
 
   List<Compression> getCodecs() {

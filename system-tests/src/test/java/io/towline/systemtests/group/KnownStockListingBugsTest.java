@@ -2,7 +2,6 @@ package io.towline.systemtests.group;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assumptions.assumeThat;
 
 import io.towline.coordinator.transaction.TransactionCoordinator;
 import io.towline.testkit.AdminOperations;
@@ -65,7 +64,7 @@ class KnownStockListingBugsTest {
       cluster.waitUntil("the move", () -> listShare(admin, SUCCESSOR_ID).contains("private"));
       List<String> share = listShare(admin, FORMER_ID);
 
-      assumeThat(share).as("the listing is within the overlap period").contains("public");
+      assertThat(share).as("the listing is within the overlap period").contains("public");
       assertThatThrownBy(() -> assertThat(share).contains("private"))
           .isInstanceOf(AssertionError.class);
     }

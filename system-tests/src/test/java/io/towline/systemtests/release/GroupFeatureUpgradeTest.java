@@ -3,7 +3,6 @@ package io.towline.systemtests.release;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.towline.testkit.AdminOperations;
 import io.towline.testkit.ChildProcess;
@@ -11,7 +10,6 @@ import io.towline.testkit.Cluster;
 import io.towline.testkit.ClusterBuilder;
 import io.towline.testkit.Distribution;
 import io.towline.testkit.Node;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -48,8 +46,7 @@ class GroupFeatureUpgradeTest {
 
   @BeforeAll
   static void requirePreviousRelease() {
-    assumeTrue(
-        Files.exists(RollingUpgradeTest.PREVIOUS_LAUNCHER), "Run scripts/build-previous-release");
+    RollingUpgradeTest.requirePreviousRelease();
   }
 
   @Test
@@ -98,14 +95,17 @@ class GroupFeatureUpgradeTest {
         new ClusterBuilder(directory)
             .addControllers(1, Distribution.TOWLINE)
             .addBrokers(1, Distribution.STOCK_4_4)
-            .addBrokers(1, Distribution.TOWLINE)
+            .addBrokers(2, Distribution.TOWLINE)
             .format()) {
       Node stockBroker = cluster.getNode(101);
       Node earlierBroker = cluster.getNode(102);
+      Node newBroker = cluster.getNode(103);
       earlierBroker.setLauncher(Optional.of(RollingUpgradeTest.PREVIOUS_LAUNCHER));
-      cluster.getNodes().forEach(Node::start);
+      List.of(cluster.getNode(1), stockBroker, earlierBroker).forEach(Node::start);
       cluster.waitUntilServing();
 
+      newBroker.start();
+      assertThat(newBroker.waitForExit()).contains(REMEDY).doesNotContain("\tat ");
       assertThat(runPreflight(stockBroker).output()).contains("beside the brokers [102]", REMEDY);
       stockBroker.terminate();
       stockBroker.start(Distribution.TOWLINE);
@@ -116,6 +116,8 @@ class GroupFeatureUpgradeTest {
 
       updateFeatures(cluster, 0, FeatureUpdate.UpgradeType.SAFE_DOWNGRADE);
       runPreflight(stockBroker).requireSuccess();
+      newBroker.start();
+      cluster.waitUntilServing();
       assertThatThrownBy(() -> updateFeatures(cluster, 1, FeatureUpdate.UpgradeType.UPGRADE))
           .hasMessageContaining("the brokers [102] of Towline 0.3.0");
 

@@ -111,7 +111,7 @@ final class ReleasedDataWriter {
                 EVENTS_PARTITION, RecordsToDelete.beforeOffset(ReleasedData.EVENTS_START_OFFSET)))
         .all()
         .get();
-    AdminOperations.deleteTopic(admin, "deleted");
+    AdminOperations.deleteTopic(admin, "deleted", /* hasStockNode= */ () -> false);
     createTopic(RECENT, Map.of());
     sendRecords(RECENT, "a=1", "b=2");
     for (String protocol : ReleasedData.GROUP_PROTOCOLS) {

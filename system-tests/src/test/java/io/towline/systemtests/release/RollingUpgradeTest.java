@@ -1,8 +1,8 @@
 package io.towline.systemtests.release;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.towline.systemtests.Prerequisites;
 import io.towline.systemtests.fault.NeedsCompiler;
 import io.towline.testkit.check.Report;
 import io.towline.testkit.fault.FaultRun;
@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.Set;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -25,11 +26,15 @@ class RollingUpgradeTest {
 
   @TempDir Path directory;
 
+  @BeforeAll
+  static void requirePreviousRelease() {
+    Prerequisites.requireInstalled(
+        Files.exists(PREVIOUS_LAUNCHER), "Run scripts/build-previous-release");
+  }
+
   @ParameterizedTest
   @CsvSource({"false, DYNAMIC_QUORUM", "true, TRANSACTION_VERSION_1"})
   void keepsEveryGuarantee(boolean startsWithBrokers, Variant variant) throws Exception {
-    assumeTrue(Files.exists(PREVIOUS_LAUNCHER), "Run scripts/build-previous-release");
-
     Report report =
         new FaultRun(directory, 3, 0, Set.of(variant), Optional.of(PREVIOUS_LAUNCHER))
             .upgradeNodes(startsWithBrokers);

@@ -1,7 +1,6 @@
 package io.towline.systemtests.tiered;
 
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
-
+import io.towline.systemtests.Prerequisites;
 import io.towline.systemtests.group.ClientProgram;
 import io.towline.testkit.ChildProcess;
 import io.towline.testkit.ClusterBuilder;
@@ -40,8 +39,8 @@ final class SeaweedServer implements AutoCloseable {
 
   /** Skips the test if SeaweedFS is absent, except in CI, where that is a failure. */
   SeaweedServer(Path parent) throws IOException {
-    assumeTrue(
-        Files.isExecutable(PROGRAM) || "true".equals(System.getenv("CI")),
+    Prerequisites.requireInstalled(
+        Files.isExecutable(PROGRAM),
         "SeaweedFS is not installed. See scripts/install-test-clients.");
     Path directory = Files.createDirectories(parent.resolve("seaweed"));
     Path identities =

@@ -37,7 +37,8 @@ final class EndOffsetCheck {
               && reply.leaderEpoch() > previous.leaderEpoch()
               && stockBrokerIds.contains(reply.brokerId());
       if (reply.offset() < highest.offset()) {
-        report.addWrongAnswer(!isStockRace, "end offset only grows", highest, reply);
+        report.addWrongAnswer(
+            StockBug.OUTDATED_LEADER, isStockRace, "end offset only grows", highest, reply);
       }
       highestByPartition.put(reply.partition(), isStockRace ? highest : reply);
       previousByPartition.put(reply.partition(), reply);

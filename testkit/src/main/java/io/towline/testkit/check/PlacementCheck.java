@@ -19,8 +19,9 @@ final class PlacementCheck {
     for (Placement placement : placements) {
       if (placement.isRefused()) {
         report.addWrongAnswer(
-            !versions.hasStockQuorumLeader(placement.startMicros(), placement.endMicros())
-                && !versions.hasEarlierReleaseController(placement.startMicros()),
+            StockBug.REFUSED_PLACEMENT,
+            versions.hasStockQuorumLeader(placement.startMicros(), placement.endMicros())
+                || versions.hasEarlierReleaseController(placement.startMicros()),
             "topic creation needs only one live broker",
             placement);
       } else if (stops.stream()

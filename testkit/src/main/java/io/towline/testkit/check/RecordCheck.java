@@ -6,7 +6,6 @@ import io.towline.testkit.history.Event.Completion;
 import io.towline.testkit.history.Event.Consumed;
 import io.towline.testkit.history.Event.Produced;
 import io.towline.testkit.history.Event.SequenceFailure;
-import io.towline.testkit.history.Event.UndecidedRetry;
 import io.towline.testkit.history.History;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -57,9 +56,6 @@ final class RecordCheck {
               .getOrDefault(partition.name(), List.of())
               .forEach(check::reportFailure);
         });
-    for (UndecidedRetry retry : history.selectEvents(UndecidedRetry.class)) {
-      report.addWrongAnswer(!origins.mayBeDeletedByStock(retry.record()), "no fatal error", retry);
-    }
     report.addRequiredCount(
         "acknowledged records",
         history.selectEvents(Produced.class).stream().filter(Produced::acknowledged).count());
@@ -97,7 +93,7 @@ final class RecordCheck {
         confirmedRecords.add(id);
       }
 
-      if (record.offset() >= 0 && origins.mayBeDeletedByStock(record)) {
+      if (record.offset() >= 0 && origins.isConfirmedByStockAfterRetention(record)) {
         deferredRecords.add(record);
       } else if (record.offset() >= 0) {
         addLocation(id, record.offset(), record);
@@ -116,15 +112,16 @@ final class RecordCheck {
   }
 
   /**
-   * A stock replica keeps the producer state of a diverged record that retention has passed, and
-   * later confirms its retry with that offset. That is only counted if the record was read at a
-   * later offset. See journal/bugs/replication/R-014-deleted-divergence.md.
+   * A stock leader's follower keeps the producer state of a diverged record that retention has
+   * passed, and later confirms its retry with that offset. That is only counted if the record was
+   * read at a later offset. See journal/bugs/replication/R-014-deleted-divergence.md.
    */
   private void locateLateRetry(Produced record) {
     var id = new RecordId(record);
     if (!recordsByOffset.getOrDefault(record.offset(), id).equals(id)
         && offsetsByRecord.getOrDefault(id, -1L) > record.offset()) {
-      report.addWrongAnswer(/* isPromised= */ false, "one record per offset", record);
+      report.addWrongAnswer(
+          StockBug.DELETED_DIVERGENCE, /* isFromStock= */ true, "one record per offset", record);
     } else {
       addLocation(id, record.offset(), record);
     }
@@ -153,7 +150,8 @@ final class RecordCheck {
           resentSequencesByProducer.put(id.producerId(), id.sequence());
         }
         report.addWrongAnswer(
-            !isCausedByStock,
+            StockBug.FORGOTTEN_BATCH,
+            isCausedByStock,
             "one offset per record",
             formatLocation(id, offset),
             "also at offset " + firstOffset);
@@ -172,7 +170,8 @@ final class RecordCheck {
 
   private void reportFailure(SequenceFailure failure) {
     report.addWrongAnswer(
-        findRecordReorderedByStock(new RecordId(failure.record())).isEmpty(),
+        StockBug.REORDERED_BATCH,
+        findRecordReorderedByStock(new RecordId(failure.record())).isPresent(),
         "no fatal error",
         failure);
   }
@@ -214,11 +213,13 @@ final class RecordCheck {
     recordsByOffset.forEach((offset, id) -> {
       Long lastSequence = lastSequences.put(id.producerId(), id.sequence());
       if (lastSequence != null && lastSequence > id.sequence()) {
+        boolean isReordered =
+            findRecordReorderedByStock(id)
+                .filter(first -> !hasSequenceBetween(id, first.sequence(), offset))
+                .isPresent();
         report.addWrongAnswer(
-            !isCausedByStock(id, offset)
-                && findRecordReorderedByStock(id)
-                    .filter(first -> !hasSequenceBetween(id, first.sequence(), offset))
-                    .isEmpty(),
+            isReordered ? StockBug.REORDERED_BATCH : StockBug.FORGOTTEN_BATCH,
+            isReordered || isCausedByStock(id, offset),
             "producer order",
             formatLocation(id, offset),
             "after " + lastSequence);

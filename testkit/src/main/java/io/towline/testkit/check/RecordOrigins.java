@@ -8,7 +8,6 @@ import io.towline.testkit.history.Event.Produced;
 import io.towline.testkit.history.Event.Setup;
 import io.towline.testkit.history.Event.StockRefusal;
 import io.towline.testkit.history.History;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -28,7 +27,6 @@ final class RecordOrigins {
   private final boolean areAllBrokersStock;
   private final Set<PartitionEpoch> stockEpochs = new HashSet<>();
   private final Map<String, NavigableMap<Long, Integer>> epochsByPartition = new HashMap<>();
-  private final List<EndOffset> stockLeaderReplies = new ArrayList<>();
   private final Map<String, List<StockRefusal>> refusalsByPartition;
 
   /** These keep their epoch after a refusal, so none explains a duplicate. */
@@ -40,11 +38,10 @@ final class RecordOrigins {
       retryingProducerIds.add((long) reply.producerId());
     }
     Setup setup = history.getSetup();
-    areAllBrokersStock = setup.stockBrokerIds().containsAll(setup.brokerIds());
+    areAllBrokersStock = setup.hasOnlyStockBrokers();
     for (EndOffset reply : history.selectEvents(EndOffset.class)) {
       if (setup.stockBrokerIds().contains(reply.brokerId())) {
         stockEpochs.add(new PartitionEpoch(reply.partition(), reply.leaderEpoch()));
-        stockLeaderReplies.add(reply);
       }
     }
     for (Consumed record : history.selectEvents(Consumed.class)) {
@@ -82,16 +79,13 @@ final class RecordOrigins {
   }
 
   /**
-   * Returns whether a stock broker led the partition of the unanswered {@code record} after its
-   * retention had ended. A Towline replica that then copies that log cannot recognize its retry.
+   * Returns whether a stock broker acknowledged {@code record} after its retention had ended. The
+   * history does not name that broker, so it proves this only if all are stock.
    */
-  boolean mayBeDeletedByStock(Produced record) {
-    return DataTopic.forPartition(record.partition()).hasRetention()
-        && stockLeaderReplies.stream()
-            .anyMatch(reply ->
-                reply.partition().equals(record.partition())
-                    && reply.startMicros() < record.endMicros()
-                    && CleanupCheck.isOlderThan(record, DataTopic.RETENTION, reply.endMicros()));
+  boolean isConfirmedByStockAfterRetention(Produced record) {
+    return areAllBrokersStock
+        && DataTopic.forPartition(record.partition()).hasRetention()
+        && CleanupCheck.isOlderThan(record, DataTopic.RETENTION, record.endMicros());
   }
 
   private NavigableMap<Long, Integer> getOrCreateEpochsByOffset(String partition) {

@@ -25,7 +25,7 @@ final class RegisterCheck {
           reads.forEach(read ->
               checkRead(
                   read,
-                  !versions.isStock(read.brokerId()) || read.equals(reads.getLast()),
+                  versions.isStock(read.brokerId()) && !read.equals(reads.getLast()),
                   writes,
                   report));
           String kind = getKind(register);
@@ -46,7 +46,7 @@ final class RegisterCheck {
   }
 
   private static void checkRead(
-      RegisterRead read, boolean isPromised, List<RegisterWrite> writes, Report report) {
+      RegisterRead read, boolean isFromStock, List<RegisterWrite> writes, Report report) {
     Optional<RegisterWrite> latest =
         writes.stream()
             .filter(write -> write.acknowledged() && write.endMicros() < read.startMicros())
@@ -61,7 +61,12 @@ final class RegisterCheck {
                         && write.startMicros() <= read.endMicros()
                         && (!write.definite() || write.endMicros() >= replacedBeforeMicros));
     if (!isPossible) {
-      report.addWrongAnswer(isPromised, "read returns the latest write", read, latest);
+      report.addWrongAnswer(
+          StockBug.OUTDATED_COORDINATOR,
+          isFromStock,
+          "read returns the latest write",
+          read,
+          latest);
     }
   }
 }

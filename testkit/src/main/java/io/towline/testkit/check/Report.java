@@ -75,12 +75,17 @@ public final class Report {
         .add(Stream.of(evidence).map(String::valueOf).collect(Collectors.joining("\n    ")));
   }
 
-  /** Adds a violation if {@code isPromised}. Otherwise it only counts the answer. */
-  void addWrongAnswer(boolean isPromised, String rule, Object... evidence) {
-    if (isPromised) {
-      addViolation(rule, evidence);
+  /**
+   * Adds a violation, unless the answer is {@code bug}.
+   *
+   * @param isFromStock whether the history proves that a stock node, or one of an earlier release,
+   *     gave the answer
+   */
+  void addWrongAnswer(StockBug bug, boolean isFromStock, String rule, Object... evidence) {
+    if (isFromStock) {
+      addCount("violations of \"%s\" by stock or an earlier release: %s".formatted(rule, bug), 1);
     } else {
-      addCount("violations by stock or an earlier release: " + rule, 1);
+      addViolation(rule, evidence);
     }
   }
 

@@ -19,7 +19,10 @@ final class RetryCheck {
     for (BatchReply reply : history.selectEvents(BatchReply.class)) {
       if (reply.isSequenceError()) {
         report.addWrongAnswer(
-            versions.isCurrent(reply.brokerId(), reply.startMicros()), "no sequence error", reply);
+            StockBug.FORGOTTEN_BATCH,
+            !versions.isCurrent(reply.brokerId(), reply.startMicros()),
+            "no sequence error",
+            reply);
         continue;
       }
       BatchReply first =
@@ -31,8 +34,9 @@ final class RetryCheck {
           // The broker that answers can have replicated the second copy from a former leader.
           long secondOffset = Math.max(first.offset(), reply.offset());
           report.addWrongAnswer(
-              !origins.isAppendedByStock(reply.partition(), secondOffset)
-                  && !versions.isEarlierRelease(reply.brokerId(), reply.startMicros()),
+              StockBug.FORGOTTEN_BATCH,
+              origins.isAppendedByStock(reply.partition(), secondOffset)
+                  || versions.isEarlierRelease(reply.brokerId(), reply.startMicros()),
               "retry is stored once",
               first,
               reply);

@@ -21,12 +21,12 @@ final class ShareCheck {
 
   private final Report report;
 
-  /** A client does not learn whether a stock broker was the leader or the share coordinator. */
-  private final boolean isPromised;
+  /** The history does not name the broker of a delivery, so nothing else proves its kind. */
+  private final boolean areAllBrokersStock;
 
-  private ShareCheck(Report report, boolean isPromised) {
+  private ShareCheck(Report report, boolean areAllBrokersStock) {
     this.report = report;
-    this.isPromised = isPromised;
+    this.areAllBrokersStock = areAllBrokersStock;
   }
 
   static void checkHistory(History history, Report report) {
@@ -37,7 +37,7 @@ final class ShareCheck {
     }
     Map<Position, List<ShareAcknowledgement>> acknowledgements =
         history.groupEvents(ShareAcknowledgement.class, event -> new Position(event.delivery()));
-    var check = new ShareCheck(report, history.getSetup().stockBrokerIds().isEmpty());
+    var check = new ShareCheck(report, history.getSetup().hasOnlyStockBrokers());
     deliveries.forEach((position, events) ->
         check.checkRecord(events, acknowledgements.getOrDefault(position, List.of())));
     for (Consumed record : history.selectEvents(Consumed.class)) {
@@ -47,7 +47,7 @@ final class ShareCheck {
               .getOrDefault(new Position(record.partition(), record.offset()), List.of())
               .stream()
               .noneMatch(ShareAcknowledgement::isFinal)) {
-        report.addWrongAnswer(check.isPromised, "a share group skips no record", record);
+        report.addViolation("a share group skips no record", record);
       }
     }
   }
@@ -65,19 +65,31 @@ final class ShareCheck {
         "unconfirmed share acknowledgements",
         acknowledgements.size() - (long) confirmations.size());
     if (confirmations.stream().filter(ShareAcknowledgement::isFinal).count() > 1) {
-      report.addWrongAnswer(isPromised, "one share consumer holds a record", confirmations);
+      report.addWrongAnswer(
+          StockBug.SHARE_REDELIVERY,
+          areAllBrokersStock,
+          "one share consumer holds a record",
+          confirmations);
     }
     for (ShareAcknowledgement confirmation : confirmations) {
       for (ShareDelivery other : deliveries) {
         if (confirmation.isFinal() && other.startMicros() > confirmation.endMicros()) {
           report.addWrongAnswer(
-              isPromised, "no redelivery after a confirmed acknowledgement", confirmation, other);
+              StockBug.SHARE_REDELIVERY,
+              areAllBrokersStock,
+              "no redelivery after a confirmed acknowledgement",
+              confirmation,
+              other);
         }
         // The confirmation shows that its member held the lock until it sent the acknowledgement.
         if (other.startMicros() > confirmation.delivery().endMicros()
             && other.endMicros() < confirmation.startMicros()) {
           report.addWrongAnswer(
-              isPromised, "one share consumer holds a record", confirmation, other);
+              StockBug.SHARE_REDELIVERY,
+              areAllBrokersStock,
+              "one share consumer holds a record",
+              confirmation,
+              other);
         }
       }
     }

@@ -28,7 +28,8 @@ final class StaleReadCheck {
             Map.Entry<Long, Long> known = endOffsetsByTime.lowerEntry(reply.startMicros());
             if (known != null && reply.offset() < known.getValue()) {
               report.addWrongAnswer(
-                  versions.isCurrent(reply.brokerId(), reply.startMicros()),
+                  StockBug.OUTDATED_LEADER,
+                  !versions.isCurrent(reply.brokerId(), reply.startMicros()),
                   "end offset is current",
                   reply,
                   "expected at least " + known.getValue());
@@ -39,7 +40,8 @@ final class StaleReadCheck {
     for (OffsetProbe probe : probes) {
       if (probe.isOutOfRange()) {
         report.addWrongAnswer(
-            versions.isCurrent(probe.brokerId(), probe.startMicros()),
+            StockBug.OUTDATED_LEADER,
+            !versions.isCurrent(probe.brokerId(), probe.startMicros()),
             "acknowledged offset is in range",
             probe);
       }

@@ -47,7 +47,7 @@ final class TransactionCheck {
         .forEach(offset -> check.addEffect(offset.transactionNumber(), offset));
     // A deposed stock coordinator answers from its outdated state.
     var versions = new NodeVersions(history);
-    offsets.forEach(offset -> check.checkOffset(offset, !versions.isStock(offset.brokerId())));
+    offsets.forEach(offset -> check.checkOffset(offset, versions.isStock(offset.brokerId())));
     List<FinalOffsets> hanging =
         finalOffsets.stream().filter(end -> end.lastStableOffset() < end.highWatermark()).toList();
     hanging.forEach(end -> report.addViolation("no hanging transaction", end));
@@ -120,7 +120,7 @@ final class TransactionCheck {
     }
   }
 
-  private void checkOffset(TransactionalOffset offset, boolean isPromised) {
+  private void checkOffset(TransactionalOffset offset, boolean isFromStock) {
     transactions.tailMap(offset.transactionNumber(), false).values().stream()
         .filter(transaction ->
             setsOffset(transaction, offset)
@@ -129,7 +129,8 @@ final class TransactionCheck {
         .filter(transaction -> transaction.endMicros() < offset.startMicros())
         .ifPresent(transaction ->
             report.addWrongAnswer(
-                isPromised,
+                StockBug.OUTDATED_COORDINATOR,
+                isFromStock,
                 "a stable offset includes every acknowledged commit",
                 offset,
                 transaction));

@@ -12,7 +12,11 @@ import java.util.Set;
 public sealed interface Event {
   /** The first event. Promises about a node's own replies apply to Towline's nodes only. */
   record Setup(Set<Integer> stockControllerIds, Set<Integer> brokerIds, Set<Integer> stockBrokerIds)
-      implements Event {}
+      implements Event {
+    public boolean hasOnlyStockBrokers() {
+      return stockBrokerIds.containsAll(brokerIds);
+    }
+  }
 
   /** Node {@code nodeId} ran an earlier release, with fewer promises, until {@code timeMicros}. */
   record Upgrade(int nodeId, long timeMicros) implements Event {}
@@ -122,9 +126,6 @@ public sealed interface Event {
 
   /** The client gave {@code record} up after OUT_OF_ORDER_SEQUENCE_NUMBER. */
   record SequenceFailure(Produced record) implements Event {}
-
-  /** The client gave {@code record} up, because its leader could not tell whether it is stored. */
-  record UndecidedRetry(Produced record) implements Event {}
 
   /** A stock leader whose log ended at {@code endOffset} answered OUT_OF_ORDER_SEQUENCE_NUMBER. */
   record StockRefusal(String partition, long producerId, long endOffset, long timeMicros)

@@ -3,7 +3,6 @@ package io.towline.testkit.load;
 import io.towline.testkit.Waits;
 import io.towline.testkit.history.Event.Produced;
 import io.towline.testkit.history.Event.SequenceFailure;
-import io.towline.testkit.history.Event.UndecidedRetry;
 import io.towline.testkit.history.HistoryWriter;
 import java.time.Duration;
 import java.util.List;
@@ -14,7 +13,6 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.OutOfOrderSequenceException;
 import org.apache.kafka.common.errors.RetriableException;
-import org.apache.kafka.common.errors.UnknownServerException;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.serialization.StringSerializer;
 
@@ -25,7 +23,6 @@ final class RecordProducer implements Client {
   private static final int MAX_VALUE_LENGTH = 1000;
   private static final int RECORDS_PER_TOMBSTONE = 10;
   private static final Duration INTERVAL = Duration.ofMillis(20);
-  private static final String UNDECIDED_RETRY_MESSAGE = "The batch may already be stored";
 
   private final HistoryWriter history;
   private final int producerId;
@@ -107,9 +104,6 @@ final class RecordProducer implements Client {
                 acknowledgedOffsets.merge(partition, metadata.offset(), Math::max);
               } else if (error instanceof OutOfOrderSequenceException) {
                 history.append(new SequenceFailure(record));
-              } else if (error instanceof UnknownServerException
-                  && String.valueOf(error.getMessage()).startsWith(UNDECIDED_RETRY_MESSAGE)) {
-                history.append(new UndecidedRetry(record));
               } else if (!(error instanceof RetriableException)) {
                 history.appendFailure("producer " + producerId + " of " + partition, error);
               }

@@ -224,25 +224,18 @@ class ReportTest {
   }
 
   @Test
-  void allowsAnUndecidedRetryOnlyAfterAStockLeaderCouldDeleteItsRecord() {
-    assertThat(findViolationsOfUndecidedRetry(EXPIRING, 105, 40)).isEmpty();
-    assertThat(findViolationsOfUndecidedRetry(EXPIRING, 105, 20)).containsExactly("no fatal error");
-    assertThat(findViolationsOfUndecidedRetry(EXPIRING, 105, 60)).containsExactly("no fatal error");
-    assertThat(findViolationsOfUndecidedRetry(EXPIRING, 101, 40)).containsExactly("no fatal error");
-    assertThat(findViolationsOfUndecidedRetry(PLAIN, 105, 40)).containsExactly("no fatal error");
-  }
-
-  @Test
   void allowsStockToConfirmALateRetryWithAnotherOffsetOnlyIfItIsStored() {
     var other = new Produced(EXPIRING, 1, 0, "other", false, true, 0, 0, 1);
     var late = new Produced(EXPIRING, 0, 0, "key", false, true, 0, 0, 50 * SECOND);
     var deletion = new LogStart(EXPIRING, 1, 45 * SECOND);
     Consumed read = createConsumed(FINAL, EXPIRING, 0, 1);
+    var onlyStock = new ArrayList<>(VALID_EVENTS);
+    onlyStock.set(0, new Setup(Set.of(), Set.of(101), Set.of(101)));
+    assertThat(findViolations(onlyStock, other, late, deletion, read)).isEmpty();
+    assertThat(findViolations(onlyStock, other, late, deletion)).contains("one record per offset");
+    // A stock broker has led, but a Towline broker may have given the answer.
     var stockReply = new EndOffset(EXPIRING, 105, 3, 2, 49 * SECOND, 49 * SECOND);
-    assertThat(findViolationsWithStockBroker(other, late, deletion, stockReply, read)).isEmpty();
-    assertThat(findViolationsWithStockBroker(other, late, deletion, stockReply))
-        .contains("one record per offset");
-    assertThat(findViolationsWithStockBroker(other, late, deletion, read))
+    assertThat(findViolationsWithStockBroker(other, late, deletion, stockReply, read))
         .contains("one record per offset");
   }
 
@@ -688,16 +681,6 @@ class ReportTest {
         createFinalRecord(3, 1, 3),
         createFinalRecord(2, 2, 4),
         createLeaderReply(leaderId, 3));
-  }
-
-  /** The record is unanswered for the first 50 s, and {@code leaderId} leads at the given time. */
-  private static Set<String> findViolationsOfUndecidedRetry(
-      String partition, int leaderId, long timeSeconds) {
-    var record = new Produced(partition, 0, 1, "key", false, false, -1, 0, 50 * SECOND);
-    return findViolationsWithStockBroker(
-        record,
-        new Event.UndecidedRetry(record),
-        new EndOffset(partition, leaderId, 3, 1, timeSeconds * SECOND, timeSeconds * SECOND));
   }
 
   /** Here every controller is Towline, and broker 105 is stock. */
