@@ -1,5 +1,12 @@
 package io.towline.broker.share;
 
+import io.towline.protocol.Records;
+import io.towline.protocol.message.share.AcquiredRecords;
+import io.towline.protocol.record.RecordBatch;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
 /** What one ShareFetch response may still acquire, in all its partitions. */
 final class Acquisition {
   private final String memberId;
@@ -34,13 +41,50 @@ final class Acquisition {
     return remainingCount <= 0 || remainingBytes <= 0;
   }
 
-  /** The first batch is exempt from the size limit, so that the member makes progress. */
-  boolean hasCapacityFor(int sizeBytes) {
-    return !isFull() && (!hasRecords || sizeBytes <= remainingBytes);
+  /**
+   * Locks available offsets of one partition, and archives those that have no record to deliver.
+   *
+   * @param entries the log's batches from {@code firstOffset} on, which is the lowest available one
+   * @param maxOffset the offset from which the group must not read
+   */
+  SharePartition.Delivery acquireBatches(
+      InFlightRecords records,
+      List<ReadAheadBuffer.Entry> entries,
+      long firstOffset,
+      long maxOffset) {
+    var buffers = new ArrayList<ByteBuffer>();
+    var acquired = new ArrayList<AcquiredRecords>();
+    long offset = firstOffset;
+    for (ReadAheadBuffer.Entry entry : entries) {
+      RecordBatch batch = entry.batch();
+      if (batch.endOffset() > maxOffset || !hasCapacityFor(batch.sizeBytes())) {
+        break;
+      }
+      if (offset >= batch.endOffset()) {
+        continue;
+      }
+      records.skipRange(
+          offset, entry.isDeliverable() ? batch.baseOffset() - 1 : batch.lastOffset());
+      if (entry.isDeliverable()) {
+        records.acquireRange(
+            Math.max(offset, batch.baseOffset()), batch.lastOffset(), this, acquired);
+      }
+      if (!acquired.isEmpty() && acquired.getLast().lastOffset() >= batch.baseOffset()) {
+        buffers.add(batch.toBuffer());
+        remainingBytes -= batch.sizeBytes();
+      }
+      offset = records.findAvailableOffset();
+      // A limit has been reached. The next step would take the rest of this batch for a gap.
+      if (offset < batch.endOffset()) {
+        break;
+      }
+    }
+    return new SharePartition.Delivery(Records.concatenate(buffers), acquired);
   }
 
-  void addBytes(int sizeBytes) {
-    remainingBytes -= sizeBytes;
+  /** The first batch is exempt from the size limit, so that the member makes progress. */
+  private boolean hasCapacityFor(int sizeBytes) {
+    return !isFull() && (!hasRecords || sizeBytes <= remainingBytes);
   }
 
   /** Returns how many records of a range it takes. Suspect records are delivered by themselves. */

@@ -98,6 +98,10 @@ final class InFlightRecords {
     return countLocks() == 0;
   }
 
+  long countFreeLocks() {
+    return policies.get().maxLockCount() - countLocks();
+  }
+
   boolean hasChanges() {
     return !changes.isEmpty();
   }
@@ -120,8 +124,7 @@ final class InFlightRecords {
    * ranges.
    */
   long findAvailableOffset() {
-    int maxLockCount = policies.get().maxLockCount();
-    if (countLocks() >= maxLockCount) {
+    if (countFreeLocks() <= 0) {
       return -1;
     }
     if (countOffsets(State.AVAILABLE) > 0) {

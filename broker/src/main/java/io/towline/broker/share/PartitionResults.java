@@ -45,7 +45,9 @@ final class PartitionResults {
     getResult(id).fetchError = error;
   }
 
+  /** Replaces the error of an earlier check, with which the client would drop the records. */
   void setDelivery(PartitionId id, SharePartition.Delivery delivery) {
+    getResult(id).fetchError = null;
     getResult(id).delivery = delivery;
   }
 

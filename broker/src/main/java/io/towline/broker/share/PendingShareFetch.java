@@ -8,11 +8,16 @@ import io.towline.protocol.message.share.ShareFetchRequest;
 import io.towline.protocol.record.RecordBatch;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 
-/** A ShareFetch that waits for records. It locks them only at the moment of its response. */
+/**
+ * A ShareFetch that waits for records. It locks them only at the moment of its response, and loads
+ * the batches of only as many partitions as can fill that.
+ */
 final class PendingShareFetch {
   /** How long even a request without a wait lets a partition load, confirm or read. */
   private static final long PREPARATION_TIMEOUT_MS = 1_000;
@@ -23,6 +28,70 @@ final class PendingShareFetch {
   /** A check visits every partition, so with more than these, changes share one. */
   private static final int MAX_IMMEDIATE_PARTITION_COUNT = 16;
 
+  /** One pass over the partitions, in the order of their turns. */
+  private final class Check {
+    final List<SharePartition> ready = new ArrayList<>();
+    final List<SharePartition> unavailable = new ArrayList<>();
+
+    /** A partition before all ready ones is being prepared. It keeps its turn. */
+    boolean awaitsFirst;
+
+    boolean awaitsOthers;
+
+    /** A partition has records that are not loaded, so the fetch does not wait for minBytes. */
+    boolean isPartial;
+
+    boolean isRefused;
+    private long remainingCount = Math.max(1, request.maxRecords());
+    private long remainingBytes =
+        Math.max(1, Math.min(request.maxBytes(), context.readAheadPool.getMaxFetchBytes()));
+
+    void visitPartition(SharePartition partition) {
+      SharePartition.Readiness readiness = preparePartition(partition);
+      switch (readiness) {
+        case READY, PREPARING -> {
+          if (remainingCount <= 0 || remainingBytes <= 0) {
+            isPartial = true;
+          } else if (readiness == SharePartition.Readiness.READY) {
+            loadPartition(partition);
+          } else {
+            recordWait();
+          }
+        }
+        case UNAVAILABLE -> unavailable.add(partition);
+        case EMPTY -> {}
+      }
+    }
+
+    private void loadPartition(SharePartition partition) {
+      ReadAheadBuffer buffer = partition.getBuffer();
+      pinned.add(partition);
+      buffer.getReservation().pin();
+      ReadAheadBuffer.State state = partition.loadBatches();
+      switch (state) {
+        case LOADED -> ready.add(partition);
+        case READING -> {
+          recordWait();
+          isPartial = true;
+        }
+        case REFUSED -> {
+          isRefused = true;
+          isPartial = true;
+        }
+      }
+      // A read that an earlier fetch has left may be stalled, and must not displace the others.
+      if (state != ReadAheadBuffer.State.REFUSED && !buffer.isReadingSince(arrivalSequence)) {
+        remainingCount -= partition.estimateReadyCount();
+        remainingBytes -= buffer.getReservation().getSizeBytes();
+      }
+    }
+
+    private void recordWait() {
+      awaitsFirst |= ready.isEmpty();
+      awaitsOthers |= !ready.isEmpty();
+    }
+  }
+
   private final ShareContext context;
   private final ShareSession session;
   private final ShareFetchRequest request;
@@ -32,6 +101,11 @@ final class PendingShareFetch {
   private final long arrivalSequence;
   private final long startMs;
   private final List<SharePartition> partitions = new ArrayList<>();
+
+  /** The partitions whose batches it loads, which must not be evicted before the next check. */
+  private final Set<SharePartition> pinned = new LinkedHashSet<>();
+
+  private final Runnable memoryWaiter = this::handleChange;
   private Runnable timerCancellation = () -> {};
   private long timerDeadlineMs = Long.MIN_VALUE;
   private long gatherEndMs = Long.MAX_VALUE;
@@ -86,6 +160,10 @@ final class PendingShareFetch {
     }
   }
 
+  boolean hasPinned(SharePartition partition) {
+    return pinned.contains(partition);
+  }
+
   /** Follows a change of one of its partitions. */
   void handleChange() {
     if (partitions.size() <= MAX_IMMEDIATE_PARTITION_COUNT) {
@@ -107,21 +185,16 @@ final class PendingShareFetch {
     long nowMs = context.scheduler.getNowMs();
     long waitEndMs = startMs + request.maxWaitMs();
     long preparationEndMs = startMs + Math.max(request.maxWaitMs(), PREPARATION_TIMEOUT_MS);
-    var ready = new ArrayList<SharePartition>();
-    var unavailable = new ArrayList<SharePartition>();
-    boolean isPreparing = false;
-    boolean isGathering = false;
-    for (SharePartition partition : partitions) {
-      switch (preparePartition(partition)) {
-        case READY -> ready.add(partition);
-        // A partition before all ready ones keeps its turn.
-        case PREPARING -> {
-          isPreparing |= ready.isEmpty() && nowMs < preparationEndMs;
-          isGathering |= !ready.isEmpty() && nowMs < gatherEndMs;
-        }
-        case UNAVAILABLE -> unavailable.add(partition);
-        case EMPTY -> {}
-      }
+    boolean hadPins = unpinPartitions();
+    var check = new Check();
+    partitions.forEach(check::visitPartition);
+    List<SharePartition> ready = check.ready;
+    boolean isPreparing = check.awaitsFirst && nowMs < preparationEndMs;
+    boolean isGathering = check.awaitsOthers && nowMs < gatherEndMs;
+    if (check.isRefused) {
+      context.readAheadPool.addWaiter(memoryWaiter);
+      // It delivers what it has, since waiting with pinned batches could block the other fetches.
+      isPreparing |= ready.isEmpty() && nowMs < preparationEndMs;
     }
     if (isGathering) {
       gatherEndMs = Math.min(gatherEndMs, nowMs + GATHER_TIMEOUT_MS);
@@ -129,9 +202,9 @@ final class PendingShareFetch {
     }
     // A redirect also waits for the round trips, or one moved partition would starve the others.
     boolean isOver = !isPreparing && (isRedirected || nowMs >= waitEndMs);
-    if ((isOver || (!isPreparing && hasMinBytes(ready)))
+    if ((isOver || (!isPreparing && (check.isPartial || hasMinBytes(ready))))
         && (acquireRecords(ready, nowMs) || isOver)) {
-      unavailable.forEach(partition ->
+      check.unavailable.forEach(partition ->
           results.setFetchError(
               partition.id,
               new ApiException(
@@ -139,6 +212,13 @@ final class PendingShareFetch {
                   "The partition's share coordinator is unavailable.")));
       complete();
       return;
+    }
+    // The wait for minBytes can be long, so it pins nothing.
+    if (!isPreparing) {
+      hadPins |= unpinPartitions();
+    }
+    if (hadPins && pinned.isEmpty() && !check.isRefused) {
+      context.readAheadPool.reclaimMemory();
     }
     long deadlineMs = isGathering ? gatherEndMs : nowMs < waitEndMs ? waitEndMs : preparationEndMs;
     if (deadlineMs != timerDeadlineMs) {
@@ -153,9 +233,20 @@ final class PendingShareFetch {
       isDone = true;
       timerCancellation.run();
       partitions.forEach(partition -> partition.fetches.remove(this));
+      unpinPartitions();
+      context.readAheadPool.removeWaiter(memoryWaiter);
+      context.readAheadPool.reclaimMemory();
       session.pendingFetch = null;
       responder.run();
     }
+  }
+
+  /** Returns whether any was pinned. */
+  private boolean unpinPartitions() {
+    boolean hasPins = !pinned.isEmpty();
+    pinned.forEach(partition -> partition.getBuffer().getReservation().unpin());
+    pinned.clear();
+    return hasPins;
   }
 
   private void handleTimer() {

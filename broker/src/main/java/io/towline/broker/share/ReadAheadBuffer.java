@@ -11,6 +11,7 @@ import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.batch.AbortedTransactions;
 import io.towline.storage.batch.Batches;
 import io.towline.storage.log.PartitionLog;
+import io.towline.storage.log.VerifiedRead;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -23,12 +24,23 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The batches that a share partition delivers next. One read serves many members, each of which
- * takes only a few batches.
+ * takes only a few batches. The {@link ReadAheadPool} has reserved for a read before it starts.
  */
 final class ReadAheadBuffer {
   private static final Logger LOG = LoggerFactory.getLogger(ReadAheadBuffer.class);
   private static final int READ_BYTES = 512 << 10;
   private static final long RETRY_DELAY_MS = 500;
+
+  /** The heap use of an {@link Entry} without the bytes of its batch. */
+  private static final int ENTRY_BYTES = 112;
+
+  /** The result of {@link #loadBatches}. */
+  enum State {
+    LOADED,
+    READING,
+    /** The pool has no memory for a read now. */
+    REFUSED
+  }
 
   /**
    * One batch of the log.
@@ -39,14 +51,63 @@ final class ReadAheadBuffer {
 
   /** The batches from {@code firstOffset} on. An offset that none of them covers has no record. */
   private record Chunk(
-      long firstOffset, boolean readsCommitted, List<Entry> entries, int sizeBytes) {}
+      long firstOffset, boolean readsCommitted, List<Entry> entries, long sizeBytes) {}
 
   private static final Chunk EMPTY = new Chunk(0, false, List.of(), 0);
+
+  /** Ends a read whose first batch is larger than its reservation. */
+  private static final class OversizedBatchException extends RuntimeException {
+    private final int sizeBytes;
+
+    OversizedBatchException(int sizeBytes) {
+      super(null, null, false, false);
+      this.sizeBytes = sizeBytes;
+    }
+  }
+
+  /** The parameters of one read. One thread at a time uses it. */
+  private static final class Read {
+    final long offset;
+    final ReadBounds bounds;
+    final boolean readsCommitted;
+    final int reservedBytes;
+    int allocatedBytes;
+
+    Read(long offset, ReadBounds bounds, boolean readsCommitted, int reservedBytes) {
+      this.offset = offset;
+      this.bounds = bounds;
+      this.readsCommitted = readsCommitted;
+      this.reservedBytes = reservedBytes;
+    }
+
+    ByteBuffer allocateBuffer(int capacity) {
+      if (capacity > reservedBytes) {
+        throw new OversizedBatchException(capacity);
+      }
+      allocatedBytes = capacity;
+      return ByteBuffer.allocate(capacity);
+    }
+
+    Chunk createChunk(Records records, @Nullable AbortedTransactions aborted) {
+      List<Entry> entries = listEntries(records, aborted);
+      long sizeBytes =
+          Math.max(allocatedBytes, records.sizeBytes()) + (long) ENTRY_BYTES * entries.size();
+      return new Chunk(offset, readsCommitted, entries, sizeBytes);
+    }
+  }
 
   private final ShareContext context;
   private final PartitionReplica replica;
   private final Runnable readListener;
+  private final ReadAheadPool.Reservation reservation;
   private Chunk chunk = EMPTY;
+
+  /** What the next read reserves, which is more after a batch above {@link #READ_BYTES}. */
+  private int readBytes = READ_BYTES;
+
+  /** When the first read after the last successful one began, or 0. */
+  private long readSequence;
+
   private boolean isReading;
   private boolean isClosed;
 
@@ -55,34 +116,47 @@ final class ReadAheadBuffer {
     this.context = context;
     this.replica = replica;
     this.readListener = readListener;
+    reservation = context.readAheadPool.createReservation(this::dropChunk);
   }
 
-  /**
-   * Returns whether it has the batches from {@code offset} on, and otherwise starts to read them.
-   */
-  boolean loadBatches(long offset, ReadBounds bounds, boolean readsCommitted) {
-    if (!isReading
-        && (offset < chunk.firstOffset
-            || offset >= getEndOffset()
-            || chunk.readsCommitted != readsCommitted)) {
-      setChunk(EMPTY);
-      // Reading ahead leaves most of the memory to the groups.
-      int maxBytes =
-          context.pool.getUsedBytes() < context.pool.getLimitBytes() / 4 ? READ_BYTES : 1;
-      if (offset < replica.getLog().getStartOffset()) {
-        startRemoteRead(offset, bounds, readsCommitted, maxBytes);
-        return false;
-      }
-      Chunk cached = readChunk(offset, bounds, readsCommitted, maxBytes, /* mayBlock= */ false);
-      if (cached != null) {
-        setChunk(cached);
-      } else {
-        isReading = true;
-        context.diskExecutor.execute(() ->
-            submitRead(readChunk(offset, bounds, readsCommitted, maxBytes, /* mayBlock= */ true)));
-      }
+  ReadAheadPool.Reservation getReservation() {
+    return reservation;
+  }
+
+  /** Loads the batches from {@code offset} on, or starts to. The caller has pinned them. */
+  State loadBatches(long offset, ReadBounds bounds, boolean readsCommitted) {
+    if (isReading) {
+      return State.READING;
     }
-    return !isReading;
+    if (offset >= chunk.firstOffset
+        && offset < getEndOffset()
+        && chunk.readsCommitted == readsCommitted) {
+      return State.LOADED;
+    }
+    dropChunk();
+    var read = new Read(offset, bounds, readsCommitted, readBytes);
+    boolean isRemote = offset < replica.getLog().getStartOffset();
+    Chunk cached = isRemote ? null : readChunk(read, /* mayBlock= */ false);
+    if (cached != null) {
+      if (!reservation.tryReserve(cached.sizeBytes)) {
+        return State.REFUSED;
+      }
+      chunk = cached;
+      readSequence = 0;
+      return State.LOADED;
+    }
+    if (!reservation.tryStartRead(readBytes)) {
+      return State.REFUSED;
+    }
+    isReading = true;
+    readSequence = readSequence == 0 ? context.takeSequence() : readSequence;
+    Futures.handleResult(
+        isRemote
+            ? startRemoteRead(read)
+            : CompletableFuture.supplyAsync(
+                () -> readChunk(read, /* mayBlock= */ true), context.diskExecutor),
+        (loaded, failure) -> context.scheduler.execute(() -> completeRead(read, loaded, failure)));
+    return State.READING;
   }
 
   /** Returns the loaded batches from the first that ends above {@code offset}. */
@@ -100,74 +174,48 @@ final class ReadAheadBuffer {
     return entries.subList(lowIndex, entries.size());
   }
 
-  boolean isReading() {
-    return isReading;
+  /** Returns whether its reads have been running or failing since before {@code sequence}. */
+  boolean isReadingSince(long sequence) {
+    return isReading && readSequence < sequence;
+  }
+
+  /** Returns the offset after the loaded batches, or 0. */
+  long getEndOffset() {
+    return chunk.entries.isEmpty() ? 0 : chunk.entries.getLast().batch.endOffset();
   }
 
   /** Frees the batches if all are below {@code offset}. */
   void releaseBefore(long offset) {
     if (offset >= getEndOffset()) {
-      setChunk(EMPTY);
+      dropChunk();
     }
   }
 
   void close() {
     isClosed = true;
-    setChunk(EMPTY);
+    dropChunk();
   }
 
-  private long getEndOffset() {
-    return chunk.entries.isEmpty() ? 0 : chunk.entries.getLast().batch.endOffset();
-  }
-
-  private void startRemoteRead(
-      long offset, ReadBounds bounds, boolean readsCommitted, int maxBytes) {
-    isReading = true;
+  private CompletableFuture<Chunk> startRemoteRead(Read read) {
     RemoteLogs remoteLogs = context.replicas.getBroker().findRemoteLogs();
     if (remoteLogs == null || remoteLogs.getFetchThrottle().getDelayMs() > 0) {
-      submitRead(null);
-      return;
+      return CompletableFuture.completedFuture(EMPTY);
     }
-    CompletableFuture<Chunk> read =
-        remoteLogs
-            .loadRange(replica.getLog(), offset, bounds.maxOffset(), maxBytes, readsCommitted)
-            .thenApplyAsync(
-                range -> {
-                  try {
-                    var records =
-                        new Records.Memory(range.copyBatches(maxBytes, true, ByteBuffer::allocate));
-                    remoteLogs.getFetchThrottle().recordBytes(records.sizeBytes());
-                    return new Chunk(
-                        offset,
-                        readsCommitted,
-                        listEntries(records, readsCommitted ? range.getAborted() : null),
-                        records.sizeBytes());
-                  } catch (IOException e) {
-                    throw new UncheckedIOException(e);
-                  }
-                },
-                context.diskExecutor);
-    Futures.handleResult(
-        read,
-        (loaded, failure) -> {
-          if (failure != null) {
-            LOG.warn(
-                "Cannot read {} at offset {} from the remote store: {}",
-                replica,
-                offset,
-                Futures.unwrapFailure(failure).toString());
-          }
-          submitRead(loaded);
-        });
-  }
-
-  /** Any thread may call it. A read without batches is repeated after a delay. */
-  private void submitRead(@Nullable Chunk read) {
-    if (read == null || read.entries.isEmpty()) {
-      context.scheduler.schedule(() -> completeRead(EMPTY), RETRY_DELAY_MS);
-    } else {
-      context.scheduler.execute(() -> completeRead(read));
-    }
+    return remoteLogs
+        .loadRange(
+            replica.getLog(), read.offset, read.bounds.maxOffset(), READ_BYTES, read.readsCommitted)
+        .thenApplyAsync(
+            range -> {
+              try {
+                var records =
+                    new Records.Memory(range.copyBatches(READ_BYTES, true, read::allocateBuffer));
+                remoteLogs.getFetchThrottle().recordBytes(records.sizeBytes());
+                return read.createChunk(records, read.readsCommitted ? range.getAborted() : null);
+              } catch (IOException e) {
+                throw new UncheckedIOException(e);
+              }
+            },
+            context.diskExecutor);
   }
 
   private static List<Entry> listEntries(Records records, @Nullable AbortedTransactions aborted) {
@@ -182,45 +230,83 @@ final class ReadAheadBuffer {
     return entries;
   }
 
-  private void completeRead(Chunk read) {
+  /** A read without batches is repeated after a delay, during which it holds no memory. */
+  private void completeRead(Read read, @Nullable Chunk loaded, @Nullable Throwable failure) {
+    chunk = loaded == null || loaded.entries.isEmpty() || isClosed ? EMPTY : loaded;
+    boolean hasBatches = !chunk.entries.isEmpty();
+    reservation.completeRead(chunk.sizeBytes);
+    Throwable cause = failure == null ? null : Futures.unwrapFailure(failure);
+    if (cause instanceof OversizedBatchException oversized) {
+      readBytes = oversized.sizeBytes;
+      endRead();
+    } else if (hasBatches) {
+      readBytes = Math.max(READ_BYTES, read.allocatedBytes);
+      readSequence = 0;
+      endRead();
+    } else {
+      if (cause != null) {
+        logFailure(read, cause);
+      }
+      context.scheduler.schedule(this::endRead, RETRY_DELAY_MS);
+    }
+  }
+
+  private void endRead() {
+    isReading = false;
     if (!isClosed) {
-      isReading = false;
-      setChunk(read);
       readListener.run();
     }
   }
 
-  private void setChunk(Chunk next) {
-    context.pool.forceReserve(next.sizeBytes - chunk.sizeBytes);
-    chunk = next;
+  private void dropChunk() {
+    chunk = EMPTY;
+    reservation.release();
+  }
+
+  private void logFailure(Read read, Throwable failure) {
+    LOG.error(
+        "Cannot read {} at offset {} for a share group: {}",
+        replica,
+        read.offset,
+        failure.toString());
   }
 
   /** Returns null if the read must be repeated. Any thread may call it. */
-  private @Nullable Chunk readChunk(
-      long offset, ReadBounds bounds, boolean readsCommitted, int maxBytes, boolean mayBlock) {
+  private @Nullable Chunk readChunk(Read read, boolean mayBlock) {
     PartitionLog log = replica.getLog();
+    long maxOffset = read.bounds.maxOffset();
     try {
       AbortedTransactions aborted =
-          readsCommitted ? log.getStateProvider().getTransactionOutcomes().aborted() : null;
-      Records records = log.readCached(offset, bounds.maxOffset(), maxBytes, true);
+          read.readsCommitted ? log.getStateProvider().getTransactionOutcomes().aborted() : null;
+      Records records = log.readCached(read.offset, maxOffset, READ_BYTES, true);
       if (records == null && mayBlock) {
-        records = new Records.Memory(log.read(offset, bounds.maxOffset(), maxBytes, true));
+        try (var verified =
+            VerifiedRead.open(
+                log,
+                read.offset,
+                maxOffset,
+                READ_BYTES,
+                /* minOneBatch= */ true,
+                /* usesPageCache= */ true,
+                read::allocateBuffer)) {
+          records = new Records.Memory(verified.getBatches());
+        }
       }
       if (records == null
           || records.sizeBytes() == 0
           || (aborted != null && !AbortedRanges.verifyOutcomes(log, aborted, records, mayBlock))) {
         return null;
       }
-      List<Entry> entries = listEntries(records, aborted);
-      replica.getReads().confirmRead(log, bounds.leaderEpoch());
+      Chunk loaded = read.createChunk(records, aborted);
+      replica.getReads().confirmRead(log, read.bounds.leaderEpoch());
       return aborted == null
               || aborted.equals(log.getStateProvider().getTransactionOutcomes().aborted())
-          ? new Chunk(offset, readsCommitted, entries, records.sizeBytes())
+          ? loaded
           : null;
     } catch (ApiException _) {
       return null;
     } catch (IOException e) {
-      LOG.error("Cannot read {} at offset {} for a share group: {}", replica, offset, e.toString());
+      logFailure(read, e);
       return null;
     }
   }

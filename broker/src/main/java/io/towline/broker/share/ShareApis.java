@@ -47,7 +47,7 @@ public final class ShareApis {
             environment.clientDiskExecutor(),
             plane,
             states,
-            pool,
+            environment.resources(),
             topics.topicCreator());
   }
 

@@ -4,7 +4,9 @@ import io.towline.broker.partition.Replicas;
 import io.towline.broker.sharestate.ShareStateAccess;
 import io.towline.config.Config;
 import io.towline.config.concurrent.Scheduler;
+import io.towline.config.resource.MemoryOwner;
 import io.towline.config.resource.MemoryPool;
+import io.towline.config.resource.ResourceBudget;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.config.EffectiveConfigs;
 import java.util.concurrent.Executor;
@@ -16,6 +18,7 @@ final class ShareContext {
   final Replicas replicas;
   final ShareStateAccess states;
   final MemoryPool pool;
+  final ReadAheadPool readAheadPool;
   final EffectiveConfigs configs;
   private long sequence;
 
@@ -25,12 +28,13 @@ final class ShareContext {
       Executor diskExecutor,
       Replicas replicas,
       ShareStateAccess states,
-      MemoryPool pool) {
+      ResourceBudget resources) {
     this.scheduler = scheduler;
     this.diskExecutor = diskExecutor;
     this.replicas = replicas;
     this.states = states;
-    this.pool = pool;
+    pool = resources.getPool(MemoryOwner.GROUP_STATE);
+    readAheadPool = new ReadAheadPool(resources.getPool(MemoryOwner.SHARE_READ_AHEAD), scheduler);
     configs = new EffectiveConfigs(config);
   }
 

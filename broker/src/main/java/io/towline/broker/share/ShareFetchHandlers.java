@@ -7,7 +7,7 @@ import io.towline.broker.sharestate.ShareRequests;
 import io.towline.broker.sharestate.ShareStateAccess;
 import io.towline.config.Config;
 import io.towline.config.concurrent.Scheduler;
-import io.towline.config.resource.MemoryPool;
+import io.towline.config.resource.ResourceBudget;
 import io.towline.coordinator.shard.ShardContext;
 import io.towline.coordinator.sharestate.ShareSettings;
 import io.towline.network.ApiRegistry;
@@ -48,10 +48,11 @@ final class ShareFetchHandlers {
       Executor diskExecutor,
       DataPlane plane,
       ShareStateAccess states,
-      MemoryPool pool,
+      ResourceBudget resources,
       Consumer<CreateTopicsRequest.Topic> topicCreator) {
-    context = new ShareContext(config, scheduler, diskExecutor, plane.getReplicas(), states, pool);
-    sessions = new ShareSessions(pool, config.get(ShareSettings.MAX_SESSION_COUNT));
+    context =
+        new ShareContext(config, scheduler, diskExecutor, plane.getReplicas(), states, resources);
+    sessions = new ShareSessions(context.pool, config.get(ShareSettings.MAX_SESSION_COUNT));
     partitions =
         new SharePartitions(context, new DeadLetterWriter(context, plane.getPeers(), topicCreator));
     maxResponseBytes = config.get(ReplicaSettings.FETCH_MAX_BYTES);

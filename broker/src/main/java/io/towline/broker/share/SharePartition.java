@@ -18,9 +18,7 @@ import io.towline.protocol.message.share.StateBatch;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.batch.Batches;
 import io.towline.storage.log.PartitionLog;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -41,8 +39,9 @@ final class SharePartition implements StateSync.Listener, ReplicaWatcher {
 
   /** What a fetch can do now. */
   enum Readiness {
+    /** Records are available and confirmed, so the fetch may load their batches. */
     READY,
-    /** A load, a round trip or a read is in progress, after which records may be ready. */
+    /** A load or a round trip is in progress, after which records may be ready. */
     PREPARING,
     /** The coordinator does not answer. */
     UNAVAILABLE,
@@ -72,7 +71,10 @@ final class SharePartition implements StateSync.Listener, ReplicaWatcher {
   private final Deque<Commit> commits = new ArrayDeque<>();
   private final AtomicBoolean isChangeQueued = new AtomicBoolean();
   private @Nullable InFlightRecords records;
+
+  /** Changes only at the start of an operation, so that all its steps see the same configs. */
   private SharePolicy policy;
+
   private long policyOffset;
   private int leaderEpoch;
   private long timerDeadlineMs = Long.MAX_VALUE;
@@ -82,7 +84,7 @@ final class SharePartition implements StateSync.Listener, ReplicaWatcher {
   /** The offsets that {@link #prepareDelivery} has last found readable. */
   private long readyOffset;
 
-  private long readyMaxOffset;
+  private @Nullable ReadBounds readyBounds;
   private boolean isClosed;
 
   /** The caller has reserved {@link #FIXED_BYTES}. */
@@ -109,7 +111,7 @@ final class SharePartition implements StateSync.Listener, ReplicaWatcher {
             writer,
             key,
             replica,
-            this::getPolicy,
+            this::refreshPolicy,
             letter -> changeRecords(current -> current.completeDeadLetter(letter)));
   }
 
@@ -129,12 +131,12 @@ final class SharePartition implements StateSync.Listener, ReplicaWatcher {
       return;
     }
     if (startOffset >= 0) {
-      records = new InFlightRecords(this::getPolicy, startOffset, batches);
+      records = new InFlightRecords(() -> policy, startOffset, batches);
       sync.start(records);
       wakeFetches();
       return;
     }
-    String offsetReset = getPolicy().offsetReset();
+    String offsetReset = refreshPolicy().offsetReset();
     Futures.handleResult(
         StartOffsets.findStartOffset(context, replica, offsetReset),
         (found, _) ->
@@ -159,12 +161,27 @@ final class SharePartition implements StateSync.Listener, ReplicaWatcher {
     if (records == null) {
       return Readiness.PREPARING;
     }
-    boolean hasBatches = loadBatches(records);
-    if (!hasBatches && !buffer.isReading()) {
+    refreshPolicy();
+    if (!findReadyOffsets(records)) {
       return Readiness.EMPTY;
     }
     sync.requestRoundAfter(sequence);
-    return hasBatches && sync.isConfirmedAfter(sequence) ? Readiness.READY : Readiness.PREPARING;
+    return sync.isConfirmedAfter(sequence) ? Readiness.READY : Readiness.PREPARING;
+  }
+
+  ReadAheadBuffer getBuffer() {
+    return buffer;
+  }
+
+  /** Call it directly after {@link Readiness#READY}, with the buffer pinned. */
+  ReadAheadBuffer.State loadBatches() {
+    return buffer.loadBatches(readyOffset, requireNonNull(readyBounds), policy.readsCommitted());
+  }
+
+  /** Returns how many records the batches of {@link #loadBatches} can deliver at most. */
+  long estimateReadyCount() {
+    long endOffset = buffer.getEndOffset() > 0 ? buffer.getEndOffset() : getReadyMaxOffset();
+    return Math.min(endOffset - readyOffset, requireNonNull(records).countFreeLocks());
   }
 
   /** Detects a reset or deletion before {@code sequence}, even if there is nothing to deliver. */
@@ -178,51 +195,31 @@ final class SharePartition implements StateSync.Listener, ReplicaWatcher {
     Records cached =
         readyOffset < log.getStartOffset()
             ? null
-            : log.readCached(readyOffset, readyMaxOffset, limit, true);
+            : log.readCached(readyOffset, getReadyMaxOffset(), limit, true);
     boolean isComplete =
         cached != null
             && (cached.sizeBytes() == 0
                 || RecordBatch.split(Batches.listBuffers(cached).getLast()).getLast().endOffset()
-                    >= readyMaxOffset);
+                    >= getReadyMaxOffset());
     return isComplete ? requireNonNull(cached).sizeBytes() : limit;
   }
 
-  /** Call it directly after {@link Readiness#READY}. The result may have no records. */
+  /** Call it directly after the batches are loaded. The result may have no records. */
   Delivery acquireRecords(Acquisition acquisition) {
     InFlightRecords current = requireNonNull(records);
-    var buffers = new ArrayList<ByteBuffer>();
-    var acquired = new ArrayList<AcquiredRecords>();
-    long offset = readyOffset;
-    for (ReadAheadBuffer.Entry entry : buffer.listBatches(offset)) {
-      RecordBatch batch = entry.batch();
-      if (offset < 0 || !acquisition.hasCapacityFor(batch.sizeBytes())) {
-        break;
-      }
-      if (offset >= batch.endOffset()) {
-        continue;
-      }
-      current.skipRange(
-          offset, entry.isDeliverable() ? batch.baseOffset() - 1 : batch.lastOffset());
-      if (entry.isDeliverable()) {
-        current.acquireRange(
-            Math.max(offset, batch.baseOffset()), batch.lastOffset(), acquisition, acquired);
-      }
-      if (!acquired.isEmpty() && acquired.getLast().lastOffset() >= batch.baseOffset()) {
-        buffers.add(batch.toBuffer());
-        acquisition.addBytes(batch.sizeBytes());
-      }
-      offset = current.findAvailableOffset();
-    }
-    buffer.releaseBefore(offset);
+    Delivery delivery =
+        acquisition.acquireBatches(
+            current, buffer.listBatches(readyOffset), readyOffset, getReadyMaxOffset());
+    buffer.releaseBefore(current.findAvailableOffset());
     storeChanges(current);
-    armTimer(acquisition.getTimeMs() + getPolicy().lockDurationMs());
-    Records delivered = Records.concatenate(buffers);
+    armTimer(acquisition.getTimeMs() + policy.lockDurationMs());
     context
         .replicas
         .getBroker()
         .getTraffic()
-        .recordFetch(replica, /* isConsumer= */ true, ErrorCode.NONE, delivered.sizeBytes());
-    return new Delivery(delivered, acquired);
+        .recordFetch(
+            replica, /* isConsumer= */ true, ErrorCode.NONE, delivery.records().sizeBytes());
+    return delivery;
   }
 
   /**
@@ -237,6 +234,7 @@ final class SharePartition implements StateSync.Listener, ReplicaWatcher {
           ErrorCode.INVALID_RECORD_STATE,
           "The partition's locks were lost when it was loaded again.");
     }
+    refreshPolicy();
     records.applyAcknowledgements(memberId, batches, context.scheduler.getNowMs());
     long sequence = context.takeSequence();
     commits.add(new Commit(sequence, callback));
@@ -289,8 +287,8 @@ final class SharePartition implements StateSync.Listener, ReplicaWatcher {
     }
   }
 
-  /** Returns whether the batch of the lowest available offset is in memory. */
-  private boolean loadBatches(InFlightRecords current) {
+  /** Returns whether the group may read the lowest available offset. */
+  private boolean findReadyOffsets(InFlightRecords current) {
     long offset = current.findAvailableOffset();
     long logStartOffset = replica.getLog().getLogStartOffset();
     if (offset >= 0 && offset < logStartOffset) {
@@ -301,11 +299,13 @@ final class SharePartition implements StateSync.Listener, ReplicaWatcher {
     if (offset < 0) {
       return false;
     }
-    ReadBounds bounds = readBounds(offset);
+    readyBounds = readBounds(offset);
     readyOffset = offset;
-    readyMaxOffset = bounds.maxOffset();
-    return offset < readyMaxOffset
-        && buffer.loadBatches(offset, bounds, getPolicy().readsCommitted());
+    return offset < getReadyMaxOffset();
+  }
+
+  private long getReadyMaxOffset() {
+    return requireNonNull(readyBounds).maxOffset();
   }
 
   private ReadBounds readBounds(long offset) {
@@ -314,8 +314,7 @@ final class SharePartition implements StateSync.Listener, ReplicaWatcher {
     ReadBounds bounds =
         replica
             .getReads()
-            .startConsumerRead(
-                position, getPolicy().readsCommitted(), /* acceptsFollower= */ false);
+            .startConsumerRead(position, policy.readsCommitted(), /* acceptsFollower= */ false);
     if (bounds.error() == ErrorCode.NOT_LEADER_OR_FOLLOWER) {
       throw new ApiException(bounds.error());
     }
@@ -326,16 +325,20 @@ final class SharePartition implements StateSync.Listener, ReplicaWatcher {
     if (fetches.isEmpty()) {
       return;
     }
+    refreshPolicy();
     for (PendingShareFetch fetch : List.copyOf(fetches)) {
-      if (!isClosed && records != null && records.findAvailableOffset() < 0) {
-        return;
+      if (isClosed
+          || records == null
+          || records.findAvailableOffset() >= 0
+          || fetch.hasPinned(this)) {
+        fetch.handleChange();
       }
-      fetch.handleChange();
     }
   }
 
   private void changeRecords(Consumer<InFlightRecords> change) {
     if (records != null && !isClosed) {
+      refreshPolicy();
       change.accept(records);
       storeChanges(records);
       wakeFetches();
@@ -366,7 +369,7 @@ final class SharePartition implements StateSync.Listener, ReplicaWatcher {
     });
   }
 
-  private SharePolicy getPolicy() {
+  private SharePolicy refreshPolicy() {
     long imageOffset = context.getImage().endOffset();
     if (imageOffset != policyOffset) {
       policyOffset = imageOffset;

@@ -14,9 +14,11 @@ public enum MemoryOwner {
   /** The sequence numbers of idempotent producers in all partitions. */
   PRODUCER_STATE(10, false),
   /** The partitions of fetch sessions. */
-  FETCH_SESSIONS(16, false),
+  FETCH_SESSIONS(32, false),
   /** Groups and their offsets, and the sessions, partitions and stored state of share groups. */
   GROUP_STATE(8, false),
+  /** The batches that the partitions of share groups deliver next. */
+  SHARE_READ_AHEAD(64, false),
   /** Transactional ids and the partitions of their open transactions. */
   TRANSACTION_STATE(40, false);
 

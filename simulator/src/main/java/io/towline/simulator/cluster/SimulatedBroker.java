@@ -91,6 +91,7 @@ final class SimulatedBroker implements MetadataListener, Peers {
   private final SimulatedRegistry registry;
   private final RelayLevel relayLevel;
   private final MetadataRelay metadataRelay;
+  private final ResourceBudget resources = new ResourceBudget(1 << 30, 1 << 30, 65_536);
   private final List<LogStore> stores = new ArrayList<>();
 
   /** The metadata that arrives during recovery. A server starts its Raft node only afterwards. */
@@ -119,6 +120,10 @@ final class SimulatedBroker implements MetadataListener, Peers {
         .addHandler(DeleteTopicsRequest.class, call -> forwardRequest(call.getRequest(), call));
     host.getServer().addHandler(DescribeQuorumRequest.class, this::relayHighWatermark);
     thread.execute(this::recoverAndRegister);
+  }
+
+  ResourceBudget getResources() {
+    return resources;
   }
 
   RaftListener getRaftListener() {
@@ -284,7 +289,7 @@ final class SimulatedBroker implements MetadataListener, Peers {
                     this,
                     createChannel("data-plane"),
                     random,
-                    new ResourceBudget(1 << 30, 1 << 30, 65_536),
+                    resources,
                     () -> false),
                 new LifecycleEnvironment(createLink(), disk, random, List.of(endpoint), relayLevel),
                 createChannel("expansions"),

@@ -1,13 +1,19 @@
 package io.towline.simulator.cluster;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.broker.partition.PartitionId;
+import io.towline.config.resource.MemoryOwner;
+import io.towline.config.resource.MemoryPool;
+import io.towline.config.resource.ResourceBudget;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.share.AcknowledgedTopic;
 import io.towline.protocol.message.share.InitializeShareGroupStateRequest;
+import io.towline.protocol.message.share.ShareFetchRequest;
 import io.towline.protocol.message.share.ShareFetchRequestBuilder;
+import io.towline.protocol.message.share.ShareFetchResponse;
 import io.towline.protocol.message.topic.CreateTopicsRequest;
 import io.towline.protocol.record.RecordBatch;
 import java.util.ArrayList;
@@ -16,10 +22,15 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ShareDeliveryTest {
   private static final int RECORD_COUNT = 18;
   private static final int PARTITION_COUNT = 20;
+  private static final int READ_BYTES = 512 << 10;
+  private static final int READ_AHEAD_LIMIT_BYTES = 800_000;
+  private static final List<String> MEMBER_IDS = List.of("first", "second", "third", "fourth");
 
   @Test
   void deliversTheRecordsThatAreOnlyInTheRemoteStore() {
@@ -54,22 +65,7 @@ class ShareDeliveryTest {
   @Test
   void deliversAllPartitionsThatHaveRecordsInOneResponse() {
     try (var fixture = new TieredFixture(Map.of())) {
-      fixture.callController(new CreateTopicsRequest(ShareClients.listTopics(), 0, false));
-      int[] brokerIds = {fixture.getPartition().leader()};
-      List<CreateTopicsRequest.Assignment> assignments =
-          IntStream.range(0, PARTITION_COUNT)
-              .mapToObj(index -> new CreateTopicsRequest.Assignment(index, brokerIds))
-              .toList();
-      var topic = new CreateTopicsRequest.Topic("wide", -1, (short) -1, assignments, List.of());
-      Uuid topicId =
-          fixture
-              .callController(new CreateTopicsRequest(List.of(topic), 0, false))
-              .topics()
-              .getFirst()
-              .topicId();
-      for (int index = 0; index < PARTITION_COUNT; index++) {
-        initializeState(fixture, new PartitionId(topicId, index), 1, 0);
-      }
+      Uuid topicId = createWideTopic(fixture);
       assertThat(fetchValues(fixture, "member", topicId, PARTITION_COUNT)).isEmpty();
       for (int index = 0; index < PARTITION_COUNT; index++) {
         fixture.produceRecord(new PartitionId(topicId, index), index, 0);
@@ -77,6 +73,78 @@ class ShareDeliveryTest {
 
       assertThat(fetchValues(fixture, "member", topicId, PARTITION_COUNT)).hasSize(PARTITION_COUNT);
     }
+  }
+
+  /** T-360: a fetch read 512 KiB of each partition, and counted them afterwards. */
+  @ParameterizedTest
+  @CsvSource({"100000, 5, false", "100000, 5, true", "100000, 1000, true", "900000, 1000, true"})
+  void deliversABacklogThatExceedsTheReadAheadMemory(
+      int batchBytes, int maxRecords, boolean readsDisk) {
+    int batchCount = Math.ceilDiv(READ_BYTES, batchBytes);
+    try (var fixture = new TieredFixture(Map.of())) {
+      Uuid topicId = createWideTopic(fixture);
+      for (int value = 0; value < batchCount * PARTITION_COUNT; value++) {
+        fixture.produceRecord(
+            new PartitionId(topicId, value % PARTITION_COUNT), value, 0, batchBytes);
+      }
+      int leaderId = fixture.getPartition().leader();
+      if (readsDisk) {
+        fixture.restartBrokers();
+      }
+      ResourceBudget resources =
+          requireNonNull(fixture.cluster.findBroker(leaderId)).getResources();
+      MemoryPool readAhead = resources.getPool(MemoryOwner.SHARE_READ_AHEAD);
+      MemoryPool groups = resources.getPool(MemoryOwner.GROUP_STATE);
+      readAhead.setLimitBytes(READ_AHEAD_LIMIT_BYTES);
+
+      var values = new ArrayList<Long>();
+      fixture.waitUntil(() -> {
+        var responses = new ArrayList<ShareFetchResponse>();
+        for (String memberId : MEMBER_IDS) {
+          fixture.cluster.sendRequest(
+              fixture.cluster.getQuorum().getNode(leaderId),
+              createFetch(memberId, topicId, PARTITION_COUNT, maxRecords),
+              5_000,
+              responses::add);
+        }
+        fixture.cluster.runUntil(
+            () -> {
+              assertThat(groups.getUsedBytes()).isLessThan(READ_BYTES);
+              assertThat(readAhead.getUsedBytes())
+                  .isLessThan(READ_AHEAD_LIMIT_BYTES + Math.max(READ_BYTES, batchBytes) + 2_000);
+              return responses.size() == MEMBER_IDS.size();
+            },
+            5_000);
+        responses.forEach(response -> values.addAll(listValues(response)));
+        return values.size() >= batchCount * PARTITION_COUNT;
+      });
+
+      assertThat(values)
+          .containsExactlyInAnyOrderElementsOf(
+              LongStream.range(0, (long) batchCount * PARTITION_COUNT).boxed().toList());
+      assertThat(readAhead.getUsedBytes()).isZero();
+    }
+  }
+
+  /** Creates the share group's state for a topic whose partitions have the fixture's leader. */
+  private static Uuid createWideTopic(TieredFixture fixture) {
+    fixture.callController(new CreateTopicsRequest(ShareClients.listTopics(), 0, false));
+    int[] brokerIds = {fixture.getPartition().leader()};
+    List<CreateTopicsRequest.Assignment> assignments =
+        IntStream.range(0, PARTITION_COUNT)
+            .mapToObj(index -> new CreateTopicsRequest.Assignment(index, brokerIds))
+            .toList();
+    var topic = new CreateTopicsRequest.Topic("wide", -1, (short) -1, assignments, List.of());
+    Uuid topicId =
+        fixture
+            .callController(new CreateTopicsRequest(List.of(topic), 0, false))
+            .topics()
+            .getFirst()
+            .topicId();
+    for (int index = 0; index < PARTITION_COUNT; index++) {
+      initializeState(fixture, new PartitionId(topicId, index), 1, 0);
+    }
+    return topicId;
   }
 
   private static void initializeState(
@@ -105,22 +173,32 @@ class ShareDeliveryTest {
 
   private static List<Long> fetchValues(
       TieredFixture fixture, String memberId, Uuid topicId, int partitionCount) {
+    return listValues(
+        fixture.callLeader(createFetch(memberId, topicId, partitionCount, 5 * partitionCount)));
+  }
+
+  private static ShareFetchRequest createFetch(
+      String memberId, Uuid topicId, int partitionCount, int maxRecords) {
     List<AcknowledgedTopic.Partition> partitions =
         IntStream.range(0, partitionCount)
             .mapToObj(index -> new AcknowledgedTopic.Partition(index, List.of()))
             .toList();
-    var request =
-        new ShareFetchRequestBuilder()
-            .setGroupId("group")
-            .setMemberId(memberId)
-            .setMaxWaitMs(500)
-            .setMaxRecords(5 * partitionCount)
-            .setTopics(List.of(new AcknowledgedTopic(topicId, partitions)))
-            .build();
+    return new ShareFetchRequestBuilder()
+        .setGroupId("group")
+        .setMemberId(memberId)
+        .setMaxWaitMs(500)
+        .setMaxRecords(maxRecords)
+        .setTopics(List.of(new AcknowledgedTopic(topicId, partitions)))
+        .build();
+  }
+
+  private static List<Long> listValues(ShareFetchResponse response) {
     var values = new ArrayList<Long>();
-    for (var result : fixture.callLeader(request).responses().getFirst().partitions()) {
-      RecordBatch.split(result.records().toBuffer())
-          .forEach(batch -> values.add(RecordTracker.readValue(batch)));
+    for (ShareFetchResponse.Topic topic : response.responses()) {
+      for (ShareFetchResponse.Partition result : topic.partitions()) {
+        RecordBatch.split(result.records().toBuffer())
+            .forEach(batch -> values.add(RecordTracker.readValue(batch)));
+      }
     }
     return values;
   }

@@ -135,12 +135,16 @@ final class TieredFixture implements AutoCloseable {
 
   /** {@code target} must have the same leader as the tiered partition. */
   void produceRecord(PartitionId target, long value, long timestamp) {
+    produceRecord(target, value, timestamp, 0);
+  }
+
+  void produceRecord(PartitionId target, long value, long timestamp, int keyBytes) {
     waitUntil(() -> {
       ByteBuffer batch =
           new RecordBatchBuilder()
               .append(
                   timestamp,
-                  ByteBuffer.allocate(0),
+                  ByteBuffer.allocate(keyBytes),
                   ByteBuffer.allocate(Long.BYTES).putLong(0, value))
               .build(0, -1);
       var topic =
