@@ -30,8 +30,7 @@ after the copy's end. In-sync and eligible replicas hold everything below the hi
 
 ## Repairs
 
-If the local log had compacted the damaged range, the copied records are filtered against the peer's later keys. If only the peer
-had, all segments up to the damaged one are taken from it, oldest first, so a crash never leaves a value without its tombstone.
+A [repair](../storage/segment-repair.md#compacted-logs) keeps only what both replicas have kept. If it takes a peer's gaps, the leader restarts running copies.
 
 ## Empty batches
 

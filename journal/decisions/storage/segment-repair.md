@@ -21,6 +21,34 @@ that offset. So any replica can supply it, in sync or not. The protocol's replic
 An uncommitted batch may have no second copy. The leader then still gives up the directory, because its
 followers could otherwise never pass that offset.
 
+## Compacted logs
+
+Replicas compact independently. A log is *valid* if each value that it has is followed by its key's latest record, and each transactional
+batch by its marker. Two valid logs need not give a valid one when ranges of them are joined.
+
+| Option | Verdict |
+|---|---|
+| Choose a direction by `cleanOffset`: filter the copied range, or take the peer's whole prefix | Built in 0.2.0 to 0.4.0. Six cases broke it ([D-300](../../bugs/storage/D-300-repair-mixes-compactions.md), [D-301](../../bugs/storage/D-301-repair-during-copy.md)), and 10 of 40 seeds of `CompactedRepairTest` |
+| Take only the bytes that were lost, and otherwise discard the log and fetch it as a follower | Not built. It needs the same change of roles as a truncation, and two replicas with different damage would wait for each other |
+| The same, but replace all segments by the peer's in place | Not built. Oldest first, a crash leaves the peer's value without the tombstone that the local log has expired. Newest first, it leaves the reverse. So it needs an atomic swap of many files, a new stored format, twice the space, and a durable replacement of the aborted ranges |
+| Keep only what both replicas have kept | Chosen. It passed 400 seeds |
+
+The intersection of two valid logs is valid: if both have a value, both have its successor. It only removes, oldest first, so it is a compaction, and
+a crash leaves a valid log. The local aborted ranges stay sufficient. There are three modes, and an attempt takes the first that applies.
+
+| Mode | Condition | Result |
+|---|---|---|
+| Exact | The topic is not compacted, and the copied batches have no gap and the size of the lost ones | The lost bytes. No other segment is read |
+| Filtered | The peer has every record of the damaged range | That range, without each record whose key has a later one in a batch that the local log has compacted, and without transactions whose markers it has removed |
+| Intersected | The peer has compacted the range | The same, after all earlier batches have lost the values and transactional batches that the peer lacks |
+
+- Only the unreadable offsets are copied, so a flipped bit beside a tombstone does not remove that tombstone. Valid markers, and valid tombstones outside
+  transactions, always stay.
+- The local gaps show what the log has compacted. A filler of lost records is no such gap, on either replica.
+- The peer keeps compacting. Each copied range is therefore read again after the reads that depend on it, and an intersection compares hashes of all
+  segments from before its first rewrite. A difference ends the attempt.
+- A follower that is copying the log cannot know which later records its leader has removed, so it repairs only exactly until its copy ends.
+
 ## Two reads that hid damage
 
 Both concern the last offset in a header, which a read used before it had checked the checksum.

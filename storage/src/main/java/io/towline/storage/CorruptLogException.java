@@ -1,11 +1,10 @@
 package io.towline.storage;
 
-import java.io.IOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
 /** Stored bytes are not what was written. */
-public final class CorruptLogException extends IOException {
+public final class CorruptLogException extends UnreadableLogException {
   /** The index file that lets recovery skip the corrupt bytes, if they are in a segment. */
   private final transient @Nullable Path indexFile;
 
@@ -14,7 +13,7 @@ public final class CorruptLogException extends IOException {
   }
 
   public CorruptLogException(String message, @Nullable Path indexFile) {
-    super(message);
+    super(message, null);
     this.indexFile = indexFile;
   }
 

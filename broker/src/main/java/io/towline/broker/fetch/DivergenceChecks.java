@@ -3,6 +3,7 @@ package io.towline.broker.fetch;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.broker.partition.PartitionReplica;
+import io.towline.broker.partition.ReplicaReads;
 import io.towline.protocol.Records;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.record.RecordBatch;
@@ -52,11 +53,13 @@ record DivergenceChecks(int senderId, boolean isStockFollower) {
   }
 
   boolean requiresNewCopy(ReadPlan plan, Records records) {
-    return isStockFollower
-        && records.sizeBytes() > 0
-        && requireNonNull(plan.replica())
-            .getReads()
-            .requiresNewCopy(
-                senderId, plan.bounds().leaderEpoch(), plan.position().fetchOffset(), records);
+    if (senderId < 0 || records.sizeBytes() == 0) {
+      return false;
+    }
+    ReplicaReads reads = requireNonNull(plan.replica()).getReads();
+    int epoch = plan.bounds().leaderEpoch();
+    long offset = plan.position().fetchOffset();
+    return reads.isCopyOutdated(senderId, epoch, offset)
+        || (isStockFollower && reads.requiresNewCopy(senderId, epoch, offset, records));
   }
 }

@@ -170,6 +170,9 @@ public final class ReplicaLog {
     // The first batch of the tail can start below startOffset.
     log.deletePrefix(startOffset);
     log.setHighWatermark(source.log.getHighWatermark());
+    // The followers' copies continue from this log.
+    log.getSegments()
+        .countImportedCompactions(source.log.getSegments().getImportedCompactionCount());
     strays.takeOver(source.strays);
     // The source keeps a state that matches its own end, in case a crash leaves it as the longer
     // copy.

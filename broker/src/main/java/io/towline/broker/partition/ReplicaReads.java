@@ -85,6 +85,22 @@ public final class ReplicaReads {
     }
   }
 
+  /**
+   * Returns whether broker {@code followerId} must discard its running copy, because a repair has
+   * removed records that {@link LogCopy} expects this log to keep. No follower can see that itself.
+   */
+  public boolean isCopyOutdated(int followerId, int epoch, long fetchOffset) {
+    if (replica.getLog().getSegments().getImportedCompactionCount() == 0) {
+      return false;
+    }
+    synchronized (replica) {
+      return replica
+          .requireLeadership(epoch)
+          .getStockFollowerCopies()
+          .isCopyOutdated(followerId, fetchOffset);
+    }
+  }
+
   /** Whether broker {@code followerId} is neither electable nor making a copy from an empty log. */
   public boolean mayTruncateFollower(int followerId, int epoch, long fetchOffset) {
     synchronized (replica) {

@@ -32,6 +32,13 @@ record ReplicaStateProvider(ReplicaLog log, PartitionReplica replica) implements
   }
 
   @Override
+  public boolean isCopyRunning() {
+    synchronized (replica) {
+      return log.getReplicator().isCopyRunningIn(replica.getLeaderEpoch());
+    }
+  }
+
+  @Override
   public TransactionOutcomes getTransactionOutcomes() {
     synchronized (replica) {
       return new TransactionOutcomes(

@@ -348,6 +348,30 @@ class StockFollowerTest {
     assertThat(fetchEndOffsets(1)).containsExactly(2L, 3L);
   }
 
+  @Test
+  void restartsACopyIfARepairHasRemovedATombstone() throws IOException {
+    cluster.setTopicConfig("cleanup.policy", "compact");
+    PartitionLog log = leadWithoutFollower();
+    for (int sequence = 0; sequence < 3; sequence++) {
+      cluster.writeAndCommit(Batches.createKeyedBatch("key" + sequence, sequence, "value"));
+    }
+    ByteBuffer lastBatch = log.read(2, 3, 0, true);
+    partitionMaxBytes = 1;
+    assertThat(fetchEndOffsets(0)).containsExactly(1L);
+    log.flushSegments();
+    log.shrinkCache(0);
+    leader.disk.flipBit(
+        StockFiles.getPath(log.getDirectory(), 0, ".log"), 8L * (2 * lastBatch.remaining() - 1));
+    assertThat(sendFetch(1).errorCode()).isEqualTo(ErrorCode.KAFKA_STORAGE_ERROR.code());
+    // The other replica has compacted all but the last batch.
+    leader.getReplica(0).getStore().setCopyFinder(_ -> List.of(_ -> lastBatch.duplicate()));
+    leader.getReplica(0).getStore().repairSegments();
+
+    assertThat(fetchAsFollower(1).divergingEpoch().endOffset()).isZero();
+    assertThat(fetchEndOffsets(0)).containsExactly(1L);
+    assertThat(fetchEndOffsets(1)).containsExactly(3L);
+  }
+
   private List<Long> fetchEndOffsets(long offset) {
     return RecordBatch.split(fetchAsFollower(offset).records().toBuffer()).stream()
         .map(RecordBatch::endOffset)

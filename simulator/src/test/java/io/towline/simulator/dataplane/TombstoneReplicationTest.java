@@ -122,6 +122,38 @@ class TombstoneReplicationTest {
   }
 
   @Test
+  void keepsAKeyDeletedIfTheLeaderRepairsItsTombstoneDuringACopy() throws IOException {
+    third.isIsolated = true;
+    cluster.electLeader(1, 1, 2);
+    writeBatch("deleted=" + LARGE_VALUE);
+    writeBatch("kept=" + LARGE_VALUE);
+    writeBatch("deleted");
+    ScriptedBroker first = cluster.getBroker(1);
+    PartitionLog log = first.getReplica(0).getLog();
+    long tombstoneEndPosition = log.getSizeBytes();
+    writeBatch("later=1");
+    throttleThird();
+    third.isIsolated = false;
+    cluster.runFor(ScriptedCluster.MAX_LAG_MS);
+    assertThat(readKeys(3)).containsExactly("deleted");
+    expireTombstones(2);
+    log.flushSegments();
+    log.shrinkCache(0);
+    first.disk.flipBit(
+        StockFiles.getPath(log.getDirectory(), 0, ".log"), 8 * tombstoneEndPosition - 1);
+    assertThatThrownBy(() -> readKeys(1)).isInstanceOf(IOException.class);
+    PartitionLog peer = cluster.getBroker(2).getReplica(0).getLog();
+    LogStore store = first.getReplica(0).getStore();
+    store.setCopyFinder(_ -> List.of(offset -> peer.read(offset, Long.MAX_VALUE, 0, true)));
+    store.repairSegments();
+    cluster.setTopicConfig("follower.replication.throttled.replicas", "");
+    waitUntilInSync();
+
+    assertThat(readKeys(1)).containsExactly("kept", "later");
+    assertThat(readKeys(3)).containsExactly("kept", "later");
+  }
+
+  @Test
   void keepsAKeyDeletedIfItsTombstoneExpiresDuringAMoveBetweenDirectories() throws IOException {
     writeBatch("deleted=" + LARGE_VALUE);
     writeBatch("kept=" + LARGE_VALUE);

@@ -92,6 +92,12 @@ public final class EmptyBatches {
     return header;
   }
 
+  /** Returns the header of {@code batch}, which has records, and declares no other sequence. */
+  public static RecordBatch createCompactedHeader(RecordBatch batch) {
+    return RecordBatch.wrap(
+        removeRecords(batch, batch.producerId() < 0 ? FillerBatches.getCompactedFlag(batch) : 0));
+  }
+
   /** Returns a header without a producer that covers only {@code offset}. */
   public static ByteBuffer create(long offset, int leaderEpoch) {
     ByteBuffer batch =

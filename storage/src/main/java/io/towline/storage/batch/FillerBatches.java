@@ -62,6 +62,11 @@ public final class FillerBatches {
     return batch.endOffset() - offset > batch.recordCount() || isFiller(batch);
   }
 
+  /** The same for the whole batch, unless it replaces lost records. */
+  public static boolean hasCompactionGap(long offset, RecordBatch batch) {
+    return hasGap(Math.min(offset, batch.baseOffset()), batch) && !replacesLostRecords(batch);
+  }
+
   /** Returns whether {@code batch} is a filler for which no compaction is known as the cause. */
   public static boolean replacesLostRecords(RecordBatch batch) {
     return isFiller(batch) && EmptyBatches.getPrecedingSequenceCount(batch) != COMPACTED_FLAG;

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which records a compaction pass keeps. */
@@ -34,7 +35,7 @@ public final class RecordFilter {
   private long maxKeptTimestamp = Batches.NO_TIMESTAMP;
 
   /** Creates a filter that also removes the tombstones below {@code expiredTombstoneOffset}. */
-  public RecordFilter(
+  RecordFilter(
       SupersededRecords superseded,
       long expiredTombstoneOffset,
       Map<Long, SequenceRun> sequenceRuns,
@@ -86,13 +87,20 @@ public final class RecordFilter {
    *
    * @param keepsHeader whether the header must stay even without records
    */
-  public @Nullable ByteBuffer filterBatch(RecordBatch batch, boolean keepsHeader) {
+  @Nullable ByteBuffer filterBatch(RecordBatch batch, boolean keepsHeader) {
     if (batch.isControl()) {
       return batch.toBuffer();
     }
     if (isObsolete(batch)) {
       return filterHeader(batch, keepsHeader);
     }
+    RecordBatch kept = retainRecords(batch, this::shouldKeep);
+    return kept == null ? filterHeader(batch, keepsHeader) : kept.toBuffer();
+  }
+
+  /** Returns {@code batch} with only the records that satisfy {@code isKept}, or null for none. */
+  public static @Nullable RecordBatch retainRecords(
+      RecordBatch batch, Predicate<RecordCursor> isKept) {
     RecordBatch plain =
         batch.compression() == Compression.NONE
             ? batch
@@ -108,24 +116,24 @@ public final class RecordFilter {
     for (RecordCursor record = plain.openCursor(); record.next(); ) {
       int start = source.limit() - frames.remaining();
       frames.skipBytes(frames.readVarint());
-      if (shouldKeep(record)) {
+      if (isKept.test(record)) {
         kept.put(source.slice(start, source.limit() - frames.remaining() - start));
         keptCount++;
         maxTimestamp = Math.max(maxTimestamp, record.timestamp());
       }
     }
     if (keptCount == 0) {
-      return filterHeader(batch, keepsHeader);
+      return null;
     }
     if (keptCount == batch.recordCount()) {
-      return batch.toBuffer();
+      return batch;
     }
     kept.flip()
         .putInt(RecordBatch.LENGTH_INDEX, kept.limit() - RecordBatch.PREFIX_BYTES)
         .putInt(RecordBatch.RECORD_COUNT_INDEX, keptCount);
     RecordBatch result = RecordBatch.wrap(kept);
     result.setMaxTimestamp(maxTimestamp, batch.isLogAppendTime());
-    return result.recompress(batch.compression(), Integer.MAX_VALUE).toBuffer();
+    return result.recompress(batch.compression(), Integer.MAX_VALUE);
   }
 
   private boolean isObsolete(RecordBatch batch) {

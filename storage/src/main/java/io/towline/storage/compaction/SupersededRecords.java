@@ -47,13 +47,25 @@ public final class SupersededRecords {
     readKeys(batch, /* addsKeys= */ true);
   }
 
+  /** Makes the keys of a batch known to {@link #updateKnownKeys}, and supersedes no record. */
+  public void addKeys(RecordBatch batch) {
+    if (hasCommittedRecords(batch)) {
+      for (RecordCursor record = batch.openCursor(); record.next(); ) {
+        if (hashKey(record)
+            && table.getOffset(hasher.getHigh(), hasher.getLow()) == KeyTable.ABSENT) {
+          table.putOffset(hasher.getHigh(), hasher.getLow(), record.offset());
+        }
+      }
+    }
+  }
+
   /** Does as {@link #addBatch}, but only for the keys that are known already. */
   public void updateKnownKeys(RecordBatch batch) {
     readKeys(batch, /* addsKeys= */ false);
   }
 
-  /** Returns whether the current record of {@code record}, which has a key, is superseded. */
-  boolean contains(RecordCursor record) {
+  /** Returns whether the current record of {@code record} is superseded. */
+  public boolean contains(RecordCursor record) {
     long offset = record.offset();
     if (offset < firstMarkedOffset) {
       return hashKey(record) && table.getOffset(hasher.getHigh(), hasher.getLow()) > offset;

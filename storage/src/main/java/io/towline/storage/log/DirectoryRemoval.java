@@ -56,12 +56,15 @@ public final class DirectoryRemoval {
 
   /** Flushes an idle log and renames its directory to a stray one. Delete the log next. */
   public void renameToStray(String reason) throws IOException {
+    log.cancelRewrites();
+    log.rewriteLock.lock();
     log.writeLock.lock();
     try {
       log.flushSegments();
       log.writer.renameDirectoryToStray(reason, log.getStartOffset());
     } finally {
       log.writeLock.unlock();
+      log.rewriteLock.unlock();
     }
   }
 

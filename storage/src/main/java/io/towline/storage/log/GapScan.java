@@ -15,8 +15,7 @@ public final class GapScan {
 
   private GapScan() {}
 
-  public static void completeChecksums(PartitionLog log, BooleanSupplier isCanceled)
-      throws IOException {
+  public static void completeChecksums(PartitionLog log, BooleanSupplier isCanceled) {
     List<Segment> segments;
     synchronized (log) {
       segments = log.segments.copySegments();
@@ -35,7 +34,7 @@ public final class GapScan {
   }
 
   /** Returns false if nothing more can be scanned now. */
-  private static boolean scanNextRange(PartitionLog log, Segment segment) throws IOException {
+  private static boolean scanNextRange(PartitionLog log, Segment segment) {
     GapRange range;
     long truncationCount;
     synchronized (log) {
@@ -59,8 +58,9 @@ public final class GapScan {
                   Log.SCAN_BYTES)
               .scanGaps(STEP_BYTES);
     } catch (IOException e) {
+      // The range keeps accepting any gap. A pass that reads it finds the offset of the damage.
       log.onReadFailure(segment, range.startOffset(), e);
-      throw e;
+      return false;
     }
     synchronized (log) {
       if (truncationCount != log.segments.getTruncationCount() || replacements.contains(range)) {

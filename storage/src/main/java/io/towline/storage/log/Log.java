@@ -4,6 +4,7 @@ import io.towline.protocol.Records;
 import io.towline.protocol.Uuid;
 import io.towline.storage.EpochCache;
 import io.towline.storage.Revision;
+import io.towline.storage.UnreadableLogException;
 import io.towline.storage.batch.Boundary;
 import io.towline.storage.cache.FileCache;
 import io.towline.storage.cache.TailCache;
@@ -251,11 +252,20 @@ public sealed class Log implements Closeable permits PartitionLog {
     return cache.contains(offset) ? cache.read(offset, maxOffset, maxBytes, minOneBatch) : null;
   }
 
-  /** Passes each batch from the one that holds {@code offset} to the current end. */
+  /**
+   * Passes each batch from the one that holds {@code offset} to the current end.
+   *
+   * @throws UnreadableLogException also if a repair may have removed a tombstone or a marker of
+   *     batches that {@code action} had already received
+   */
   public final void forEachBatch(long offset, Consumer<ByteBuffer> action) throws IOException {
+    long importCount = segments.getImportedCompactionCount();
     var cursor = new BatchCursor(this, offset, getEndOffset());
     for (ByteBuffer batch = cursor.next(); batch != null; batch = cursor.next()) {
       action.accept(batch);
+    }
+    if (importCount != segments.getImportedCompactionCount()) {
+      throw new UnreadableLogException(directory + " was repaired during the read", null);
     }
   }
 

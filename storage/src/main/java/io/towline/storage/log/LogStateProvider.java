@@ -28,6 +28,11 @@ public interface LogStateProvider {
     return FollowerOffsets.NONE;
   }
 
+  /** Whether this follower is copying the log from its start, and so accepts its leader's gaps. */
+  default boolean isCopyRunning() {
+    return false;
+  }
+
   default TransactionOutcomes getTransactionOutcomes() {
     return new TransactionOutcomes(Long.MAX_VALUE, new AbortedTransactions());
   }

@@ -50,6 +50,7 @@ public final class PartitionLog extends Log {
   private volatile boolean isDeleted;
   private volatile boolean hasMissingRecords;
   private volatile boolean isCompactionPaused;
+  private volatile boolean areRewritesCanceled;
   private volatile LogStateProvider stateProvider = LogStateProvider.NONE;
 
   /** Null during recovery and after deletion, when changes are not recorded. */
@@ -59,8 +60,8 @@ public final class PartitionLog extends Log {
   private volatile @Nullable WriteAheadLog wal;
 
   /**
-   * Held while a {@link SegmentRewrite} has a file in the directory. Taken before {@code
-   * writeLock}.
+   * Held during a compaction pass or a repair, and while a {@link SegmentRewrite} has a file in the
+   * directory. Taken before {@code writeLock}.
    */
   final Lock rewriteLock = new ReentrantLock();
 
@@ -178,6 +179,21 @@ public final class PartitionLog extends Log {
   /** A pass that is running may still replace one run of segments. */
   public synchronized void setCompactionPaused(boolean isPaused) {
     isCompactionPaused = isPaused;
+  }
+
+  public Lock getRewriteLock() {
+    return rewriteLock;
+  }
+
+  /**
+   * Whether the holder of the rewrite lock must give up, because the directory is being removed.
+   */
+  public boolean areRewritesCanceled() {
+    return areRewritesCanceled || isDeleted;
+  }
+
+  void cancelRewrites() {
+    areRewritesCanceled = true;
   }
 
   /** Returns whether the log, with all changes up to {@code revision}, survives a power loss. */

@@ -2,6 +2,7 @@ package io.towline.storage.log;
 
 import io.towline.protocol.Records;
 import io.towline.storage.EpochCache;
+import io.towline.storage.UnreadableLogException;
 import io.towline.storage.batch.Boundary;
 import io.towline.storage.cache.FileCache;
 import io.towline.storage.disk.DiskFile;
@@ -74,8 +75,7 @@ final class SegmentReads {
         }
       }
     } catch (IOException e) {
-      log.onReadFailure(plan.segment, offset, e);
-      throw e;
+      throw reportFailure(log, plan, offset, e);
     }
   }
 
@@ -102,16 +102,10 @@ final class SegmentReads {
       boolean isBuffered =
           usesPageCache && !isColdBulkRead(lease.getFile(), scanner.getBoundary(), plan, maxBytes);
       scanner.setUsesPageCache(isBuffered);
-      ByteBuffer batches;
-      try {
-        scanner.seek(offset);
-        batches =
-            scanner.read(
-                maxOffset, maxBytes, minOneBatch, plan.epochs, plan.segmentEndOffset, allocator);
-      } catch (IOException e) {
-        log.onReadFailure(plan.segment, offset, e);
-        throw e;
-      }
+      scanner.seek(offset);
+      ByteBuffer batches =
+          scanner.read(
+              maxOffset, maxBytes, minOneBatch, plan.epochs, plan.segmentEndOffset, allocator);
       synchronized (log) {
         if (plan.truncationCount == log.segments.getTruncationCount()) {
           plan.segment.addReadHint(scanner.getBoundary());
@@ -130,7 +124,21 @@ final class SegmentReads {
               end.position() - batches.remaining(),
               end.offset(),
               plan.truncationCount));
+    } catch (IOException e) {
+      throw reportFailure(log, plan, offset, e);
     }
+  }
+
+  /** Queues the repair of the segment, whether it is invalid, unreadable or missing. */
+  private static UnreadableLogException reportFailure(
+      Log log, Plan plan, long offset, IOException failure) {
+    UnreadableLogException reported =
+        failure instanceof UnreadableLogException unreadable
+            ? unreadable
+            : new UnreadableLogException(
+                "Cannot read %s: %s".formatted(plan.segment.getPath(), failure), failure);
+    log.onReadFailure(plan.segment, offset, reported);
+    return reported;
   }
 
   /**

@@ -37,6 +37,15 @@ public record SegmentRewrite(PartitionLog log, List<Segment> run, long truncatio
    * space, or the run left the log.
    */
   public boolean replaceSegments(Content content) throws IOException {
+    return replaceSegments(content, /* isImported= */ false);
+  }
+
+  /** The same, for content that lacks what another replica has compacted. */
+  public boolean importCompaction(Content content) throws IOException {
+    return replaceSegments(content, /* isImported= */ true);
+  }
+
+  private boolean replaceSegments(Content content, boolean isImported) throws IOException {
     Disk disk = log.files.getDisk();
     var output = new Segment(log.directory, run.getFirst().getBaseOffset());
     Path outputPath = output.getSibling(OUTPUT_SUFFIX);
@@ -44,7 +53,7 @@ public record SegmentRewrite(PartitionLog log, List<Segment> run, long truncatio
     log.rewriteLock.lock();
     try {
       // A log has no directory if all of its segments were deleted before their first write.
-      if (log.isDetached() || !isRunInLog()) {
+      if (log.areRewritesCanceled() || !isRunInLog()) {
         return false;
       }
       try {
@@ -61,7 +70,7 @@ public record SegmentRewrite(PartitionLog log, List<Segment> run, long truncatio
           }
         }
         return output.getEndOffset() == run.getLast().getEndOffset()
-            && swapSegments(output, outputPath);
+            && swapSegments(output, outputPath, isImported);
       } finally {
         disk.delete(outputPath);
       }
@@ -98,7 +107,8 @@ public record SegmentRewrite(PartitionLog log, List<Segment> run, long truncatio
     output.markFileComplete();
   }
 
-  private boolean swapSegments(Segment output, Path outputPath) throws IOException {
+  private boolean swapSegments(Segment output, Path outputPath, boolean isImported)
+      throws IOException {
     Disk disk = log.files.getDisk();
     log.writeLock.lock();
     try {
@@ -113,6 +123,7 @@ public record SegmentRewrite(PartitionLog log, List<Segment> run, long truncatio
             return false;
           }
           log.segments.replace(run, output);
+          log.segments.countImportedCompactions(isImported ? 1 : 0);
         }
         log.files.evict(output.getPath());
         disk.rename(outputPath, output.getPath());

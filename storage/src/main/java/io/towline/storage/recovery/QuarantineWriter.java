@@ -2,6 +2,7 @@ package io.towline.storage.recovery;
 
 import io.towline.storage.batch.Batches;
 import io.towline.storage.cache.FileCache;
+import io.towline.storage.disk.DamagedFiles;
 import io.towline.storage.disk.Disk;
 import io.towline.storage.disk.DiskFile;
 import io.towline.storage.log.PartitionLog;
@@ -70,6 +71,15 @@ public final class QuarantineWriter {
         }
         output.sync();
       }
+      disk.syncDirectory(Disk.getParent(target));
+    }
+  }
+
+  /** Saves what is readable of {@code path}. */
+  void saveDamagedFile(Path path) throws IOException {
+    if (disk.exists(path)) {
+      Path target = createPath(path.getFileName().toString());
+      DamagedFiles.copyReadableBlocks(disk, path, target);
       disk.syncDirectory(Disk.getParent(target));
     }
   }

@@ -1,25 +1,22 @@
 package io.towline.storage.recovery;
 
-import static java.util.Objects.requireNonNull;
-
 import io.towline.protocol.MalformedInputException;
 import io.towline.protocol.record.RecordBatch;
+import io.towline.storage.UnreadableLogException;
+import io.towline.storage.batch.Boundary;
 import io.towline.storage.batch.FillerBatches;
-import io.towline.storage.compaction.RecordFilter;
-import io.towline.storage.compaction.SupersededRecords;
 import io.towline.storage.disk.Disk;
-import io.towline.storage.log.CompactionProgress;
 import io.towline.storage.log.Log;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.log.SegmentRewrite;
+import io.towline.storage.recovery.RepairedSegment.Mode;
 import io.towline.storage.segment.Segment;
 import io.towline.storage.space.FreeSpace;
 import io.towline.storage.space.SpaceUse;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Path;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -28,11 +25,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Rewrites a segment in which a read has failed, from its own valid batches and other replicas'
- * copies of the rest. The log keeps its end and its role, so it serves all other offsets meanwhile.
+ * Rewrites a segment in which a read has failed, from its own valid batches and another replica's
+ * copy of the rest. The log keeps its end and its role, so it serves all other offsets meanwhile.
  *
  * <p>Replicas compact independently, so a mix of two logs could hold a deleted value from one and
- * lack its tombstone because of the other. {@link #readDamagedRange} prevents that.
+ * lack its tombstone because of the other. Unless the copied batches provably are the lost ones,
+ * the result therefore lacks what <em>either</em> replica has compacted. See
+ * journal/decisions/storage/segment-repair.md.
  */
 final class SegmentRepair {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentRepair.class);
@@ -40,34 +39,30 @@ final class SegmentRepair {
   private final Disk disk;
   private final PartitionLog log;
   private final Segment segment;
-  private final BooleanSupplier isCanceled;
-  private final ArrayDeque<RecordBatch> batches = new ArrayDeque<>();
+  private final long damagedOffset;
+  private final BooleanSupplier isStopping;
 
-  /** The offset of the latest failed read. An attempt starts only if a copy of it is available. */
-  private long damagedOffset;
-
-  /** Where the batches that the running attempt has read end. */
-  private long readOffset;
-
-  /** A replica that has compacted the damaged range. It must supply all earlier batches too. */
-  private @Nullable RemoteCopy compactedCopy;
+  /** The log's count when the running attempt began. */
+  private long truncationCount;
 
   private boolean hasLoggedFailure;
 
-  /** Whether the running attempt has read the filler of lost records. */
-  private boolean hasReadFiller;
+  /** A replica that has supplied {@code batch} for the damaged offset. */
+  private record Candidate(RemoteCopy copy, RecordBatch batch) {}
 
-  /** Consecutive batches that {@code source} has supplied. */
-  private record CopiedRange(RemoteCopy source, List<RecordBatch> batches) {}
+  /** Throws if the output, which is complete, must not replace its segment. */
+  private interface OutputCheck {
+    void checkOutput() throws IOException;
+  }
 
   SegmentRepair(
       Disk disk,
       PartitionLog log,
       Segment segment,
       long damagedOffset,
-      BooleanSupplier isCanceled) {
+      BooleanSupplier isStopping) {
     this.disk = disk;
-    this.isCanceled = isCanceled;
+    this.isStopping = isStopping;
     this.log = log;
     this.segment = segment;
     this.damagedOffset = damagedOffset;
@@ -75,62 +70,190 @@ final class SegmentRepair {
 
   /** Makes one attempt, and returns whether the segment is now valid or no longer in the log. */
   boolean attemptRepair(Function<PartitionLog, List<RemoteCopy>> copyFinder) throws IOException {
-    if (!isStillDamaged()) {
+    synchronized (log) {
+      truncationCount = log.getSegments().getTruncationCount();
+    }
+    return !isStillDamaged() || (hasSpace() && repairFromAny(copyFinder.apply(log)));
+  }
+
+  private boolean repairFromAny(List<RemoteCopy> copies) throws IOException {
+    var problems = new ArrayList<String>();
+    for (Candidate candidate : findCandidates(copies, problems)) {
+      // The result depends on what the log has compacted, so no pass may run.
+      if (!log.getRewriteLock().tryLock()) {
+        return false;
+      }
+      try {
+        if (repairFrom(offset -> readUnlessCanceled(candidate.copy, offset))) {
+          LOG.info("Repaired {} from {}", segment.getPath(), candidate.copy);
+          return true;
+        }
+      } catch (UnusableCopyException | MalformedInputException e) {
+        problems.add(candidate.copy + ": " + e.getMessage());
+      } finally {
+        log.getRewriteLock().unlock();
+      }
+    }
+    if (!hasLoggedFailure && !isCanceled()) {
+      LOG.error(
+          "Cannot repair {} at offset={}, and will keep trying. Other replicas: {}",
+          segment.getPath(),
+          damagedOffset,
+          problems);
+      hasLoggedFailure = true;
+    }
+    return false;
+  }
+
+  /** Returns the replicas that still have the damaged batch first, and those that lost it last. */
+  private List<Candidate> findCandidates(List<RemoteCopy> copies, List<String> problems) {
+    var candidates = new ArrayList<Candidate>();
+    for (RemoteCopy copy : copies) {
+      try {
+        candidates.add(new Candidate(copy, new CopyCursor(log, copy).findBatch(damagedOffset)));
+      } catch (UnusableCopyException e) {
+        problems.add(copy + ": " + e.getMessage());
+      }
+    }
+    candidates.sort(
+        Comparator.comparing(
+            Candidate::batch,
+            Comparator.comparing(FillerBatches::replacesLostRecords)
+                .thenComparing(batch -> FillerBatches.hasCompactionGap(damagedOffset, batch))));
+    return candidates;
+  }
+
+  private boolean repairFrom(RemoteCopy copy) throws IOException {
+    synchronized (log) {
+      if (log.getSegments().find(damagedOffset) != segment) {
+        return false;
+      }
+      if (segment == log.getSegments().getLast()) {
+        log.roll();
+      }
+    }
+    // This moves the recovery point past the segment, so no replay starts inside it.
+    log.flushSegments();
+    if (!log.getPolicy().compacts() && restoreExactly(copy)) {
       return true;
     }
-    if (!hasSpace()) {
-      return false;
+    if (log.getStateProvider().isCopyRunning()) {
+      // The leader may have compacted successors that this log has yet to pass.
+      throw new UnusableCopyException("this replica must first complete its copy of the log");
     }
-    List<RemoteCopy> copies = copyFinder.apply(log);
-    if (readCopy(copies, damagedOffset) == null) {
-      return false;
+    RepairedSegment content = createContent(segment, copy, Mode.FILTERED);
+    try {
+      return createRewrite(segment)
+          .replaceSegments(() -> readNextBatch(segment, content, () -> {}));
+    } catch (UnusableCopyException e) {
+      if (!content.isCopyCompacted()) {
+        throw e;
+      }
     }
-    compactedCopy = null;
-    return rewriteSegment(copies) || rewritePrefix();
+    return intersectPrefix(copy);
   }
 
   /**
-   * Takes all segments up to the damaged one from {@code compactedCopy}, values before tombstones.
+   * Batches without a gap are the lost ones if they fill the lost bytes. This spares a log that was
+   * never compacted the search for its gaps.
    */
-  private boolean rewritePrefix() throws IOException {
-    RemoteCopy source = compactedCopy;
-    if (source == null) {
+  private boolean restoreExactly(RemoteCopy copy) throws IOException {
+    RepairedSegment content = createContent(segment, copy, Mode.EXACT);
+    try {
+      long expectedBytes = countRetainedBytes();
+      OutputCheck check =
+          () -> {
+            if (content.getOutputBytes() != expectedBytes) {
+              throw new UnusableCopyException("its batches differ in size from the lost ones");
+            }
+          };
+      return createRewrite(segment).replaceSegments(() -> readNextBatch(segment, content, check));
+    } catch (UnusableCopyException | UnreadableLogException _) {
       return false;
     }
+  }
+
+  /** Returns the size of the segment's batches from the one that holds the start offset. */
+  private long countRetainedBytes() throws IOException {
+    long startOffset = log.getStartOffset();
+    if (startOffset > segment.getBaseOffset()) {
+      log.prepareTruncation(startOffset);
+    }
+    synchronized (log) {
+      Boundary start =
+          startOffset > segment.getBaseOffset() ? segment.findBatchStart(startOffset) : null;
+      return segment.getSizeBytes() - (start == null ? 0L : start.position());
+    }
+  }
+
+  /**
+   * The copy may have removed a tombstone or a marker that was in the damaged range, so the log
+   * must first lose what depended on it. Like a compaction, this proceeds from the oldest segment,
+   * and leaves a valid log after a crash at any point.
+   */
+  private boolean intersectPrefix(RemoteCopy copy) throws IOException {
+    record Step(Segment segment, long startOffset, long endOffset, long hash) {}
+
     List<Segment> segments;
     synchronized (log) {
       segments = log.getSegments().copySegments();
-      log.setCompaction(CompactionProgress.NONE);
     }
+    // The hashes prove that all segments are compared with one state of the copy.
+    var steps = new ArrayList<Step>();
+    var hashed = new CopyCursor(log, copy);
     for (Segment earlier : segments.subList(0, segments.indexOf(segment) + 1)) {
-      var repair = new SegmentRepair(disk, log, earlier, earlier.getBaseOffset(), isCanceled);
-      repair.compactedCopy = source;
-      if (!repair.rewriteSegment(List.of(source))) {
+      long startOffset = Math.max(earlier.getBaseOffset(), log.getStartOffset());
+      long endOffset = getEndOffset(earlier);
+      steps.add(
+          new Step(earlier, startOffset, endOffset, hashed.hashRange(startOffset, endOffset)));
+    }
+    for (Step step : steps) {
+      RepairedSegment content = createContent(step.segment, copy, Mode.INTERSECTED);
+      OutputCheck check =
+          () -> new CopyCursor(log, copy).requireHash(step.startOffset, step.endOffset, step.hash);
+      if (!createRewrite(step.segment)
+          .importCompaction(() -> readNextBatch(step.segment, content, check))) {
         return false;
       }
     }
     return true;
   }
 
-  private boolean rewriteSegment(List<RemoteCopy> copies) throws IOException {
-    SegmentRewrite rewrite;
-    synchronized (log) {
-      if (segment == log.getSegments().getLast()) {
-        log.roll();
+  private RepairedSegment createContent(Segment replaced, RemoteCopy copy, Mode mode) {
+    return new RepairedSegment(
+        log, copy, mode, replaced.getBaseOffset(), getEndOffset(replaced), this::isCanceled);
+  }
+
+  private SegmentRewrite createRewrite(Segment replaced) {
+    return new SegmentRewrite(log, List.of(replaced), truncationCount);
+  }
+
+  private @Nullable ByteBuffer readNextBatch(
+      Segment replaced, RepairedSegment content, OutputCheck check) throws IOException {
+    ByteBuffer batch = content.readNextBatch();
+    if (batch == null) {
+      check.checkOutput();
+      if (content.hasCopiedFiller()) {
+        // The old file may have the only copy of the records that the filler replaces.
+        new QuarantineWriter(disk, log.getDirectory()).saveDamagedFile(replaced.getPath());
       }
-      rewrite = new SegmentRewrite(log, List.of(segment), log.getSegments().getTruncationCount());
     }
-    // This moves the recovery point past the segment, so no replay starts inside it.
-    log.flushSegments();
-    readOffset = segment.getBaseOffset();
-    batches.clear();
-    hasReadFiller = false;
-    boolean isRepaired =
-        rewrite.replaceSegments(() -> isCanceled.getAsBoolean() ? null : readNextBatch(copies));
-    if (isRepaired) {
-      LOG.info("Repaired {} from another replica", segment.getPath());
+    return batch;
+  }
+
+  private ByteBuffer readUnlessCanceled(RemoteCopy copy, long offset) throws IOException {
+    if (isCanceled()) {
+      throw new IOException("the repair was canceled");
     }
-    return isRepaired;
+    return copy.read(offset);
+  }
+
+  private boolean isCanceled() {
+    synchronized (log) {
+      return isStopping.getAsBoolean()
+          || log.areRewritesCanceled()
+          || truncationCount != log.getSegments().getTruncationCount();
+    }
   }
 
   private boolean hasSpace() throws IOException {
@@ -153,156 +276,17 @@ final class SegmentRepair {
         return false;
       }
     }
-    return readLocal(damagedOffset) == null;
-  }
-
-  private @Nullable ByteBuffer readNextBatch(List<RemoteCopy> copies) throws IOException {
-    long endOffset = getSegmentEndOffset();
-    if (readOffset >= endOffset) {
-      if (hasReadFiller) {
-        // The old file may have the only copy of the records that the filler replaces.
-        Path path = segment.getPath();
-        new QuarantineWriter(disk, log.getDirectory())
-            .copyFile(path, 0, path.getFileName().toString());
-      }
-      return null;
-    }
-    if (batches.isEmpty()) {
-      long offset = Math.max(readOffset, log.getStartOffset());
-      if (compactedCopy != null) {
-        batches.addAll(readBatches(compactedCopy, offset));
-      } else {
-        List<RecordBatch> local = readLocal(offset);
-        batches.addAll(local == null ? readDamagedRange(copies, offset) : local);
-      }
-    }
-    RecordBatch batch = batches.poll();
-    if (batch == null || batch.baseOffset() < readOffset) {
-      return null;
-    }
-    hasReadFiller |= FillerBatches.replacesLostRecords(batch);
-    if (batch.baseOffset() >= endOffset) {
-      // The copy's compaction has removed the rest, but a segment must end where the next begins.
-      readOffset = endOffset;
-      return FillerBatches.createCompactedBatch(
-          endOffset - 1, log.getEpochs().getEpochAt(endOffset - 1));
-    }
-    readOffset = batch.endOffset();
-    return batch.toBuffer();
-  }
-
-  /** Returns no batches if no copy has them, or if it has set {@code compactedCopy}. */
-  private List<RecordBatch> readDamagedRange(List<RemoteCopy> copies, long offset) {
-    damagedOffset = offset;
-    CopiedRange range = readCopy(copies, offset);
-    if (range == null) {
-      return List.of();
-    }
-    long cleanOffset = log.getCompaction().cleanOffset();
-    long baseOffset = range.batches.getFirst().baseOffset();
-    long endOffset = range.batches.getLast().endOffset();
-    if (baseOffset < cleanOffset) {
-      return removeSupersededRecords(range, cleanOffset);
-    }
-    long recordCount = range.batches.stream().mapToLong(RecordBatch::recordCount).sum();
-    if (recordCount < endOffset - Math.max(offset, cleanOffset)) {
-      compactedCopy = range.source;
-      return List.of();
-    }
-    if (range.batches.stream().noneMatch(RecordBatch::isTransactional)) {
-      return range.batches;
-    }
-    var transactions = new CopiedTransactions(log, endOffset);
-    return transactions.readOutcomes(from -> readBatches(range.source, from), offset, endOffset)
-        ? range.batches.stream().map(transactions::filterBatch).toList()
-        : List.of();
-  }
-
-  /** Compacts the part of {@code range} below {@code cleanOffset}, as the local log had. */
-  private List<RecordBatch> removeSupersededRecords(CopiedRange range, long cleanOffset) {
-    List<RecordBatch> clean =
-        range.batches.stream().filter(batch -> batch.baseOffset() < cleanOffset).toList();
-    var transactions = new CopiedTransactions(log, clean.getLast().endOffset());
-    if (!transactions.readOutcomes(
-        from -> readBatches(range.source, from), damagedOffset, cleanOffset)) {
-      return List.of();
-    }
-    var superseded =
-        new SupersededRecords(
-            transactions.getAborted(), clean.stream().mapToInt(RecordBatch::recordCount).sum());
-    clean.forEach(superseded::addBatch);
-    for (long offset = clean.getLast().endOffset(); offset < cleanOffset; ) {
-      List<RecordBatch> later = readBatches(range.source, offset);
-      if (later.isEmpty()) {
-        return List.of();
-      }
-      later.stream()
-          .filter(batch -> batch.baseOffset() < cleanOffset)
-          .forEach(superseded::updateKnownKeys);
-      offset = later.getLast().endOffset();
-    }
-    var filter =
-        new RecordFilter(
-            superseded, 0, log.getStateProvider().getSequenceRuns(), transactions.getAborted());
-    return clean.stream()
-        .map(transactions::filterBatch)
-        .map(batch ->
-            RecordBatch.wrap(requireNonNull(filter.filterBatch(batch, /* keepsHeader= */ true))))
-        .toList();
-  }
-
-  private List<RecordBatch> readBatches(RemoteCopy source, long offset) {
-    CopiedRange range = isCanceled.getAsBoolean() ? null : readCopy(List.of(source), offset);
-    return range == null ? List.of() : range.batches;
-  }
-
-  /** Returns null if the read fails. */
-  private @Nullable List<RecordBatch> readLocal(long offset) {
     try {
-      return RecordBatch.split(log.read(offset, getSegmentEndOffset(), Log.SCAN_BYTES, true));
+      log.read(damagedOffset, Long.MAX_VALUE, Log.SCAN_BYTES, true);
+      return false;
     } catch (IOException _) {
-      return null;
+      return true;
     }
   }
 
-  /** Returns the batches from {@code offset} of the first copy that has them, or null. */
-  private @Nullable CopiedRange readCopy(List<RemoteCopy> copies, long offset) {
-    var problems = new ArrayList<String>();
-    for (RemoteCopy copy : copies) {
-      try {
-        List<RecordBatch> matching =
-            RecordBatch.split(copy.read(offset)).stream()
-                .takeWhile(batch -> batch.endOffset() > offset && isInLog(batch))
-                .toList();
-        if (!matching.isEmpty()) {
-          return new CopiedRange(copy, matching);
-        }
-        problems.add(copy + " has no matching batch");
-      } catch (IOException | MalformedInputException e) {
-        problems.add(copy + ": " + e.getMessage());
-      }
-    }
-    if (!hasLoggedFailure) {
-      LOG.error(
-          "Cannot repair {} at offset={}, and will keep trying. Other replicas: {}",
-          segment.getPath(),
-          offset,
-          problems);
-      hasLoggedFailure = true;
-    }
-    return null;
-  }
-
-  /** Two logs that have the same leader epoch at {@code lastOffset} are equal up to that offset. */
-  private boolean isInLog(RecordBatch batch) {
-    return batch.isValid()
-        && batch.endOffset() <= log.getEndOffset()
-        && batch.leaderEpoch() == log.getEpochs().getEpochAt(batch.lastOffset());
-  }
-
-  private long getSegmentEndOffset() {
+  private long getEndOffset(Segment sealed) {
     synchronized (log) {
-      return segment.getEndOffset();
+      return sealed.getEndOffset();
     }
   }
 }

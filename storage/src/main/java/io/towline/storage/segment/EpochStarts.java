@@ -78,7 +78,7 @@ public final class EpochStarts {
             segment.sizeBytes,
             SEEK_WINDOW_BYTES);
     // The conditions on the neighbors keep a wrong entry or a damaged header from changing the log.
-    for (; scanner.hasHeader(); scanner.advance()) {
+    for (; scanner.hasHeader() && scanner.hasTrustedSize(); scanner.advance()) {
       ByteBuffer batch = scanner.peekBatch();
       int epoch = Batches.getEpoch(batch, 0);
       if (!Batches.hasValidChecksum(batch, 0)) {

@@ -226,7 +226,7 @@ public final class LogLoader {
     var start = new Boundary(segment.endOffset, segment.sizeBytes);
     long limit = Math.min(segment.fileBytes, Integer.MAX_VALUE);
     var scanner = new SegmentScanner(file, segment.path, start, limit, WINDOW_BYTES, gapRanges);
-    while (damage == null && scanner.hasHeader()) {
+    while (damage == null && scanner.hasHeader() && scanner.hasTrustedSize()) {
       ByteBuffer batch = scanner.peekBatch();
       long baseOffset = Batches.getBaseOffset(batch, 0);
       if (!Batches.hasValidChecksum(batch, 0)

@@ -25,6 +25,7 @@ public final class SegmentList {
 
   private long cachedBytes;
   private final AtomicLong replacementCount = new AtomicLong();
+  private final AtomicLong importedCompactionCount = new AtomicLong();
   private final Path directory;
   private final List<Segment> segments;
 
@@ -73,6 +74,18 @@ public final class SegmentList {
   /** Returns how often compaction, a repair or a restart has replaced segments. */
   public long getReplacementCount() {
     return replacementCount.get();
+  }
+
+  /**
+   * Returns how often a repair has imported another replica's compaction. That ignores this log's
+   * readers, so one that started at a lower count may miss a tombstone or a marker.
+   */
+  public long getImportedCompactionCount() {
+    return importedCompactionCount.get();
+  }
+
+  public void countImportedCompactions(long count) {
+    importedCompactionCount.addAndGet(count);
   }
 
   public Segment getLast() {

@@ -14,11 +14,17 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** A cursor over the batches in a segment file, which reads ahead through a window. */
 public final class SegmentScanner {
   private static final List<GapRange> ANY_GAPS = List.of(GapRange.createUnbounded(0));
+
+  /** A damaged length can exceed the heap, so a larger batch is verified in chunks first. */
+  private static final int MAX_UNVERIFIED_BYTES = 4 << 20;
+
+  private static final int CHUNK_BYTES = 256 << 10;
 
   private final DiskFile file;
   private final Path path;
@@ -34,6 +40,7 @@ public final class SegmentScanner {
   private int rangeIndex;
 
   private int verifiedRangeIndex = -1;
+  private int verifiedSizePosition = -1;
   private boolean usesPageCache = true;
 
   /** Starts at {@code start} and never reads past the byte position {@code limit}. */
@@ -86,9 +93,9 @@ public final class SegmentScanner {
   /** Moves past the next valid batch and returns it, or null after the last. */
   public @Nullable RecordBatch readValidBatch() throws IOException {
     while (hasHeader()) {
-      RecordBatch batch = RecordBatch.wrap(peekBatch());
+      RecordBatch batch = hasTrustedSize() ? RecordBatch.wrap(peekBatch()) : null;
       advance();
-      if (batch.isValid()) {
+      if (batch != null && batch.isValid()) {
         return batch;
       }
     }
@@ -121,9 +128,35 @@ public final class SegmentScanner {
         && Batches.getBaseOffset(header, 0) >= offset;
   }
 
+  /** Returns whether the batch at the cursor may be allocated. Call {@link #hasHeader} first. */
+  boolean hasTrustedSize() throws IOException {
+    int sizeBytes = Batches.getSize(window, position - windowPosition);
+    if (sizeBytes <= Math.max(MAX_UNVERIFIED_BYTES, window.limit() - (position - windowPosition))
+        || position == verifiedSizePosition) {
+      return true;
+    }
+    verifiedSizePosition = hasValidChecksum(position, sizeBytes) ? position : -1;
+    return position == verifiedSizePosition;
+  }
+
   /** Returns the whole batch at the cursor. Call {@link #hasHeader} first. */
   ByteBuffer peekBatch() throws IOException {
+    if (!hasTrustedSize()) {
+      throw createCorruptionError();
+    }
     return peek(Batches.getSize(window, position - windowPosition));
+  }
+
+  private boolean hasValidChecksum(int batchPosition, int sizeBytes) throws IOException {
+    var checksum = new CRC32C();
+    ByteBuffer chunk = ByteBuffer.allocate(Math.min(sizeBytes, CHUNK_BYTES));
+    for (long index = RecordBatch.ATTRIBUTES_INDEX; index < sizeBytes; index += CHUNK_BYTES) {
+      chunk.clear().limit((int) Math.min(CHUNK_BYTES, sizeBytes - index));
+      file.read(chunk, batchPosition + index);
+      checksum.update(chunk.flip());
+    }
+    return (int) checksum.getValue()
+        == file.read(batchPosition + RecordBatch.CHECKSUM_INDEX, Integer.BYTES).getInt(0);
   }
 
   /**
@@ -139,6 +172,9 @@ public final class SegmentScanner {
     }
     if (Batches.getBaseOffset(peek(Batches.HEADER_BYTES), 0) == offset) {
       return true;
+    }
+    if (!hasTrustedSize()) {
+      return false;
     }
     int sizeBytes = Batches.getSize(window, position - windowPosition);
     ByteBuffer bytes = peek(sizeBytes + Batches.HEADER_BYTES);
@@ -210,7 +246,7 @@ public final class SegmentScanner {
     // A damaged length or last offset in the previous header looks like a gap left by compaction.
     if (previousPosition < position
         && Batches.getBaseOffset(window, position - windowPosition) > targetOffset
-        && !Batches.hasValidChecksum(file.read(previousPosition, position - previousPosition), 0)) {
+        && !hasValidChecksum(previousPosition, position - previousPosition)) {
       throw createCorruptionError();
     }
   }
@@ -234,6 +270,9 @@ public final class SegmentScanner {
     int firstSize = Batches.getSize(window, position - windowPosition);
     if (firstSize > maxBytes && !minOneBatch) {
       return ByteBuffer.allocate(0);
+    }
+    if (!hasTrustedSize()) {
+      throw createCorruptionError();
     }
     ByteBuffer bytes =
         allocator.apply((int) Math.min(Math.max(maxBytes, firstSize), limit - position));

@@ -1,6 +1,6 @@
 package io.towline.storage.store;
 
-import io.towline.storage.CorruptLogException;
+import io.towline.storage.UnreadableLogException;
 import io.towline.storage.compaction.CleanupGuard;
 import io.towline.storage.compaction.CompactionRound;
 import io.towline.storage.compaction.Compactor;
@@ -89,7 +89,8 @@ final class LogCleaner {
     for (PartitionLog log : logs) {
       if (!log.getPolicy().compacts()
           || log.isCompactionPaused()
-          || !cleanupGuard.allowsCleanup(log)) {
+          || !cleanupGuard.allowsCleanup(log)
+          || !log.getRewriteLock().tryLock()) {
         continue;
       }
       try {
@@ -100,17 +101,20 @@ final class LogCleaner {
                 nowMs,
                 cleanupGuard.getExpiryTimeMs(nowMs),
                 config.compactionBufferBytes(),
-                () -> workers.isStopping() || log.isCompactionPaused());
+                () ->
+                    workers.isStopping() || log.isCompactionPaused() || log.areRewritesCanceled());
         if (compactor.compact(confirmation)) {
           checkpointer.markStale();
           compactionCount.incrementAndGet();
         }
         maxDirtyRatio = Math.max(maxDirtyRatio, compactor.getDirtyRatio());
         uncleanableCount += compactor.hasMalformedBatch() ? 1 : 0;
-      } catch (CorruptLogException e) {
+      } catch (UnreadableLogException e) {
         // The failed read has queued a repair, after which a later pass continues.
         LOG.error("Cannot compact {}: {}", log.getDirectory(), e.getMessage());
         uncleanableCount++;
+      } finally {
+        log.getRewriteLock().unlock();
       }
     }
     pendingConfirmation = confirmation.endRound() ? confirmation : null;

@@ -1,7 +1,8 @@
 package io.towline.storage.store;
 
-import io.towline.storage.CorruptLogException;
+import io.towline.storage.UnreadableLogException;
 import io.towline.storage.batch.Batches;
+import io.towline.storage.disk.DamagedFiles;
 import io.towline.storage.disk.Disk;
 import io.towline.storage.disk.DiskFile;
 import io.towline.storage.log.BatchCursor;
@@ -162,21 +163,20 @@ public final class StrayCopy {
   private long copySegment(Disk disk, FreeSpace space, Path stray, long offset) throws IOException {
     Segment segment;
     long segmentEndOffset;
+    int segmentBytes;
     synchronized (log) {
       segment = log.getSegments().find(offset);
       segmentEndOffset = segment.getEndOffset();
+      segmentBytes = segment.getSizeBytes();
     }
     try {
       copyBatches(disk, space, stray, offset, segmentEndOffset);
-    } catch (CorruptLogException _) {
+    } catch (UnreadableLogException _) {
       log.flushSegments();
-      try (DiskFile input = disk.openForRead(segment.getPath());
-          DiskFile output = disk.openForWrite(stray.resolve(segment.getPath().getFileName()))) {
-        lacksSpace = !space.tryAllocate(SpaceUse.REPLICATION, input.getSize());
-        if (!lacksSpace) {
-          input.copyTo(0, input.getSize(), output, 0);
-          output.sync();
-        }
+      lacksSpace = !space.tryAllocate(SpaceUse.REPLICATION, segmentBytes);
+      if (!lacksSpace) {
+        Path path = segment.getPath();
+        DamagedFiles.copyReadableBlocks(disk, path, stray.resolve(path.getFileName()));
       }
     }
     return segmentEndOffset;

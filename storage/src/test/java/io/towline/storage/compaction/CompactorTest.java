@@ -9,6 +9,7 @@ import io.towline.protocol.record.RecordBatchBuilder;
 import io.towline.storage.batch.AbortedTransactions;
 import io.towline.storage.batch.EmptyBatches;
 import io.towline.storage.batch.SequenceRun;
+import io.towline.storage.disk.Disk;
 import io.towline.storage.disk.LocalDisk;
 import io.towline.storage.log.LogPolicy;
 import io.towline.storage.log.LogStateProvider;
@@ -19,6 +20,8 @@ import io.towline.storage.segment.FillerSegments;
 import io.towline.storage.segment.Segment;
 import io.towline.storage.store.LogStore;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
@@ -382,6 +386,43 @@ class CompactorTest {
     }
     assertThat(TestLogs.readRecords(log))
         .containsExactly("6:key7=1", "7:key8=1", "8:key9=1", "9:key10=1");
+  }
+
+  @Test
+  void endsAPassBeforeItsLogBecomesAStray() throws Exception {
+    var rename =
+        new FutureTask<Void>(() -> {
+          store.renameToStray(log, "its topic is gone");
+          return null;
+        });
+    var renamer = new Thread(rename);
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          Object result = method.invoke(LocalDisk.INSTANCE, arguments);
+          if (method.getName().equals("openForWrite")
+              && arguments[0].toString().endsWith(".cleaned")) {
+            renamer.start();
+            while (renamer.isAlive() && renamer.getState() != Thread.State.WAITING) {
+              renamer.join(1);
+            }
+          }
+          return result;
+        };
+    var disk =
+        (Disk)
+            Proxy.newProxyInstance(
+                Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, handler);
+    store = TestLogs.openStore(disk, root, 1 << 20, /* isCompactionEnabled= */ true);
+    log = store.create(TestLogs.TOPIC_ID, "table", 0);
+    log.setPolicy(new LogPolicy(1 << 20, Long.MAX_VALUE, false, -1, -1, true, 0, 0, 0, 0));
+    appendSealedSegment(log, "a=1", "a=2");
+    store.compact(0);
+    rename.get();
+
+    assertThat(store.hasFailed()).isFalse();
+    assertThat(TestLogs.listNames(root.resolve("data/table-0.1-stray")))
+        .contains("00000000000000000000.log")
+        .noneMatch(name -> name.endsWith(".cleaned"));
   }
 
   private void createLog(long bufferBytes, long minLagMs, long maxLagMs) throws IOException {

@@ -1,7 +1,9 @@
 package io.towline.storage.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.fail;
 
 import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordBatchBuilder;
@@ -14,6 +16,7 @@ import io.towline.storage.log.LogStateProvider;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.log.TestLogs;
 import io.towline.storage.log.TransactionOutcomes;
+import io.towline.storage.log.VerifiedRead;
 import io.towline.storage.store.LogStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -31,6 +34,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SegmentRepairTest {
   private static final int BATCH_COUNT = 300;
   private static final int EPOCH = 3;
+  private static final LogPolicy COMPACTING =
+      new LogPolicy(1 << 20, Long.MAX_VALUE, false, -1, -1, true, 0, 0, Long.MAX_VALUE, 0);
 
   @TempDir Path root;
   private LogStore store;
@@ -117,8 +122,7 @@ class SegmentRepairTest {
     }
     peer.roll();
     peer.setHighWatermark(peer.getEndOffset());
-    peer.setPolicy(
-        new LogPolicy(1 << 20, Long.MAX_VALUE, false, -1, -1, true, 0, 0, Long.MAX_VALUE, 0));
+    peer.setPolicy(COMPACTING);
     peerStore.compact(0);
     reopenWithDamage(100 * batchBytes + 500);
     assertReadFails(200);
@@ -143,8 +147,7 @@ class SegmentRepairTest {
       TestLogs.append(replica, 0, "deleted", "second=" + "v".repeat(200_000));
       replica.roll();
       replica.setHighWatermark(4);
-      replica.setPolicy(
-          new LogPolicy(1 << 20, Long.MAX_VALUE, false, -1, -1, true, 0, 0, Long.MAX_VALUE, 0));
+      replica.setPolicy(COMPACTING);
     }
     for (int pass = 0; pass < 2; pass++) {
       (isPeerCompacted ? peerStore : store).compact(0);
@@ -194,8 +197,7 @@ class SegmentRepairTest {
     }
     log.roll();
     log.setHighWatermark(5);
-    log.setPolicy(
-        new LogPolicy(1 << 20, Long.MAX_VALUE, false, -1, -1, true, 0, 0, Long.MAX_VALUE, 0));
+    log.setPolicy(COMPACTING);
     store.compact(0);
     store.compact(0);
     List<String> compacted = TestLogs.readRecords(log);
@@ -219,6 +221,73 @@ class SegmentRepairTest {
 
     assertThat(root.resolve("data/events-0.1-stray/00000000000000000000.log"))
         .hasBinaryContent(damaged);
+  }
+
+  @Test
+  void keepsSupersededRecordsThatNeitherReplicaHasCompacted() throws IOException {
+    reopenWithDamage(100 * batchBytes + 10);
+    log.setPolicy(COMPACTING);
+    assertReadFails(200);
+    store.setCopyFinder(_ -> List.of(createCopy(peer)));
+    store.repairSegments();
+
+    assertThat(TestLogs.readRecords(log)).isEqualTo(written);
+  }
+
+  /** A coordinator loads its state with such a scan. */
+  @Test
+  void failsAScanDuringWhichARepairImportsACompaction() throws IOException {
+    peer.roll();
+    peer.setHighWatermark(peer.getEndOffset());
+    peer.setPolicy(COMPACTING);
+    peerStore.compact(0);
+    reopenWithDamage(290 * batchBytes + 500);
+    assertReadFails(580);
+    store.setCopyFinder(_ -> List.of(createCopy(peer)));
+
+    assertThatThrownBy(() ->
+            log.forEachBatch(0, _ -> assertThatNoException().isThrownBy(store::repairSegments)))
+        .hasMessageContaining("was repaired during the read");
+    assertThat(TestLogs.readRecords(log)).isEqualTo(TestLogs.readRecords(peer));
+  }
+
+  @Test
+  void restoresARemovedFileThatACompactionFinds() throws IOException {
+    log.roll();
+    TestLogs.append(log, 0, "a=new");
+    TestLogs.append(peer, 0, "a=new");
+    reopenWithDamage();
+    Files.delete(getSegmentPath());
+    log.setHighWatermark(log.getEndOffset());
+    log.setPolicy(COMPACTING);
+    store.compact(0);
+    store.setCopyFinder(_ -> List.of(createCopy(peer)));
+    store.repairSegments();
+
+    assertThat(TestLogs.readRecords(log)).isEqualTo(TestLogs.readRecords(peer));
+  }
+
+  @Test
+  void allocatesNoDamagedLength() throws IOException {
+    for (PartitionLog replica : List.of(log, peer)) {
+      for (int count = 0; count < 9; count++) {
+        TestLogs.append(replica, 0, "a=" + "v".repeat(1 << 20));
+      }
+    }
+    store.close(1);
+    byte[] damaged = Files.readAllBytes(getSegmentPath());
+    ByteBuffer.wrap(damaged).putInt(RecordBatch.LENGTH_INDEX, 8 << 20);
+    Files.write(getSegmentPath(), damaged);
+    store = TestLogs.openStore(root, 1 << 20);
+    log = store.getLogs().getFirst();
+
+    assertThatThrownBy(() ->
+            VerifiedRead.open(
+                log, 0, 2, 1000, true, true, sizeBytes -> fail("Allocated %d bytes", sizeBytes)))
+        .isInstanceOf(CorruptLogException.class);
+    store.setCopyFinder(_ -> List.of(createCopy(peer)));
+    store.repairSegments();
+    assertThat(TestLogs.readRecords(log)).isEqualTo(TestLogs.readRecords(peer));
   }
 
   private static PartitionLog writeLog(LogStore owner, String topic, int epoch) {

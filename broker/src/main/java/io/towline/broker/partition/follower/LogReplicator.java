@@ -51,6 +51,10 @@ public final class LogReplicator {
     log = replicaLog.get();
   }
 
+  public boolean isCopyRunningIn(int leaderEpoch) {
+    return logCopy.isRunning() && logCopy.hasStartedIn(leaderEpoch);
+  }
+
   /** Returns a follower's request for what follows the log end. */
   public FetchRequest.Partition getFetchPosition(int leaderEpoch, int maxBytes) {
     return new FetchRequest.Partition(

@@ -3,6 +3,7 @@ package io.towline.broker.partition.leader;
 import io.towline.broker.latency.LatencyProbe;
 import io.towline.broker.partition.LogCopy;
 import io.towline.protocol.message.fetch.FetchRequest;
+import io.towline.storage.log.PartitionLog;
 import org.jspecify.annotations.Nullable;
 
 /** What a leader knows about one follower in the current leader epoch. */
@@ -31,6 +32,10 @@ final class FollowerProgress {
   long firstSentOffset = Long.MAX_VALUE;
 
   final LogCopy copy = new LogCopy();
+
+  /** The leader's count of imported compactions when {@code copy} started. */
+  long copyImportCount;
+
   @Nullable LostRecordScan lostRecordScan;
 
   private long lastFetchMs = NEVER_MS;
@@ -62,12 +67,13 @@ final class FollowerProgress {
   }
 
   /** Must precede every read for this follower. See {@link LogCopy}. */
-  void recordRead(FetchRequest.Partition position, int leaderEpoch, long leaderHighWatermark) {
+  void recordRead(FetchRequest.Partition position, int leaderEpoch, PartitionLog log) {
     if (position.fetchOffset() == position.logStartOffset()) {
       // A leader keeps the tombstones for a copy of any age, so it needs no start time.
       copy.start(leaderEpoch, /* nowMs= */ 0);
+      copyImportCount = log.getSegments().getImportedCompactionCount();
     } else {
-      copy.recordProgress(position.fetchOffset(), leaderHighWatermark);
+      copy.recordProgress(position.fetchOffset(), log.getHighWatermark());
     }
   }
 

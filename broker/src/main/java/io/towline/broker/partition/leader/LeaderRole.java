@@ -137,7 +137,7 @@ public final class LeaderRole {
       // The follower has seen a reassignment that this broker has not.
       return ReadBounds.ofError(ErrorCode.UNKNOWN_LEADER_EPOCH);
     }
-    follower.recordRead(position, leaderEpoch, getLog().getHighWatermark());
+    follower.recordRead(position, leaderEpoch, getLog());
     ReadBounds bounds =
         LogBounds.computeReadBounds(
             replica.getReplicaLog(), position, leaderEpoch, /* isFollower= */ true);

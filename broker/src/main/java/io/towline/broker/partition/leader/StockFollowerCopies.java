@@ -19,8 +19,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Decides for one leader epoch whether a stock follower must discard its log and copy it again,
- * because compaction, a deletion or a lost segment has removed records that it needs. The replica's
- * lock guards it.
+ * because compaction, a deletion or a lost segment has removed records that it needs. After a
+ * repair, it decides that for any follower. The replica's lock guards it.
  */
 public record StockFollowerCopies(
     ReplicaState replica, LocalBroker broker, ReplicationTracker leadership, int leaderEpoch) {
@@ -90,6 +90,25 @@ public record StockFollowerCopies(
       }
     }
     return false;
+  }
+
+  /** See {@link ReplicaReads#isCopyOutdated}. */
+  public boolean isCopyOutdated(int followerId, long fetchOffset) {
+    FollowerProgress follower = findUnelectableFollower(followerId);
+    if (follower == null
+        || follower.copyImportCount == getLog().getSegments().getImportedCompactionCount()
+        || !follower.copy.isRunning()) {
+      return false;
+    }
+    if (broker.isStockBroker(followerId)) {
+      requireNoLostRecords(follower, getLog().getStartOffset(), fetchOffset);
+    }
+    LOG.info(
+        "Broker {} must copy {} again: a repair may have removed tombstones or markers after offset {}",
+        followerId,
+        replica,
+        fetchOffset);
+    return true;
   }
 
   /** See {@link ReplicaReads#mayTruncateFollower}. */
