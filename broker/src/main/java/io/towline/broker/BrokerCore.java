@@ -88,10 +88,8 @@ public final class BrokerCore {
     var applier = new MetadataApplier(environment.metadataWorker());
     forwarder = new Forwarder(environment.forwarderLink(), brokerId, applier);
     MetadataReadIndex readIndex = forwarder.getReadIndex();
-    Supplier<CompletableFuture<Boolean>> metadataCheck =
-        () -> readIndex.confirmCurrent(applier.getAppliedImage());
     Supplier<CompletableFuture<Void>> metadataBarrier =
-        () -> metadataCheck.get().thenAccept(_ -> {});
+        () -> readIndex.confirmCurrent(applier.getAppliedImage()).thenAccept(_ -> {});
     topicCreator = new TopicCreator(config, forwarder);
     upstream =
         new BrokerUpstream(
@@ -113,7 +111,7 @@ public final class BrokerCore {
             new ProposalChannels(
                 upstream.createChannel(Lane.URGENT, environment.dataPlane().controller()),
                 upstream.createChannel(Lane.EXPANSIONS, environment.expansionChannel())),
-            new SafetyChecks(clocks, metadataCheck),
+            new SafetyChecks(clocks, forwarder.getMetadataConfirmer()::confirmCurrent),
             lifecycle::triggerHeartbeat);
     fullDirectories = new FullDirectoryReporter(environment.directories(), plane.getReplicas());
 
@@ -148,7 +146,8 @@ public final class BrokerCore {
                 environment.images(),
                 environment.dataPlane().random()));
     var clusterAccess =
-        new BrokerClusterAccess(plane, transactionThread, producerIds, readIndex, nameCheck);
+        new BrokerClusterAccess(
+            plane, transactionThread, producerIds, forwarder.getMetadataConfirmer(), nameCheck);
     plane
         .getProduceHandler()
         .setDeletedTopicCheck(

@@ -257,11 +257,11 @@ public final class ControllerCore {
   }
 
   /** Notes that {@link #handleBrokerExit} will follow, so that the broker counts as silent. */
-  public void handleImminentExit(int brokerId, long brokerEpoch) {
-    sessions.recordExit(brokerId, brokerEpoch);
+  public void handleImminentExit(int brokerId, long brokerEpoch, boolean isProven) {
+    sessions.recordExit(brokerId, brokerEpoch, isProven);
   }
 
-  /** Fences a broker whose process is known to have ended. */
+  /** Fences a broker whose listeners refuse connections. */
   public void handleBrokerExit(int brokerId, long brokerEpoch) {
     engine.submit(
         Task.ofSingleStep(

@@ -136,8 +136,8 @@ public final class ControllerServer implements AutoCloseable {
                 identity.nodeId(),
                 network::probe,
                 network.eventLoops(),
-                (brokerId, brokerEpoch) ->
-                    thread.execute(() -> core.handleImminentExit(brokerId, brokerEpoch)),
+                (brokerId, brokerEpoch, isProven) ->
+                    thread.execute(() -> core.handleImminentExit(brokerId, brokerEpoch, isProven)),
                 (brokerId, brokerEpoch) ->
                     thread.execute(() -> core.handleBrokerExit(brokerId, brokerEpoch)))
             : null;

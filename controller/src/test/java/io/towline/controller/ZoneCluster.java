@@ -192,7 +192,7 @@ final class ZoneCluster {
   void killBroker(int brokerId) {
     isUnresponsive = isUnresponsive.or(id -> id == brokerId);
     long epoch = requireNonNull(image.getBroker(brokerId)).epoch();
-    core.handleImminentExit(brokerId, epoch);
+    core.handleImminentExit(brokerId, epoch, true);
     core.handleBrokerExit(brokerId, epoch);
   }
 

@@ -15,6 +15,14 @@ public interface Connection {
 
   boolean isOpen();
 
+  /**
+   * Returns whether a FIN from the peer has ended the connection. A firewall can forge a reset or a
+   * refusal, but no FIN.
+   */
+  default boolean hasReceivedFin() {
+    return false;
+  }
+
   /** Returns whether the peer has completed the authentication that its listener requires. */
   default boolean isAuthenticated() {
     return false;

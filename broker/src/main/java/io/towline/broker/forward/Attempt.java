@@ -95,6 +95,9 @@ final class Attempt<R extends Response> {
       outcome.complete(Outcome.NOT_APPLIED);
     } else {
       outcomeWithoutEffect = Outcome.DISCONNECTED;
+      if (e.getReason() == ConnectionException.Reason.RESET) {
+        check.handleReset();
+      }
     }
     beginCheck();
   }

@@ -7,6 +7,7 @@ import io.netty.util.AttributeKey;
 import io.towline.broker.lifecycle.MetadataApplier;
 import io.towline.broker.lifecycle.WatchedImage;
 import io.towline.broker.metadata.HighWatermarkQuery;
+import io.towline.broker.metadata.MetadataConfirmer;
 import io.towline.broker.metadata.MetadataReadIndex;
 import io.towline.network.Caller;
 import io.towline.network.Connection;
@@ -63,6 +64,7 @@ public final class Forwarder implements AutoCloseable {
 
   private final HighWatermarkQuery highWatermarkQuery;
   private final MetadataReadIndex readIndex;
+  private final MetadataConfirmer metadataConfirmer;
   private final QuorumLink link;
   private final MetadataApplier applier;
   private final int brokerId;
@@ -78,6 +80,9 @@ public final class Forwarder implements AutoCloseable {
     changes = new ChangeChannel(link, brokerId, queries, commits);
     highWatermarkQuery = new HighWatermarkQuery(link, queries, brokerId);
     readIndex = new MetadataReadIndex(link, highWatermarkQuery::sendQuery);
+    metadataConfirmer =
+        new MetadataConfirmer(
+            brokerId, applier.getAppliedImage(), link, queries, highWatermarkQuery, readIndex);
     this.link = link;
     this.applier = applier;
     this.brokerId = brokerId;
@@ -86,6 +91,11 @@ public final class Forwarder implements AutoCloseable {
   /** Returns the broker's read index, which shares this object's connection for queries. */
   public MetadataReadIndex getReadIndex() {
     return readIndex;
+  }
+
+  /** Returns the proof that the replicas have applied all committed metadata. */
+  public MetadataConfirmer getMetadataConfirmer() {
+    return metadataConfirmer;
   }
 
   /** Returns the listener that must receive the broker's committed log. */

@@ -48,6 +48,7 @@ final class OutcomeCheck {
   private boolean isRefused;
 
   // The fields below are used only if the target does not enforce the epoch fence.
+  private boolean isClosedByTarget;
   private boolean hasCopyEnded;
   private boolean isQueryInFlight;
   private @Nullable QuorumPosition barrier;
@@ -91,6 +92,11 @@ final class OutcomeCheck {
     isRefused = true;
   }
 
+  /** Notes that the target's side has closed or reset the connection of the copy. */
+  void handleReset() {
+    isClosedByTarget = true;
+  }
+
   /** Reads the new commits. An undecided check must be polled again. */
   Result pollResult() {
     Optional<List<RecordBatch>> batches = reader.readBatches();
@@ -130,7 +136,7 @@ final class OutcomeCheck {
           && lastBatch.leaderEpoch() == barrier.epoch()
           && lastBatch.endOffset() > barrier.endOffset();
     }
-    if (!isQueryInFlight) {
+    if (!isQueryInFlight && (hasCopyEnded || isClosedByTarget)) {
       isQueryInFlight = true;
       CompletableFuture<?> query = hasCopyEnded ? queryBarrier() : probeTarget();
       Futures.handleResult(query, (_, _) -> isQueryInFlight = false);
@@ -139,14 +145,17 @@ final class OutcomeCheck {
   }
 
   private CompletableFuture<?> queryBarrier() {
+    // A target that still leads in its epoch has not exited, whatever the probe has shown.
+    int minEpoch = isRefused ? target.epoch() : target.epoch() + 1;
     return QuorumPosition.queryLeader(queries, QUERY_TIMEOUT_MS)
-        .thenAccept(position ->
-            barrier = position.filter(known -> known.epoch() >= target.epoch()).orElse(null));
+        .thenAccept(
+            position -> barrier = position.filter(known -> known.epoch() >= minEpoch).orElse(null));
   }
 
   /**
-   * A refused connection shows that the process has ended, with every copy in its sockets and
-   * queues.
+   * After the end of the copy's own connection, a refusal shows that the process has ended, with
+   * the copy in its sockets or queues. Alone it may come from a firewall, behind which the copy is
+   * still being retransmitted.
    */
   private CompletableFuture<?> probeTarget() {
     RequestSender probe = link.connect(target.address(), "towline-probe");

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The rule for whether an image is current: it has reached the read index, which is the quorum's
- * high watermark from a query that began after the call. A check that cannot complete fails.
+ * high watermark from a query that began after the call. A check that cannot complete fails. A
+ * deposed stock controller answers that query too, so deletions need {@link MetadataConfirmer}.
  * Thread-safe, and no future completes exceptionally.
  */
 public final class MetadataReadIndex {

@@ -61,7 +61,7 @@ public final class ReplicaCleanupGuard implements CleanupGuard {
         .thenApply(isCurrent -> {
           if (!isCurrent) {
             LOG.warn(
-                "Postponing retention and compaction: the broker's metadata lags, or its DescribeQuorum request failed");
+                "Postponing retention and compaction: the broker's metadata lags, or the active controller has not confirmed it");
           }
           return isCurrent;
         });

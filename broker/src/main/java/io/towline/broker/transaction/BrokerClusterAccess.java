@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.towline.broker.coordinator.CoordinatorThread;
 import io.towline.broker.manager.DataPlane;
-import io.towline.broker.metadata.MetadataReadIndex;
+import io.towline.broker.metadata.MetadataConfirmer;
 import io.towline.broker.metadata.TopicNameCheck;
 import io.towline.broker.peer.PeerClient;
 import io.towline.broker.produce.ProducerIdAllocator;
@@ -41,18 +41,18 @@ public final class BrokerClusterAccess implements ClusterAccess {
   private final TopicNameCheck nameCheck;
   private final Scheduler scheduler;
   private final ProducerIdAllocator producerIds;
-  private final MetadataReadIndex readIndex;
+  private final MetadataConfirmer metadataConfirmer;
   private final PeerClient<WriteTxnMarkersRequest.Marker, WriteTxnMarkersResponse> channel;
 
   public BrokerClusterAccess(
       DataPlane plane,
       CoordinatorThread thread,
       ProducerIdAllocator producerIds,
-      MetadataReadIndex readIndex,
+      MetadataConfirmer metadataConfirmer,
       TopicNameCheck nameCheck) {
     this.plane = plane;
     this.producerIds = producerIds;
-    this.readIndex = readIndex;
+    this.metadataConfirmer = metadataConfirmer;
     this.nameCheck = nameCheck;
     images = thread.images();
     scheduler = thread.scheduler();
@@ -73,7 +73,7 @@ public final class BrokerClusterAccess implements ClusterAccess {
   @Override
   public void queryMetadataOffset(LongConsumer callback) {
     Futures.handleResult(
-        readIndex.queryOffset(), (offset, _) -> callback.accept(requireNonNull(offset)));
+        metadataConfirmer.queryOffset(), (offset, _) -> callback.accept(requireNonNull(offset)));
   }
 
   @Override

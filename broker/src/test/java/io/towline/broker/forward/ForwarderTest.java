@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.towline.broker.ScriptedLink;
 import io.towline.broker.ScriptedLink.Sent;
 import io.towline.broker.lifecycle.MetadataApplier;
+import io.towline.broker.metadata.MetadataReadIndex;
 import io.towline.metadata.ConfigResource;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.MetadataImageBuilder;
@@ -38,6 +39,7 @@ import io.towline.protocol.message.admin.IncrementalAlterConfigsRequest;
 import io.towline.protocol.message.admin.IncrementalAlterConfigsResponse;
 import io.towline.protocol.message.admin.RenewDelegationTokenRequest;
 import io.towline.protocol.message.admin.UpdateFeaturesRequest;
+import io.towline.protocol.message.cluster.AllocateProducerIdsResponseBuilder;
 import io.towline.protocol.message.cluster.UnregisterBrokerRequest;
 import io.towline.protocol.message.cluster.UnregisterControllerRequest;
 import io.towline.protocol.message.common.ApiVersionsResponseBuilder;
@@ -64,6 +66,7 @@ import io.towline.protocol.metadata.MetadataRecord;
 import io.towline.protocol.metadata.NoOpRecord;
 import io.towline.protocol.metadata.PartitionChangeRecordBuilder;
 import io.towline.protocol.metadata.PartitionRecordBuilder;
+import io.towline.protocol.metadata.RegisterBrokerRecordBuilder;
 import io.towline.protocol.metadata.RegisterControllerRecord;
 import io.towline.protocol.metadata.RemoveAccessControlEntryRecord;
 import io.towline.protocol.metadata.RemoveDelegationTokenRecord;
@@ -85,6 +88,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -317,6 +321,38 @@ final class ForwarderTest {
     assertThat(isResent).isEqualTo(isTowline);
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, 3, false", "true, 2, false", "true, 3, true"})
+  void resendsAfterRefusedProbesOnlyIfTheTargetHasClosedTheConnectionAndIsDeposed(
+      boolean isReset, int leaderEpoch, boolean isResendExpected) {
+    electLeader(STOCK_ID, 2);
+    var _ = forwardRequest(DELETION);
+    if (isReset) {
+      resetConnection();
+    } else {
+      var _ = takeRequest();
+    }
+    electLeader(leaderEpoch == 2 ? STOCK_ID : 1, leaderEpoch);
+
+    boolean isResent = false;
+    for (int elapsedMs = 0; elapsedMs < Attempt.OUTCOME_TIMEOUT_MS; elapsedMs += STEP_MS) {
+      for (Sent sent : link.takeRequests(STEP_MS)) {
+        switch (sent.request()) {
+          case EnvelopeRequest _ -> isResent = true;
+          case DescribeQuorumRequest _ ->
+              sent.response().complete(describeQuorum(leaderEpoch, image.endOffset()));
+          default ->
+              sent.response()
+                  .completeExceptionally(
+                      new ConnectionException(ConnectionException.Reason.REFUSED, "refused"));
+        }
+      }
+      commitRecord(leaderEpoch, new NoOpRecord());
+    }
+
+    assertThat(isResent).isEqualTo(isResendExpected);
+  }
+
   @Test
   void doesNotResendForAClientThatHasLeft() {
     var response = forwarder.relayRequest(DELETION, (short) 6, encodeFrame(DELETION), CALLER);
@@ -432,6 +468,33 @@ final class ForwarderTest {
     assertThat(confirmation).isNotDone();
     applierTasks.forEach(Runnable::run);
     assertThat(confirmation).isCompletedWithValue(true);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void confirmsMetadataUnderAStockControllerOnlyAfterACommit(boolean isDeposed) {
+    MetadataImageBuilder builder = image.toBuilder();
+    builder.replay(new RegisterBrokerRecordBuilder().setBrokerId(101).build());
+    image = builder.build();
+    applier.start(_ -> true, _ -> {}, _ -> {});
+    electLeader(STOCK_ID, 2);
+    applierTasks.forEach(Runnable::run);
+
+    var confirmation = forwarder.getMetadataConfirmer().confirmCurrent();
+    var offset = forwarder.getMetadataConfirmer().queryOffset();
+    for (int elapsedMs = 0; elapsedMs < 3 * MetadataReadIndex.TIMEOUT_MS; elapsedMs += STEP_MS) {
+      for (Sent sent : link.takeRequests(STEP_MS)) {
+        if (sent.request() instanceof DescribeQuorumRequest) {
+          sent.response().complete(describeQuorum(2, image.endOffset()));
+        } else if (!isDeposed) {
+          sent.response().complete(new AllocateProducerIdsResponseBuilder().build());
+        }
+      }
+    }
+
+    assertThat(confirmation).isCompletedWithValue(!isDeposed);
+    assertThat(offset)
+        .isCompletedWithValue(isDeposed ? MetadataReadIndex.UNKNOWN_OFFSET : image.endOffset());
   }
 
   private void failQuorumQuery(ErrorCode error) {

@@ -7,9 +7,11 @@ import io.towline.network.Connection;
 import io.towline.network.ConnectionException;
 import io.towline.network.Futures;
 import io.towline.network.Network;
+import io.towline.node.PeerCapabilities;
 import io.towline.node.follower.MetadataListener;
 import io.towline.node.follower.MetadataUpdate;
 import io.towline.protocol.extension.IncarnationIds;
+import io.towline.protocol.extension.PeerVersion;
 import io.towline.protocol.message.cluster.BrokerRegistrationRequest;
 import io.towline.protocol.metadata.RegisteredEndpoint;
 import java.util.Map;
@@ -31,6 +33,9 @@ import org.slf4j.LoggerFactory;
  * missing heartbeat, a timeout or an address that never accepted proves nothing, and is left to the
  * lease, unless a new process has asked to register that address.
  *
+ * <p>A firewall that rejects packets looks the same, which costs only a fencing. The exit is proven
+ * only if the broker's host also ended this term's heartbeat connection with a FIN.
+ *
  * <p>Standbys learn which listeners accept too, so that a new leader can tell a broker that died
  * during the failover. Thread-safe.
  */
@@ -45,6 +50,12 @@ public final class BrokerExitDetector implements MetadataListener {
   @FunctionalInterface
   public interface ExitListener {
     void handleBrokerExit(int brokerId, long brokerEpoch);
+  }
+
+  /** Receives an exit before the {@link ExitListener} does. */
+  @FunctionalInterface
+  public interface EarlyExitListener {
+    void handleBrokerExit(int brokerId, long brokerEpoch, boolean isProven);
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(BrokerExitDetector.class);
@@ -85,6 +96,10 @@ public final class BrokerExitDetector implements MetadataListener {
   private final class Watch {
     private final Broker broker;
     private volatile @Nullable Connection connection;
+
+    /** The quorum's epoch at the last heartbeat on {@link #connection}. */
+    private volatile int connectionEpoch = -1;
+
     private volatile boolean hasExited;
     private final Set<RegisteredEndpoint> acceptingEndpoints = new CopyOnWriteArraySet<>();
 
@@ -143,9 +158,21 @@ public final class BrokerExitDetector implements MetadataListener {
           });
     }
 
+    /**
+     * A running broker sends a FIN when it learns of another leader. A stock one also does so after
+     * a timeout, at which a Towline broker resets the connection.
+     */
+    private boolean isExitProven() {
+      Connection latest = connection;
+      return latest != null
+          && latest.hasReceivedFin()
+          && connectionEpoch == leaderEpoch
+          && PeerCapabilities.getBrokerVersion(broker).isAtLeast(PeerVersion.RELEASE_0_4);
+    }
+
     private void reportExit() {
       hasExited = true;
-      earlyListener.handleBrokerExit(broker.id(), broker.epoch());
+      earlyListener.handleBrokerExit(broker.id(), broker.epoch(), isExitProven());
       long countAtExit = heartbeatCount.get();
       scheduleRetry(MIN_FENCING_DELAY_MS, _ -> checkSurvivors(countAtExit, MIN_FENCING_DELAY_MS));
     }
@@ -197,8 +224,7 @@ public final class BrokerExitDetector implements MetadataListener {
   private final ScheduledExecutorService timer;
   private final ExitListener listener;
 
-  /** Learns of an exit at once, whereas {@code listener} learns of it after a delay. */
-  private final ExitListener earlyListener;
+  private final EarlyExitListener earlyListener;
 
   /** The unfenced brokers, by id. */
   private final Map<Integer, Watch> watches = new ConcurrentHashMap<>();
@@ -207,13 +233,14 @@ public final class BrokerExitDetector implements MetadataListener {
 
   private IntTrie<Broker> brokers = IntTrie.createEmpty();
   private volatile boolean isLeader;
+  private volatile int leaderEpoch;
   private volatile int previousLeaderId = -1;
 
   public BrokerExitDetector(
       int nodeId,
       Prober prober,
       ScheduledExecutorService timer,
-      ExitListener earlyListener,
+      EarlyExitListener earlyListener,
       ExitListener listener) {
     this.earlyListener = earlyListener;
     this.nodeId = nodeId;
@@ -246,6 +273,7 @@ public final class BrokerExitDetector implements MetadataListener {
 
   @Override
   public void handleLeaderChange(int leaderId, int epoch, MetadataImage latestImage) {
+    leaderEpoch = epoch;
     isLeader = leaderId == nodeId;
     if (isLeader) {
       watches
@@ -264,8 +292,10 @@ public final class BrokerExitDetector implements MetadataListener {
       return;
     }
     heartbeatCount.incrementAndGet();
-    if (!connection.equals(watch.connection)) {
-      watch.connection = connection;
+    boolean isNewConnection = !connection.equals(watch.connection);
+    watch.connection = connection;
+    watch.connectionEpoch = leaderEpoch;
+    if (isNewConnection) {
       connection.addCloseListener(() -> watch.checkExit(FIRST_RETRY_DELAY_MS));
     }
   }

@@ -8,8 +8,8 @@ import io.towline.metadata.config.ExtensionStore;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stores the epoch of a broker that has exited or shut down, by broker id, so that the next active
- * controller can tell it from an unreachable one.
+ * Stores the epoch of a broker that {@link BrokerSessions#hasStopped has stopped}, by broker id, so
+ * that the next active controller can tell it from an unreachable one.
  */
 final class BrokerExits {
   private static final ExtensionStore STORE = ExtensionStore.createUnsharded("towline.exited.");

@@ -97,6 +97,7 @@ public final class BrokerHeartbeatHandler
     session.appliedOffset = request.currentMetadataOffset();
     session.highestAppliedOffset = Math.max(session.highestAppliedOffset, session.appliedOffset);
     session.hasExited = false;
+    session.hasStopped &= request.wantShutDown();
     if (!RelayClientId.isRelayed(context.clientId())) {
       session.directHeartbeat = request;
     }
@@ -108,8 +109,6 @@ public final class BrokerHeartbeatHandler
     boolean shouldShutDown = advanceState(request, changes, broker, isCaughtUp);
     if (shouldShutDown) {
       session.releaseLease();
-      session.isReleased = true;
-      BrokerExits.appendExit(changes, broker);
     }
     updateDirectories(request, changes, broker);
     Broker result = requireNonNull(changes.getImage().getBroker(broker.id()));
@@ -159,7 +158,10 @@ public final class BrokerHeartbeatHandler
       if (!request.wantShutDown()) {
         BrokerExits.removeExit(changes, broker);
       }
-      if (isCaughtUp && !request.wantFence() && !request.wantShutDown()) {
+      if (isCaughtUp
+          && request.currentMetadataOffset() >= sessions.getMinUnfencingOffset()
+          && !request.wantFence()
+          && !request.wantShutDown()) {
         LOG.info("Unfencing broker {} (epoch {}): it has caught up", broker.id(), broker.epoch());
         changes.append(
             BrokerFencing.beginChange(broker)
@@ -195,9 +197,13 @@ public final class BrokerHeartbeatHandler
       session.shutdownOffset = image.endOffset() - 1;
       return false;
     }
-    if (broker.isInControlledShutdown()
-        && !isAppliedByActiveBrokers(image, session.shutdownOffset)) {
-      return false;
+    if (broker.isInControlledShutdown()) {
+      if (session.appliedOffset < session.shutdownOffset
+          || !isAppliedByActiveBrokers(image, session.shutdownOffset)) {
+        return false;
+      }
+      // Any other release proves nothing: the broker may still act on outdated leaderships.
+      session.hasStopped = true;
     }
     fencing.fenceBroker(changes, broker, "its controlled shutdown is complete");
     return true;

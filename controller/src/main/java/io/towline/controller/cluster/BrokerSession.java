@@ -25,10 +25,11 @@ final class BrokerSession {
   /** The latest heartbeat that came without a relay. */
   @Nullable BrokerHeartbeatRequest directHeartbeat;
 
+  /** Whether the broker's listeners refuse connections. A firewall can cause that too. */
   boolean hasExited;
 
-  /** Whether a heartbeat response has told the broker to shut down. */
-  boolean isReleased;
+  /** Whether it is proven that this process leads no partition, and never will again. */
+  boolean hasStopped;
 
   private final AtomicLong lastContactMs = new AtomicLong(NO_LEASE);
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.towline.config.Config;
 import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataView;
+import io.towline.protocol.message.cluster.BrokerHeartbeatRequest;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -14,6 +15,9 @@ public final class BrokerSessions {
   private final long sessionTimeoutMs;
   private final Map<Integer, BrokerSession> sessions = new ConcurrentHashMap<>();
 
+  /** The offset that a fenced broker must have applied before it is unfenced. */
+  private long minUnfencingOffset = -1;
+
   public BrokerSessions(Config config) {
     sessionTimeoutMs = config.get(ClusterSettings.SESSION_TIMEOUT_MS);
   }
@@ -21,11 +25,13 @@ public final class BrokerSessions {
   /** Gives every unfenced broker a full lease, since its last heartbeat went to another node. */
   public void activate(MetadataView image, long nowMs) {
     sessions.clear();
+    // The predecessor's value is lost; the end of the log is a safe upper bound.
+    minUnfencingOffset = image.endOffset() - 1;
     for (Broker broker : image.cluster().brokers()) {
       BrokerSession session = open(broker.id(), broker.epoch());
       // The offset that a shutdown waited for is lost; the end of the log is a safe upper bound.
       session.shutdownOffset = image.endOffset() - 1;
-      session.hasExited = BrokerExits.hasExit(image, broker);
+      session.hasStopped = BrokerExits.hasExit(image, broker);
       if (!broker.isFenced()) {
         session.renewLease(nowMs);
       }
@@ -58,17 +64,40 @@ public final class BrokerSessions {
     return requireNonNull(sessions.get(brokerId)).highestAppliedOffset;
   }
 
-  /** Returns whether {@code brokerId} is unregistered, or is known to have exited or shut down. */
+  /**
+   * Returns whether {@code brokerId} is unregistered, or provably acknowledges nothing more: it has
+   * applied the resignations of its controlled shutdown, or {@link BrokerExitDetector} has proven
+   * its exit.
+   */
   public boolean hasStopped(int brokerId) {
     BrokerSession session = sessions.get(brokerId);
-    return session == null || session.hasExited || session.isReleased;
+    return session == null || session.hasStopped;
   }
 
-  public void recordExit(int brokerId, long brokerEpoch) {
+  public void recordExit(int brokerId, long brokerEpoch, boolean isProven) {
     BrokerSession session = sessions.get(brokerId);
     if (session != null && session.brokerEpoch == brokerEpoch) {
       session.hasExited = true;
+      session.hasStopped |= isProven;
     }
+  }
+
+  /** Keeps each fenced broker fenced until it has applied {@code offset}. */
+  public void raiseMinUnfencingOffset(long offset) {
+    minUnfencingOffset = Math.max(minUnfencingOffset, offset);
+  }
+
+  long getMinUnfencingOffset() {
+    return minUnfencingOffset;
+  }
+
+  /** Returns whether {@code broker} has a lease, and its last heartbeat asked to be unfenced. */
+  public boolean isRequestingUnfencing(Broker broker, long nowMs) {
+    BrokerHeartbeatRequest heartbeat = getSession(broker).directHeartbeat;
+    return heartbeat != null
+        && !heartbeat.wantFence()
+        && !heartbeat.wantShutDown()
+        && hasLease(broker, nowMs);
   }
 
   long getSessionTimeoutMs() {

@@ -22,8 +22,9 @@ import java.util.stream.Stream;
  *
  * <p>A name is reusable once the deletion has been applied by every unfenced broker, and by one
  * member of each ISR of the deleted topic and of the coordinators' topics. A fenced leader may
- * still run, but commits nothing without that member. A broker that has exited or is unregistered
- * counts as having applied it, since it catches up before it serves again.
+ * still run, but commits nothing without that member. A broker that {@link
+ * BrokerSessions#hasStopped has stopped} counts as having applied it. No broker is unfenced before
+ * it has applied the deletions of the reusable names.
  *
  * <p>The deletion does not stop a coordinator's followers. So if a fenced broker lacks it, the
  * unfenced brokers and the members of the coordinators' ISRs must have applied that fencing too.
@@ -97,7 +98,7 @@ public final class NameReuseBarrier {
       return Map.of();
     }
     List<List<Integer>> slowestGroup =
-        listCommonGroups(image).stream()
+        listCommonGroups(image, changes.getMonotonicMs()).stream()
             .min(Comparator.comparingLong(this::getHighestOffset))
             .stream()
             .toList();
@@ -112,17 +113,20 @@ public final class NameReuseBarrier {
               tombstone.parseIsrs(image).stream()
                   .filter(brokerIds -> getHighestOffset(brokerIds) < requiredOffset))
           .findFirst()
-          .ifPresent(
-              brokerIds -> blockers.put(tombstone.name(), createBlocker(changes, brokerIds)));
+          .ifPresentOrElse(
+              brokerIds -> blockers.put(tombstone.name(), createBlocker(changes, brokerIds)),
+              () ->
+                  sessions.raiseMinUnfencingOffset(Math.min(commonOffset, image.endOffset() - 1)));
     }
     return blockers;
   }
 
   /** Lists the groups of brokers of which one member must apply the deletion of any topic. */
-  private static List<List<Integer>> listCommonGroups(MetadataView image) {
+  private List<List<Integer>> listCommonGroups(MetadataView image, long nowMs) {
     var groups = new ArrayList<List<Integer>>();
     for (Broker broker : image.cluster().brokers()) {
-      if (!broker.isFenced()) {
+      // Further deletions could otherwise keep a returning broker fenced indefinitely.
+      if (!broker.isFenced() || sessions.isRequestingUnfencing(broker, nowMs)) {
         groups.add(List.of(broker.id()));
       }
     }

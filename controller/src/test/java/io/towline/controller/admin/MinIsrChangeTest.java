@@ -105,7 +105,7 @@ class MinIsrChangeTest {
             .setPreviousBrokerEpoch(controller.getBroker(2).epoch())
             .build());
     var outdatedHeartbeat = controller.beginHeartbeat(2).build();
-    controller.startNewEpoch();
+    setMinIsr(TOPIC, 3);
     assertThat(controller.call(outdatedHeartbeat).isFenced()).isFalse();
     assertThat(controller.getPartition("a").hasLeader()).isFalse();
 

@@ -12,6 +12,7 @@ import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataImage;
 import io.towline.network.Connection;
 import io.towline.network.ConnectionException;
+import io.towline.node.PeerCapabilities;
 import io.towline.node.follower.MetadataUpdate;
 import io.towline.protocol.extension.IncarnationIds;
 import io.towline.protocol.metadata.RegisteredEndpoint;
@@ -35,6 +36,12 @@ class BrokerExitDetectorTest {
     private final AttributeMap attributes = new DefaultAttributeMap();
     private final List<Runnable> closeListeners = new ArrayList<>();
     private boolean isOpen = true;
+    private boolean hasReceivedFin;
+
+    @Override
+    public boolean hasReceivedFin() {
+      return hasReceivedFin;
+    }
 
     @Override
     public AttributeMap attributes() {
@@ -89,6 +96,7 @@ class BrokerExitDetectorTest {
   private final EmbeddedChannel clock = new EmbeddedChannel();
   private final FakeConnection connection = new FakeConnection();
   private final Set<Integer> exitedIds = new HashSet<>();
+  private final Set<Integer> provenIds = new HashSet<>();
   private final List<Integer> fencedIds = new ArrayList<>();
   private final Set<String> probedAddresses = new HashSet<>();
   private int refusingPort;
@@ -98,7 +106,12 @@ class BrokerExitDetectorTest {
           NODE_ID,
           this::probe,
           clock.eventLoop(),
-          (brokerId, _) -> exitedIds.add(brokerId),
+          (brokerId, _, isProven) -> {
+            exitedIds.add(brokerId);
+            if (isProven) {
+              provenIds.add(brokerId);
+            }
+          },
           (brokerId, _) -> {
             exitedIds.add(brokerId);
             fencedIds.add(brokerId);
@@ -306,12 +319,53 @@ class BrokerExitDetectorTest {
     assertThat(fencedIds).containsExactly(1);
   }
 
+  @Test
+  void provesAnExitOnlyByAFinOnAHeartbeatConnectionOfThisTerm() {
+    List<FakeConnection> connections = connectTowlineBrokers();
+    probeFailure = ConnectionException.Reason.REFUSED;
+
+    connections.get(0).hasReceivedFin = true;
+    connections.get(0).close();
+    connections.get(1).close();
+    detector.handleLeaderChange(NODE_ID, 3, TOWLINE_IMAGE);
+    connections.get(2).hasReceivedFin = true;
+    connections.get(2).close();
+
+    assertThat(exitedIds).containsExactly(1, 2, 3);
+    assertThat(provenIds).containsExactly(1);
+  }
+
+  @Test
+  void provesNoExitByRefusalsAlone() {
+    detector.handleUpdate(new MetadataUpdate(TOWLINE_IMAGE, 0, true));
+    probeFailure = ConnectionException.Reason.REFUSED;
+
+    detector.handleLeaderChange(NODE_ID, 2, TOWLINE_IMAGE);
+    runAllRetries();
+
+    assertThat(exitedIds).containsExactly(1, 2, 3);
+    assertThat(provenIds).isEmpty();
+  }
+
+  @Test
+  void provesNoExitOfAStockBroker() {
+    sendHeartbeat();
+    probeFailure = ConnectionException.Reason.REFUSED;
+
+    connection.hasReceivedFin = true;
+    connection.close();
+
+    assertBrokerIsFencedOnce();
+    assertThat(provenIds).isEmpty();
+  }
+
   private static MetadataImage createTowlineImage() {
     var controller = new ControllerFixture();
     for (int brokerId = 1; brokerId <= 3; brokerId++) {
       controller.startBroker(
           controller
               .beginRegistration(brokerId)
+              .setFeatures(PeerCapabilities.listBrokerFeatures())
               .setIncarnationId(IncarnationIds.generate(new SplittableRandom(brokerId)))
               .build());
     }

@@ -327,7 +327,8 @@ class LogComparisonTest {
   @Test
   void brokersThatExitTogetherAllStayComplete() {
     IntStream.of(1, 2, 3)
-        .forEach(id -> controller.core.handleImminentExit(id, controller.getBroker(id).epoch()));
+        .forEach(
+            id -> controller.core.handleImminentExit(id, controller.getBroker(id).epoch(), true));
     controller.killBrokers(1, 2, 3);
     startBroker(1, 1, 7);
     startBroker(2, 1, 7, 7);

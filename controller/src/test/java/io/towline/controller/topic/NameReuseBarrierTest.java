@@ -145,6 +145,79 @@ class NameReuseBarrierTest {
     assertThat(recreateTopic(2, 3, 4)).isEqualTo(ErrorCode.REQUEST_TIMED_OUT);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesAfterAnUnprovenExitUntilTheBrokerReturns(boolean hasFailover) {
+    controller.createTopic(NAME, 1);
+    controller.core.handleImminentExit(1, controller.getBroker(1).epoch(), false);
+    controller.killBrokers(1);
+    if (hasFailover) {
+      controller.startNewEpoch();
+    }
+    deleteTopic();
+
+    assertThat(recreateTopic(2, 3, 4)).isEqualTo(ErrorCode.REQUEST_TIMED_OUT);
+    assertThat(recreateTopic(1, 2, 3, 4)).isEqualTo(ErrorCode.NONE);
+  }
+
+  @Test
+  void refusesAfterTheReleaseOfABrokerThatLacksTheDeletion() {
+    controller.createTopic(NAME, 1);
+    var laggingHeartbeat = controller.beginHeartbeat(1).setWantShutDown(true).build();
+    deleteTopic();
+
+    assertThat(controller.call(laggingHeartbeat).shouldShutDown()).isTrue();
+
+    assertThat(recreateTopic(2, 3, 4)).isEqualTo(ErrorCode.REQUEST_TIMED_OUT);
+  }
+
+  @Test
+  void releasesALeaderOnlyOnceItHasAppliedItsResignation() {
+    controller.createTopic(NAME, 1);
+    var laggingHeartbeat = controller.beginHeartbeat(1).setWantShutDown(true).build();
+    controller.call(laggingHeartbeat);
+    controller.runFor(200, 2, 3, 4);
+
+    assertThat(controller.call(laggingHeartbeat).shouldShutDown()).isFalse();
+
+    var currentHeartbeat = controller.beginHeartbeat(1).setWantShutDown(true).build();
+    assertThat(controller.call(currentHeartbeat).shouldShutDown()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void unfencesNoBrokerThatLacksTheDeletionOfAReusableName(boolean hasFailover) {
+    controller.createTopic(NAME, 1, 2, 3);
+    controller.runFor(FENCING_DELAY_MS, 2, 3, 4);
+    var laggingHeartbeat = controller.beginHeartbeat(1).build();
+    deleteTopic();
+    controller.runFor(3_000, 2, 3, 4);
+    assertThat(TopicTombstone.streamAll(controller.getImage())).isEmpty();
+    if (hasFailover) {
+      controller.startNewEpoch();
+    }
+
+    assertThat(controller.call(laggingHeartbeat).isFenced()).isTrue();
+    assertThat(controller.call(controller.beginHeartbeat(1).build()).isFenced()).isFalse();
+  }
+
+  @Test
+  void unfencesALaggingBrokerWhileFurtherTopicsAreDeleted() {
+    controller.createTopic(NAME, 1, 2, 3);
+    controller.runFor(FENCING_DELAY_MS, 2, 3, 4);
+    var firstHeartbeat = controller.beginHeartbeat(1).build();
+    deleteTopic();
+    assertThat(recreateTopic(2, 3, 4)).isEqualTo(ErrorCode.NONE);
+    controller.call(firstHeartbeat);
+    var secondHeartbeat = controller.beginHeartbeat(1).build();
+
+    deleteTopic();
+    controller.runFor(3_000, 2, 3, 4);
+
+    assertThat(controller.call(secondHeartbeat).isFenced()).isFalse();
+    assertThat(TopicTombstone.streamAll(controller.getImage())).hasSize(1);
+  }
+
   @Test
   void removesTheStoredExitOfAnUnregisteredBroker() {
     controller.createTopic(NAME, 1);
@@ -262,7 +335,7 @@ class NameReuseBarrierTest {
         controller.runFor(100, 2, 3, 4);
       }
     } else {
-      controller.core.handleImminentExit(1, controller.getBroker(1).epoch());
+      controller.core.handleImminentExit(1, controller.getBroker(1).epoch(), true);
       controller.killBrokers(1);
     }
   }

@@ -3,12 +3,15 @@ package io.towline.network.transport;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.towline.network.Connection;
+import io.towline.network.RequestSender;
 import io.towline.protocol.ApiKey;
 import io.towline.protocol.message.client.DescribeClusterRequestBuilder;
 import io.towline.protocol.message.data.ProduceRequest;
 import io.towline.protocol.message.data.ProduceRequestBuilder;
 import java.util.ArrayList;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import javax.net.SocketFactory;
 import org.junit.jupiter.api.Test;
@@ -21,6 +24,8 @@ final class ClientCloseTest {
   private static final int REQUEST_COUNT = 200;
   private static final ProduceRequest ONE_WAY =
       new ProduceRequestBuilder().setAcks((short) 0).build();
+  private static final ProduceRequest ACKNOWLEDGED =
+      new ProduceRequestBuilder().setAcks((short) 1).build();
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -44,6 +49,46 @@ final class ClientCloseTest {
 
       assertThat(closed.await(TestNode.TIMEOUT_MS, MILLISECONDS)).isTrue();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void distinguishesAFinFromAReset(boolean isReset) throws Exception {
+    try (var node = new TestNode(Map.of())) {
+      var produces = node.collectExchanges(ProduceRequest.class);
+      var client = new RawClient(node.start().port);
+      client.write(RawClient.encode(ACKNOWLEDGED, 9, 0));
+      CompletableFuture<Boolean> hasReceivedFin = observeClose(produces.take().connection());
+
+      if (isReset) {
+        client.reset();
+      } else {
+        client.close();
+      }
+
+      assertThat(hasReceivedFin.get()).isEqualTo(!isReset);
+    }
+  }
+
+  @Test
+  void senderResetsAConnectionWithARequestInFlight() throws Exception {
+    try (var node = new TestNode(Map.of())) {
+      var produces = node.collectExchanges(ProduceRequest.class);
+      RequestSender sender = node.start().createSender();
+      var _ = sender.send(ACKNOWLEDGED, TestNode.TIMEOUT_MS);
+      CompletableFuture<Boolean> hasReceivedFin = observeClose(produces.take().connection());
+
+      sender.close();
+
+      assertThat(hasReceivedFin.get()).isFalse();
+    }
+  }
+
+  /** Returns whether a FIN has ended {@code connection}, once it is closed. */
+  private static CompletableFuture<Boolean> observeClose(Connection connection) {
+    var hasReceivedFin = new CompletableFuture<Boolean>();
+    connection.addCloseListener(() -> hasReceivedFin.complete(connection.hasReceivedFin()));
+    return hasReceivedFin;
   }
 
   /** Starts {@code node}, and closes a client while most of its requests wait for the first. */

@@ -1,5 +1,6 @@
 package io.towline.broker.partition.leader;
 
+import io.towline.broker.metadata.CommitBarrier;
 import io.towline.broker.partition.LocalBroker;
 import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.leader.LeadershipClaim.CheckResult;
@@ -12,7 +13,6 @@ import io.towline.protocol.ControllerResponse;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.extension.ReservedValues;
-import io.towline.protocol.message.cluster.AllocateProducerIdsRequest;
 import io.towline.protocol.message.cluster.AlterPartitionRequest;
 import io.towline.protocol.message.cluster.AlterPartitionResponse;
 import java.util.ArrayList;
@@ -30,8 +30,7 @@ import java.util.function.Function;
  * <p>The request is an AlterPartition with an outdated partition epoch. A controller checks that
  * epoch only after the leader and the leader epoch, so INVALID_UPDATE_VERSION confirms both. A
  * Towline controller responds only after a later commit has confirmed its own leadership. A stock
- * one answers from its own state, even if it is deposed, so it must first commit a producer id
- * block.
+ * one answers from its own state, even if it is deposed, so a {@link CommitBarrier} comes first.
  */
 record ControllerProbe(LocalBroker broker, ControllerChannel controller) {
   /** Calls back, on any thread, with the result on each of its claims. */
@@ -51,14 +50,10 @@ record ControllerProbe(LocalBroker broker, ControllerChannel controller) {
       return;
     }
     Futures.handleResult(
-        controller.send(
-            new AllocateProducerIdsRequest(broker.getId(), broker.getEpoch()),
-            ControllerResponse::isNotController,
-            LeadershipConfirmer.TIMEOUT_MS),
-        (response, _) -> {
-          // The probe goes to the same controller or a successor, which both have every earlier
-          // commit.
-          if (response != null && response.errorCode() == ErrorCode.NONE.code()) {
+        CommitBarrier.commitRecord(
+            controller, broker.getId(), broker.getEpoch(), LeadershipConfirmer.TIMEOUT_MS),
+        (isCommitted, _) -> {
+          if (Objects.equals(isCommitted, true)) {
             sendProbe(claims, callback);
           } else {
             callback.accept(_ -> CheckResult.UNKNOWN);

@@ -166,7 +166,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       LOG.warn("{}", failure.getMessage());
     }
     if (channel != null) {
-      if (failure.getReason() == Reason.TIMED_OUT && channel.isOpen()) {
+      if ((failure.getReason() == Reason.TIMED_OUT || !sentCalls.isEmpty()) && channel.isOpen()) {
         // Discards unsent bytes. The kernel would otherwise deliver a request after its retry.
         channel.config().setOption(ChannelOption.SO_LINGER, 0);
       }

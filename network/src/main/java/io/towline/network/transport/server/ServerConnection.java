@@ -60,6 +60,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
   private final ConnectionIdentity identity;
   private final ConnectionTimeouts timeouts;
   private final long openTimeMs = NANOSECONDS.toMillis(System.nanoTime());
+  private volatile boolean hasReceivedFin;
 
   ServerConnection(EpollSocketChannel channel, ListenerContext listener) {
     this.channel = channel;
@@ -127,6 +128,10 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
       }
     } else if (event instanceof ChannelInputShutdownEvent
         || event instanceof SslCloseCompletionEvent) {
+      // After a reset, exceptionCaught has ended the connection.
+      if (event instanceof ChannelInputShutdownEvent && isOpen()) {
+        hasReceivedFin = true;
+      }
       handleEndOfInput();
     }
   }
@@ -184,6 +189,11 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
   @Override
   public boolean isOpen() {
     return !requests.isInputClosed() && channel.isOpen();
+  }
+
+  @Override
+  public boolean hasReceivedFin() {
+    return hasReceivedFin;
   }
 
   @Override
