@@ -182,7 +182,6 @@ public final class BrokerCore {
             shares.getStates(),
             metadataBarrier);
     listings = List.of(groups.getListings(), transactions.getListings());
-    listings.forEach(plane::addLeadershipListener);
 
     metadataListeners =
         List.of(

@@ -44,22 +44,19 @@ class ExtensionTest {
 
   @Test
   void encodesListingSelectors() {
-    var selectors =
-        new ListingSelectors(List.of(3, 49), 17, true, false, 2, ListingSelectors.Purpose.QUERY);
+    var selectors = new ListingSelectors(List.of(3, 49), 17, true);
 
     assertThat(selectors.encode())
         .containsExactly(
             "towline-partition-client-17",
-            "towline-partition-sender-2",
             "towline-partition-3",
             "towline-partition-49",
             "towline-partition-returned");
     assertThat(ListingSelectors.decode(selectors.encode())).isEqualTo(selectors);
-    var claim = ListingSelectors.createClaim(List.of(3), 2);
-    assertThat(ListingSelectors.decode(claim.encode())).isEqualTo(claim);
-    for (boolean isExclusive : List.of(false, true)) {
-      var forward = ListingSelectors.createForward(List.of(3), 17, 2, isExclusive);
-      assertThat(ListingSelectors.decode(forward.encode())).isEqualTo(forward);
+    for (String forward :
+        List.of("towline-partition-forward", "towline-partition-exclusive-forward")) {
+      assertThat(ListingSelectors.decode(List.of("towline-partition-3", forward)))
+          .isEqualTo(new ListingSelectors(List.of(3), 0, true));
     }
     assertThat(ListingSelectors.removeFrom(List.of("Stable", "towline-partition-3")))
         .containsExactly("Stable");

@@ -253,16 +253,15 @@ public final class ClientRecognition {
             || (handshake.software == Software.OTHER && hasBatchLeaderEpoch(request, 0)));
   }
 
-  /** Whether the connection's ApiVersions request has any software name. */
-  public static boolean hasSoftwareName(Connection connection) {
-    Handshake handshake = connection.attributes().attr(HANDSHAKE).get();
-    return handshake != null && handshake.software != Software.UNNAMED;
-  }
-
-  public static boolean isJavaOrLibrdkafka(Connection connection) {
+  /**
+   * Whether a listing on {@code connection} may rest on an old broker list. The Java client reads a
+   * new list for each listing, and so does kafkajs, which sends no software name.
+   */
+  public static boolean listsWithCachedBrokers(Connection connection) {
     Handshake handshake = connection.attributes().attr(HANDSHAKE).get();
     return handshake != null
-        && (handshake.software == Software.JAVA || handshake.software == Software.LIBRDKAFKA);
+        && handshake.software != Software.UNNAMED
+        && handshake.software != Software.JAVA;
   }
 
   /** Whether the first batch of {@code request}, before its append, has {@code leaderEpoch}. */

@@ -18,8 +18,6 @@ import io.towline.coordinator.shard.GroupSettings;
 import io.towline.coordinator.shard.MetadataCatchUp;
 import io.towline.metadata.MetadataImage;
 import io.towline.network.ApiRegistry;
-import io.towline.protocol.message.group.ListGroupsRequest;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -52,13 +50,7 @@ public final class GroupApis {
     endOffsets =
         new LeaderEndOffsets(plane.getReplicas().getBroker().getId(), plane.getPeers(), images);
     thread.attachCoordinator(coordinator, plane, timeoutMs);
-    listings =
-        new CoordinatorListings<>(
-            coordinator,
-            plane,
-            thread.scheduler(),
-            metadataBarrier,
-            states -> new ListGroupsRequest(states, List.of()));
+    listings = new CoordinatorListings<>(coordinator, plane, thread.scheduler(), metadataBarrier);
     transactions =
         new OffsetTransactions(
             coordinator, plane.getReplicas(), verifier, thread.scheduler(), timeoutMs);

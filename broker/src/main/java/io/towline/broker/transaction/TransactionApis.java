@@ -15,7 +15,6 @@ import io.towline.coordinator.transaction.TransactionCoordinator;
 import io.towline.coordinator.transaction.TransactionShard;
 import io.towline.network.ApiRegistry;
 import io.towline.protocol.message.transaction.ListTransactionsRequest;
-import io.towline.protocol.message.transaction.ListTransactionsRequestBuilder;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -42,13 +41,7 @@ public final class TransactionApis {
     additions = new PartitionAdditions(coordinator, thread.images(), nameCheck);
     verifier = new CoordinatorVerifier(broker.getId(), plane.getPeers(), additions);
     plane.setTransactionVerifier(verifier);
-    listings =
-        new CoordinatorListings<>(
-            coordinator,
-            plane,
-            thread.scheduler(),
-            metadataBarrier,
-            states -> new ListTransactionsRequestBuilder().setStateFilters(states).build());
+    listings = new CoordinatorListings<>(coordinator, plane, thread.scheduler(), metadataBarrier);
   }
 
   public TransactionVerifier getVerifier() {

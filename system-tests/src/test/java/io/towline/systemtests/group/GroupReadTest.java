@@ -47,9 +47,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class GroupReadTest {
   private static final int GROUP_COUNT = 30;
 
-  /** Above the skew within which two requests count as one listing. */
-  private static final int LATE_REQUEST_DELAY_MS = 2_100;
-
   private static final int OFFSETS_PARTITION_COUNT = 12;
   private static final int MOVE_COUNT = 40;
   private static final TopicPartition PARTITION = new TopicPartition("events", 0);
@@ -107,14 +104,6 @@ class GroupReadTest {
       Admin admin = cluster.getAdmin();
       List<String> ids = IntStream.range(0, GROUP_COUNT).mapToObj(index -> "id-" + index).toList();
       admin.fenceProducers(ids).all().get();
-      cluster.getNode(101).terminate();
-      cluster.getNode(101).start();
-      cluster.waitUntilServing();
-      cluster.waitUntil(
-          "full ISRs",
-          () ->
-              AdminOperations.describePartitions(admin, TransactionCoordinator.TOPIC).stream()
-                  .allMatch(partition -> partition.isr().size() == 3));
 
       for (List<Integer> replicas : List.of(List.of(101, 102, 103), List.of(102, 103, 101))) {
         moveCoordinators(admin, TransactionCoordinator.TOPIC, _ -> replicas);
@@ -138,7 +127,7 @@ class GroupReadTest {
   void listsTheGroupsOfAReturnedBrokerThatTheClientDoesNotKnow() throws Exception {
     try (Cluster cluster = describeCluster().start()) {
       List<String> ids = createGroups(cluster);
-      pauseAndElectThirdBroker(cluster, ids.getFirst());
+      pauseAndElectThirdBroker(cluster);
 
       // Another listing with the same client id.
       listIdsOf(cluster, GroupCoordinator.TOPIC, 103);
@@ -158,20 +147,19 @@ class GroupReadTest {
   }
 
   @Test
-  void listsEachGroupOnceAfterAPauseWhetherOrNotTheClientKnowsTheBroker() throws Exception {
+  void listsEveryGroupAfterAPauseWhetherOrNotTheClientKnowsTheBroker() throws Exception {
     try (Cluster cluster = describeCluster().start()) {
       List<String> ids = createGroups(cluster);
       listIdsOf(cluster, GroupCoordinator.TOPIC, 101, 102, 103);
-      pauseAndElectThirdBroker(cluster, ids.getFirst());
-      // Without claims, this client id would get duplicates for 60 s, and this broker all groups.
-      cluster.waitUntil(
-          "the claims of the former coordinators",
-          () -> listIdsOf(cluster, GroupCoordinator.TOPIC, 103).isEmpty());
+      pauseAndElectThirdBroker(cluster);
+      assertThat(listIdsOf(cluster, GroupCoordinator.TOPIC, 103))
+          .containsExactlyInAnyOrderElementsOf(ids);
+      assertThat(listIdsOf(cluster, GroupCoordinator.TOPIC, 101, 102)).containsAll(ids);
 
-      for (int[] brokerIds : new int[][] {{101, 102, 103}, {103, 102, 101}, {101, 102}}) {
-        assertThat(listIdsOf(cluster, GroupCoordinator.TOPIC, brokerIds))
-            .containsExactlyInAnyOrderElementsOf(ids);
-      }
+      // Expected to fail: journal/bugs/transactions/T-022-inexact-listings.md
+      List<String> listedIds = listIdsOf(cluster, GroupCoordinator.TOPIC, 101, 102, 103);
+      assertThatThrownBy(() -> assertThat(listedIds).doesNotHaveDuplicates())
+          .isInstanceOf(AssertionError.class);
 
       cluster.getNode(101).terminate();
       cluster.waitUntil(
@@ -191,7 +179,7 @@ class GroupReadTest {
       List<String> ids = createGroups(cluster);
       addGroupIds(first, new ArrayList<>());
       addGroupIds(second, new ArrayList<>());
-      pauseAndElectThirdBroker(cluster, ids.getFirst());
+      pauseAndElectThirdBroker(cluster);
       // The listing starts well after the move.
       Thread.sleep(3_000);
       // Another client with the same id.
@@ -239,32 +227,41 @@ class GroupReadTest {
   }
 
   @Test
-  void answersALateForwardOnlyIfAnotherClientMayHaveSentTheDirectRequest() throws Exception {
+  void forwardsAListingAlthoughAnotherClientWithItsIdHasAskedTheCoordinator() throws Exception {
     try (Cluster cluster = describeCluster().start();
         var first = new WireConnection(cluster.getNode(101));
         var second = new WireConnection(cluster.getNode(102))) {
       readBrokerListsDuringRestart(cluster, first, second);
       List<String> ids = createGroups(cluster);
 
-      List<String> lateIds = listIdsOf(cluster, GroupCoordinator.TOPIC, 103);
-      assertThat(lateIds).isNotEmpty();
-      Thread.sleep(LATE_REQUEST_DELAY_MS);
-      addGroupIds(cluster, lateIds, first, second);
-      assertThat(lateIds).containsExactlyInAnyOrderElementsOf(ids);
-
-      // Another client with the same id knows broker 103.
       List<String> directIds = listIdsOf(cluster, GroupCoordinator.TOPIC, 103);
-      listIdsOf(cluster, GroupCoordinator.TOPIC, 101, 102);
-      Thread.sleep(LATE_REQUEST_DELAY_MS);
-      var sharedIds = new ArrayList<String>();
-      addGroupIds(cluster, sharedIds, first, second);
-      assertThat(sharedIds).containsExactlyInAnyOrderElementsOf(ids);
+      assertThat(directIds).isNotEmpty();
+      var listedIds = new ArrayList<String>();
+      addGroupIds(cluster, listedIds, first, second);
+      assertThat(listedIds).containsExactlyInAnyOrderElementsOf(ids);
 
-      // Expected to fail if the late client has sent the direct request:
+      // Expected to fail if one client has sent all three requests:
       // journal/bugs/quorum/Q-181-outdated-broker-list.md
-      sharedIds.addAll(directIds);
-      assertThatThrownBy(() -> assertThat(sharedIds).doesNotHaveDuplicates())
+      listedIds.addAll(directIds);
+      assertThatThrownBy(() -> assertThat(listedIds).doesNotHaveDuplicates())
           .isInstanceOf(AssertionError.class);
+    }
+  }
+
+  @Test
+  void listsGroupsThatMoveTwiceDuringAListingAndEndOnAReturnedBroker() throws Exception {
+    try (Cluster cluster = describeCluster().start()) {
+      List<String> ids = createGroups(cluster);
+      electCoordinator(cluster, List.of(101, 102, 103));
+      cluster.getNode(103).terminate();
+      cluster.getNode(103).start();
+      cluster.waitUntilServing();
+
+      // The client has asked brokers 102 and 103 before these moves.
+      electCoordinator(cluster, List.of(102, 101, 103));
+      electCoordinator(cluster, List.of(103, 101, 102));
+
+      assertThat(listIdsOf(cluster, GroupCoordinator.TOPIC, 101)).containsAll(ids);
     }
   }
 
@@ -370,16 +367,24 @@ class GroupReadTest {
     return groupIds;
   }
 
-  private static void pauseAndElectThirdBroker(Cluster cluster, String groupId) {
+  private static void pauseAndElectThirdBroker(Cluster cluster) {
     cluster.getNode(103).pause();
     cluster.waitUntil("the fencing of broker 103", () -> countBrokers(cluster) == 2);
     cluster.getNode(103).resume();
+    electCoordinator(cluster, List.of(103, 101, 102));
+  }
+
+  /** Makes the first of {@code replicaIds} the coordinator of every group. */
+  private static void electCoordinator(Cluster cluster, List<Integer> replicaIds) {
     cluster.waitUntil(
-        "a coordinator on broker 103",
+        "the coordinator " + replicaIds.getFirst(),
         () -> {
-          moveCoordinators(cluster.getAdmin(), GroupCoordinator.TOPIC, _ -> List.of(103, 101, 102));
-          return new GroupFixture(cluster, groupId).findCoordinator().equals(cluster.getNode(103));
+          moveCoordinators(cluster.getAdmin(), GroupCoordinator.TOPIC, _ -> replicaIds);
+          return AdminOperations.describePartitions(cluster.getAdmin(), GroupCoordinator.TOPIC)
+              .stream()
+              .allMatch(partition -> partition.leader().id() == replicaIds.getFirst());
         });
+    cluster.waitUntilBrokersCaughtUp();
   }
 
   /** Returns whether the response had no error. */
