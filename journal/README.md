@@ -109,6 +109,7 @@ time at which it was written. [docs/](../docs) describes today's product.
 
 - [Requests that arrive after their own retry](decisions/coordinators/delayed-requests.md)
 - [Keeping coordinator state consistent with its log](decisions/coordinators/group-coordinator.md)
+- [A listing never omits an entry](decisions/coordinators/listing-overlap.md)
 - [Who lists the partitions of a returned broker](decisions/coordinators/listing-claims.md)
 - [Listings of a client whose broker list lacks a coordinator](decisions/coordinators/listing-forwarding.md)
 - [Pairing the requests of a listing](decisions/coordinators/listing-pairs.md)

@@ -26,6 +26,6 @@
   show that no rule at the former coordinator keeps both. Duplicates are the lesser error.
 - **No protocol between brokers is exact.** In a rolling restart, brokers F and S return one after the other. Three clients share an id: X knows only F, Z only S, and Y both. F cannot tell Y's request
   from X's, even if it knows of every request to S, since Z may have sent that one. The same holds for S. X needs an entry from F and Z needs it from S, so Y gets it twice.
-- **Fixed if only S has returned:** F [claims the partitions](../../decisions/coordinators/listing-claims.md), and S omits them (`GroupReadTest.listsEachGroupOnceAfterAPauseWhetherOrNotTheClientKnowsTheBroker`, `ListingClaimsTest`).
-  The errors above remain without a claim: after a move between two brokers that have both just returned, and for ListGroups version 0.
-- **Expected to fail:** two tests of `KnownListingBugsTest`, for that omission and for the duplicates.
+- **Attempt:** in 0.4.0, F [claimed the partitions](../../decisions/coordinators/listing-claims.md) and S omitted them. That caused [T-147](T-147-listing-lacks-a-coordinator.md).
+- **State:** [no rule omits an entry any longer](../../decisions/coordinators/listing-overlap.md), also for clients that share an id. The duplicates are open, and now reach new Java and librdkafka clients after a restart too.
+- **Expected to fail:** the check for duplicates in `GroupReadTest.listsEveryGroupAfterAPauseWhetherOrNotTheClientKnowsTheBroker`.

@@ -1,5 +1,7 @@
 # Who lists the partitions of a returned broker
 
+This describes release 0.4.0. [A later decision](listing-overlap.md) removed the claims.
+
 ## Problem
 
 After one pause of a broker, librdkafka listed 48 entries for 30 groups. A client may not know a broker that has just returned, so its former coordinators repeated

@@ -1,5 +1,7 @@
 # Listings of a client whose broker list lacks a coordinator
 
+This describes release 0.4.0. [A later decision](listing-overlap.md) removed the rules that drop a forward.
+
 ## Problem
 
 A client that read its broker list during a broker's restart sends no listing to that broker until its next Metadata request, which librdkafka sends every 5 minutes.
