@@ -290,6 +290,8 @@ public final class ProduceHandler {
           executor.execute(() -> restart(replica));
           return;
         }
+        // The producer's next batch must not overtake this one, which may be new.
+        replicas.getBroker().getDeferredBatches().recordRefusal(index, batch, clock.getNowMs());
         replicas
             .getBroker()
             .getDiskExecutor()

@@ -50,6 +50,12 @@ final class EvictedPositions {
         && ExpiredProducers.precedesPosition(batch.producerEpoch(), batch.baseSequence(), position);
   }
 
+  /** Whether {@code batch} follows all that its producer had written at its eviction. */
+  boolean isNextBatch(RecordBatch batch) {
+    return findPosition(batch.producerId())
+        == ExpiredProducers.packPosition(batch.producerEpoch(), batch.baseSequence());
+  }
+
   /** Removes the oldest positions until the others take at most {@code maxBytes}. */
   void evictDownTo(long maxBytes) {
     while (!runs.isEmpty() && estimateBytes() > maxBytes) {

@@ -124,10 +124,11 @@ public final class ProducerStates {
         entries.put(id, own.merge(other.entries.get(id)));
       }
     }
-    addEvicted(other.evicted);
-    if (evictedPositions.estimateBytes() == 0) {
+    // After an eviction of its own, this replica may have forgotten a later position.
+    if (evicted.equals(EvictedProducers.NONE)) {
       evictedPositions.addValues(other.encodeEvictedPositions());
     }
+    addEvicted(other.evicted);
     recountTransactionBytes();
     recountBytes();
   }
@@ -200,6 +201,10 @@ public final class ProducerStates {
 
   boolean precedesEvictedPosition(RecordBatch batch) {
     return evicted.mayInclude(batch.producerId()) && evictedPositions.mayBeRetry(batch);
+  }
+
+  boolean isAtEvictedPosition(RecordBatch batch) {
+    return evictedPositions.isNextBatch(batch);
   }
 
   long[] encodeEvictedPositions() {

@@ -66,7 +66,10 @@ public record RetryClassifier(
             : BatchComparison.NO_OFFSET;
     long offset = stored == null || reusedOffset >= 0 ? reusedOffset : stored.baseOffset();
     if (offset == BatchComparison.NO_OFFSET) {
-      return checkSequence(entry, entry.getNextSequence());
+      // The entry starts again with the first batch after its eviction.
+      return entry.isOlderThanKnown(batch) && !batch.isTransactional() && mayBeEvictedRetry()
+          ? classifyBySearch(checkSequence(entry, entry.getNextSequence()))
+          : checkSequence(entry, entry.getNextSequence());
     }
     if (offset != comparison.offset()) {
       return new CompareStored(offset);
@@ -154,18 +157,37 @@ public record RetryClassifier(
     if (expired.isNextBatch(batch)) {
       return APPEND;
     }
-    if (expired.mayBeRetry(batch) || producers.precedesEvictedPosition(batch)) {
-      if (comparison.offset() != BatchComparison.UNKNOWN_OFFSET) {
-        return new CompareStored(BatchComparison.UNKNOWN_OFFSET);
-      }
+    return expired.mayBeRetry(batch) || mayBeEvictedRetry() ? classifyBySearch(APPEND) : APPEND;
+  }
+
+  private boolean mayBeEvictedRetry() {
+    return producers.precedesEvictedPosition(batch)
+        || (producers.getEvicted().mayBeRetry(batch) && !producers.isAtEvictedPosition(batch));
+  }
+
+  /**
+   * Lets the log decide about a batch that the producer state may have lost.
+   *
+   * @param newBatchDecision the decision if the batch is no retry
+   */
+  private Decision classifyBySearch(Decision newBatchDecision) {
+    if (comparison.offset() != BatchComparison.UNKNOWN_OFFSET) {
+      return new CompareStored(BatchComparison.UNKNOWN_OFFSET);
+    }
+    // A forgotten batch's transaction has ended, and the next one may reuse its sequences.
+    if (comparison.original() != null && !batch.isTransactional()) {
+      return new Duplicate(comparison.original());
+    }
+    // Another attempt may have been appended and evicted since the search.
+    if (producers.getExpired().mayBeRetry(batch) || producers.precedesEvictedPosition(batch)) {
       return comparison.supersedesRefusal()
-          ? APPEND
+          ? newBatchDecision
           : rejectAsUndecidable(
               "a later sequence was expected before the producer was evicted, or this replica was copied from a stock leader");
     }
-    return producers.getEvicted().mayBeRetry(batch)
-        ? rejectAsUndecidable("the partition has evicted such a producer for lack of memory")
-        : APPEND;
+    return comparison.match() == Match.ABSENT
+        ? newBatchDecision
+        : rejectAsUndecidable("the partition has evicted such a producer for lack of memory");
   }
 
   private Decision checkSequence(ProducerEntry entry, int expectedSequence) {

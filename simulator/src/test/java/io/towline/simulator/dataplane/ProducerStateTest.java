@@ -69,11 +69,78 @@ class ProducerStateTest {
     int producerId = PRODUCER_COUNT - 2 * leader.getReplica(0).describeProducers().size();
 
     assertThat(cluster.awaitError(leader.produce(-1, createBatch(producerId, 0, PRODUCER_COUNT))))
-        .isEqualTo(ErrorCode.UNKNOWN_SERVER_ERROR);
+        .isEqualTo(
+            leader.getReplica(0).getLog().getStartOffset() > 0
+                ? ErrorCode.UNKNOWN_SERVER_ERROR
+                : ErrorCode.NONE);
     assertThat(cluster.awaitError(leader.produce(-1, createBatch(producerId, 1, PRODUCER_COUNT))))
         .isEqualTo(ErrorCode.NOT_ENOUGH_REPLICAS);
     assertThat(cluster.writeAndCommit(createBatch(producerId, 1, PRODUCER_COUNT)))
         .isEqualTo(PRODUCER_COUNT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"leader", "follower", "replay"})
+  void confirmsAnEvictedProducersRetryWithItsOffset(String stateSource) throws IOException {
+    writeWithManyProducers();
+    ScriptedBroker leader = electFrom(stateSource);
+
+    for (int producerId = 0; producerId < PRODUCER_COUNT; producerId += 7) {
+      assertThat(cluster.writeAndCommit(createBatch(producerId, 0, producerId)))
+          .isEqualTo(producerId);
+    }
+    assertThat(leader.getReplica(0).getLog().getEndOffset()).isEqualTo(PRODUCER_COUNT);
+  }
+
+  /** After OUT_OF_ORDER_SEQUENCE_NUMBER, the client would store both batches in a new epoch. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesNoSequenceOfAProducerThatWasEvictedBetweenTwoBatches(boolean isDeleted)
+      throws IOException {
+    writeWithManyProducers();
+    cluster.awaitError(first.produce(-1, createBatch(0, 1, PRODUCER_COUNT)));
+    cluster.writeAndCommit(createBatch(0, 1, PRODUCER_COUNT));
+    if (isDeleted) {
+      deleteRecords(1);
+    }
+    ScriptedBroker leader = electFrom("follower");
+
+    assertThat(cluster.awaitError(leader.produce(-1, createBatch(0, 0, 0))))
+        .isEqualTo(isDeleted ? ErrorCode.UNKNOWN_SERVER_ERROR : ErrorCode.NONE);
+    assertThat(leader.getReplica(0).getLog().getEndOffset()).isEqualTo(PRODUCER_COUNT + 1);
+  }
+
+  @Test
+  void confirmsNoOtherRecordsWithTheSequenceOfAnEvictedBatch() {
+    writeWithManyProducers();
+    ByteBuffer other =
+        new RecordBatchBuilder()
+            .setProducer(0, (short) 0, 0)
+            .append(Batches.TIMESTAMP, null, ByteBuffer.allocate(2))
+            .build(0, -1);
+
+    assertThat(cluster.awaitError(first.produce(-1, other)))
+        .isEqualTo(ErrorCode.UNKNOWN_SERVER_ERROR);
+  }
+
+  @Test
+  void acceptsTheNextBatchOfAnEvictedProducerWhateverItsTimestamp() {
+    writeWithManyProducers();
+    deleteRecords(PRODUCER_COUNT);
+    int producerId = PRODUCER_COUNT - 2 * first.getReplica(0).describeProducers().size();
+
+    assertThat(cluster.awaitError(first.produce(-1, createBatch(producerId, 1, 0))))
+        .isEqualTo(ErrorCode.NOT_ENOUGH_REPLICAS);
+    assertThat(cluster.writeAndCommit(createBatch(producerId, 1, 0))).isEqualTo(PRODUCER_COUNT);
+  }
+
+  @Test
+  void acceptsANewBatchWithAnOldTimestampThatTheWholeLogLacks() {
+    writeWithManyProducers();
+
+    assertThat(cluster.awaitError(first.produce(-1, createBatch(0, 1, 0))))
+        .isEqualTo(ErrorCode.NOT_ENOUGH_REPLICAS);
+    assertThat(cluster.writeAndCommit(createBatch(0, 1, 0))).isEqualTo(PRODUCER_COUNT);
   }
 
   // Expected to fail: journal/bugs/transactions/T-021-evicted-producer-retry.md

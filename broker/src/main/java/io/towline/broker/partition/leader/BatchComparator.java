@@ -2,6 +2,7 @@ package io.towline.broker.partition.leader;
 
 import io.towline.broker.client.ClientProfile;
 import io.towline.broker.partition.PartitionReplica;
+import io.towline.broker.producer.AppendResult;
 import io.towline.broker.producer.BatchComparison;
 import io.towline.broker.producer.BatchComparison.Match;
 import io.towline.broker.producer.BatchSummary;
@@ -44,6 +45,9 @@ public final class BatchComparator {
       ClientProfile client,
       RefusedRetries refusals)
       throws IOException {
+    if (offset == BatchComparison.UNKNOWN_OFFSET) {
+      return searchOriginal(replica, batch, isValid, client, refusals);
+    }
     int recordCount = batch.lastOffsetDelta() + 1;
     RecordBatch stored =
         findCompleteBatch(replica.getLog().read(offset, Long.MAX_VALUE, 1, true), offset);
@@ -76,6 +80,34 @@ public final class BatchComparator {
         /* isReadable= */ false,
         summary == null ? Long.MAX_VALUE : Math.max(summary.maxTimestamp(), first.baseTimestamp()),
         match != Match.EQUAL && first.isSuperseded());
+  }
+
+  private static BatchComparison searchOriginal(
+      PartitionReplica replica,
+      RecordBatch batch,
+      boolean isValid,
+      ClientProfile client,
+      RefusedRetries refusals)
+      throws IOException {
+    long offset = BatchComparison.UNKNOWN_OFFSET;
+    BatchSearch search = BatchSearch.searchLog(replica.getLog(), batch);
+    RecordBatch stored = search.stored();
+    if (stored != null
+        && stored.lastOffsetDelta() == batch.lastOffsetDelta()
+        && BatchComparison.hasAllRecords(stored)) {
+      long checksum = RecordChecksum.computeChecksum(stored, stored.recordCount());
+      if (matchChecksum(checksum, batch, stored.recordCount(), isValid, client) == Match.EQUAL) {
+        var original = new AppendResult(stored.baseOffset(), stored.maxTimestamp());
+        return new BatchComparison(
+            offset, Match.EQUAL, true, stored.maxTimestamp(), false, original);
+      }
+    }
+    return new BatchComparison(
+        offset,
+        search.isAbsent() ? Match.ABSENT : Match.UNKNOWN,
+        /* isReadable= */ false,
+        Long.MAX_VALUE,
+        isValid && refusals.recordAttempt(replica, offset, batch).isSuperseded());
   }
 
   /**

@@ -6,7 +6,7 @@ import io.towline.config.resource.BoundedMap;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.record.RecordBatch;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 
 /**
  * Decides whether a producer that a partition does not know may start at a sequence above 0.
@@ -18,8 +18,11 @@ import java.util.LinkedHashSet;
  * this happens only soon after an election, a topic's creation or a refusal. Thread-safe.
  */
 public final class DeferredBatches {
-  /** Beyond this count the oldest refusal is forgotten, which costs its producer another retry. */
-  private static final int MAX_COUNT = 50_000;
+  /** Beyond this count a refusal is not recorded, which costs its producer another retry. */
+  static final int MAX_COUNT = 50_000;
+
+  /** A full set forgets a refusal without a retry in this time, since its producer may be gone. */
+  static final long RETRY_TIMEOUT_MS = 30_000;
 
   /** Twice the default age at which clients refresh their metadata. */
   private static final long MAX_METADATA_AGE_MS = 600_000;
@@ -29,8 +32,9 @@ public final class DeferredBatches {
 
   private record Key(PartitionId partitionId, long producerId, short epoch, int baseSequence) {}
 
+  /** The time of each deferral, least recent first. */
   @GuardedBy("this")
-  private final LinkedHashSet<Key> keys = new LinkedHashSet<>();
+  private final LinkedHashMap<Key, Long> deferralTimesMs = new LinkedHashMap<>();
 
   /** The time of each sender's latest refused batch, least recent first. */
   @GuardedBy("this")
@@ -66,13 +70,18 @@ public final class DeferredBatches {
     long latestCauseMs =
         Math.max(electionTimeMs, refusalTimesMs.getOrDefault(sender, evictedRefusalTimeMs));
     var key = new Key(partitionId, batch.producerId(), batch.producerEpoch(), batch.baseSequence());
-    if (keys.remove(key)
+    if (deferralTimesMs.remove(key) != null
         || latestCauseMs < nowMs - MAX_METADATA_AGE_MS - Math.max(0, requestTimeoutMs)) {
       return;
     }
-    keys.add(key);
-    if (keys.size() > MAX_COUNT) {
-      keys.removeFirst();
+    // Retries arrive in the order of their refusals, so evicting a recent key would refuse them
+    // all.
+    if (deferralTimesMs.size() == MAX_COUNT
+        && deferralTimesMs.firstEntry().getValue() < nowMs - RETRY_TIMEOUT_MS) {
+      deferralTimesMs.pollFirstEntry();
+    }
+    if (deferralTimesMs.size() < MAX_COUNT) {
+      deferralTimesMs.put(key, nowMs);
     }
     // Clients retry this error with the same epoch and sequence. After OUT_OF_ORDER_SEQUENCE_NUMBER
     // or UNKNOWN_PRODUCER_ID they can raise their epoch, or stop.
