@@ -18,6 +18,7 @@ import io.towline.metadata.MetadataImage;
 import io.towline.metadata.MetadataImageBuilder;
 import io.towline.metadata.Partition;
 import io.towline.metadata.Topic;
+import io.towline.metadata.config.HandoverRequests;
 import io.towline.metadata.feature.Feature;
 import io.towline.metadata.feature.MetadataVersion;
 import io.towline.metadata.log.BatchReplay;
@@ -37,6 +38,7 @@ import io.towline.protocol.Response;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.extension.BrokerCondition;
 import io.towline.protocol.extension.FullDirectories;
+import io.towline.protocol.extension.HandoverApproval;
 import io.towline.protocol.extension.SuspicionExemption;
 import io.towline.protocol.message.cluster.AlterPartitionRequest;
 import io.towline.protocol.message.cluster.BrokerHeartbeatRequestBuilder;
@@ -55,9 +57,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
@@ -93,6 +97,9 @@ public final class ControllerFixture {
 
   /** What each broker's heartbeats report as full. */
   public final Map<Integer, FullDirectories> fullDirectories = new HashMap<>();
+
+  /** The brokers whose heartbeats approve no handover request. */
+  public final Set<Integer> backlogBrokerIds = new HashSet<>();
 
   public ControllerFixture() {
     this(MetadataVersion.LATEST, Map.of());
@@ -298,7 +305,12 @@ public final class ControllerFixture {
   public BrokerHeartbeatRequestBuilder beginHeartbeat(int brokerId) {
     BrokerCondition condition = conditions.get(brokerId);
     SuspicionExemption exemption = exemptions.get(brokerId);
-    List<Uuid> directoryIds = exemption == null ? List.of() : exemption.appendTo(List.of());
+    List<Uuid> approvalIds =
+        backlogBrokerIds.contains(brokerId)
+            ? List.of()
+            : new HandoverApproval(HandoverRequests.findRequestId(image, brokerId))
+                .appendTo(List.of());
+    List<Uuid> directoryIds = exemption == null ? approvalIds : exemption.appendTo(approvalIds);
     return new BrokerHeartbeatRequestBuilder()
         .setOfflineLogDirs(
             fullDirectories

@@ -16,6 +16,7 @@ import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Partition;
 import io.towline.metadata.PartitionEntry;
 import io.towline.metadata.Topic;
+import io.towline.metadata.config.HandoverRequests;
 import io.towline.metadata.feature.MetadataVersion;
 import io.towline.metadata.log.BootstrapRecords;
 import io.towline.metadata.log.MetadataBatchBuilder;
@@ -29,6 +30,7 @@ import io.towline.protocol.Request;
 import io.towline.protocol.Response;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.extension.BrokerCondition;
+import io.towline.protocol.extension.HandoverApproval;
 import io.towline.protocol.extension.IncarnationIds;
 import io.towline.protocol.extension.MassFailoverNotice;
 import io.towline.protocol.extension.RegistrationOrder;
@@ -296,7 +298,9 @@ final class ZoneCluster {
                 .setWantShutDown(brokerId == shuttingDownId)
                 .setCurrentMetadataOffset(
                     committedOffsetsByTimeMs.floorEntry(getNowMs() - applyDelayMs).getValue() - 1)
-                .setOfflineLogDirs(BrokerCondition.NORMAL.appendTo(List.of()))
+                .setOfflineLogDirs(
+                    new HandoverApproval(HandoverRequests.findRequestId(image, brokerId))
+                        .appendTo(BrokerCondition.NORMAL.appendTo(List.of())))
                 .build());
       }
     }

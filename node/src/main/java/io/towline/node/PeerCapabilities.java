@@ -103,6 +103,11 @@ public final class PeerCapabilities {
     return PeerFeature.LEADER_HANDOVER.isRegisteredIn(broker.features());
   }
 
+  /** Returns whether {@code broker} has level 2 of {@link PeerFeature#LEADER_HANDOVER}. */
+  public static boolean supportsHandoverRequests(Broker broker) {
+    return PeerFeature.LEADER_HANDOVER.findLevel(broker.features()) >= 2;
+  }
+
   /** Returns false below metadata.version 15, where no controller registers. */
   public static boolean hasOnlyTowlineControllers(Cluster cluster) {
     return cluster.hasOnlyControllersMatching(IncarnationIds::isFromTowline);

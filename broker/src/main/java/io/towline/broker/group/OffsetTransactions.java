@@ -35,10 +35,11 @@ final class OffsetTransactions {
   private static final long RETRY_DELAY_MS = 50;
 
   /**
-   * Above the longest readmission delay of a suspect, 64 s. kafka-python reports its own request
-   * timeout to the application, but hangs if a broker that disconnected it becomes its coordinator.
+   * Below kafka-python's request timeout of 30 s, which is fatal. It hangs if a broker that
+   * disconnected it becomes its coordinator, but its commit at the current one makes that exempt,
+   * which prevents the return.
    */
-  private static final long RETURN_TIMEOUT_MS = 120_000;
+  private static final long RETURN_TIMEOUT_MS = 25_000;
 
   private final GroupCoordinator coordinator;
   private final Replicas replicas;

@@ -8,6 +8,7 @@ import io.towline.metadata.ConfigResource;
 import io.towline.metadata.MetadataChanges;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.config.BrokerConfigs;
+import io.towline.metadata.config.HandoverRequests;
 import io.towline.metadata.config.NodeOverrides;
 import io.towline.network.Futures;
 import io.towline.node.ActiveControllerChannel;
@@ -17,6 +18,7 @@ import io.towline.node.QuorumLink;
 import io.towline.node.upstream.BrokerUpstream;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.extension.FullDirectories;
+import io.towline.protocol.extension.HandoverApproval;
 import io.towline.protocol.extension.RegistrationOrder;
 import io.towline.protocol.extension.RelayClientId.Lane;
 import io.towline.storage.witness.WitnessLocation;
@@ -121,6 +123,9 @@ public final class BrokerLifecycle {
 
   private final AtomicBoolean isRefreshing = new AtomicBoolean();
   private volatile @Nullable Heartbeats heartbeats;
+
+  /** The handover request in the metadata that the replicas have applied. */
+  private volatile long handoverRequestId = HandoverRequests.NO_REQUEST;
 
   @GuardedBy("this")
   private boolean isStopping;
@@ -346,11 +351,14 @@ public final class BrokerLifecycle {
       }
     }
     refreshRegistration(changes.current());
+    long previousRequestId = handoverRequestId;
+    handoverRequestId = HandoverRequests.findRequestId(changes.current(), brokerId);
     // A stopping broker is released once every other one has reported the changes that it caused.
     boolean isAwaited =
         !stoppingBrokerIds.isEmpty()
             && (!changedIds.isEmpty() || !changes.getChangedTopics().isEmpty());
     if (isAwaited
+        || handoverRequestId > previousRequestId
         || changedIds.contains(brokerId)
         || changes.getChangedConfigResources().contains(ConfigResource.ofBroker(brokerId))) {
       triggerHeartbeat();
@@ -392,6 +400,21 @@ public final class BrokerLifecycle {
   }
 
   private final class Report implements Heartbeats.Report {
+    private HandoverApproval approval = HandoverApproval.NONE;
+
+    /** A broker that has applied a request adds no backlog, so one check approves it. */
+    @Override
+    public HandoverApproval getHandoverApproval() {
+      long requestId = handoverRequestId;
+      if (requestId != approval.requestId()) {
+        approval =
+            requestId == HandoverRequests.NO_REQUEST || member.isReplicatingBacklog()
+                ? HandoverApproval.NONE
+                : new HandoverApproval(requestId);
+      }
+      return approval;
+    }
+
     @Override
     public long getMetadataOffset() {
       return applier.getAppliedImage().getImage().endOffset() - 1;

@@ -10,6 +10,7 @@ import io.towline.protocol.ControllerResponse;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.extension.FullDirectories;
+import io.towline.protocol.extension.HandoverApproval;
 import io.towline.protocol.extension.HeartbeatPhase;
 import io.towline.protocol.message.cluster.BrokerHeartbeatRequest;
 import io.towline.protocol.message.cluster.BrokerHeartbeatResponse;
@@ -51,6 +52,10 @@ public final class Heartbeats implements AutoCloseable {
     List<Uuid> getOfflineDirectoryIds();
 
     FullDirectories getFullDirectories();
+
+    default HandoverApproval getHandoverApproval() {
+      return HandoverApproval.NONE;
+    }
 
     /** Null while the set is unknown or the cluster cannot store it. */
     @Nullable List<Uuid> findCordonedDirectoryIds();
@@ -168,7 +173,10 @@ public final class Heartbeats implements AutoCloseable {
                     lease.appendExemption(
                         lease.appendCondition(
                             Stream.concat(
-                                    report.getOfflineDirectoryIds().stream(),
+                                    report
+                                        .getHandoverApproval()
+                                        .appendTo(report.getOfflineDirectoryIds())
+                                        .stream(),
                                     backlogTopicIds.stream())
                                 .toList()),
                         link.getNowMs())),

@@ -24,6 +24,7 @@ import io.towline.metadata.MetadataChanges;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Partition;
 import io.towline.metadata.Topic;
+import io.towline.metadata.config.HandoverRequests;
 import io.towline.metadata.config.TopicConfigs;
 import io.towline.protocol.ErrorCode;
 import io.towline.storage.log.LogOrigin;
@@ -141,6 +142,9 @@ final class ReplicaRoles {
         replicas.getAll().forEach(directoryReports::reportDirectory);
       }
     }
+    // Only now, since the image that ends a request can also have the elections that relied on it.
+    broker.setHandingOver(
+        HandoverRequests.findRequestId(next, broker.getId()) != HandoverRequests.NO_REQUEST);
     fetchers.commitChanges();
     expectedFollowers.forEach(followerNotifier::accept);
     expectedFollowers.clear();

@@ -43,6 +43,7 @@ public final class LocalBroker {
   private volatile @Nullable RemoteLogs remoteLogs;
   private volatile long epoch = -1;
   private volatile boolean isStopping;
+  private volatile boolean isHandingOver;
   private volatile long electionsEndMs = Long.MIN_VALUE;
   private volatile long maxTransactionBytes = Long.MAX_VALUE;
   private volatile MetadataImage image = MetadataImage.EMPTY;
@@ -247,7 +248,13 @@ public final class LocalBroker {
   }
 
   public boolean expectsElections() {
-    return electionsEndMs != Long.MIN_VALUE && scheduler.getNowMs() < electionsEndMs;
+    return isHandingOver
+        || (electionsEndMs != Long.MIN_VALUE && scheduler.getNowMs() < electionsEndMs);
+  }
+
+  /** Sets whether the metadata that the replicas have applied asks this broker to hand over. */
+  public void setHandingOver(boolean isRequested) {
+    isHandingOver = isRequested;
   }
 
   public long getEpoch() {

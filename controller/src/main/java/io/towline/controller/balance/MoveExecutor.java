@@ -1,5 +1,7 @@
 package io.towline.controller.balance;
 
+import static java.util.Objects.requireNonNull;
+
 import io.towline.controller.balance.plan.Move;
 import io.towline.controller.operation.ChangeSet;
 import io.towline.controller.partition.Reassignments;
@@ -33,7 +35,10 @@ record MoveExecutor(Reassignments reassignments, BrokerSignals signals) {
     COPYING,
     /** It waits for a broker that is down, and uses no bandwidth. */
     STALLED,
-    /** It waits for a lost or draining broker, or is a handover with a lagging replica. */
+    /**
+     * It waits for a lost or draining broker, is a handover with a lagging replica, or only
+     * balances and would remove a leader that has become exempt.
+     */
     OBSOLETE,
     COMPLETED,
     /** The topic was deleted, or an operator has cancelled or replaced the reassignment. */
@@ -138,7 +143,7 @@ record MoveExecutor(Reassignments reassignments, BrokerSignals signals) {
         .toArray();
   }
 
-  static State getState(MetadataView image, Move move, Map<Integer, BrokerRole> roles) {
+  State getState(MetadataView image, Move move, Map<Integer, BrokerRole> roles) {
     PartitionEntry entry = findEntry(image, move.topicId(), move.index());
     if (entry == null || BalanceStore.findMoveTarget(image, move.topicId(), move.index()) == null) {
       return State.REPLACED;
@@ -157,6 +162,11 @@ record MoveExecutor(Reassignments reassignments, BrokerSignals signals) {
     }
     if (!partition.isReassigning()) {
       return State.COMPLETED;
+    }
+    if (move.reason() == MoveReason.BALANCE
+        && BrokerIds.contains(partition.removingReplicas(), partition.leader())
+        && signals.isExempt(partition.leader())) {
+      return State.OBSOLETE;
     }
     State state = partition.hasLeader() ? State.COPYING : State.STALLED;
     for (int brokerId : move.target()) {
@@ -182,6 +192,8 @@ record MoveExecutor(Reassignments reassignments, BrokerSignals signals) {
     try {
       if (entry != null) {
         reassignments.cancelCleanly(changes, entry);
+        // A successor of the controller that started the move does not know the original order.
+        preferLeader(changes, move);
       }
       return true;
     } catch (ApiException _) {
@@ -192,17 +204,20 @@ record MoveExecutor(Reassignments reassignments, BrokerSignals signals) {
   /** Ends the balancer's ownership of a move. */
   void endMove(ChangeSet changes, Move move, boolean isReplaced) {
     changes.append(BalanceStore.createMoveRemoval(move.topicId(), move.index()));
-    PartitionEntry entry = findEntry(changes.getImage(), move.topicId(), move.index());
-    if (entry == null || isReplaced) {
-      return;
-    }
-    Partition partition = entry.partition();
-    if (!partition.isReassigning()
-        && partition.hasLeader()
-        && !partition.hasPreferredLeader()
+    Partition partition =
+        isReplaced ? null : changes.getImage().getPartition(move.topicId(), move.index());
+    if (partition != null
         && (move.changesOnlyLeader() || partition.replicas()[0] != move.source()[0])) {
-      // The move has put another replica first, which the periodic election would elect without a
-      // handover.
+      preferLeader(changes, move);
+    }
+  }
+
+  /** Puts the leader first, since the periodic election would otherwise undo the move's outcome. */
+  private void preferLeader(ChangeSet changes, Move move) {
+    PartitionEntry entry =
+        requireNonNull(findEntry(changes.getImage(), move.topicId(), move.index()));
+    Partition partition = entry.partition();
+    if (!partition.isReassigning() && partition.hasLeader() && !partition.hasPreferredLeader()) {
       reassignments.startMove(
           changes, entry, moveToFront(partition.replicas(), partition.leader()));
     }

@@ -167,7 +167,7 @@ final class MoveScheduler {
     running
         .values()
         .removeIf(move ->
-            switch (MoveExecutor.getState(changes.getImage(), move, roles)) {
+            switch (executor.getState(changes.getImage(), move, roles)) {
               case COMPLETED, REPLACED -> false;
               case COPYING, STALLED, OBSOLETE -> tryRevert(changes, move);
             });
@@ -187,7 +187,7 @@ final class MoveScheduler {
 
   /** Returns whether {@code move} has ended. */
   private boolean checkMoveProgress(ChangeSet changes, Move move, Map<Integer, BrokerRole> roles) {
-    return switch (MoveExecutor.getState(changes.getImage(), move, roles)) {
+    return switch (executor.getState(changes.getImage(), move, roles)) {
       case COPYING -> {
         copyingCount++;
         pacer.chargeMove(

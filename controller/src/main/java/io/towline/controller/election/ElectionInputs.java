@@ -1,5 +1,6 @@
 package io.towline.controller.election;
 
+import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataView;
 import io.towline.metadata.Partition;
 import io.towline.metadata.PartitionEntry;
@@ -31,6 +32,15 @@ public interface ElectionInputs {
 
   /** Returns the live broker with the latest log of a leaderless partition, or -1 if unknown. */
   int findLatestLog(MetadataView image, PartitionEntry entry);
+
+  /**
+   * Returns whether the clients of {@code leader} allow an optional move. A Towline broker's first
+   * heartbeat of the term tells that, and until then the result is AWAITS_HANDOVER.
+   */
+  LeaderRelease getOptionalRelease(Broker leader);
+
+  /** Returns whether {@code brokerId} has approved the handover request that {@code image} has. */
+  boolean hasApprovedHandover(MetadataView image, int brokerId);
 
   UnlistedReplicas getUnlistedReplicas(PartitionEntry entry);
 

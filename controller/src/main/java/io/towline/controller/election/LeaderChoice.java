@@ -18,9 +18,15 @@ final class LeaderChoice {
   private final Topic topic;
   private final Partition current;
   private final Eligibility eligibility;
+  private final LeaderRanking ranking;
+  private final boolean mayReplaceLeader;
   private int[] deferredIds = BrokerIds.NONE;
+  private boolean isLeaderRetained;
 
-  LeaderChoice(PartitionDraft next, Eligibility eligibility) {
+  /** Takes {@code mayReplaceLeader}, which is the decision of {@link LeaderRelease}. */
+  LeaderChoice(PartitionDraft next, Eligibility eligibility, boolean mayReplaceLeader) {
+    this.mayReplaceLeader = mayReplaceLeader;
+    ranking = new LeaderRanking(next.inputs, next.image, next.entry);
     this.eligibility = eligibility;
     this.next = next;
     inputs = next.inputs;
@@ -32,6 +38,11 @@ final class LeaderChoice {
   /** See {@link PartitionTransition.Result#deferredIds}. */
   int[] getDeferredIds() {
     return deferredIds;
+  }
+
+  /** Returns whether only {@code mayReplaceLeader} has prevented a preferred election. */
+  boolean isLeaderRetained() {
+    return isLeaderRetained;
   }
 
   /** Returns the leader, and adjusts the ISR, the ELR and the recovery state to it. */
@@ -49,17 +60,24 @@ final class LeaderChoice {
     if (next.elr.length > 0 && !allowsAnyReplica(election)) {
       candidates = deferUnconfirmedCandidates(candidates);
     }
-    int leader;
     int preferredId = preferredLeaderId == NO_BROKER ? next.replicas[0] : preferredLeaderId;
+    int leader =
+        next.isElectable(current.leader(), candidates)
+            ? current.leader()
+            : findElectable(candidates);
     if (election == Election.PREFERRED
+        && preferredId != leader
+        && LeaderRanking.isStockCoordinator(image, topic, preferredId)
+        && LeaderRanking.isStockCoordinator(image, topic, leader)
+        && ranking.isWorseLeader(preferredId, findElectable(candidates))) {
+      preferredId = findElectable(candidates);
+    }
+    if (election == Election.PREFERRED
+        && preferredId != leader
         && next.isElectable(preferredId, candidates)
-        && !(current.hasLeader() && isWorseLeader(preferredId, current.leader()))) {
-      leader = preferredId;
-    } else {
-      leader =
-          next.isElectable(current.leader(), candidates)
-              ? current.leader()
-              : findElectable(candidates);
+        && !ranking.isWorseLeader(preferredId, leader)) {
+      isLeaderRetained = leader == current.leader() && !mayReplaceLeader;
+      leader = isLeaderRetained ? leader : preferredId;
     }
     if (leader == Partition.NO_LEADER) {
       return electUncleanly(election);
@@ -138,23 +156,7 @@ final class LeaderChoice {
     return leader;
   }
 
-  /** Compares the responsiveness, and then the free space. */
-  private boolean isWorseLeader(int brokerId, int otherId) {
-    return inputs.isLessResponsive(brokerId, otherId)
-        || (inputs.isFull(image, current, brokerId)
-            && !inputs.isFull(image, current, otherId)
-            && !inputs.isLessResponsive(otherId, brokerId));
-  }
-
-  /** Returns the best electable member of {@code candidates}, the first of equal ones. */
   private int findElectable(int[] candidates) {
-    int leader = Partition.NO_LEADER;
-    for (int brokerId : next.replicas) {
-      if ((leader == Partition.NO_LEADER || isWorseLeader(leader, brokerId))
-          && next.isElectable(brokerId, candidates)) {
-        leader = brokerId;
-      }
-    }
-    return leader;
+    return ranking.findBestLeader(next.replicas, id -> next.isElectable(id, candidates));
   }
 }

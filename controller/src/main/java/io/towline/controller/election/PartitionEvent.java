@@ -5,13 +5,17 @@ import io.towline.protocol.Uuid;
 /** A cause of a partition change. {@link PartitionTransition} computes its result. */
 public sealed interface PartitionEvent {
   /** Holds {@code election}, and completes a reassignment that needs no further replica. */
-  record Elect(Election election) implements PartitionEvent {}
+  record Elect(Election election, MoveCause cause) implements PartitionEvent {
+    public Elect(Election election) {
+      this(election, MoveCause.OPTIONAL);
+    }
+  }
 
   /** Makes {@code brokerId}, whose log has won a comparison, the only member of the ISR. */
   record ElectCompared(int brokerId) implements PartitionEvent {}
 
-  /** Sets the ISR, and elects {@code leaderId} unless it responds worse than the leader. */
-  record MoveLeader(int leaderId, int[] isr) implements PartitionEvent {}
+  /** Sets the ISR, and elects {@code leaderId} unless it ranks below the leader. */
+  record MoveLeader(int leaderId, int[] isr, MoveCause cause) implements PartitionEvent {}
 
   /**
    * Shrinks the ISR to {@code isr}.

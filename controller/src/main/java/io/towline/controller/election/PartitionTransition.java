@@ -9,7 +9,6 @@ import io.towline.metadata.Partition;
 import io.towline.metadata.PartitionEntry;
 import io.towline.metadata.Topic;
 import io.towline.metadata.config.BalanceStore;
-import io.towline.node.PeerCapabilities;
 import io.towline.protocol.metadata.PartitionChangeRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -34,12 +33,14 @@ public final class PartitionTransition {
    * @param record null if nothing differs
    * @param deferredIds the candidates that were skipped because of {@link
    *     ElectionInputs#mayUseEarlierMinIsr}, whose next heartbeat must repeat the election
+   * @param release what has kept the leader in place of the preferred one, or ALLOWED
    */
   public record Result(
       @Nullable PartitionChangeRecord record,
       LeaderSource leaderSource,
       UnlistedReplicas unlistedReplicas,
-      int[] deferredIds) {}
+      int[] deferredIds,
+      LeaderRelease release) {}
 
   private final PartitionDraft next;
   private final ElectionInputs inputs;
@@ -54,6 +55,7 @@ public final class PartitionTransition {
   private boolean bumpsPartitionEpoch;
   private boolean hasBacklog;
   private boolean isApprovedByLeader;
+  private MoveCause cause = MoveCause.REQUIRED;
 
   private PartitionTransition(ElectionInputs inputs, MetadataView image, PartitionEntry entry) {
     this.inputs = inputs;
@@ -75,7 +77,10 @@ public final class PartitionTransition {
   /** Returns the election that {@code event} requires. */
   private Election setTargets(PartitionEvent event) {
     return switch (event) {
-      case PartitionEvent.Elect elect -> elect.election();
+      case PartitionEvent.Elect elect -> {
+        cause = elect.cause();
+        yield elect.election();
+      }
       case PartitionEvent.ElectCompared compared -> {
         isIsrUnverified = false;
         next.recoveryState = Partition.RECOVERED;
@@ -85,6 +90,7 @@ public final class PartitionTransition {
       case PartitionEvent.MoveLeader move -> {
         next.isr = move.isr();
         preferredLeaderId = move.leaderId();
+        cause = move.cause();
         yield Election.PREFERRED;
       }
       case PartitionEvent.ShrinkIsr shrink -> {
@@ -132,14 +138,21 @@ public final class PartitionTransition {
       next.isr = BrokerIds.NONE;
     }
     boolean isComplete = canCompleteReassignment();
-    boolean awaitsLeader = isComplete && needsLeaderApproval();
+    boolean isRemoval = isComplete && BrokerIds.contains(next.removing, current.leader());
+    LeaderRelease release =
+        isRemoval || election == Election.PREFERRED
+            ? LeaderRelease.decide(next, cause, isRemoval, isApprovedByLeader)
+            : LeaderRelease.ALLOWED;
+    boolean awaitsLeader = isRemoval && release != LeaderRelease.ALLOWED;
     Election effectiveElection = awaitsLeader ? Election.CLEAN : election;
     if (isComplete
-        && !awaitsLeader
+        && (!awaitsLeader || release == LeaderRelease.EXEMPT)
         && BalanceStore.isHandover(
             image, topic.id(), next.entry.index(), next.replicas, next.adding, next.removing)) {
       next.setAssignment(next.replicas, BrokerIds.NONE, BrokerIds.NONE);
-      effectiveElection = isApprovedByLeader ? Election.PREFERRED : election;
+      if (isRemoval && !awaitsLeader && isApprovedByLeader) {
+        effectiveElection = Election.PREFERRED;
+      }
     } else if (isComplete && !awaitsLeader) {
       next.isr = ReplicaLists.subtract(next.isr, next.removing);
       next.setAssignment(
@@ -147,7 +160,7 @@ public final class PartitionTransition {
     }
     eligibility.updateElr(untrustedBrokerId);
     int backlogBrokerId = eligibility.findBacklogBroker(hasBacklog);
-    var choice = new LeaderChoice(next, eligibility);
+    var choice = new LeaderChoice(next, eligibility, release == LeaderRelease.ALLOWED);
     int leader =
         choice.electLeader(
             effectiveElection,
@@ -180,7 +193,8 @@ public final class PartitionTransition {
         unverifiedIds.length == 0
             ? UnlistedReplicas.NONE
             : new UnlistedReplicas(unverifiedIds, ReplicaLists.subtract(eligibleIds, next.elr)),
-        choice.getDeferredIds());
+        choice.getDeferredIds(),
+        choice.isLeaderRetained() ? release : LeaderRelease.ALLOWED);
   }
 
   private boolean canCompleteReassignment() {
@@ -197,15 +211,5 @@ public final class PartitionTransition {
     return ReplicaLists.subtract(next.isr, next.removing).length == next.isr.length
         && next.adding.length >= next.removing.length
         && next.isr.length >= inputs.getMinIsr(image, topic);
-  }
-
-  /** Whether the reassignment removes a healthy leader, whose followers may lack acks=1 records. */
-  private boolean needsLeaderApproval() {
-    int leaderId = current.leader();
-    return !isApprovedByLeader
-        && BrokerIds.contains(next.removing, leaderId)
-        && (preferredLeaderId == NO_BROKER || preferredLeaderId == leaderId)
-        && next.isElectable(leaderId, next.isr)
-        && PeerCapabilities.supportsHandover(requireNonNull(image.getBroker(leaderId)));
   }
 }

@@ -105,6 +105,11 @@ public final class ChangeSet {
     isNextStepDelayed = true;
   }
 
+  /** Delays the next step of a task, which is polling. */
+  public void delayNextStep() {
+    isNextStepDelayed = true;
+  }
+
   public boolean isNextStepDelayed() {
     return isNextStepDelayed;
   }

@@ -1,6 +1,7 @@
 package io.towline.controller.partition;
 
 import io.towline.controller.election.Election;
+import io.towline.controller.election.MoveCause;
 import io.towline.controller.election.PartitionEvent;
 import io.towline.controller.operation.ChangeSet;
 import io.towline.controller.operation.Lookups;
@@ -32,8 +33,8 @@ public final class ElectLeadersHandler
   private static final byte PREFERRED_TYPE = 0;
   private static final byte UNCLEAN_TYPE = 1;
 
-  /** How long an unclean election waits for the logs of live replicas. */
-  private static final long LOG_ANSWER_TIMEOUT_MS = 10_000;
+  /** How long an election waits for the logs of live replicas, or for the leader's handover. */
+  private static final long ANSWER_TIMEOUT_MS = 10_000;
 
   /** A partition to elect for, and the list of the response that receives its result. */
   private record Target(
@@ -93,15 +94,12 @@ public final class ElectLeadersHandler
     var targets = new ArrayList<Target>();
     ElectLeadersResponse response = beginResponse(selection, targets::add);
     new ElectionPass(
-            targets,
-            election,
-            changes.getMonotonicMs() + LOG_ANSWER_TIMEOUT_MS,
-            /* isRetry= */ false)
+            targets, election, changes.getMonotonicMs() + ANSWER_TIMEOUT_MS, /* isRetry= */ false)
         .runStep(changes);
     return response;
   }
 
-  /** One pass over the targets. Those that await an answer about a log get another. */
+  /** One pass over the targets. Those that await a broker's answer get another. */
   private final class ElectionPass {
     private final Iterator<Target> targets;
     private final Election election;
@@ -145,26 +143,40 @@ public final class ElectLeadersHandler
         waitingTargets.add(target);
         return;
       }
-      // The log comparison may have elected a leader during the wait.
-      if (!isRetry || !entry.partition().hasLeader()) {
-        electLeader(changes, entry, election);
+      // A log comparison or a return may have elected a leader during the wait.
+      if ((isRetry && isSatisfied(entry.partition(), election))
+          || tryElectLeader(changes, entry, election)) {
+        addResult(target, ErrorCode.NONE, null);
+      } else if (changes.getMonotonicMs() < deadlineMs) {
+        waitingTargets.add(target);
+      } else {
+        throw new ApiException(
+            ErrorCode.PREFERRED_LEADER_NOT_AVAILABLE,
+            "Leader %d has not handed over its acks=1 records within %d ms, because it or one of its followers lags. Repeat the election later."
+                .formatted(entry.partition().leader(), ANSWER_TIMEOUT_MS));
       }
-      addResult(target, ErrorCode.NONE, null);
     }
   }
 
-  private void electLeader(ChangeSet changes, PartitionEntry entry, Election election) {
+  /** Returns false if the leader has yet to hand over. */
+  private boolean tryElectLeader(ChangeSet changes, PartitionEntry entry, Election election) {
     if (isSatisfied(entry.partition(), election)) {
       throw new ApiException(ErrorCode.ELECTION_NOT_NEEDED);
     }
-    Partition next =
-        PartitionWriter.applyEvent(rules, changes, entry, new PartitionEvent.Elect(election));
+    PartitionWriter.Outcome outcome =
+        PartitionWriter.applyElection(
+            rules, changes, entry, new PartitionEvent.Elect(election, MoveCause.REQUIRED));
+    if (outcome.awaitsHandover()) {
+      return false;
+    }
+    Partition next = outcome.partition();
     if (next.equals(entry.partition()) || !next.hasLeader()) {
       throw new ApiException(
           election == Election.PREFERRED
               ? ErrorCode.PREFERRED_LEADER_NOT_AVAILABLE
               : ErrorCode.ELIGIBLE_LEADERS_NOT_AVAILABLE);
     }
+    return true;
   }
 
   private static boolean isSatisfied(Partition partition, Election election) {

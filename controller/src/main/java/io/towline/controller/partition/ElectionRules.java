@@ -2,6 +2,7 @@ package io.towline.controller.partition;
 
 import io.towline.config.Config;
 import io.towline.controller.election.ElectionInputs;
+import io.towline.controller.election.LeaderRelease;
 import io.towline.controller.election.UnlistedReplicas;
 import io.towline.metadata.Broker;
 import io.towline.metadata.Configs;
@@ -31,6 +32,7 @@ public final class ElectionRules implements ElectionInputs {
   private final UnverifiedReplicas unverifiedReplicas = new UnverifiedReplicas();
   private final LastIsrEpochs departures = new LastIsrEpochs();
   private final FullLeaders fullLeaders = new FullLeaders(this);
+  private final LeaderHandovers handovers = new LeaderHandovers();
   private final Set<Integer> unresponsiveBrokerIds = new HashSet<>();
   private final Set<Integer> deferredLeaderIds = new HashSet<>();
   private ToIntBiFunction<PartitionKey, MetadataView> latestLogFinder =
@@ -86,6 +88,20 @@ public final class ElectionRules implements ElectionInputs {
   @Override
   public boolean isFull(MetadataView image, Partition partition, int brokerId) {
     return fullLeaders.isFull(image, partition, brokerId);
+  }
+
+  @Override
+  public LeaderRelease getOptionalRelease(Broker leader) {
+    return handovers.getOptionalRelease(leader);
+  }
+
+  @Override
+  public boolean hasApprovedHandover(MetadataView image, int brokerId) {
+    return handovers.hasApproved(image, brokerId);
+  }
+
+  public LeaderHandovers getHandovers() {
+    return handovers;
   }
 
   public FullLeaders getFullLeaders() {

@@ -1,5 +1,7 @@
 package io.towline.controller.partition;
 
+import io.towline.controller.election.LeaderRanking;
+import io.towline.controller.election.MoveCause;
 import io.towline.controller.election.PartitionEvent;
 import io.towline.controller.operation.ChangeSet;
 import io.towline.metadata.Broker;
@@ -8,7 +10,6 @@ import io.towline.metadata.Partition;
 import io.towline.metadata.PartitionEntry;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.extension.FullDirectories;
-import io.towline.protocol.extension.SuspicionExemption;
 import io.towline.protocol.message.cluster.BrokerHeartbeatRequest;
 import java.util.Comparator;
 import java.util.List;
@@ -33,8 +34,7 @@ public final class FullLeaders {
   /** One check starts no further scan after this many replicas. */
   private static final int MAX_SCANNED_REPLICA_COUNT = 5_000;
 
-  /** {@code isExempt}: the broker serves a client that can lose records when a leader moves. */
-  private record Report(FullDirectories directories, boolean isExempt, long scanMs) {}
+  private record Report(FullDirectories directories, long scanMs) {}
 
   private final ElectionRules rules;
   private final Map<Integer, Report> reports = new TreeMap<>();
@@ -53,10 +53,7 @@ public final class FullLeaders {
     if (!directories.isEmpty()) {
       reports.put(
           request.brokerId(),
-          new Report(
-              directories,
-              SuspicionExemption.SENDER.isReportedIn(request.offlineLogDirs()),
-              previous == null ? nowMs + SCAN_INTERVAL_MS : previous.scanMs));
+          new Report(directories, previous == null ? nowMs + SCAN_INTERVAL_MS : previous.scanMs));
     }
   }
 
@@ -80,21 +77,23 @@ public final class FullLeaders {
     reports.keySet().removeIf(brokerId -> image.getBroker(brokerId) == null);
     List<Map.Entry<Integer, Report>> due =
         reports.entrySet().stream()
-            .filter(entry -> !entry.getValue().isExempt && entry.getValue().scanMs <= nowMs)
+            .filter(entry -> entry.getValue().scanMs <= nowMs)
             .sorted(Comparator.comparingLong(entry -> entry.getValue().scanMs))
             .toList();
     int replicaCount = 0;
     for (int index = 0; index < due.size() && replicaCount < MAX_SCANNED_REPLICA_COUNT; index++) {
       int brokerId = due.get(index).getKey();
-      reports.put(
-          brokerId,
-          new Report(due.get(index).getValue().directories, false, nowMs + SCAN_INTERVAL_MS));
       replicaCount += image.countPartitionsOfBroker(brokerId);
-      moveLeaderships(changes, brokerId);
+      if (moveLeaderships(changes, brokerId)) {
+        reports.put(
+            brokerId, new Report(due.get(index).getValue().directories, nowMs + SCAN_INTERVAL_MS));
+      }
     }
   }
 
-  private void moveLeaderships(ChangeSet changes, int brokerId) {
+  /** Returns false if the broker must first hand over, so that the next check scans it again. */
+  private boolean moveLeaderships(ChangeSet changes, int brokerId) {
+    boolean isComplete = true;
     int movedCount = 0;
     for (PartitionEntry entry : changes.getImage().getPartitionsOfBroker(brokerId)) {
       int successorId =
@@ -102,14 +101,18 @@ public final class FullLeaders {
               ? findSuccessor(changes.getImage(), entry)
               : Partition.NO_LEADER;
       if (successorId != Partition.NO_LEADER) {
-        var event = new PartitionEvent.MoveLeader(successorId, entry.partition().isr());
-        PartitionWriter.applyEvent(rules, changes, entry, event);
-        movedCount++;
+        var event =
+            new PartitionEvent.MoveLeader(successorId, entry.partition().isr(), MoveCause.OPTIONAL);
+        PartitionWriter.Outcome outcome =
+            PartitionWriter.applyElection(rules, changes, entry, event);
+        isComplete &= !outcome.awaitsHandover();
+        movedCount += outcome.partition().leader() == brokerId ? 0 : 1;
       }
     }
     if (movedCount > 0) {
       LOG.warn("Moving {} leaderships from the full disks of broker {}", movedCount, brokerId);
     }
+    return isComplete;
   }
 
   private int findSuccessor(MetadataView image, PartitionEntry entry) {
@@ -120,13 +123,12 @@ public final class FullLeaders {
             < Math.min(rules.getMinIsr(image, entry.topic()), partition.replicas().length)) {
       return Partition.NO_LEADER;
     }
-    for (int brokerId : partition.replicas()) {
-      if (SuspectPartitions.isElectable(image, partition, brokerId)
-          && !isFull(image, partition, brokerId)
-          && !rules.isLessResponsive(brokerId, partition.leader())) {
-        return brokerId;
-      }
-    }
-    return Partition.NO_LEADER;
+    var ranking = new LeaderRanking(rules, image, entry);
+    return ranking.findBestLeader(
+        partition.replicas(),
+        id ->
+            SuspectPartitions.isElectable(image, partition, id)
+                && !isFull(image, partition, id)
+                && !ranking.isWorseLeader(id, partition.leader()));
   }
 }

@@ -21,6 +21,7 @@ import io.towline.metadata.PartitionKey;
 import io.towline.metadata.Topic;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.cluster.BrokerHeartbeatRequest;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongIterator;
 import it.unimi.dsi.fastutil.longs.LongIterators;
 import java.util.Arrays;
@@ -37,8 +38,12 @@ public final class LeaderElections {
   /** With more leaderless partitions, returning brokers share passes instead of scanning theirs. */
   private static final int MAX_LEADERLESS_COUNT_PER_BROKER = 20_000;
 
+  /** A leader hands over within {@code replica.lag.time.max.ms}, whose default is half of this. */
+  private static final long HANDOVER_TIMEOUT_MS = 60_000;
+
   private final ElectionRules rules;
   private final CoalescedTask missingLeaderTask;
+  private final CoalescedTask idleHandoverTask;
   private @Nullable PartitionScan missingLeaderScan;
   private boolean isMissingLeaderScanRequested;
 
@@ -47,6 +52,16 @@ public final class LeaderElections {
     missingLeaderTask =
         new CoalescedTask(
             engine, "elect missing leaders", Priority.FAILOVER, this::runMissingLeaderStep);
+    // It shares the queue of the elections, so that a request does not expire while those wait.
+    idleHandoverTask =
+        new CoalescedTask(
+            engine,
+            "end handovers",
+            Priority.BULK,
+            changes -> {
+              rules.getHandovers().removeIdleRequests(changes);
+              return false;
+            });
   }
 
   public static boolean leadsAnyPartition(MetadataView image, int brokerId) {
@@ -164,11 +179,13 @@ public final class LeaderElections {
     }
   }
 
-  /**
-   * Notes the full directories of {@code broker}, and runs the elections that have waited for it.
-   */
+  /** Notes what {@code broker} reports, and runs the elections that have waited for it. */
   public void recordHeartbeat(ChangeSet changes, Broker broker, BrokerHeartbeatRequest request) {
     rules.getFullLeaders().recordHeartbeat(request, changes.getMonotonicMs());
+    rules.getHandovers().recordHeartbeat(request);
+    if (rules.getHandovers().hasIdleRequest(changes.getMonotonicMs())) {
+      idleHandoverTask.submit();
+    }
     boolean isDeferred = rules.getDeferredLeaderIds().remove(broker.id());
     if ((rules.getUnresponsiveBrokerIds().remove(broker.id()) || isDeferred)
         && !broker.isFenced()) {
@@ -245,6 +262,7 @@ public final class LeaderElections {
    * of complete replicas.
    */
   public void activate(MetadataView image) {
+    rules.getHandovers().activate(image);
     for (PartitionEntry entry : image.getPartitions(PartitionCondition.LEADERLESS)) {
       if (entry.partition().lastKnownElr().length < 2) {
         continue;
@@ -267,6 +285,7 @@ public final class LeaderElections {
     rules.getDepartures().removeTopics(_ -> true);
     rules.getUnresponsiveBrokerIds().clear();
     rules.getDeferredLeaderIds().clear();
+    rules.getHandovers().clear();
   }
 
   /** Schedules a pass over the leaderless partitions. Requests share one that has not begun. */
@@ -302,11 +321,16 @@ public final class LeaderElections {
         new PartitionScan(PartitionCondition.NOT_ON_PREFERRED_LEADER, Election.PREFERRED)::runStep);
   }
 
-  /** One pass over the partitions that match a condition, which visits each of them once. */
+  /**
+   * One pass over the partitions that match a condition. It visits a partition again while its
+   * leader has yet to hand over, which only a preferred election waits for.
+   */
   private final class PartitionScan {
     private final PartitionCondition condition;
     private final Election election;
     private @Nullable LongIterator candidates;
+    private LongArrayList waitingKeys = new LongArrayList();
+    private long deadlineMs = Long.MAX_VALUE;
 
     PartitionScan(PartitionCondition condition, Election election) {
       this.condition = condition;
@@ -324,8 +348,19 @@ public final class LeaderElections {
       for (int count = 0; count < MAX_PARTITIONS_PER_STEP && candidates.hasNext(); count++) {
         PartitionEntry entry = image.findEntry(candidates.nextLong());
         if (entry != null && condition.matches(entry.partition())) {
-          PartitionWriter.applyEvent(rules, changes, entry, new PartitionEvent.Elect(election));
+          var event = new PartitionEvent.Elect(election);
+          if (PartitionWriter.applyElection(rules, changes, entry, event).awaitsHandover()) {
+            waitingKeys.add(entry.getKey());
+          }
         }
+      }
+      if (!candidates.hasNext()
+          && !waitingKeys.isEmpty()
+          && changes.getMonotonicMs() < deadlineMs) {
+        deadlineMs = Math.min(deadlineMs, changes.getMonotonicMs() + HANDOVER_TIMEOUT_MS);
+        candidates = waitingKeys.iterator();
+        waitingKeys = new LongArrayList();
+        changes.delayNextStep();
       }
       return candidates.hasNext();
     }

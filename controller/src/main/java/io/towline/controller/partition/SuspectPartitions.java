@@ -1,5 +1,7 @@
 package io.towline.controller.partition;
 
+import io.towline.controller.election.LeaderRanking;
+import io.towline.controller.election.MoveCause;
 import io.towline.controller.election.PartitionEvent;
 import io.towline.controller.election.ReplicaLists;
 import io.towline.controller.operation.ChangeSet;
@@ -54,7 +56,10 @@ public final class SuspectPartitions {
     }
     return leaderId == partition.leader() && isr.length == partition.isr().length
         ? null
-        : new PartitionEvent.MoveLeader(leaderId, isr);
+        : new PartitionEvent.MoveLeader(
+            leaderId,
+            isr,
+            leaderId == partition.leader() ? MoveCause.OPTIONAL : MoveCause.EXPIRED_LEASE);
   }
 
   /** Appends the result of {@link #planExclusion}, and returns the partition's next state. */
@@ -66,14 +71,15 @@ public final class SuspectPartitions {
         : PartitionWriter.applyEvent(rules, changes, entry, event);
   }
 
-  /** Elects {@code brokerId} if it is an electable ISR member, and returns whether it is. */
-  public boolean tryElectLeader(ChangeSet changes, PartitionEntry entry, int brokerId) {
+  /** Returns {@code entry} to {@code brokerId}. The result is null unless that is electable. */
+  public PartitionWriter.@Nullable Outcome tryElectLeader(
+      ChangeSet changes, PartitionEntry entry, int brokerId) {
     if (!isElectable(changes.getImage(), entry.partition(), brokerId)) {
-      return false;
+      return null;
     }
-    PartitionWriter.applyEvent(
-        rules, changes, entry, new PartitionEvent.MoveLeader(brokerId, entry.partition().isr()));
-    return true;
+    var event =
+        new PartitionEvent.MoveLeader(brokerId, entry.partition().isr(), MoveCause.OPTIONAL);
+    return PartitionWriter.applyElection(rules, changes, entry, event);
   }
 
   /**
@@ -132,7 +138,7 @@ public final class SuspectPartitions {
             && !configs.get(ConfigResource.ofBroker(leaderId)).containsKey(key));
   }
 
-  /** Returns the first ISR member that responds best, or the current leader if none is better. */
+  /** Returns the best ISR member that responds better than the leader, or else the leader. */
   private int findBestLeader(MetadataView image, PartitionEntry entry) {
     Partition partition = entry.partition();
     int leaderId = partition.leader();
@@ -141,13 +147,12 @@ public final class SuspectPartitions {
       // Nothing commits here, so the leader acknowledges acks=1 without its lease.
       return leaderId;
     }
-    for (int brokerId : partition.replicas()) {
-      if (suspects.getResponsiveness(brokerId).isBetterThan(suspects.getResponsiveness(leaderId))
-          && isElectable(image, partition, brokerId)) {
-        leaderId = brokerId;
-      }
-    }
-    return leaderId;
+    int successorId =
+        new LeaderRanking(rules, image, entry)
+            .findBestLeader(
+                partition.replicas(),
+                id -> rules.isLessResponsive(leaderId, id) && isElectable(image, partition, id));
+    return successorId == Partition.NO_LEADER ? leaderId : successorId;
   }
 
   static boolean isElectable(MetadataView image, Partition partition, int brokerId) {

@@ -8,6 +8,7 @@ import io.towline.controller.operation.ChangeSet;
 import io.towline.controller.operation.Priority;
 import io.towline.controller.partition.BrokerSweeps;
 import io.towline.controller.partition.ElectionRules;
+import io.towline.controller.partition.LeaderHandovers;
 import io.towline.controller.partition.SuspectPartitions;
 import io.towline.controller.partition.Suspects;
 import io.towline.metadata.Broker;
@@ -66,6 +67,7 @@ public final class FailureDetector implements Suspects {
   private final LeadershipReturns returns;
   private final SuspectExclusion exclusion;
   private final SuspectPartitions partitions;
+  private final LeaderHandovers handovers;
   private final Int2ObjectMap<BrokerHealth> brokers = new Int2ObjectOpenHashMap<>();
   private final LongAdder suspicionCount = new LongAdder();
   private ControllerHealth controller = new ControllerHealth(0, 0);
@@ -86,6 +88,7 @@ public final class FailureDetector implements Suspects {
 
     this.timeoutMs = timeoutMs;
     partitions = new SuspectPartitions(rules, this);
+    handovers = rules.getHandovers();
     silence =
         new Suspicion(Responsiveness.UNRESPONSIVE, "no heartbeat for %d ms".formatted(timeoutMs));
     returns = new LeadershipReturns(engine, partitions);
@@ -120,7 +123,7 @@ public final class FailureDetector implements Suspects {
   /** Returns whether the broker has asked not to be suspected, or may be about to. */
   public boolean isBrokerExempt(int brokerId) {
     BrokerHealth health = brokers.get(brokerId);
-    return health != null && isExempt(health);
+    return handovers.isExempt(brokerId) || (health != null && isExempt(health));
   }
 
   /** Returns how many suspicions this process has started. Thread-safe. */

@@ -4,6 +4,7 @@ import io.towline.controller.engine.CoalescedTask;
 import io.towline.controller.engine.ControllerEngine;
 import io.towline.controller.operation.ChangeSet;
 import io.towline.controller.operation.Priority;
+import io.towline.controller.partition.PartitionWriter;
 import io.towline.controller.partition.SuspectPartitions;
 import io.towline.metadata.MetadataView;
 import io.towline.metadata.Partition;
@@ -14,6 +15,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -148,21 +150,31 @@ final class LeadershipReturns {
 
   /** Returns the number of visited partitions. */
   private int returnLeaderships(ChangeSet changes, BrokerHealth health, Moved moved) {
-    int recordLimit = changes.getRecordCount() + MIN_RETURNS_PER_ROUND;
+    int remainingCount = MIN_RETURNS_PER_ROUND;
     if (health.condition != BrokerCondition.CPU_BOUND) {
-      recordLimit += moved.preferredLeaderIds.size() / ROUND_DIVISOR;
+      remainingCount += moved.preferredLeaderIds.size() / ROUND_DIVISOR;
     }
     int visitCount = 0;
-    for (; !moved.changedKeys.isEmpty() && changes.getRecordCount() < recordLimit; visitCount++) {
+    var waitingKeys = new LongArrayList();
+    for (; !moved.changedKeys.isEmpty() && remainingCount > 0; visitCount++) {
       long key = moved.changedKeys.firstLong();
       moved.changedKeys.remove(key);
       PartitionEntry entry = changes.getImage().findEntry(key);
       if (entry == null
-          || isSuperseded(entry.partition(), health.brokerId, moved.preferredLeaderIds.get(key))
-          || partitions.tryElectLeader(changes, entry, health.brokerId)) {
+          || isSuperseded(entry.partition(), health.brokerId, moved.preferredLeaderIds.get(key))) {
         moved.preferredLeaderIds.remove(key);
+        continue;
+      }
+      PartitionWriter.Outcome outcome = partitions.tryElectLeader(changes, entry, health.brokerId);
+      if (outcome != null && outcome.awaitsHandover()) {
+        waitingKeys.add(key);
+      } else if (outcome != null) {
+        // A return that an exemption has prevented is left to the periodic election.
+        moved.preferredLeaderIds.remove(key);
+        remainingCount -= outcome.partition().leader() == entry.partition().leader() ? 0 : 1;
       }
     }
+    moved.changedKeys.addAll(waitingKeys);
     return visitCount;
   }
 

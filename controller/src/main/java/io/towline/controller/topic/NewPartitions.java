@@ -1,5 +1,8 @@
 package io.towline.controller.topic;
 
+import static java.util.Objects.requireNonNull;
+
+import io.towline.controller.election.LeaderRanking;
 import io.towline.controller.election.ReplicaLists;
 import io.towline.controller.operation.ChangeSet;
 import io.towline.controller.partition.ManualAssignments;
@@ -9,6 +12,7 @@ import io.towline.metadata.BrokerIds;
 import io.towline.metadata.DirectoryIds;
 import io.towline.metadata.MetadataView;
 import io.towline.metadata.Partition;
+import io.towline.metadata.Topic;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
@@ -140,6 +144,7 @@ final class NewPartitions {
     if (isManual) {
       manualAssignments.addPartitions(topicId, firstIndex, firstIndex + assignments.size());
     }
+    Topic topic = requireNonNull(changes.getImage().getTopic(topicId));
     int index = firstIndex;
     int leaderEpoch = getInitialEpoch(topicId, firstIndex);
     for (int[] replicas : assignments) {
@@ -156,7 +161,7 @@ final class NewPartitions {
               isr,
               BrokerIds.NONE,
               BrokerIds.NONE,
-              isr[0],
+              chooseLeader(topic, isr),
               Partition.RECOVERED,
               leaderEpoch,
               0,
@@ -164,6 +169,15 @@ final class NewPartitions {
               null,
               null));
     }
+  }
+
+  private int chooseLeader(Topic topic, int[] isr) {
+    for (int brokerId : isr) {
+      if (!LeaderRanking.isStockCoordinator(image, topic, brokerId)) {
+        return brokerId;
+      }
+    }
+    return isr[0];
   }
 
   /**

@@ -9,6 +9,7 @@ import io.towline.metadata.config.BalanceStore;
 import io.towline.node.PeerCapabilities;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.extension.IncarnationIds;
+import io.towline.protocol.extension.SuspicionExemption;
 import io.towline.protocol.extension.balance.BalanceCommand;
 import io.towline.protocol.metadata.RegisterControllerRecord;
 import java.util.Arrays;
@@ -69,9 +70,23 @@ class LeaderHandoverTest {
   void electsAtTheLeadersApprovalAlsoAfterFailover() {
     String topicName = startHandover();
     controller.startNewEpoch();
+    // A heartbeat tells the successor that the leader is not exempt.
+    controller.runFor(100, 0, 1, 2);
     assertThat(controller.alterIsr(controller.buildIsrChange(topicName, 0, 1, 2)))
         .isEqualTo(ErrorCode.NEW_LEADER_ELECTED);
     assertThat(assertRetainsReplicas(topicName).isr()).hasSize(3);
+  }
+
+  @Test
+  void keepsALeaderThatBecomesExemptBeforeItsApproval() {
+    String topicName = startHandover();
+    controller.exemptions.put(0, SuspicionExemption.SENDER);
+    controller.runFor(100, 0, 1, 2);
+
+    assertThat(controller.alterIsr(controller.buildIsrChange(topicName, 0, 1, 2)))
+        .isEqualTo(ErrorCode.NONE);
+
+    assertThat(assertRetainsReplicas(topicName).leader()).isZero();
   }
 
   @Test

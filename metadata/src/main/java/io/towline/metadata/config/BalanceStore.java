@@ -147,10 +147,14 @@ public final class BalanceStore {
 
   /** Returns the target of the balancer's move of a partition, or null if it has none. */
   public static int @Nullable [] findMoveTarget(MetadataView image, Uuid topicId, int index) {
+    StoredMove move = findMove(image, topicId, index);
+    return move == null ? null : move.target();
+  }
+
+  public static @Nullable StoredMove findMove(MetadataView image, Uuid topicId, int index) {
     String key = topicId + ":" + index;
     String value = MOVES.findValue(image, key);
-    StoredMove move = value == null ? null : tryParse(key + " " + value, BalanceStore::parseMove);
-    return move == null ? null : move.target();
+    return value == null ? null : tryParse(key + " " + value, BalanceStore::parseMove);
   }
 
   /**

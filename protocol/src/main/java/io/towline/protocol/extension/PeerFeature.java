@@ -11,8 +11,11 @@ import java.util.stream.Stream;
 public enum PeerFeature {
   /** Its maximum is the level of the node's {@link PeerVersion}. */
   PEER_VERSION("towline.peer.version", PeerVersion.CURRENT.level()),
-  /** The broker itself completes a reassignment that removes it as leader, by an AlterPartition. */
-  LEADER_HANDOVER("towline.leader.handover", 1),
+  /**
+   * The broker itself completes a reassignment that removes it as leader, by an AlterPartition.
+   * From level 2, it also answers a handover request with a {@link HandoverApproval}.
+   */
+  LEADER_HANDOVER("towline.leader.handover", 2),
   /** The controller suspects no broker, so a lease lasts as long as under stock. */
   LONG_LEASES("towline.long.leases", 1);
 

@@ -37,7 +37,8 @@ class LaggingSuccessorTest {
   void failsAListingUntilTheStockSuccessorHasLoaded(@TempDir Path directory) throws Exception {
     try (Cluster cluster =
             new ClusterBuilder(directory)
-                .addControllers(1, Distribution.TOWLINE)
+                // A Towline controller would keep the transaction coordinator on Towline.
+                .addControllers(1, Distribution.STOCK_4_4)
                 .addBrokers(1, Distribution.TOWLINE)
                 .addBrokers(1, Distribution.STOCK_4_4)
                 .setProperty("min.insync.replicas", "1")

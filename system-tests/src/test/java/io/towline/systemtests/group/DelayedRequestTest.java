@@ -35,6 +35,7 @@ import io.towline.testkit.Cluster;
 import io.towline.testkit.Waits;
 import io.towline.testkit.WireConnection;
 import java.io.IOException;
+import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -289,8 +290,7 @@ class DelayedRequestTest {
     assertCommittedValues("value");
   }
 
-  @Test
-  void preferredCoordinatorHoldsKafkaPythonUntilItLeadsAgain() throws Exception {
+  private void moveGroupFromPreferredCoordinator() throws Exception {
     writeOffset(1);
     movePartition(GroupCoordinator.TOPIC, OTHER_BROKER_ID);
     AdminOperations.reassignPartition(
@@ -303,13 +303,36 @@ class DelayedRequestTest {
                 .anyMatch(topic ->
                     GroupCoordinator.TOPIC.equals(topic.name())
                         && topic.partitions().getFirst().isrNodes().length == 2));
+  }
 
+  /**
+   * No leadership returns from a coordinator that another kafka-python producer has made exempt.
+   */
+  @Test
+  void preferredCoordinatorDisconnectsKafkaPythonIfItDoesNotLeadAgain() throws Exception {
+    moveGroupFromPreferredCoordinator();
+    try (var connection =
+        new WireConnection(
+            cluster.getNode(BROKER_ID).getSocketAddress(),
+            Duration.ofSeconds(60),
+            Optional.empty())) {
+      assertThatThrownBy(() -> connection.send(createOffsetCommit(2), KAFKA_PYTHON_VERSION))
+          .isInstanceOf(IOException.class)
+          .isNotInstanceOf(SocketTimeoutException.class);
+    } finally {
+      movePartition(GroupCoordinator.TOPIC, BROKER_ID);
+    }
+  }
+
+  @Test
+  void preferredCoordinatorHoldsKafkaPythonUntilItLeadsAgain() throws Exception {
+    moveGroupFromPreferredCoordinator();
     try (var connection = new WireConnection(cluster.getNode(BROKER_ID));
         ExecutorService executor = Executors.newSingleThreadExecutor()) {
       var response =
           executor.submit(() -> connection.send(createOffsetCommit(2), KAFKA_PYTHON_VERSION));
-      // Close to kafka-python's default request_timeout_ms.
-      Thread.sleep(26_000);
+      // Longer than offsets.commit.timeout.ms and a suspect's first two readmission delays.
+      Thread.sleep(10_000);
       movePartition(GroupCoordinator.TOPIC, BROKER_ID);
 
       assertThat(response.get().topics().getFirst().partitions().getFirst().errorCode()).isZero();

@@ -2,6 +2,7 @@ package io.towline.systemtests.swap;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.towline.metadata.TopicNames;
 import io.towline.testkit.ChildProcess;
 import io.towline.testkit.Cluster;
 import io.towline.testkit.ClusterBuilder;
@@ -180,15 +181,26 @@ class BrokerSwapTest {
           cluster.getAdmin().electLeaders(ElectionType.PREFERRED, null).partitions().get();
           Map<TopicPartition, TopicPartitionInfo> pending = describePartitions(cluster);
           pending
-              .values()
-              .removeIf(state ->
-                  state.isr().size() == state.replicas().size()
-                      && state.replicas().getFirst().equals(state.leader()));
+              .entrySet()
+              .removeIf(entry ->
+                  entry.getValue().isr().size() == entry.getValue().replicas().size()
+                      && hasExpectedLeader(cluster, entry.getKey().topic(), entry.getValue()));
           if (!pending.isEmpty()) {
             throw new IllegalStateException("Pending partitions: " + pending);
           }
           return true;
         });
+  }
+
+  /** A Towline controller replaces no Towline transaction coordinator with a stock one. */
+  private static boolean hasExpectedLeader(
+      Cluster cluster, String topic, TopicPartitionInfo state) {
+    return state.replicas().getFirst().equals(state.leader())
+        || (topic.equals(TopicNames.TRANSACTION_STATE)
+            && state.leader() != null
+            && !cluster.getNode(1).getDistribution().isStock()
+            && cluster.getNode(state.replicas().getFirst().id()).getDistribution().isStock()
+            && !cluster.getNode(state.leader().id()).getDistribution().isStock());
   }
 
   private static List<Integer> getReplicaIds(TopicPartitionInfo state) {

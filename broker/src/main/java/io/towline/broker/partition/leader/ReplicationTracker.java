@@ -157,7 +157,7 @@ public final class ReplicationTracker {
       for (FollowerProgress follower : followers.getAll()) {
         boolean isAwaited =
             isInIsr(follower.brokerId)
-                ? followers.isLeaderBeingRemoved()
+                ? followers.isLeaderBeingRemoved() || broker.expectsElections()
                 : isr.isProposed(follower.brokerId)
                     || (follower.hasCaughtUpRecently(nowMs) && isEligible(follower));
         if (isAwaited) {
