@@ -169,7 +169,8 @@ public final class BrokerServer implements Closeable {
             publisher::getImage,
             core.getForwarder(),
             core.getTopicCreator(),
-            localAdmin);
+            localAdmin,
+            directories);
     quotas = new ClientQuotas(config, server, publisher::getImage, quotaCallback);
     activityMeter = core.createActivityMeter(brokerId, MonotonicClock::getMs);
     core.registerApis(quotas);

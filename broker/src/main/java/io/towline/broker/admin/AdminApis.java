@@ -1,6 +1,7 @@
 package io.towline.broker.admin;
 
 import io.towline.broker.client.ClientRecognition;
+import io.towline.broker.directory.LogDirectories;
 import io.towline.broker.forward.Forwarder;
 import io.towline.broker.transaction.SuccessorLookup;
 import io.towline.config.Config;
@@ -52,6 +53,7 @@ public final class AdminApis implements AutoCloseable {
   private final Forwarder forwarder;
   private final ReplicaExpander expander;
   private final TopicCreator topicCreator;
+  private final DiskProbe diskProbe;
 
   private final BackgroundResponder background = new BackgroundResponder();
 
@@ -63,7 +65,9 @@ public final class AdminApis implements AutoCloseable {
       Supplier<MetadataImage> images,
       Forwarder forwarder,
       TopicCreator topicCreator,
-      LocalAdminApis localAdmin) {
+      LocalAdminApis localAdmin,
+      LogDirectories directories) {
+    diskProbe = new DiskProbe(config, images, directories);
     this.network = network;
     this.localAdmin = localAdmin;
     this.config = config;
@@ -89,8 +93,7 @@ public final class AdminApis implements AutoCloseable {
       SuccessorLookup successors) {
     new ApiVersionsHandler(images, raft)
         .register(
-            new DiskProbe(config, images)
-                .wrapRegistry(ClientRecognition.recordHandshakes(registry)),
+            diskProbe.wrapRegistry(ClientRecognition.recordHandshakes(registry)),
             () -> getAdvertisedVersions(localVersions.get()),
             request -> clusterId.equals(request.clusterId()) && request.nodeId() == brokerId);
     var gate = new LiveBrokerGate(images);

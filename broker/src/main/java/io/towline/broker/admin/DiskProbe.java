@@ -1,14 +1,19 @@
 package io.towline.broker.admin;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.towline.broker.directory.DataDirectory;
+import io.towline.broker.directory.LogDirectories;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
 import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataImage;
 import io.towline.network.ApiRegistry;
 import io.towline.network.Exchange;
+import io.towline.protocol.ApiException;
+import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
 import io.towline.protocol.Uuid;
@@ -17,6 +22,7 @@ import io.towline.storage.MetaProperties;
 import io.towline.storage.disk.Disk;
 import io.towline.storage.disk.DiskFile;
 import io.towline.storage.disk.LocalDisk;
+import io.towline.storage.space.SpaceUse;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -32,8 +38,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Tells {@code safe-to-stop} whether this broker's disks complete a write, which nothing else shows
- * while the broker is idle. A probe changes no state of the broker. Thread-safe.
+ * Tells {@code safe-to-stop} whether this broker's disks admit producers and complete a write,
+ * which nothing else shows while the broker is idle. A probe changes no state of the broker.
+ * Thread-safe.
  */
 public final class DiskProbe {
   private static final Logger LOG = LoggerFactory.getLogger(DiskProbe.class);
@@ -48,6 +55,7 @@ public final class DiskProbe {
 
   private final int brokerId;
   private final Supplier<MetadataImage> images;
+  private final LogDirectories logDirectories;
   private final Path metadataDirectory;
   private final Map<Path, Uuid> directoryIds = new HashMap<>();
 
@@ -61,7 +69,8 @@ public final class DiskProbe {
   @GuardedBy("this")
   private long startNanos = System.nanoTime() - MIN_INTERVAL_NANOS;
 
-  DiskProbe(Config config, Supplier<MetadataImage> images) {
+  DiskProbe(Config config, Supplier<MetadataImage> images, LogDirectories logDirectories) {
+    this.logDirectories = logDirectories;
     this.images = images;
     brokerId = config.get(NodeSettings.NODE_ID);
     metadataDirectory = NodeSettings.getMetadataDirectory(config);
@@ -125,8 +134,20 @@ public final class DiskProbe {
     return result;
   }
 
+  /** Such a directory cannot lead, and its followers pause once they have used half the reserve. */
+  private void requireSpace() {
+    for (DataDirectory directory : logDirectories.getOnline()) {
+      if (!requireNonNull(directory.store()).getSpace().allowsWrite(SpaceUse.PRODUCE)) {
+        throw new ApiException(
+            ErrorCode.NOT_ENOUGH_REPLICAS,
+            "%s has less free space than its reserve".formatted(directory.path()));
+      }
+    }
+  }
+
   /** Skips the directories that the controller knows as offline, whose replicas are in no ISR. */
   private void probeDirectories() {
+    requireSpace();
     Broker registration = images.get().getBroker(brokerId);
     List<Uuid> onlineIds = registration == null ? List.of() : registration.logDirs();
     var directories = new LinkedHashSet<>(List.of(metadataDirectory));

@@ -127,15 +127,22 @@ record OffsetHandlers(GroupRequests requests, Supplier<MetadataImage> images) {
                         refusedTopics.stream())
                     .toList(),
                 ErrorCode.NONE.code()),
-        refused ->
-            new OffsetFetchResponse.Group(
-                group.groupId(),
-                exchange.version() >= TOP_LEVEL_FETCH_ERROR_VERSION
-                    ? List.of()
-                    : requested.stream()
-                        .map(topic -> createFetchRefusal(topic, refused.error()))
-                        .toList(),
-                refused.error().code()));
+        refused -> {
+          ErrorCode error = convertFetchError(refused.error());
+          return new OffsetFetchResponse.Group(
+              group.groupId(),
+              exchange.version() >= TOP_LEVEL_FETCH_ERROR_VERSION
+                  ? List.of()
+                  : requested.stream().map(topic -> createFetchRefusal(topic, error)).toList(),
+              error.code());
+        });
+  }
+
+  /** Java consumers before 3.9 retry only two errors of a coordinator, and throw at the others. */
+  private static ErrorCode convertFetchError(ErrorCode error) {
+    return error.isRetriable() && error != ErrorCode.COORDINATOR_LOAD_IN_PROGRESS
+        ? ErrorCode.NOT_COORDINATOR
+        : error;
   }
 
   private static OffsetFetchResponse.Topic createFetchRefusal(

@@ -6,6 +6,7 @@ import io.towline.controller.operation.RequestContext;
 import io.towline.controller.operation.RequestHandler;
 import io.towline.controller.partition.LeaderElections;
 import io.towline.metadata.Broker;
+import io.towline.metadata.config.BalanceStore;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.acl.AclOperation;
@@ -43,6 +44,14 @@ public final class UnregisterBrokerHandler
       throw new ApiException(
           ErrorCode.BROKER_ID_NOT_REGISTERED,
           "Broker %d is not registered.".formatted(request.brokerId()));
+    }
+    // A topic can get a replica on a drained broker after the operator has seen it empty.
+    if (BalanceStore.listDrainedBrokerIds(changes.getImage()).contains(broker.id())
+        && !changes.getImage().getPartitionsOfBroker(broker.id()).isEmpty()) {
+      throw new ApiException(
+          ErrorCode.INVALID_REQUEST,
+          "Broker %1$d is being drained, and has replicas. Run 'towline broker remove %1$d' to move them first, or 'towline broker undrain %1$d' to unregister it with them."
+              .formatted(broker.id()));
     }
     changes.allowSplit();
     elections.removeFromIsrsAndElrs(changes, broker.id(), _ -> false);

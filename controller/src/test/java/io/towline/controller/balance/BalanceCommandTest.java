@@ -142,6 +142,18 @@ class BalanceCommandTest {
   }
 
   @Test
+  void drainedBrokerStaysRegisteredWhileItHasAReplica() {
+    runCommand(new BalanceCommand.Drain(List.of(5)));
+    cluster.controller.createTopic("late", 0, 1, 2, 3, 4, 5);
+
+    assertThat(cluster.controller.call(new UnregisterBrokerRequest(5)).errorMessage())
+        .contains("Broker 5 is being drained", "towline broker undrain 5");
+
+    runCommand(new BalanceCommand.Undrain(List.of(5)));
+    assertThat(cluster.controller.call(new UnregisterBrokerRequest(5)).errorCode()).isZero();
+  }
+
+  @Test
   void cancelEndsFactorChangeAboveBrokerCount() {
     cluster.killBrokers(5);
     runCommand(new BalanceCommand.SetReplicationFactor("events", 6));

@@ -135,6 +135,9 @@ public final class BrokerCommands {
             .send(
                 quorum.describeQuorum().leader().address(), new UnregisterBrokerRequest(brokerId));
     ErrorCode error = ErrorCode.forCode(response.errorCode());
+    if (error == ErrorCode.INVALID_REQUEST) {
+      throw new CommandException(String.valueOf(response.errorMessage()));
+    }
     // An attempt whose response was lost may have succeeded.
     if (error != ErrorCode.BROKER_ID_NOT_REGISTERED) {
       RequestException.requireSuccess(

@@ -1,8 +1,13 @@
 package io.towline.server.inspect;
 
+import io.towline.config.Config;
+import io.towline.config.NodeSettings;
+import io.towline.storage.StorageSettings;
+import io.towline.storage.space.SpaceStatus;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -18,14 +23,28 @@ final class DiskChecks {
 
   private DiskChecks() {}
 
-  static void checkSpace(Path directory, Findings findings) throws IOException {
-    long freeBytes = Files.getFileStore(directory).getUsableSpace();
+  static void checkSpace(Config config, Path directory, Findings findings) throws IOException {
+    FileStore volume = Files.getFileStore(directory);
+    long freeBytes = volume.getUsableSpace();
+    SpaceStatus status =
+        SpaceStatus.createInitial(
+            config.get(StorageSettings.RESERVE_BYTES), volume.getTotalSpace(), freeBytes);
+    boolean hasPartitions =
+        config.get(NodeSettings.PROCESS_ROLES).contains(NodeSettings.Role.BROKER)
+            && NodeSettings.getLogDirectories(config).contains(directory);
     String text = "%s has %,d MiB free".formatted(directory, freeBytes / MIB);
-    if (freeBytes < MIN_FREE_BYTES) {
+    String reserveText =
+        "%s, and a Towline broker refuses producers below %,d MiB; free space or lower %s"
+            .formatted(text, status.reserveBytes() / MIB, StorageSettings.RESERVE_BYTES.name());
+    if (hasPartitions && status.level() == SpaceStatus.Level.FULL) {
+      findings.reportFailure(reserveText);
+    } else if (freeBytes < MIN_FREE_BYTES) {
       findings.reportFailure(
           text
               + "; free at least %,d MiB for a segment and snapshots"
                   .formatted(MIN_FREE_BYTES / MIB));
+    } else if (hasPartitions && status.level() == SpaceStatus.Level.LOW) {
+      findings.reportWarning(reserveText);
     } else {
       findings.reportSuccess(text);
     }

@@ -70,7 +70,7 @@ public final class PreflightCommand implements Callable<Integer> {
                 ConversionCheck.findUnexplainedGaps(config, image)
                     .forEach(findings::reportFailure));
         for (Path directory : NodeSettings.getAllDirectories(config)) {
-          findings.runCheck("disk space", () -> DiskChecks.checkSpace(directory, findings));
+          findings.runCheck("disk space", () -> DiskChecks.checkSpace(config, directory, findings));
           findings.runCheck("disk latency", () -> DiskChecks.measureSync(directory, findings));
         }
       }

@@ -210,7 +210,7 @@ public final class SafeToStopCommand implements Callable<Integer> {
       throw unreachableIds.isEmpty()
           ? e
           : new RequestException(
-              "%s No advertised listener of brokers %s responds to this host, or their disks complete no write. If a listener requires SASL or a client certificate, pass a broker's file as --config."
+              "%s No advertised listener of brokers %s responds to this host, or their disks complete no write or are below their reserve of free space; their logs say which. If a listener requires SASL or a client certificate, pass a broker's file as --config."
                   .formatted(e.getMessage(), unreachableIds));
     }
   }

@@ -33,6 +33,13 @@ public record SpaceStatus(long totalBytes, long freeBytes, long reserveBytes, Le
         : Math.min(configuredBytes, totalBytes);
   }
 
+  /** Returns the status with which a broker would start on such a file system. */
+  public static SpaceStatus createInitial(
+      long configuredReserveBytes, long totalBytes, long freeBytes) {
+    return UNKNOWN.createNext(
+        totalBytes, freeBytes, computeReserveBytes(configuredReserveBytes, totalBytes));
+  }
+
   /** Returns the status that follows this one after a measurement. */
   SpaceStatus createNext(long nextTotalBytes, long nextFreeBytes, long nextReserveBytes) {
     long lowBytes =

@@ -6,10 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.towline.coordinator.GroupCoordinator;
 import io.towline.coordinator.transaction.TransactionCoordinator;
 import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Uuid;
 import io.towline.protocol.message.client.MetadataRequestBuilder;
 import io.towline.protocol.message.common.ApiVersionsRequestBuilder;
 import io.towline.protocol.message.group.FindCoordinatorRequest;
 import io.towline.protocol.message.group.ListGroupsRequest;
+import io.towline.protocol.message.group.OffsetCommitRequest;
+import io.towline.protocol.message.group.OffsetFetchRequestBuilder;
 import io.towline.protocol.message.transaction.AddOffsetsToTxnRequest;
 import io.towline.protocol.message.transaction.ListTransactionsRequestBuilder;
 import io.towline.testkit.AdminOperations;
@@ -21,6 +24,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -343,6 +347,51 @@ class GroupReadTest {
       for (Node broker : cluster.getBrokers().stream().filter(Node::isStarted).toList()) {
         assertThat(broker.readLog()).doesNotContain("Reloading the coordinator");
       }
+    }
+  }
+
+  /** Java consumers before 3.9 throw from {@code poll} at COORDINATOR_NOT_AVAILABLE. */
+  @Test
+  void refusesAnOffsetFetchBehindAFailedCommitWithAnErrorThatEveryConsumerRetries()
+      throws Exception {
+    try (Cluster cluster =
+        describeCluster()
+            .disableBrokerTimeouts()
+            .setProperty("offsets.commit.timeout.ms", "1000")
+            .setProperty("min.insync.replicas", "3")
+            .start()) {
+      String groupId = createGroups(cluster).getFirst();
+      Node coordinator = new GroupFixture(cluster, groupId).findCoordinator();
+      var partitions = List.of(new OffsetCommitRequest.Partition(0, 8, -1, ""));
+      var commit =
+          new OffsetCommitRequest(
+              groupId,
+              -1,
+              "",
+              null,
+              -1,
+              List.of(new OffsetCommitRequest.Topic(PARTITION.topic(), Uuid.ZERO, partitions)));
+      var fetch = new OffsetFetchRequestBuilder().setGroupId(groupId).setTopics(null).build();
+      var errors = new HashSet<ErrorCode>();
+      Node follower = cluster.getNode(coordinator.getId() == 101 ? 102 : 101);
+      try (var committer = new WireConnection(coordinator);
+          var reader = new WireConnection(coordinator);
+          ExecutorService executor = Executors.newSingleThreadExecutor()) {
+        follower.pause();
+        var failedCommit = executor.submit(() -> committer.send(commit, 8));
+        do {
+          errors.add(ErrorCode.forCode(reader.send(fetch, 7).errorCode()));
+          Thread.sleep(10);
+        } while (!failedCommit.isDone());
+        assertThat(failedCommit.get().topics().getFirst().partitions().getFirst().errorCode())
+            .isNotZero();
+      } finally {
+        follower.resume();
+      }
+
+      assertThat(errors)
+          .isSubsetOf(
+              ErrorCode.NONE, ErrorCode.NOT_COORDINATOR, ErrorCode.COORDINATOR_LOAD_IN_PROGRESS);
     }
   }
 

@@ -58,6 +58,39 @@ class SafeToStopTest {
   }
 
   @Test
+  void brokerBelowItsReserveFailsPreflightAndDoesNotCount() throws Exception {
+    try (Cluster cluster =
+        new ClusterBuilder(directory)
+            .addControllers(1, Distribution.TOWLINE)
+            .addBrokers(2, Distribution.TOWLINE)
+            .start()) {
+      var topic =
+          new TopicFixture(
+              cluster,
+              new NewTopic("orders", 1, (short) 2).configs(Map.of("min.insync.replicas", "1")));
+      topic.waitForIsrSize(2);
+      cluster.waitUntil("exit status 0", () -> runSafeToStop(cluster).exitStatus() == 0);
+      Node peer = cluster.getNode(102);
+      // The directory is below this reserve, but above the half at which its followers pause.
+      long reserveBytes = Files.getFileStore(directory).getUsableSpace() / 2 * 3;
+      peer.setProperty("towline.log.reserve.bytes", Long.toString(reserveBytes));
+
+      ChildProcess.Result preflight =
+          ChildProcess.run(
+              Distribution.TOWLINE.createCommand("preflight", peer.getConfigFile().toString()),
+              directory);
+      assertThat(preflight.exitStatus()).isOne();
+      assertThat(preflight.output()).contains("refuses producers below");
+
+      peer.swap(Distribution.TOWLINE);
+      cluster.waitUntilServing();
+      topic.waitForIsrSize(2);
+      assertThat(runSafeToStop(cluster).exitStatus()).isOne();
+      cluster.waitForLogText(peer, "has less free space than its reserve");
+    }
+  }
+
+  @Test
   void saslListenerProbesItsDisksOnlyAfterAuthentication() throws Exception {
     try (Cluster cluster =
         new ClusterBuilder(directory)
