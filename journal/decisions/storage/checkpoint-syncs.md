@@ -22,8 +22,17 @@ Linux 5.8 or later. Its descriptor stays open, so that no error is missed.
 
 Linux 5.8 was a wrong guess at the minimum. It reports the errors of file write-back, but still ignores the result of the file system's `sync_fs`, which commits the
 journal and flushes the device ([the kernel's list, December 2020](http://lkml.iu.edu/hypermail/linux/kernel/2012.2/00910.html)).
-[OpenZFS works around that](https://github.com/openzfs/zfs/pull/17420) below 5.17, which is now the documented minimum. No older kernel was run. A node does not check the
-version, because a version does not show what a distribution has backported.
+[OpenZFS works around that](https://github.com/openzfs/zfs/pull/17420) below 5.17. A version does not show what a distribution has backported, so all kernels take one path
+([D-305](../../bugs/storage/D-305-hidden-flush-error.md)):
+
+| Option | Verdict |
+|---|---|
+| Require 5.17 in the documents | Release 0.4.0. Nothing enforced it |
+| Sync each file | 1,200 to 6,000 flushes for each checkpoint, as above |
+| Rewrite and sync a probe file after `syncfs` | It needs a block and an inode, which a full volume lacks at start-up |
+| Set the directory's time, and `fsync` it after `syncfs` | Chosen. It forces a journal commit and a flush whose result is reported, and fails on a journal that an earlier commit has aborted |
+
+No kernel below 5.17 was run. Below 5.8, `syncfs` also hides the errors of file write-back, which this does not report.
 
 In the same change the write-ahead log is extended ahead of its commits, so that a sync writes no
 inode. The two were not measured separately.

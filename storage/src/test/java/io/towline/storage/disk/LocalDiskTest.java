@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -34,6 +35,28 @@ class LocalDiskTest {
     assertThat(disk.isDirectory(file)).isFalse();
     assertThat(disk.exists(directory.resolve("absent"))).isFalse();
     assertThat(disk.exists(file.resolve("child"))).isFalse();
+  }
+
+  @Test
+  void commitsAChangeOfTheDirectoryAfterSyncingItsVolume() throws IOException {
+    disk.setModifiedTimeMs(directory, 0);
+    try (Volume volume = disk.openVolume(directory)) {
+      volume.sync();
+    }
+    assertThat(disk.getModifiedTimeMs(directory)).isPositive();
+  }
+
+  /** On a FIFO {@code syncfs} succeeds and {@code fsync} fails, as after a hidden flush error. */
+  @Test
+  void failsAVolumeWhoseErrorOnlyFsyncReports() throws Exception {
+    Path fifo = directory.resolve("fifo");
+    assertThat(new ProcessBuilder("mkfifo", fifo.toString()).start().waitFor()).isZero();
+    // Without a writer, opening the volume would block.
+    try (var _ = new RandomAccessFile(fifo.toFile(), "rw");
+        Volume volume = disk.openVolume(fifo)) {
+      assertThatThrownBy(volume::sync).hasMessageStartingWith("fsync of");
+      assertThatThrownBy(volume::sync).hasMessageContaining("has failed");
+    }
   }
 
   /** The sizes lie around a block, the least size of a direct write, and the gather buffer. */
