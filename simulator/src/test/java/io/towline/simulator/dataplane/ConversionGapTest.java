@@ -8,6 +8,7 @@ import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchRequestBuilder;
 import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.record.RecordBatch;
+import io.towline.protocol.record.RecordBatchBuilder;
 import io.towline.storage.batch.EmptyBatches;
 import io.towline.storage.batch.FillerBatches;
 import io.towline.storage.disk.ChecksummedFile;
@@ -153,6 +154,33 @@ class ConversionGapTest {
 
     assertThat(transactions.readCommitted(0))
         .isEqualTo(commits ? List.of("first", "later") : List.of("later"));
+  }
+
+  /** Neither the time index nor the producer snapshot shows that a power loss has cut a marker. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesAnUnsyncedGapOnlyIfItEndedAnOpenTransaction(boolean endsTransaction)
+      throws IOException {
+    transactions.writeRecord(1, 0, 0, "open");
+    long laterTimestamp = broker.getScheduler().getWallClockMs() + 60_000;
+    cluster.writeAndCommit(
+        new RecordBatchBuilder().append(laterTimestamp, null, UTF_8.encode("ahead")).build(0, -1));
+    crashWithGap(() -> {
+      if (endsTransaction) {
+        transactions.abortTransaction(1, 0);
+      } else {
+        cluster.writeAndCommit("compacted");
+      }
+    });
+    List<String> gaps = StockFiles.findGaps(broker, /* isCompacted= */ true);
+
+    if (endsTransaction) {
+      assertThat(gaps).singleElement().asString().contains("the outcome of a transaction");
+      fetchPartitionAgain();
+      assertThat(transactions.readCommitted(0)).containsExactly("ahead", "kept", "later");
+    } else {
+      assertThat(gaps).isEmpty();
+    }
   }
 
   @Test
