@@ -238,7 +238,7 @@ public final class ReplicaMoves {
     }
     // The copy may outlast its source, and must not start at its first local record then.
     move.target.copyRemotePrefix(move.source);
-    move.target.appendCopy(startOffset, batches);
+    move.target.appendCopy(move.source, startOffset, batches);
     boolean isCaughtUp = !batches.hasRemaining() || target.getEndOffset() >= maxOffset;
     Progress progress =
         isCaughtUp && previous.caughtUp == null

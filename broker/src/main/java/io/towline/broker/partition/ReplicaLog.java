@@ -127,10 +127,10 @@ public final class ReplicaLog {
   }
 
   /**
-   * Extends this copy by {@code batches}, which were read after its end from a source that starts
-   * at {@code startOffset}.
+   * Extends this copy by {@code batches}, which were read after its end from one segment of {@code
+   * source}, when that started at {@code startOffset}.
    */
-  public void appendCopy(long startOffset, ByteBuffer batches) {
+  public void appendCopy(ReplicaLog source, long startOffset, ByteBuffer batches) {
     long baseOffset =
         batches.hasRemaining() ? RecordBatch.wrap(batches).baseOffset() : Long.MAX_VALUE;
     long firstOffset = Math.min(startOffset, baseOffset);
@@ -139,6 +139,10 @@ public final class ReplicaLog {
       log.restartAt(firstOffset);
     }
     if (batches.hasRemaining()) {
+      // Retention deletes whole segments, and the copy has no limits of its own yet.
+      if (source.log.startsSegment(log.getEndOffset())) {
+        log.roll();
+      }
       log.append(batches);
     }
   }
@@ -166,7 +170,10 @@ public final class ReplicaLog {
     long startOffset = source.log.getStartOffset();
     copyRemotePrefix(source);
     deletePrefix(startOffset, source.encodeStateBefore(startOffset));
-    appendCopy(startOffset, tail);
+    appendCopy(source, startOffset, tail);
+    if (source.log.startsSegment(endOffset)) {
+      log.roll();
+    }
     // The first batch of the tail can start below startOffset.
     log.deletePrefix(startOffset);
     log.setHighWatermark(source.log.getHighWatermark());

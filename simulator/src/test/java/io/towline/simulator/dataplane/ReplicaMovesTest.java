@@ -11,6 +11,7 @@ import io.towline.protocol.ErrorCode;
 import io.towline.protocol.metadata.RemoveTopicRecord;
 import io.towline.simulator.disk.MemoryDisk;
 import io.towline.storage.log.PartitionLog;
+import io.towline.storage.segment.Segment;
 import io.towline.storage.store.LogStore;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -35,6 +36,21 @@ class ReplicaMovesTest {
     failDirectory(1);
     assertThat(cluster.writeAndCommit("c")).isEqualTo(2);
     assertThat(cluster.getPartition().getDirectory(1)).isEqualTo(broker.getDirectoryId(0));
+  }
+
+  @Test
+  void keepsTheSegmentBoundariesOfItsSource() {
+    for (String value : List.of("c", "d", "e")) {
+      broker.getReplica(0).getLog().roll();
+      cluster.writeAndCommit(value);
+    }
+    broker.startMove(1);
+    cluster.runFor(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
+
+    assertThat(broker.getReplica(0).getStore()).isSameAs(getStore(1));
+    assertThat(broker.getReplica(0).getLog().getSegments().copySegments())
+        .map(Segment::getBaseOffset)
+        .containsExactly(0L, 2L, 3L, 4L);
   }
 
   @Test

@@ -209,6 +209,10 @@ public sealed class Log implements Closeable permits PartitionLog {
     }
   }
 
+  public final synchronized boolean startsSegment(long offset) {
+    return segments.find(offset).getBaseOffset() == offset;
+  }
+
   /** Starts a new segment, unless the last one is empty. */
   public final synchronized void roll() {
     segments.roll();
