@@ -12,6 +12,7 @@ import io.towline.storage.compaction.CleanupGuard;
 import io.towline.storage.disk.Disk;
 import io.towline.storage.log.LogPolicy;
 import io.towline.storage.log.PartitionLog;
+import io.towline.storage.segment.DirectoryNames;
 import io.towline.storage.store.LogStore;
 import io.towline.storage.store.StoreConfig;
 import io.towline.storage.witness.WitnessLocation;
@@ -56,6 +57,20 @@ class LogStoreCrashTest {
         throw new AssertionError("seed=" + seed, e);
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, Integer.MAX_VALUE})
+  void leavesNoStrayIfACrashFollowsTheFirstWriteOfALog(int bypassBytes) throws IOException {
+    LogStore store = open(disk, bypassBytes);
+    PartitionLog log = store.create(TOPIC_ID, "events", 0);
+    store.commit();
+    log.append(new RecordBatchBuilder().append(0, null, ByteBuffer.allocate(100)).build(0, 0));
+    log.shrinkCache(0);
+    disk.killProcess();
+
+    assertThat(open(disk, bypassBytes).getDamage()).isEmpty();
+    assertThat(disk.list(DIRECTORY)).noneMatch(DirectoryNames::isStray);
   }
 
   @Test

@@ -420,6 +420,10 @@ public final class PartitionLog extends Log {
         transientVersion = version;
       }
       durability.updateBypassing(owner, 0);
+      if (durability.isBypassing() && wasEmptyAtFlush() && version == flushed.version() + 1) {
+        // This entry removes nothing. It tells a recovery that the segment may hold any bytes.
+        addWalEntry(new WalEntry.Remove(identity.logId(), flushed, false), null);
+      }
       if (durability.isBypassing() && writeMode == WriteMode.CATCH_UP) {
         owner.scheduleCatchUpFlush(this, batches.remaining());
       } else if (durability.isBypassing()) {
@@ -493,8 +497,9 @@ public final class PartitionLog extends Log {
   @Override
   void beforeWrite(boolean removes) throws IOException {
     WriteAheadLog log = wal;
-    // Recovery takes a directory without a durable Create entry for an operator's copy.
-    if (log != null && (removes || !isCreationDurable)) {
+    // Recovery takes a directory without a durable Create entry for an operator's copy, and
+    // likewise the records of an empty log without any entry.
+    if (log != null && (removes || !isCreationDurable || lacksFirstEntry())) {
       log.commit();
     }
     if (log != null) {
@@ -544,6 +549,17 @@ public final class PartitionLog extends Log {
       write.segment().markSyncedUpTo(write.endPosition());
     }
     return intact;
+  }
+
+  private boolean wasEmptyAtFlush() {
+    return flushed.startOffset() == flushed.endOffset();
+  }
+
+  /** Whether the log has changed since it was empty, and no entry about that is durable yet. */
+  private synchronized boolean lacksFirstEntry() {
+    return wasEmptyAtFlush()
+        && version > flushed.version()
+        && durability.getDurableVersion() <= flushed.version();
   }
 
   private void reportCachedBytes(long cachedBytes) {
