@@ -17,6 +17,7 @@ import io.towline.protocol.record.Compression;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.CorruptLogException;
 import io.towline.storage.batch.AbortedTransactions;
+import io.towline.storage.batch.Batches;
 import io.towline.storage.batch.EmptyBatches;
 import io.towline.storage.log.BatchCursor;
 import io.towline.storage.log.PartitionLog;
@@ -39,6 +40,9 @@ public final class ResponseReader {
   private static final Logger LOG = LoggerFactory.getLogger(ResponseReader.class);
   private static final int FIRST_ZSTD_VERSION = 10;
   private static final int LAST_KAFKA_GO_VERSION = 10;
+
+  /** Stock appends a response to one segment, whose offsets must fit in 32 bits with a sign. */
+  private static final long MAX_STOCK_OFFSET_COUNT = Integer.MAX_VALUE;
 
   /** Below this size, a copy costs less than a system call of its own. */
   private static final int MIN_FILE_REGION_BYTES = 64 << 10;
@@ -215,6 +219,9 @@ public final class ResponseReader {
         if (records.sizeBytes() == 0) {
           records = mayBlock ? readFillerRun(log, offset, maxOffset, maxBytes) : null;
         }
+      }
+      if (records != null && isStockFollower && maxOffset - offset > MAX_STOCK_OFFSET_COUNT) {
+        records = Batches.limitOffsetCount(records, MAX_STOCK_OFFSET_COUNT);
       }
       boolean omitsEmptyBatches = isConsumer && (mayBlock || log.getPolicy().compacts());
       if (records != null && omitsEmptyBatches && EmptyBatches.hasOnlyEmptyBatches(records)) {

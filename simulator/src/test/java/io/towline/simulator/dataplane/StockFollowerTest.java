@@ -372,6 +372,26 @@ class StockFollowerTest {
     assertThat(fetchEndOffsets(1)).containsExactly(3L);
   }
 
+  @Test
+  void endsAResponseBeforeItsOffsetsOverflowAStockSegment() throws IOException {
+    PartitionLog log = leadWithoutFollower();
+    long distantOffset = 3L << 30;
+    // An earlier release has merged these batches into one segment.
+    ByteBuffer batches = ByteBuffer.allocate(1_000);
+    for (long offset : new long[] {0, distantOffset}) {
+      RecordBatch batch = RecordBatch.wrap(Batches.createBatch("value"));
+      batch.setBaseOffset(offset);
+      batch.setLeaderEpoch(leader.getReplica(0).getLeaderEpoch());
+      batches.put(batch.toBuffer());
+    }
+    log.append(batches.flip());
+    log.flushSegments();
+    log.shrinkCache(0);
+
+    assertThat(fetchEndOffsets(0)).containsExactly(1L);
+    assertThat(fetchEndOffsets(1)).containsExactly(distantOffset + 1);
+  }
+
   private List<Long> fetchEndOffsets(long offset) {
     return RecordBatch.split(fetchAsFollower(offset).records().toBuffer()).stream()
         .map(RecordBatch::endOffset)

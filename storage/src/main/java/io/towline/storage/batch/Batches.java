@@ -20,6 +20,20 @@ public final class Batches {
         : List.of(records.toBuffer());
   }
 
+  /**
+   * Returns the first batch of {@code records}, and those after it that end within {@code
+   * maxOffsetCount} of its base offset.
+   */
+  public static Records limitOffsetCount(Records records, long maxOffsetCount) {
+    ByteBuffer bytes = records.toBuffer().slice();
+    if (!bytes.hasRemaining()) {
+      return records;
+    }
+    long maxOffset = getBaseOffset(bytes, 0) + maxOffsetCount;
+    int end = skipBatches(bytes, getSize(bytes, 0), maxOffset, Integer.MAX_VALUE);
+    return end == bytes.limit() ? records : new Records.Memory(bytes.slice(0, end));
+  }
+
   public static long getBaseOffset(ByteBuffer bytes, int index) {
     return bytes.getLong(index);
   }

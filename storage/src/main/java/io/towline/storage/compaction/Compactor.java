@@ -226,6 +226,8 @@ public final class Compactor {
       runBytes += segment.getSizeBytes();
       if (runs.isEmpty()
           || runBytes > policy.segmentBytes()
+          || segment.getEndOffset() - runs.getLast().getFirst().getBaseOffset()
+              > Segment.MAX_OFFSET_COUNT
           || delaysRetention(runs.getLast(), segment)) {
         runs.add(new ArrayList<>());
         runBytes = segment.getSizeBytes();

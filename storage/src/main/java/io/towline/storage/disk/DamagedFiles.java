@@ -5,7 +5,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 
-/** Saves what remains of a file in which a read has failed. */
+/** Copies a file that may be damaged. */
 public final class DamagedFiles {
   private static final int CHUNK_BYTES = 1 << 20;
   private static final int BLOCK_BYTES = 4 << 10;
@@ -13,21 +13,23 @@ public final class DamagedFiles {
   private DamagedFiles() {}
 
   /**
-   * Durably copies {@code source} to {@code target}, with zeros for its unreadable blocks. It does
-   * nothing if {@code source} is missing.
+   * Durably copies at most {@code maxBytes} of {@code source} to {@code target}, with zeros for
+   * unreadable blocks. Returns false if {@code source} is missing.
    */
-  public static void copyReadableBlocks(Disk disk, Path source, Path target) throws IOException {
+  public static boolean copyReadableBlocks(Disk disk, Path source, Path target, int maxBytes)
+      throws IOException {
     DiskFile input;
     try {
       input = disk.openForRead(source);
     } catch (NoSuchFileException _) {
-      return;
+      return false;
     }
     try (input;
         DiskFile output = disk.openForWrite(target)) {
-      copyRange(input, output, 0, input.getSize(), CHUNK_BYTES);
+      copyRange(input, output, 0, Math.min(maxBytes, input.getSize()), CHUNK_BYTES);
       output.sync();
     }
+    return true;
   }
 
   private static void copyRange(

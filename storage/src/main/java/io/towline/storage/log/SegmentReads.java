@@ -120,6 +120,7 @@ final class SegmentReads {
           log,
           batches,
           new VerifiedRead.Source(
+              plan.segment,
               lease.retain(),
               end.position() - batches.remaining(),
               end.offset(),

@@ -79,7 +79,7 @@ public final class QuarantineWriter {
   void saveDamagedFile(Path path) throws IOException {
     if (disk.exists(path)) {
       Path target = createPath(path.getFileName().toString());
-      DamagedFiles.copyReadableBlocks(disk, path, target);
+      DamagedFiles.copyReadableBlocks(disk, path, target, Integer.MAX_VALUE);
       disk.syncDirectory(Disk.getParent(target));
     }
   }

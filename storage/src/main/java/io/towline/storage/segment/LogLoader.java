@@ -24,12 +24,12 @@ public final class LogLoader {
 
   /**
    * Stock's derived files would go stale under Towline, and stock rebuilds those that are absent.
-   * The rest remain from an interrupted deletion or compaction.
+   * The rest remain from an interrupted deletion, compaction or truncation.
    */
   private static final Pattern OBSOLETE_NAME =
       Pattern.compile(
           "leader-epoch-checkpoint|\\d{20}\\.((index|timeindex|txnindex|snapshot)(\\.\\w+)?"
-              + "|log\\.(deleted|cleaned))");
+              + "|log\\.(deleted|cleaned|truncated))");
 
   /** Closes a gap between two segments of a log that stock wrote. */
   public interface GapFiller {

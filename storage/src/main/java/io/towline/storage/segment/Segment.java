@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * it, except for the fields that {@link SegmentWriter} owns.
  */
 public final class Segment {
+  /** Stock stores offsets relative to their segment's base offset, in 32 bits with a sign. */
+  public static final long MAX_OFFSET_COUNT = 1L << 31;
+
   static final String SUFFIX = ".log";
   static final int NO_TRUNCATION = Integer.MAX_VALUE;
   static final int OFFSET_DIGIT_COUNT = 20;
@@ -51,6 +54,9 @@ public final class Segment {
 
   /** Owned by the writer: where the recovered bytes begin that no sync is known to cover. */
   int unverifiedPosition = NO_TRUNCATION;
+
+  /** The kernel may still be sending the file's pages below this position. */
+  volatile int sentEndPosition;
 
   /** Where recent file reads ended, since sequential readers continue there. */
   private final @Nullable Boundary[] readHints = new Boundary[READ_HINT_COUNT];
@@ -184,6 +190,10 @@ public final class Segment {
       firstCheckTimeMs = nowMs;
     }
     return firstCheckTimeMs;
+  }
+
+  public void markSentUpTo(int endPosition) {
+    sentEndPosition = Math.max(sentEndPosition, endPosition);
   }
 
   public void addReadHint(Boundary boundary) {

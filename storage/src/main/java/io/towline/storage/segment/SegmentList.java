@@ -113,6 +113,8 @@ public final class SegmentList {
     EpochCache newEpochs = validate(batches);
     Segment last = getLast();
     if ((long) last.sizeBytes + batches.remaining() > segmentBytes
+        || Batches.getEndOffset(batches, batches.position()) - last.baseOffset
+            > Segment.MAX_OFFSET_COUNT
         || (last.firstTimestamp >= 0
             && Batches.getMaxTimestamp(batches, batches.position()) - last.firstTimestamp
                 > segmentMs)) {

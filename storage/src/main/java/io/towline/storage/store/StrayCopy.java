@@ -176,7 +176,8 @@ public final class StrayCopy {
       lacksSpace = !space.tryAllocate(SpaceUse.REPLICATION, segmentBytes);
       if (!lacksSpace) {
         Path path = segment.getPath();
-        DamagedFiles.copyReadableBlocks(disk, path, stray.resolve(path.getFileName()));
+        DamagedFiles.copyReadableBlocks(
+            disk, path, stray.resolve(path.getFileName()), segmentBytes);
       }
     }
     return segmentEndOffset;

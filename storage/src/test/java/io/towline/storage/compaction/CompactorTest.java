@@ -22,6 +22,7 @@ import io.towline.storage.store.LogStore;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -423,6 +424,20 @@ class CompactorTest {
     assertThat(TestLogs.listNames(root.resolve("data/table-0.1-stray")))
         .contains("00000000000000000000.log")
         .noneMatch(name -> name.endsWith(".cleaned"));
+  }
+
+  @Test
+  void formsNoSegmentWhoseOffsetsStockCannotIndex() throws IOException {
+    createLog(1 << 20, 0, Long.MAX_VALUE);
+    for (long offset = 0; offset < 4L << 30; offset += 1L << 30) {
+      log.append(new RecordBatchBuilder().append(0, ByteBuffer.allocate(1), null).build(offset, 0));
+    }
+    sealSegments();
+    store.compact(0);
+
+    assertThat(log.getCompaction().cleanOffset()).isEqualTo(log.getEndOffset());
+    assertThat(log.getSegments().copySegments())
+        .allMatch(segment -> segment.getEndOffset() - segment.getBaseOffset() <= 1L << 31);
   }
 
   private void createLog(long bufferBytes, long minLagMs, long maxLagMs) throws IOException {

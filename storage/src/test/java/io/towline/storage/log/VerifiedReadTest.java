@@ -64,6 +64,28 @@ class VerifiedReadTest {
     }
   }
 
+  /** A socket keeps the pages that {@code sendfile} has passed to it, as this lease does. */
+  @Test
+  void keepsTheBytesOfALeasedRegionThroughATruncation() throws IOException {
+    try (LogStore store = TestLogs.openStore(root, 1);
+        var read = openRead(store.getLogs().getFirst())) {
+      FileLease lease = requireNonNull(read.leaseRegion(10));
+      PartitionLog log = store.getLogs().getFirst();
+      log.truncate(4);
+      for (int count = 0; count < 3; count++) {
+        TestLogs.append(log, count, "b=" + count);
+      }
+      store.checkpoint();
+
+      assertThat(lease.region().toBuffer()).isEqualTo(read.getBatches());
+      lease.release();
+    }
+    try (LogStore store = TestLogs.openStore(root, 1)) {
+      assertThat(TestLogs.readRecords(store.getLogs().getFirst()))
+          .containsExactly("0:a=0", "1:a=1", "2:a=2", "3:a=3", "4:b=0", "5:b=1", "6:b=2");
+    }
+  }
+
   // journal/bugs/storage/D-161-unread-response-holds-deleted-segment.md
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
