@@ -287,6 +287,14 @@ final class CommittedOffsets {
     }
   }
 
+  /** Deletes a stored offset, unless that would cancel the value of an open transaction. */
+  void deleteUnloaded(OffsetKey key) {
+    if (!pending.getKeys().contains(key)) {
+      context.getHost().flushIfFull();
+      context.write(RecordType.OFFSET, key, null);
+    }
+  }
+
   void deleteAll(String groupId) {
     List.copyOf(getOffsets(groupId).keySet()).forEach(this::delete);
     listPendingKeys(groupId).forEach(this::delete);

@@ -5,8 +5,8 @@ import io.towline.coordinator.consumer.ClassicAdapter;
 import io.towline.coordinator.consumer.ClassicConversion;
 import io.towline.coordinator.consumer.ConsumerGroup;
 import io.towline.coordinator.consumer.ConsumerGroupLoader;
+import io.towline.coordinator.consumer.ConsumerHeartbeatOrder;
 import io.towline.coordinator.consumer.ConsumerHeartbeats;
-import io.towline.coordinator.consumer.HeartbeatOrder;
 import io.towline.coordinator.consumer.RegainedPartitions;
 import io.towline.coordinator.record.LatestRecords;
 import io.towline.coordinator.record.RecordType;
@@ -43,7 +43,7 @@ public final class ConsumerGroups {
   private final ShardContext context;
   private final Map<String, Group> groups;
   private final RegainedPartitions regainedPartitions;
-  private final HeartbeatOrder heartbeatOrder;
+  private final ConsumerHeartbeatOrder heartbeatOrder;
 
   /** Restores its groups into {@code groups}, which has the shard's groups of every type. */
   ConsumerGroups(
@@ -54,7 +54,7 @@ public final class ConsumerGroups {
     this.context = context;
     this.groups = groups;
     this.regainedPartitions = regainedPartitions;
-    heartbeatOrder = new HeartbeatOrder(context.getHost().getRequestOrder().getLoadStartMs());
+    heartbeatOrder = new ConsumerHeartbeatOrder(context);
     records.forEach(
         RecordType.CLASSIC_GROUP,
         (key, value) -> groups.put(key.groupId(), new ClassicGroup(context, key.groupId(), value)));
@@ -162,7 +162,7 @@ public final class ConsumerGroups {
     if (request.memberEpoch() != ConsumerGroupHeartbeatRequest.JOIN_EPOCH) {
       // An expired member must rejoin, and GROUP_ID_NOT_FOUND is fatal unless it is leaving.
       throw new ApiException(
-          group != null && request.memberEpoch() > ConsumerGroupHeartbeatRequest.JOIN_EPOCH
+          request.memberEpoch() > ConsumerGroupHeartbeatRequest.JOIN_EPOCH
               ? ErrorCode.UNKNOWN_MEMBER_ID
               : ErrorCode.GROUP_ID_NOT_FOUND,
           "Consumer group %s not found.".formatted(request.groupId()));

@@ -6,6 +6,7 @@ import io.towline.coordinator.shard.Coordinator;
 import io.towline.coordinator.shard.CoordinatorEnvironment;
 import io.towline.coordinator.shard.GroupSettings;
 import io.towline.coordinator.shard.MetadataCatchUp;
+import io.towline.coordinator.share.ShareCallBudget;
 import io.towline.coordinator.share.ShareStateStore;
 import io.towline.metadata.MetadataChanges;
 import io.towline.metadata.MetadataImage;
@@ -30,9 +31,11 @@ public final class GroupCoordinator extends Coordinator<GroupShard> {
       MetadataCatchUp.OffsetQuery offsetQuery,
       MemoryPool pool,
       ShareStateStore shareStates) {
+    var shareBudget = new ShareCallBudget();
     super(
         TOPIC,
-        (context, records) -> new GroupShard(context, offsetQuery, shareStates, records),
+        (context, records) ->
+            new GroupShard(context, offsetQuery, shareStates, shareBudget, records),
         config,
         environment,
         GroupSettings.MEMORY_BYTES,

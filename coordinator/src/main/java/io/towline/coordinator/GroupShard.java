@@ -17,6 +17,7 @@ import io.towline.coordinator.shard.ShardContext;
 import io.towline.coordinator.shard.ShardHost;
 import io.towline.coordinator.shard.Timers;
 import io.towline.coordinator.shard.TopicChanges;
+import io.towline.coordinator.share.ShareCallBudget;
 import io.towline.coordinator.share.ShareGroup;
 import io.towline.coordinator.share.ShareGroups;
 import io.towline.coordinator.share.ShareStateStore;
@@ -60,16 +61,17 @@ public final class GroupShard implements Shard {
       ShardContext context,
       MetadataCatchUp.OffsetQuery offsetQuery,
       ShareStateStore shareStates,
+      ShareCallBudget shareBudget,
       LatestRecords records) {
     this.context = context;
     offsets = new CommittedOffsets(context);
     offsetTopics = new OffsetTopics(context, offsets, offsetQuery);
     consumerGroups = new ConsumerGroups(context, groups, regainedPartitions, records);
     streamsGroups = new StreamsGroups(context, groups, records);
-    records.forEach(
+    records.forEachWithEpoch(
         RecordType.OFFSET,
-        (key, value) -> {
-          offsets.put(key, offsetTopics.bindOffset(key, value));
+        (key, value, logEpoch) -> {
+          offsetTopics.loadOffset(key, value, logEpoch);
           // Consumers that assign their own partitions have offsets but no group record.
           groups.computeIfAbsent(key.groupId(), groupId -> new ClassicGroup(context, groupId));
         });
@@ -79,7 +81,7 @@ public final class GroupShard implements Shard {
           offsets.putPending(producerId, key, offsetTopics.bindOffset(key, value));
           groups.computeIfAbsent(key.groupId(), groupId -> new ClassicGroup(context, groupId));
         });
-    shareGroups = new ShareGroups(context, shareStates, groups, records);
+    shareGroups = new ShareGroups(context, shareStates, shareBudget, groups, records);
     context.getHost().getRequestOrder().getCommittedKeys().removeIf(key -> !offsets.hasOffset(key));
     expiryTimer = context.getTimers().create(this::expireOffsets);
     expiryTimer.restart(context.getNumber(GroupSettings.OFFSETS_RETENTION_CHECK_INTERVAL_MS));

@@ -3,6 +3,7 @@ package io.towline.coordinator;
 import io.towline.coordinator.record.OffsetKey;
 import io.towline.coordinator.record.OffsetValue;
 import io.towline.coordinator.record.OffsetValueBuilder;
+import io.towline.coordinator.shard.LostPartitions;
 import io.towline.coordinator.shard.MetadataCatchUp;
 import io.towline.coordinator.shard.ShardContext;
 import io.towline.coordinator.shard.Timers;
@@ -38,6 +39,9 @@ final class OffsetTopics {
    */
   private final Set<Uuid> unknownIds = new HashSet<>();
 
+  /** The keys whose stored offset was not loaded, and still needs its tombstone. */
+  private final List<OffsetKey> lostKeys = new ArrayList<>();
+
   private final Set<Uuid> deletedIds = new HashSet<>();
 
   OffsetTopics(ShardContext context, CommittedOffsets offsets, MetadataCatchUp.OffsetQuery query) {
@@ -47,6 +51,18 @@ final class OffsetTopics {
     deletionTimer = context.getTimers().create(() -> deleteOffsets(deletedIds));
     loadCheckTimer = context.getTimers().create(this::checkLoadedOffsets);
     loadCheckTimer.restart(0);
+  }
+
+  /**
+   * Loads a committed offset that the log has in {@code logEpoch}, unless its partition is lost.
+   */
+  void loadOffset(OffsetKey key, OffsetValue stored, int logEpoch) {
+    Topic topic = context.getMetadata().getTopic(key.topic());
+    if (LostPartitions.isLost(context, topic, key.partition(), logEpoch)) {
+      lostKeys.add(key);
+    } else {
+      offsets.put(key, bindOffset(key, stored));
+    }
   }
 
   /** Returns a loaded offset with the id of its topic, which stock up to 4.0 does not store. */
@@ -82,6 +98,8 @@ final class OffsetTopics {
   }
 
   private void checkLoadedOffsets() {
+    lostKeys.stream().filter(key -> !offsets.hasOffset(key)).forEach(offsets::deleteUnloaded);
+    lostKeys.clear();
     boundKeys.forEach(offsets::rewriteOffset);
     boundKeys.clear();
     if (unknownIds.isEmpty()) {

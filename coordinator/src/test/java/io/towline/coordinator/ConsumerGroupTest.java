@@ -209,17 +209,13 @@ class ConsumerGroupTest {
     assertThat(member.commitInTransaction(TOPIC, 0)).isEqualTo(ErrorCode.NONE);
   }
 
-  // Expected to fail: journal/bugs/transactions/T-083-expired-member-of-converted-group.md
   @Test
   void makesAnExpiredMemberRejoinIfItsGroupWasDeleted() {
     Member member = new Member("member").sendHeartbeat();
     harness.advance(45_000);
     assertThat(harness.run(shard -> shard.deleteGroup(GROUP))).isCompletedWithValue(ErrorCode.NONE);
 
-    ErrorCode error = getError(member.send());
-
-    assertThatThrownBy(() -> assertThat(error).isEqualTo(ErrorCode.UNKNOWN_MEMBER_ID))
-        .hasMessageContaining("but was: GROUP_ID_NOT_FOUND");
+    assertThat(getError(member.send())).isEqualTo(ErrorCode.UNKNOWN_MEMBER_ID);
   }
 
   @Test

@@ -11,17 +11,21 @@ import io.towline.coordinator.shard.CoordinatorEnvironment;
 import io.towline.coordinator.shard.CoordinatorLog;
 import io.towline.coordinator.shard.GroupClient;
 import io.towline.coordinator.shard.RemoteClocks;
+import io.towline.coordinator.shard.RequestOrder;
+import io.towline.coordinator.shard.SenderConnection;
 import io.towline.coordinator.sharestate.ShareCoordinator;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.MetadataImageBuilder;
 import io.towline.metadata.MetadataView;
 import io.towline.protocol.ApiException;
+import io.towline.protocol.ApiKey;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.group.OffsetCommitRequest;
 import io.towline.protocol.message.group.OffsetFetchRequest;
 import io.towline.protocol.metadata.MetadataRecord;
 import io.towline.protocol.metadata.PartitionRecordBuilder;
+import io.towline.protocol.metadata.RemoveTopicRecord;
 import io.towline.protocol.metadata.TopicRecord;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordBatchBuilder;
@@ -86,6 +90,7 @@ final class CoordinatorHarness implements CoordinatorEnvironment, CoordinatorLog
   long clockErrorMs;
   long controllerClockErrorMs;
   private long taskCount;
+  private long startOffset;
   private boolean holdsAppends;
 
   CoordinatorHarness(String... settings) {
@@ -138,15 +143,36 @@ final class CoordinatorHarness implements CoordinatorEnvironment, CoordinatorLog
   void createTopic(String name, Uuid topicId, int partitionCount) {
     apply(new TopicRecord(name, topicId));
     for (int index = 0; index < partitionCount; index++) {
+      apply(describePartition(topicId, index).build());
+    }
+  }
+
+  /**
+   * Raises all epochs as {@code towline quorum recover} does, with a backup in which {@link #TOPIC}
+   * has {@code partitionCount} partitions. Call it while no coordinator is loaded.
+   */
+  void recoverMetadata(int partitionCount, boolean addsPartitionsAgain) {
+    int recoveredEpoch = 30_000_000;
+    loadCount = recoveredEpoch;
+    apply(new RemoveTopicRecord(TOPIC_ID));
+    apply(new TopicRecord(TOPIC, TOPIC_ID));
+    for (int index = 0; index < (addsPartitionsAgain ? PARTITION_COUNT : partitionCount); index++) {
       apply(
-          new PartitionRecordBuilder()
-              .setTopicId(topicId)
-              .setPartitionId(index)
-              .setReplicas(new int[] {1})
-              .setIsr(new int[] {1})
-              .setLeader(1)
+          describePartition(TOPIC_ID, index)
+              .setLeaderEpoch(recoveredEpoch + 2)
+              .setPartitionEpoch(index < partitionCount ? recoveredEpoch + 3 : 0)
               .build());
     }
+    advance(0);
+  }
+
+  private static PartitionRecordBuilder describePartition(Uuid topicId, int index) {
+    return new PartitionRecordBuilder()
+        .setTopicId(topicId)
+        .setPartitionId(index)
+        .setReplicas(new int[] {1})
+        .setIsr(new int[] {1})
+        .setLeader(1);
   }
 
   void apply(MetadataRecord record) {
@@ -166,6 +192,14 @@ final class CoordinatorHarness implements CoordinatorEnvironment, CoordinatorLog
 
   <T> CompletableFuture<T> run(Function<GroupShard, T> operation) {
     return runDeferred(shard -> CompletableFuture.completedFuture(operation.apply(shard)));
+  }
+
+  /** Opens a connection that is newer than all others, for heartbeats of {@code api}. */
+  RequestOrder.Origin openHeartbeatConnection(ApiKey api) {
+    advance(1);
+    var connection =
+        new SenderConnection(nowMs, SenderConnection.NO_CORRELATION_ID, () -> true, () -> {});
+    return new RequestOrder.Origin("member", connection, api, 0, true, false);
   }
 
   <T> CompletableFuture<T> runDeferred(Function<GroupShard, CompletableFuture<T>> operation) {
@@ -278,12 +312,14 @@ final class CoordinatorHarness implements CoordinatorEnvironment, CoordinatorLog
 
   @Override
   public long getEndOffset() {
-    return committed.size();
+    return startOffset + committed.stream().mapToLong(RecordBatch::recordCount).sum();
   }
 
   @Override
   public void deleteRecordsBefore(long offset) {
-    committed.subList(0, (int) offset).clear();
+    while (startOffset < offset) {
+      startOffset += committed.removeFirst().recordCount();
+    }
   }
 
   @Override
@@ -318,6 +354,7 @@ final class CoordinatorHarness implements CoordinatorEnvironment, CoordinatorLog
     if (isBelowMinIsr) {
       throw new ApiException(ErrorCode.NOT_ENOUGH_REPLICAS);
     }
+    batch.setLeaderEpoch(leaderEpoch());
     Consumer<ErrorCode> completion =
         outcome -> {
           if (outcome == ErrorCode.NONE) {

@@ -87,6 +87,23 @@ class OffsetTopicsTest {
   }
 
   @Test
+  void deletesTheOffsetOfALostPartitionThatIsAddedAgainBeforeTheLoad() {
+    assertThat(harness.commit("", -1, 0, 7)).isCompleted();
+    assertThat(harness.commit("", -1, 5, 8)).isCompleted();
+    harness.coordinator.handleResignation(0);
+    harness.recoverMetadata(5, /* addsPartitionsAgain= */ true);
+
+    harness.failOver();
+    assertThat(harness.readValues(RecordType.OFFSET)).map(OffsetValue::offset).containsExactly(7L);
+
+    assertThat(harness.commit("", -1, 5, 9)).isCompleted();
+    harness.failOver();
+    assertThat(harness.readValues(RecordType.OFFSET))
+        .map(OffsetValue::offset)
+        .containsExactly(7L, 9L);
+  }
+
+  @Test
   void storesTheTopicIdOfACommitWithARetentionTime() {
     commitWithRetention(Long.MAX_VALUE);
 

@@ -7,16 +7,25 @@ import static io.towline.coordinator.CoordinatorHarness.TOPIC_ID;
 import static io.towline.coordinator.CoordinatorHarness.getError;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.towline.coordinator.record.GroupKey;
+import io.towline.coordinator.record.RecordType;
 import io.towline.coordinator.record.ShareKey;
+import io.towline.coordinator.shard.RequestOrder;
+import io.towline.protocol.ApiKey;
 import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Uuid;
 import io.towline.protocol.message.share.ShareGroupHeartbeatRequest;
 import io.towline.protocol.message.share.ShareGroupHeartbeatResponse;
+import io.towline.protocol.record.RecordCursor;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ShareGroupTest {
   private final CoordinatorHarness harness = new CoordinatorHarness("group.share.max.size=20");
@@ -84,11 +93,7 @@ class ShareGroupTest {
 
   @Test
   void admitsNoMemberDuringAReset() {
-    var reset =
-        harness.runDeferred(shard ->
-            shard
-                .getShareGroups()
-                .alterOffsets(GROUP, Map.of(new ShareKey(GROUP, TOPIC_ID, 0), 5L)));
+    var reset = reset();
     assertThat(getError(join("first"))).isEqualTo(ErrorCode.COORDINATOR_LOAD_IN_PROGRESS);
 
     completeCalls();
@@ -100,6 +105,129 @@ class ShareGroupTest {
         .allMatch(call -> call.startOffset() == 0);
   }
 
+  @Test
+  void givesARecreatedGroupHigherStateEpochs() {
+    int formerEpoch = 0;
+    for (int resetCount = 0; resetCount < 3; resetCount++) {
+      assertThat(reset()).isNotDone();
+      formerEpoch = completeCalls().getFirst().stateEpoch();
+    }
+    var deletion = harness.runDeferred(shard -> shard.deleteGroupWithState(GROUP));
+    completeCalls();
+    assertThat(deletion).isCompletedWithValue(ErrorCode.NONE);
+    harness.failOver();
+
+    assertThat(reset()).isNotDone();
+
+    assertThat(completeCalls().getFirst().stateEpoch()).isGreaterThan(formerEpoch);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void restartsAMissingStateAtOffsetZero(boolean isLoadedAgain) {
+    assertThat(join("first")).isCompleted();
+    completeCalls();
+    var key = new ShareKey(GROUP, TOPIC_ID, 2);
+    harness.shareStates.missingKeys.add(key);
+    if (isLoadedAgain) {
+      harness.failOver();
+    } else {
+      harness.advance(30_000);
+    }
+
+    assertThat(join("first")).isCompleted();
+
+    assertThat(completeCalls())
+        .singleElement()
+        .matches(call -> call.key().equals(key) && call.startOffset() == 0);
+  }
+
+  @Test
+  void assignsNoPartitionThatARecoveryHasLost() {
+    assertThat(join("first")).isCompleted();
+    completeCalls();
+    assertThat(listPartitions(join("first"))).hasSize(PARTITION_COUNT);
+    harness.coordinator.handleResignation(0);
+    harness.recoverMetadata(2, /* addsPartitionsAgain= */ false);
+    harness.failOver();
+
+    assertThat(listPartitions(join("first"))).containsExactly(0, 1);
+  }
+
+  /** The group's log has lost the records of that state. */
+  @Test
+  void continuesFromAStateWithAHigherEpochAndCanResetIt() {
+    harness.shareStates.storedStateEpoch = 5_000;
+    assertThat(join("first")).isCompleted();
+    harness.shareStates.takeCalls().forEach(call -> call.complete(ErrorCode.FENCED_STATE_EPOCH));
+    harness.advance(0);
+    assertThat(listPartitions(join("first"))).hasSize(PARTITION_COUNT);
+    harness.advance(60_000);
+
+    assertThat(reset()).isNotDone();
+
+    assertThat(completeCalls().getFirst().stateEpoch()).isGreaterThan(5_000);
+  }
+
+  @Test
+  void boundsTheCallsOfManyNewGroupsAndInitializesThemAll() {
+    int groupCount = 40;
+    int partitionCount = 1_200;
+    harness.createTopic("wide", new Uuid(4, 4), partitionCount);
+    var initializedKeys = new HashSet<ShareKey>();
+    for (int round = 0; round < 3 * groupCount; round++) {
+      for (int index = 0; index < groupCount; index++) {
+        assertThat(sendHeartbeat("group-" + index, "member", 0, "wide")).isCompleted();
+      }
+      List<ScriptedShareStates.Call> calls = completeCalls();
+      assertThat(calls).hasSizeLessThanOrEqualTo(4_000);
+      calls.forEach(call -> initializedKeys.add(call.key()));
+    }
+
+    assertThat(initializedKeys).hasSize(groupCount * partitionCount);
+  }
+
+  /** Stock's replay keeps a classic group for each offset record, also a deleted one. */
+  @Test
+  void writesAClassicGroupsTombstoneBeforeItsFirstRecord() {
+    assertThat(join("first")).isCompleted();
+
+    RecordCursor first = harness.getBatches().getFirst().openCursor();
+
+    assertThat(first.next()).isTrue();
+    assertThat(first.key()).isEqualTo(RecordType.CLASSIC_GROUP.encodeKey(new GroupKey(GROUP)));
+    assertThat(first.value()).isNull();
+  }
+
+  @Test
+  void letsAnExpiredMemberOfADeletedGroupJoinAgain() {
+    assertThat(getError(sendHeartbeat(GROUP, "first", 5, TOPIC)))
+        .isEqualTo(ErrorCode.UNKNOWN_MEMBER_ID);
+  }
+
+  @Test
+  void refusesAHeartbeatThatItsRetryHasOvertaken() {
+    var abandoned = harness.openHeartbeatConnection(ApiKey.SHARE_GROUP_HEARTBEAT);
+    var current = harness.openHeartbeatConnection(ApiKey.SHARE_GROUP_HEARTBEAT);
+    var join = new ShareGroupHeartbeatRequest(GROUP, "first", 0, null, List.of(TOPIC));
+    assertThat(
+            harness.run(shard ->
+                shard
+                    .getShareGroups()
+                    .handleHeartbeatInOrder(join, CoordinatorHarness.createClient(1), current)))
+        .isCompleted();
+
+    assertThat(harness.run(shard -> shard.getShareGroups().checkHeartbeatOrder(join, abandoned)))
+        .isCompletedWithValue(RequestOrder.Decision.REFUSE);
+    assertThat(harness.run(shard -> shard.getShareGroups().checkHeartbeatOrder(join, current)))
+        .isCompletedWithValue(RequestOrder.Decision.ADMIT);
+  }
+
+  private CompletableFuture<?> reset() {
+    return harness.runDeferred(shard ->
+        shard.getShareGroups().alterOffsets(GROUP, Map.of(new ShareKey(GROUP, TOPIC_ID, 0), 5L)));
+  }
+
   private List<ScriptedShareStates.Call> completeCalls() {
     List<ScriptedShareStates.Call> calls = harness.shareStates.takeCalls();
     calls.forEach(call -> call.complete(ErrorCode.NONE));
@@ -108,7 +236,13 @@ class ShareGroupTest {
   }
 
   private CompletableFuture<ShareGroupHeartbeatResponse> join(String memberId) {
-    var request = new ShareGroupHeartbeatRequest(GROUP, memberId, 0, null, List.of(TOPIC));
+    return sendHeartbeat(GROUP, memberId, 0, TOPIC);
+  }
+
+  private CompletableFuture<ShareGroupHeartbeatResponse> sendHeartbeat(
+      String groupId, String memberId, int memberEpoch, String topicName) {
+    var request =
+        new ShareGroupHeartbeatRequest(groupId, memberId, memberEpoch, null, List.of(topicName));
     return harness.run(shard ->
         shard.getShareGroups().handleHeartbeat(request, CoordinatorHarness.createClient(1)));
   }

@@ -26,9 +26,13 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ShareStateTest {
   private static final ShareKey KEY = new ShareKey("workers", CoordinatorHarness.TOPIC_ID, 0);
+
+  private static final String LEADER_CONNECTION = "leader";
 
   private final CoordinatorHarness harness =
       new CoordinatorHarness("towline.share.state.prune.records=30");
@@ -39,6 +43,7 @@ class ShareStateTest {
     harness.createTopic(ShareCoordinator.TOPIC, new Uuid(7, 7), 1);
     failOver();
     assertThat(initialize(KEY, 3, 0)).isCompleted();
+    assertThat(read(KEY, 0)).isCompleted();
   }
 
   @Test
@@ -75,14 +80,72 @@ class ShareStateTest {
   void ignoresARepeatedInitializationButNotAReset() {
     assertThat(write(3, 0, new StateBatch(1, 1, StateBatch.ACKNOWLEDGED, (short) 1))).isCompleted();
 
-    assertThat(initialize(KEY, 3, 0)).isCompleted();
+    assertRefusedOnce(initialize(KEY, 3, 0, "abandoned"));
     assertThat(initialize(KEY, 3, -1)).isCompleted();
     assertThat(CoordinatorHarness.getError(initialize(KEY, 2, 9)))
         .isEqualTo(ErrorCode.FENCED_STATE_EPOCH);
     assertThat(read(KEY, 0).join().stateBatches()).hasSize(1);
 
+    assertRefusedOnce(initialize(KEY, 3, 9));
     assertThat(initialize(KEY, 3, 9)).isCompleted();
     assertThat(read(KEY, 0).join().startOffset()).isEqualTo(9);
+  }
+
+  /** The higher epoch is that of a deleted group of a stock coordinator. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void keepsTheStateAfterDelayedInitializationsAndAFailover(int stateEpoch) {
+    assertThat(write(3, 0, new StateBatch(1, 1, StateBatch.ACKNOWLEDGED, (short) 1))).isCompleted();
+    failOver();
+
+    assertRefusedOnce(initialize(KEY, stateEpoch, 0, "first"));
+    assertRefusedOnce(initialize(KEY, stateEpoch, 0, "second"));
+
+    assertThat(read(KEY, 0).join().stateBatches()).hasSize(1);
+  }
+
+  @Test
+  void deletesOnlyTheStateForWhichItsConnectionWasRefused() {
+    assertRefusedOnce(run(shard -> shard.deleteState(KEY, "first")));
+    assertRefusedOnce(run(shard -> shard.deleteState(KEY, "second")));
+    assertThat(run(shard -> shard.deleteState(KEY, "second"))).isCompleted();
+    assertThat(harness.readValues(RecordType.SHARE_SNAPSHOT)).isEmpty();
+    assertThat(initialize(KEY, 4, 7)).isCompleted();
+
+    assertRefusedOnce(run(shard -> shard.deleteState(KEY, "first")));
+
+    assertThat(read(KEY, 0).join().startOffset()).isEqualTo(7);
+  }
+
+  @Test
+  void refusesADelayedRepetitionAfterALeadersWrite() {
+    assertRefusedOnce(initialize(KEY, 4, 100, "abandoned"));
+    assertThat(write(3, 0, new StateBatch(1, 1, StateBatch.ACKNOWLEDGED, (short) 1))).isCompleted();
+
+    assertRefusedOnce(initialize(KEY, 4, 100, "abandoned"));
+  }
+
+  /** A stock group coordinator resets a group, or creates it again, with the former epoch. */
+  @Test
+  void fencesALeaderThatHasNotReadTheStateOfARepeatedEpoch() {
+    assertThat(initialize(KEY, 3, 9)).isCompleted();
+    failOver();
+
+    assertThat(CoordinatorHarness.getError(write(3, 0))).isEqualTo(ErrorCode.FENCED_STATE_EPOCH);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void removesTheStateOfAPartitionThatARecoveryHasLost(boolean isAddedAgain) {
+    assertThat(initialize(new ShareKey("workers", KEY.topicId(), 5), 3, 77)).isCompleted();
+    harness.shareCoordinator.handleResignation(0);
+    harness.recoverMetadata(5, isAddedAgain);
+
+    failOver();
+
+    assertThat(harness.readValues(RecordType.SHARE_SNAPSHOT))
+        .singleElement()
+        .matches(state -> state.startOffset() == 0);
   }
 
   @Test
@@ -134,6 +197,11 @@ class ShareStateTest {
         .toList();
   }
 
+  private static void assertRefusedOnce(CompletableFuture<?> response) {
+    assertThat(CoordinatorHarness.getError(response))
+        .isEqualTo(ErrorCode.COORDINATOR_LOAD_IN_PROGRESS);
+  }
+
   private void failOver() {
     harness.shareCoordinator.handleElection(0, harness);
     harness.advance(0);
@@ -141,11 +209,17 @@ class ShareStateTest {
 
   private CompletableFuture<StateOutcome> initialize(
       ShareKey key, int stateEpoch, long startOffset) {
+    return initialize(key, stateEpoch, startOffset, "coordinator");
+  }
+
+  private CompletableFuture<StateOutcome> initialize(
+      ShareKey key, int stateEpoch, long startOffset, String connection) {
     return run(shard ->
         shard.initializeState(
             key,
             new InitializeShareGroupStateRequest.Partition(
-                key.partition(), stateEpoch, startOffset)));
+                key.partition(), stateEpoch, startOffset),
+            connection));
   }
 
   private CompletableFuture<ReadShareGroupStateResponse.Partition> read(
@@ -161,7 +235,8 @@ class ShareStateTest {
         shard.writeState(
             KEY,
             new WriteShareGroupStateRequest.Partition(
-                0, stateEpoch, leaderEpoch, 0, 0, List.of(batches))));
+                0, stateEpoch, leaderEpoch, 0, 0, List.of(batches)),
+            LEADER_CONNECTION));
   }
 
   private <T> CompletableFuture<T> run(Function<ShareStateShard, T> operation) {

@@ -6,7 +6,9 @@ import static io.towline.coordinator.CoordinatorHarness.TOPIC;
 import static io.towline.coordinator.CoordinatorHarness.getError;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.towline.coordinator.shard.RequestOrder;
 import io.towline.coordinator.streams.StreamsGroups;
+import io.towline.protocol.ApiKey;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.streams.InternalTopic;
@@ -265,6 +267,24 @@ class StreamsGroupTest {
     harness.failOver();
 
     assertThat(harness.run(GroupShard::listGroups).join()).isEmpty();
+  }
+
+  @Test
+  void refusesAHeartbeatThatItsRetryHasOvertaken() {
+    var abandoned = harness.openHeartbeatConnection(ApiKey.STREAMS_GROUP_HEARTBEAT);
+    var current = harness.openHeartbeatConnection(ApiKey.STREAMS_GROUP_HEARTBEAT);
+    var join = new Member("first", "one").createRequest().build();
+    assertThat(
+            harness.run(shard ->
+                shard
+                    .getStreamsGroups()
+                    .handleHeartbeatInOrder(join, CoordinatorHarness.createClient(1), current)))
+        .isCompleted();
+
+    assertThat(harness.run(shard -> shard.getStreamsGroups().checkHeartbeatOrder(join, abandoned)))
+        .isCompletedWithValue(RequestOrder.Decision.REFUSE);
+    assertThat(harness.run(shard -> shard.getStreamsGroups().checkHeartbeatOrder(join, current)))
+        .isCompletedWithValue(RequestOrder.Decision.ADMIT);
   }
 
   private void converge(List<Member> members) {

@@ -1,11 +1,13 @@
 package io.towline.broker.group;
 
+import io.towline.broker.coordinator.RequestOrigins;
 import io.towline.broker.coordinator.Responses;
 import io.towline.broker.metadata.TopicNameCheck;
 import io.towline.coordinator.GroupCoordinator;
 import io.towline.coordinator.GroupShard;
 import io.towline.coordinator.shard.Coordinator;
 import io.towline.coordinator.shard.GroupClient;
+import io.towline.coordinator.shard.RequestOrder;
 import io.towline.metadata.MetadataView;
 import io.towline.network.Caller;
 import io.towline.network.Exchange;
@@ -18,6 +20,7 @@ import io.towline.protocol.acl.ResourceType;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -89,11 +92,9 @@ record GroupRequests(GroupCoordinator coordinator, TopicNameCheck nameCheck) {
       String groupId,
       Function<GroupShard, CompletableFuture<T>> action,
       Function<ApiException, T> refusal) {
-    if (!exchange.caller().authorize(operation, ResourceType.GROUP, groupId)) {
-      return refuseRequest(ErrorCode.GROUP_AUTHORIZATION_FAILED, refusal);
-    }
-    if (groupId.isEmpty() && !acceptsEmptyGroupId(exchange.api())) {
-      return refuseRequest(ErrorCode.INVALID_GROUP_ID, refusal);
+    ErrorCode error = checkGroup(exchange, operation, groupId);
+    if (error != ErrorCode.NONE) {
+      return refuseRequest(error, refusal);
     }
     Coordinator.Access access = getAccess(exchange.api());
     if (exchange.api() == ApiKey.OFFSET_FETCH) {
@@ -107,6 +108,38 @@ record GroupRequests(GroupCoordinator coordinator, TopicNameCheck nameCheck) {
             ? coordinator.runAfterLoad(groupId, access, action)
             : coordinator.runDeferred(groupId, access, action),
         refusal);
+  }
+
+  /** Like {@link #run}, for a member's heartbeat that runs only if {@code check} admits it. */
+  <T> CompletableFuture<T> runHeartbeat(
+      Exchange<?, ?> exchange,
+      String groupId,
+      String memberId,
+      BiFunction<GroupShard, RequestOrder.Origin, RequestOrder.Decision> check,
+      BiFunction<GroupShard, RequestOrder.Origin, T> action,
+      Function<ApiException, T> refusal) {
+    ErrorCode error = checkGroup(exchange, AclOperation.READ, groupId);
+    if (error != ErrorCode.NONE) {
+      return refuseRequest(error, refusal);
+    }
+    RequestOrder.Origin origin = RequestOrigins.createOrigin(exchange, memberId.hashCode());
+    return Responses.recover(
+        coordinator.runInOrder(
+            groupId,
+            origin,
+            (shard, _) -> check.apply(shard, origin),
+            shard -> CompletableFuture.completedFuture(action.apply(shard, origin))),
+        refusal);
+  }
+
+  private static ErrorCode checkGroup(
+      Exchange<?, ?> exchange, AclOperation operation, String groupId) {
+    if (!exchange.caller().authorize(operation, ResourceType.GROUP, groupId)) {
+      return ErrorCode.GROUP_AUTHORIZATION_FAILED;
+    }
+    return groupId.isEmpty() && !acceptsEmptyGroupId(exchange.api())
+        ? ErrorCode.INVALID_GROUP_ID
+        : ErrorCode.NONE;
   }
 
   /** Runs {@code operation} once the topic names of the request are unambiguous. */

@@ -3,6 +3,7 @@ package io.towline.broker.group;
 import io.towline.broker.coordinator.Responses;
 import io.towline.broker.sharestate.ShareRequests;
 import io.towline.coordinator.GroupShard;
+import io.towline.coordinator.shard.RequestOrder;
 import io.towline.metadata.MetadataImage;
 import io.towline.network.ApiRegistry;
 import io.towline.network.Exchange;
@@ -27,11 +28,13 @@ record ShareGroupHandlers(GroupRequests requests, Supplier<MetadataImage> images
         exchange ->
             Responses.respond(
                 exchange,
-                requests.run(
+                requests.runHeartbeat(
                     exchange,
-                    AclOperation.READ,
                     exchange.request().groupId(),
-                    shard -> handleHeartbeat(exchange, shard),
+                    exchange.request().memberId(),
+                    (shard, origin) ->
+                        shard.getShareGroups().checkHeartbeatOrder(exchange.request(), origin),
+                    (shard, origin) -> handleHeartbeat(exchange, shard, origin),
                     refused ->
                         new ShareGroupHeartbeatResponseBuilder()
                             .setErrorCode(refused.error().code())
@@ -48,14 +51,18 @@ record ShareGroupHandlers(GroupRequests requests, Supplier<MetadataImage> images
   }
 
   private ShareGroupHeartbeatResponse handleHeartbeat(
-      Exchange<ShareGroupHeartbeatRequest, ?> exchange, GroupShard shard) {
+      Exchange<ShareGroupHeartbeatRequest, ?> exchange,
+      GroupShard shard,
+      RequestOrder.Origin origin) {
     ShareGroupHeartbeatRequest request = exchange.request();
     ShareRequests.requireEnabled(images.get());
     GroupRequests.requireUpgradedBrokers(images.get());
     ShareRequests.requireMemberId(request.memberId());
     GroupRequests.authorizeTopics(
         exchange.caller(), Objects.requireNonNullElse(request.subscribedTopicNames(), List.of()));
-    return shard.getShareGroups().handleHeartbeat(request, GroupRequests.describeClient(exchange));
+    return shard
+        .getShareGroups()
+        .handleHeartbeatInOrder(request, GroupRequests.describeClient(exchange), origin);
   }
 
   private CompletableFuture<ShareGroupDescribeResponse.Group> describeGroup(

@@ -132,7 +132,7 @@ record ShareOffsetHandlers(
               new DescribeShareGroupOffsetsResponse.Partition(
                   key.partition(),
                   summary.startOffset(),
-                  summary.leaderEpoch(),
+                  Math.max(0, summary.leaderEpoch()),
                   end.isEmpty()
                       ? UNKNOWN
                       : Math.max(

@@ -63,18 +63,19 @@ record StreamsGroupHandlers(
       Exchange<StreamsGroupHeartbeatRequest, StreamsGroupHeartbeatResponse> exchange) {
     StreamsGroupHeartbeatRequest request = exchange.request();
     CompletableFuture<StreamsGroups.Heartbeat> heartbeat =
-        requests.run(
+        requests.runHeartbeat(
             exchange,
-            AclOperation.READ,
             request.groupId(),
-            shard -> {
+            request.memberId(),
+            (shard, origin) -> shard.getStreamsGroups().checkHeartbeatOrder(request, origin),
+            (shard, origin) -> {
               GroupRequests.requireUpgradedBrokers(images.get());
               if (request.topology() != null) {
                 GroupRequests.authorizeTopics(
                     exchange.caller(), List.copyOf(request.topology().listTopicNames()));
               }
               return getStreamsGroups(shard)
-                  .handleHeartbeat(request, GroupRequests.describeClient(exchange));
+                  .handleHeartbeatInOrder(request, GroupRequests.describeClient(exchange), origin);
             },
             refused ->
                 new StreamsGroups.Heartbeat(

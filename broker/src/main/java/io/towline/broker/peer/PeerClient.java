@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PeerClient<E, R extends Response> {
   /** A broker serves one request of a connection at a time, and each waits for replication. */
-  private static final int MAX_CONNECTIONS_PER_BROKER = 8;
+  public static final int MAX_CONNECTIONS_PER_BROKER = 8;
 
   private static final int MAX_ENTRIES_PER_REQUEST = 500;
   private static final int MAX_QUEUED_ENTRIES = 100_000;
@@ -53,6 +53,7 @@ public final class PeerClient<E, R extends Response> {
   private final Function<E, Object> scopeGetter;
   private final VersionRange versions;
   private final int timeoutMs;
+  private final int maxConnectionCount;
   private final Map<Integer, Destination> destinations = new ConcurrentHashMap<>();
 
   public PeerClient(
@@ -72,6 +73,26 @@ public final class PeerClient<E, R extends Response> {
       Function<E, Object> scopeGetter,
       VersionRange versions,
       int timeoutMs) {
+    this(
+        peers,
+        images,
+        requestFactory,
+        scopeGetter,
+        versions,
+        timeoutMs,
+        MAX_CONNECTIONS_PER_BROKER);
+  }
+
+  /** Opens at most {@code maxConnectionCount} connections to each broker. */
+  public PeerClient(
+      Peers peers,
+      Supplier<MetadataImage> images,
+      Function<List<E>, Request<R>> requestFactory,
+      Function<E, Object> scopeGetter,
+      VersionRange versions,
+      int timeoutMs,
+      int maxConnectionCount) {
+    this.maxConnectionCount = maxConnectionCount;
     this.scopeGetter = scopeGetter;
     this.peers = peers;
     this.images = images;
@@ -144,7 +165,7 @@ public final class PeerClient<E, R extends Response> {
 
     private void flushQueue() {
       isFlushScheduled = false;
-      while (!queue.isEmpty() && inFlightCount < MAX_CONNECTIONS_PER_BROKER) {
+      while (!queue.isEmpty() && inFlightCount < maxConnectionCount) {
         var calls = new LinkedHashMap<Object, Call<E, R>>();
         Object scope = null;
         var skipped = new ArrayList<Call<E, R>>();

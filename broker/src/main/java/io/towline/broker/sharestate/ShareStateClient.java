@@ -1,6 +1,5 @@
 package io.towline.broker.sharestate;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.towline.broker.coordinator.CoordinatorThread;
@@ -10,9 +9,10 @@ import io.towline.coordinator.record.ShareKey;
 import io.towline.coordinator.shard.Coordinator;
 import io.towline.coordinator.share.ShareStateStore;
 import io.towline.coordinator.sharestate.ShareCoordinator;
+import io.towline.metadata.MetadataImage;
+import io.towline.metadata.Partition;
 import io.towline.metadata.Topic;
 import io.towline.network.ApiRegistry;
-import io.towline.network.Futures;
 import io.towline.network.VersionRange;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
@@ -27,6 +27,10 @@ import io.towline.protocol.message.share.ReadShareGroupStateSummaryResponse;
 import io.towline.protocol.message.share.StateMessages;
 import io.towline.protocol.message.share.StateOutcome;
 import io.towline.protocol.message.share.WriteShareGroupStateRequest;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -47,6 +51,12 @@ public final class ShareStateClient implements ShareStateStore, ShareStateAccess
 
   private record KeyedEntry<E>(ShareKey key, E entry) {}
 
+  /** A call to another broker, which leads the partition {@code stateIndex} of the state topic. */
+  private record RemoteCall(int stateIndex, int leaderId, Runnable canceller) {}
+
+  /** In the order of their submission, which keeps simulations deterministic. */
+  private final Set<RemoteCall> remoteCalls = Collections.synchronizedSet(new LinkedHashSet<>());
+
   private final ShareCoordinator coordinator;
   private final int brokerId;
   private final Peers peers;
@@ -66,6 +76,9 @@ public final class ShareStateClient implements ShareStateStore, ShareStateAccess
           ?>
       summaries;
 
+  /** Belongs to the caller of {@link #handleMetadata}. */
+  private @Nullable Topic previousStateTopic;
+
   /** {@code stateTopicSource} returns null while the topic is being created. */
   public ShareStateClient(
       ShareCoordinator coordinator,
@@ -78,11 +91,11 @@ public final class ShareStateClient implements ShareStateStore, ShareStateAccess
     this.brokerId = brokerId;
     this.peers = peers;
     this.stateTopicSource = stateTopicSource;
-    initializations = new Route<>(StateApi.INITIALIZE);
-    reads = new Route<>(StateApi.READ);
-    writes = new Route<>(StateApi.WRITE);
-    deletions = new Route<>(StateApi.DELETE);
-    summaries = new Route<>(StateApi.SUMMARY);
+    initializations = new Route<>(StateApi.INITIALIZE, /* pinsGroups= */ true);
+    reads = new Route<>(StateApi.READ, /* pinsGroups= */ false);
+    writes = new Route<>(StateApi.WRITE, /* pinsGroups= */ false);
+    deletions = new Route<>(StateApi.DELETE, /* pinsGroups= */ true);
+    summaries = new Route<>(StateApi.SUMMARY, /* pinsGroups= */ false);
   }
 
   /** Serves this broker's share coordinator to the other brokers. */
@@ -91,23 +104,43 @@ public final class ShareStateClient implements ShareStateStore, ShareStateAccess
         .forEach(route -> route.api.registerHandler(registry, coordinator));
   }
 
+  /** Fails the calls to each broker that no longer coordinates their key. Takes every image. */
+  public void handleMetadata(MetadataImage image) {
+    Topic topic = image.getTopic(ShareCoordinator.TOPIC);
+    if (topic != null && !topic.equals(previousStateTopic)) {
+      List.copyOf(remoteCalls).forEach(call -> cancelIfMoved(call, topic));
+    }
+    previousStateTopic = topic;
+  }
+
+  private static void cancelIfMoved(RemoteCall call, @Nullable Topic stateTopic) {
+    Partition partition = stateTopic == null ? null : stateTopic.getPartition(call.stateIndex);
+    if (partition == null || partition.leader() != call.leaderId) {
+      call.canceller.run();
+    }
+  }
+
   @Override
   public CompletableFuture<StateOutcome> initializeState(
-      ShareKey key, int stateEpoch, long startOffset) {
+      ShareKey key, int stateEpoch, long startOffset, SenderCheck check) {
     return initializations.sendWithRetries(
         key,
-        new InitializeShareGroupStateRequest.Partition(key.partition(), stateEpoch, startOffset));
+        new InitializeShareGroupStateRequest.Partition(key.partition(), stateEpoch, startOffset),
+        check);
   }
 
   @Override
-  public CompletableFuture<StateOutcome> deleteState(ShareKey key) {
+  public CompletableFuture<StateOutcome> deleteState(ShareKey key, SenderCheck check) {
     return deletions.sendWithRetries(
-        key, new DeleteShareGroupStateRequest.Partition(key.partition()));
+        key, new DeleteShareGroupStateRequest.Partition(key.partition()), check);
   }
 
+  @Override
   public CompletableFuture<ReadShareGroupStateSummaryResponse.Partition> readSummary(ShareKey key) {
     return summaries.sendWithRetries(
-        key, new ReadShareGroupStateSummaryRequest.Partition(key.partition(), 0));
+        key,
+        new ReadShareGroupStateSummaryRequest.Partition(key.partition(), 0),
+        callback -> callback.accept(true));
   }
 
   @Override
@@ -129,67 +162,94 @@ public final class ShareStateClient implements ShareStateStore, ShareStateAccess
       Q extends Request<R> & StateMessages.GroupEntries<E>,
       R extends Response & StateMessages.Results<O>> {
     final StateApi<E, O, Q, R> api;
-    final PeerClient<KeyedEntry<E>, R> client;
+    final List<PeerClient<KeyedEntry<E>, R>> clients;
 
-    Route(StateApi<E, O, Q, R> api) {
+    /**
+     * With {@code pinsGroups}, a group's requests to a broker use one connection, on which the
+     * coordinator expects the repetition of a refused one.
+     */
+    Route(StateApi<E, O, Q, R> api, boolean pinsGroups) {
       this.api = api;
-      client =
-          new PeerClient<>(
-              peers,
-              thread.images(),
-              entries ->
-                  api.requestFactory()
-                      .apply(
-                          entries.getFirst().key().groupId(),
-                          StateApi.groupByTopic(
-                              entries, keyed -> keyed.key().topicId(), KeyedEntry::entry)),
-              keyed -> keyed.key().groupId(),
-              VersionRange.ALL,
-              REQUEST_TIMEOUT_MS);
+      int connectionCount = PeerClient.MAX_CONNECTIONS_PER_BROKER;
+      clients =
+          pinsGroups
+              ? Stream.generate(() -> createClient(1)).limit(connectionCount).toList()
+              : List.of(createClient(connectionCount));
     }
 
-    CompletableFuture<O> sendWithRetries(ShareKey key, E entry) {
-      var result = new CompletableFuture<O>();
-      repeatUntil(thread.getNowMs() + RETRY_PERIOD_MS, key, entry, result);
-      return result;
+    private PeerClient<KeyedEntry<E>, R> createClient(int maxConnectionCount) {
+      return new PeerClient<>(
+          peers,
+          thread.images(),
+          entries ->
+              api.requestFactory()
+                  .apply(
+                      entries.getFirst().key().groupId(),
+                      StateApi.groupByTopic(
+                          entries, keyed -> keyed.key().topicId(), KeyedEntry::entry)),
+          keyed -> keyed.key().groupId(),
+          VersionRange.ALL,
+          REQUEST_TIMEOUT_MS,
+          maxConnectionCount);
     }
 
-    private void repeatUntil(long deadlineMs, ShareKey key, E entry, CompletableFuture<O> result) {
-      Futures.handleResult(
-          sendOnce(key, entry),
-          (outcome, _) -> {
-            if (ErrorCode.forCode(requireNonNull(outcome).errorCode()).isRetriable()
-                && thread.getNowMs() < deadlineMs) {
-              thread.schedule(() -> repeatUntil(deadlineMs, key, entry, result), RETRY_DELAY_MS);
-            } else {
-              result.complete(outcome);
+    CompletableFuture<O> sendWithRetries(ShareKey key, E entry, SenderCheck check) {
+      return repeatUntil(thread.getNowMs() + RETRY_PERIOD_MS, 0, () -> sendOnce(key, entry), check);
+    }
+
+    /**
+     * The first repetition is immediate, since a coordinator refuses each reset and deletion once.
+     */
+    private CompletableFuture<O> repeatUntil(
+        long deadlineMs, long delayMs, Supplier<CompletableFuture<O>> attempt, SenderCheck check) {
+      return attempt
+          .get()
+          .thenCompose(outcome -> {
+            if (!ErrorCode.forCode(outcome.errorCode()).isRetriable()
+                || thread.getNowMs() >= deadlineMs) {
+              return completedFuture(outcome);
             }
+            var confirmation = new CompletableFuture<Boolean>();
+            thread.schedule(() -> check.confirmSender(confirmation::complete), delayMs);
+            return confirmation.thenCompose(isConfirmed ->
+                isConfirmed
+                    ? repeatUntil(deadlineMs, RETRY_DELAY_MS, attempt, check)
+                    : completedFuture(outcome));
           });
     }
 
     CompletableFuture<O> sendOnce(ShareKey key, E entry) {
       Topic topic = stateTopicSource.get();
-      int leaderId =
-          topic == null
-              ? -1
-              : topic
-                  .requirePartition(
-                      Coordinator.getPartitionIndex(key.toCoordinatorKey(), topic.partitionCount()))
-                  .leader();
+      if (topic == null) {
+        return completedFuture(findResult(key, null));
+      }
+      int stateIndex =
+          Coordinator.getPartitionIndex(key.toCoordinatorKey(), topic.partitionCount());
+      int leaderId = topic.requirePartition(stateIndex).leader();
       if (leaderId == brokerId) {
-        return api.runLocally(coordinator, key, entry);
+        return api.runLocally(coordinator, key, entry, this);
       }
       if (leaderId < 0) {
         return completedFuture(findResult(key, null));
       }
       var result = new CompletableFuture<O>();
-      client.sendCall(
-          leaderId,
-          new PeerClient.Call<>(
-              key,
-              new KeyedEntry<>(key, entry),
-              () -> false,
-              response -> result.complete(findResult(key, response))));
+      var call = new RemoteCall(stateIndex, leaderId, () -> result.complete(findResult(key, null)));
+      remoteCalls.add(call);
+      // An image may have arrived before the call was in the set.
+      cancelIfMoved(call, thread.getMetadata().getTopic(ShareCoordinator.TOPIC));
+      long deadlineMs = thread.getNowMs() + REQUEST_TIMEOUT_MS;
+      clients
+          .get(Math.floorMod(key.groupId().hashCode(), clients.size()))
+          .sendCall(
+              leaderId,
+              new PeerClient.Call<>(
+                  key,
+                  new KeyedEntry<>(key, entry),
+                  () -> result.isDone() || thread.getNowMs() >= deadlineMs,
+                  response -> {
+                    remoteCalls.remove(call);
+                    result.complete(findResult(key, response));
+                  }));
       return result;
     }
 

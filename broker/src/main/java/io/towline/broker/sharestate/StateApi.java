@@ -2,6 +2,7 @@ package io.towline.broker.sharestate;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.netty.util.AttributeKey;
 import io.towline.broker.coordinator.Responses;
 import io.towline.coordinator.record.ShareKey;
 import io.towline.coordinator.shard.Coordinator;
@@ -56,9 +57,11 @@ record StateApi<
     BiFunction<String, Map<Uuid, List<E>>, Q> requestFactory,
     Function<Map<Uuid, List<O>>, R> responseFactory,
     BiFunction<Integer, ApiException, O> refusalFactory) {
-  /** Runs on the coordinator's thread. */
+  private static final AttributeKey<Object> SENDER = AttributeKey.valueOf(StateApi.class, "sender");
+
+  /** Runs on the coordinator's thread. {@code sender} identifies the request's connection. */
   interface Operation<E, O> {
-    O apply(ShareStateShard shard, ShareKey key, E entry);
+    O apply(ShareStateShard shard, ShareKey key, E entry, Object sender);
   }
 
   static final StateApi<
@@ -87,7 +90,7 @@ record StateApi<
           new StateApi<>(
               ReadShareGroupStateRequest.class,
               Coordinator.Access.WRITE,
-              ShareStateShard::readState,
+              (shard, key, entry, _) -> shard.readState(key, entry),
               (groupId, topics) ->
                   new ReadShareGroupStateRequest(
                       groupId, listTopics(topics, ReadShareGroupStateRequest.Topic::new)),
@@ -123,7 +126,7 @@ record StateApi<
           new StateApi<>(
               DeleteShareGroupStateRequest.class,
               Coordinator.Access.WRITE,
-              (shard, key, _) -> shard.deleteState(key),
+              (shard, key, _, sender) -> shard.deleteState(key, sender),
               (groupId, topics) ->
                   new DeleteShareGroupStateRequest(
                       groupId, listTopics(topics, DeleteShareGroupStateRequest.Topic::new)),
@@ -139,7 +142,7 @@ record StateApi<
           new StateApi<>(
               ReadShareGroupStateSummaryRequest.class,
               Coordinator.Access.READ,
-              (shard, key, _) -> shard.readSummary(key),
+              (shard, key, _, _) -> shard.readSummary(key),
               (groupId, topics) ->
                   new ReadShareGroupStateSummaryRequest(
                       groupId, listTopics(topics, ReadShareGroupStateSummaryRequest.Topic::new)),
@@ -154,12 +157,13 @@ record StateApi<
                       .build());
 
   /** Runs the operation on this broker. The future never fails. */
-  CompletableFuture<O> runLocally(ShareCoordinator coordinator, ShareKey key, E entry) {
+  CompletableFuture<O> runLocally(
+      ShareCoordinator coordinator, ShareKey key, E entry, Object sender) {
     return Responses.recover(
         coordinator.runDeferred(
             key.toCoordinatorKey(),
             access,
-            shard -> completedFuture(operation.apply(shard, key, entry))),
+            shard -> completedFuture(operation.apply(shard, key, entry, sender))),
         refused -> refusalFactory.apply(key.partition(), refused));
   }
 
@@ -169,6 +173,7 @@ record StateApi<
         requestType,
         exchange -> {
           boolean isBroker = exchange.caller().authorizeCluster(AclOperation.CLUSTER_ACTION);
+          Object sender = exchange.connection().getOrCreateAttribute(SENDER, Object::new);
           var calls = new ArrayList<CompletableFuture<Map.Entry<Uuid, O>>>();
           for (StateMessages.TopicEntries<E> topic : exchange.request().topics()) {
             for (E entry : topic.partitions()) {
@@ -176,7 +181,7 @@ record StateApi<
                   new ShareKey(exchange.request().groupId(), topic.topicId(), entry.partition());
               CompletableFuture<O> call =
                   isBroker
-                      ? runLocally(coordinator, key, entry)
+                      ? runLocally(coordinator, key, entry, sender)
                       : completedFuture(
                           refusalFactory.apply(
                               key.partition(),

@@ -2,6 +2,7 @@ package io.towline.coordinator.consumer;
 
 import io.towline.coordinator.record.MemberValue;
 import io.towline.coordinator.shard.GroupMemory;
+import io.towline.coordinator.shard.HeartbeatOrder;
 import io.towline.coordinator.shard.MemberIndex;
 import io.towline.coordinator.shard.Timers;
 import io.towline.metadata.MetadataView;
@@ -35,8 +36,7 @@ final class ConsumerMember implements MemberIndex.Member {
   /** Whether this load has served a ConsumerGroupHeartbeat of the member. */
   boolean hasSentHeartbeat;
 
-  /** The latest heartbeat that this load has served was sent after this time. */
-  long minSendTimeMs = Long.MIN_VALUE;
+  final HeartbeatOrder heartbeatOrder = new HeartbeatOrder();
 
   String id;
   MemberValue description = NO_DESCRIPTION;

@@ -18,12 +18,20 @@ import org.jspecify.annotations.Nullable;
  * transaction's records count from its commit marker.
  */
 public class LatestRecords {
-  private final Map<Integer, Map<ByteBuffer, ByteBuffer>> valuesByType = new HashMap<>();
+  /** Receives a live record, and the leader epoch of the batch that wrote it. */
+  public interface EpochVisitor<K, V> {
+    void visitRecord(K key, V value, int logEpoch);
+  }
 
-  private final PendingWrites<ByteBuffer, ByteBuffer> pending = new PendingWrites<>();
+  private record Value(ByteBuffer bytes, int logEpoch) {}
+
+  private final Map<Integer, Map<ByteBuffer, Value>> valuesByType = new HashMap<>();
+
+  private final PendingWrites<ByteBuffer, Value> pending = new PendingWrites<>();
 
   private final Set<String> uncertainNames = new HashSet<>();
   private long recordCount;
+  private int batchEpoch;
 
   /**
    * Takes the next batch above the high watermark. The previous leader may or may not have
@@ -64,13 +72,13 @@ public class LatestRecords {
   /** Applies a record that is neither transactional nor a tombstone. */
   protected void putRecord(ByteBuffer key, ByteBuffer value) {
     pending.removeKey(key);
-    getOrCreateValues(key).put(copyBuffer(key), copyBuffer(value));
+    getOrCreateValues(key).put(copyBuffer(key), copyValue(value));
   }
 
   protected final <K, V> @Nullable V find(RecordType<K, V> type, K key) {
     ByteBuffer keyBytes = type.encodeKey(key);
-    ByteBuffer value = getOrCreateValues(keyBytes).get(keyBytes);
-    return value == null ? null : type.decodeValue(value.duplicate());
+    Value value = getOrCreateValues(keyBytes).get(keyBytes);
+    return value == null ? null : type.decodeValue(value.bytes.duplicate());
   }
 
   /** Returns the number of records that were applied, including overwritten ones. */
@@ -79,11 +87,11 @@ public class LatestRecords {
   }
 
   private boolean repeatsOffset(ByteBuffer key, @Nullable ByteBuffer value) {
-    ByteBuffer storedBytes = getOrCreateValues(key).get(key);
-    if (getTypeCode(key) != RecordType.OFFSET.code() || value == null || storedBytes == null) {
+    Value storedValue = getOrCreateValues(key).get(key);
+    if (getTypeCode(key) != RecordType.OFFSET.code() || value == null || storedValue == null) {
       return false;
     }
-    OffsetValue stored = RecordType.OFFSET.decodeValue(storedBytes.duplicate());
+    OffsetValue stored = RecordType.OFFSET.decodeValue(storedValue.bytes.duplicate());
     return new OffsetValueBuilder(RecordType.OFFSET.decodeValue(value))
         .setCommitTimestamp(stored.commitTimestamp())
         .build()
@@ -92,6 +100,7 @@ public class LatestRecords {
 
   /** Applies the next batch of the partition. */
   public void addBatch(RecordBatch batch) {
+    batchEpoch = batch.leaderEpoch();
     if (batch.isControl()) {
       TransactionMarker marker = TransactionMarker.parse(batch);
       if (marker != null) {
@@ -114,7 +123,7 @@ public class LatestRecords {
         pending.removeKey(key);
         getOrCreateValues(key).remove(key);
       } else if (batch.isTransactional()) {
-        pending.addWrite(batch.producerId(), copyBuffer(key), copyBuffer(value));
+        pending.addWrite(batch.producerId(), copyBuffer(key), copyValue(value));
       } else {
         putRecord(key, value);
       }
@@ -123,26 +132,36 @@ public class LatestRecords {
 
   /** Passes each live record of {@code type}. */
   public <K, V> void forEach(RecordType<K, V> type, BiConsumer<K, V> action) {
+    forEachWithEpoch(type, (key, value, _) -> action.accept(key, value));
+  }
+
+  public <K, V> void forEachWithEpoch(RecordType<K, V> type, EpochVisitor<K, V> visitor) {
     valuesByType
         .getOrDefault(type.code(), Map.of())
-        .forEach((key, value) -> action.accept(type.decodeKey(key), type.decodeValue(value)));
+        .forEach((key, value) ->
+            visitor.visitRecord(
+                type.decodeKey(key), type.decodeValue(value.bytes), value.logEpoch));
   }
 
   /** Passes each record of {@code type} whose transaction is open. */
   public <K, V> void forEachPending(RecordType<K, V> type, PendingWrites.Visitor<K, V> visitor) {
     pending.forEach((producerId, key, value) -> {
       if (getTypeCode(key) == type.code()) {
-        visitor.visitWrite(producerId, type.decodeKey(key), type.decodeValue(value));
+        visitor.visitWrite(producerId, type.decodeKey(key), type.decodeValue(value.bytes));
       }
     });
   }
 
-  private Map<ByteBuffer, ByteBuffer> getOrCreateValues(ByteBuffer key) {
+  private Map<ByteBuffer, Value> getOrCreateValues(ByteBuffer key) {
     return valuesByType.computeIfAbsent(getTypeCode(key), _ -> new LinkedHashMap<>());
   }
 
   protected static int getTypeCode(ByteBuffer key) {
     return key.getShort(key.position());
+  }
+
+  private Value copyValue(ByteBuffer bytes) {
+    return new Value(copyBuffer(bytes), batchEpoch);
   }
 
   private static ByteBuffer copyBuffer(ByteBuffer bytes) {

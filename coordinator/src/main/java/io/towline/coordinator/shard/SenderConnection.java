@@ -87,7 +87,10 @@ public final class SenderConnection {
 
   /** Returns the error after which a live client repeats its request and is admitted. */
   ErrorCode refuseRequest(ApiKey api, long nowMs) {
-    if (api == ApiKey.OFFSET_COMMIT || api == ApiKey.CONSUMER_GROUP_HEARTBEAT) {
+    if (api == ApiKey.OFFSET_COMMIT
+        || api == ApiKey.CONSUMER_GROUP_HEARTBEAT
+        || api == ApiKey.SHARE_GROUP_HEARTBEAT
+        || api == ApiKey.STREAMS_GROUP_HEARTBEAT) {
       // A consumer pipelines commits and heartbeats, so only a new connection shows that it has
       // seen a refusal.
       closer.run();

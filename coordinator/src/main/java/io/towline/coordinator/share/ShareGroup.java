@@ -50,6 +50,9 @@ public final class ShareGroup implements Group {
   /** A member that waits for its first partitions asks again this soon. */
   private static final int INITIALIZATION_HEARTBEAT_INTERVAL_MS = 100;
 
+  /** Leaves half of the int32 range for the group's own changes. */
+  private static final int INITIAL_EPOCH_MODULUS = 1 << 30;
+
   final ShareTopics topics = new ShareTopics();
   final MemberIndex<ShareMember> members;
   final ShareStateChanges stateChanges;
@@ -57,6 +60,7 @@ public final class ShareGroup implements Group {
   private final ShardContext context;
   private final String groupId;
   private final GroupKey key;
+  private final ShareStateVerifier stateVerifier;
   private int epoch = 1;
   private int targetEpoch = 1;
   private long metadataHash;
@@ -64,12 +68,25 @@ public final class ShareGroup implements Group {
   /** By topic name, or null if they must be collected again. */
   private @Nullable SortedMap<String, List<ShareMember>> subscribers;
 
-  ShareGroup(ShardContext context, ShareStateStore store, String groupId) {
+  ShareGroup(ShardContext context, ShareStateStore store, ShareCallBudget budget, String groupId) {
     this.context = context;
     this.groupId = groupId;
     key = new GroupKey(groupId);
     members = new MemberIndex<>(groupId, new LinkedHashMap<>());
-    stateChanges = new ShareStateChanges(context, store, groupId, topics, this::raiseEpoch);
+    stateChanges =
+        new ShareStateChanges(context, store, budget, groupId, topics, this::raiseEpochAbove);
+    stateVerifier = new ShareStateVerifier(context, store, budget, groupId, topics);
+  }
+
+  /**
+   * Starts a new group. Each increment of an epoch writes a record, so the log's end offset exceeds
+   * the state epochs of all former groups with this id, whose late requests are then fenced.
+   */
+  void startNewGroup() {
+    epoch = 1 + (int) (context.getHost().getLogEndOffset() % INITIAL_EPOCH_MODULUS);
+    targetEpoch = epoch;
+    // Stock's replay keeps a classic group for a deleted offset, and fails at this group's records.
+    context.write(RecordType.CLASSIC_GROUP, key, null);
   }
 
   void restoreEpoch(ShareEpochValue value) {
@@ -100,7 +117,9 @@ public final class ShareGroup implements Group {
     }
     ShareMember member = admitMember(request, client);
     restartSession(member);
-    stateChanges.initializeMissing(listSubscribedTopics());
+    List<Topic> subscribed = listSubscribedTopics();
+    stateChanges.initializeMissing(subscribed);
+    stateVerifier.verifyIfDue(subscribed, () -> !isEmpty());
     if (computeMetadataHash() != metadataHash) {
       raiseEpoch();
     }
@@ -127,7 +146,7 @@ public final class ShareGroup implements Group {
     return response
         .setMemberEpoch(member.epoch)
         .setHeartbeatIntervalMs(
-            stateChanges.isRunning() && member.target.isEmpty()
+            stateChanges.isPending() && member.target.isEmpty()
                 ? Math.min(intervalMs, INITIALIZATION_HEARTBEAT_INTERVAL_MS)
                 : intervalMs)
         .build();
@@ -201,6 +220,11 @@ public final class ShareGroup implements Group {
     raiseEpoch();
   }
 
+  private int raiseEpochAbove(int otherEpoch) {
+    epoch = Math.max(epoch, otherEpoch);
+    return raiseEpoch();
+  }
+
   private int raiseEpoch() {
     metadataHash = computeMetadataHash();
     context.write(RecordType.SHARE_EPOCH, key, new ShareEpochValue(++epoch, metadataHash));
@@ -215,7 +239,7 @@ public final class ShareGroup implements Group {
     for (Topic topic : listSubscribedTopics()) {
       assignor.assignTopic(
           topic.id(),
-          topics.getInitialized(topic.id()).stream().toArray(),
+          topics.getInitialized(topic).stream().toArray(),
           getSubscribers().getOrDefault(topic.name(), List.of()));
     }
     for (ShareMember member : members.getAll()) {
@@ -235,8 +259,7 @@ public final class ShareGroup implements Group {
   private long computeMetadataHash() {
     long hash = 0;
     for (Topic topic : listSubscribedTopics()) {
-      hash =
-          MetadataHash.addTopic(hash, topic.id(), topics.getInitialized(topic.id()).cardinality());
+      hash = MetadataHash.addTopic(hash, topic.id(), topics.getInitialized(topic).cardinality());
     }
     return hash;
   }
@@ -304,6 +327,8 @@ public final class ShareGroup implements Group {
   @Override
   public long estimateBytes() {
     return topics.estimateBytes()
+        + stateChanges.getReservedBytes()
+        + stateVerifier.getReservedBytes()
         + members.getAll().stream().mapToLong(ShareMember::estimateBytes).sum();
   }
 

@@ -9,6 +9,7 @@ import io.towline.coordinator.shard.Group;
 import io.towline.coordinator.shard.GroupClient;
 import io.towline.coordinator.shard.GroupLookup;
 import io.towline.coordinator.shard.GroupMemory;
+import io.towline.coordinator.shard.RequestOrder;
 import io.towline.coordinator.shard.ShardContext;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
@@ -23,6 +24,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The operations on the share groups among a shard's groups. Refusals are {@link ApiException}s.
@@ -30,20 +32,24 @@ import java.util.function.Function;
 public final class ShareGroups {
   private final ShardContext context;
   private final ShareStateStore store;
+  private final ShareCallBudget budget;
   private final Map<String, Group> groups;
 
   /** Adds the share groups in {@code records} to {@code groups}, which it keeps using. */
   public ShareGroups(
       ShardContext context,
       ShareStateStore store,
+      ShareCallBudget budget,
       Map<String, Group> groups,
       LatestRecords records) {
     this.context = context;
     this.store = store;
+    this.budget = budget;
     this.groups = groups;
     var loaded = new TreeMap<String, ShareGroup>();
     Function<String, ShareGroup> groupGetter =
-        groupId -> loaded.computeIfAbsent(groupId, _ -> new ShareGroup(context, store, groupId));
+        groupId ->
+            loaded.computeIfAbsent(groupId, _ -> new ShareGroup(context, store, budget, groupId));
     Function<MemberKey, ShareMember> memberGetter =
         key -> groupGetter.apply(key.groupId()).getOrAddMember(key.name());
     records.forEach(
@@ -72,6 +78,37 @@ public final class ShareGroups {
     loaded.forEach(groups::putIfAbsent);
   }
 
+  /** Checks whether {@code request} could undo a later heartbeat of its member. */
+  public RequestOrder.Decision checkHeartbeatOrder(
+      ShareGroupHeartbeatRequest request, RequestOrder.Origin origin) {
+    ShareMember member = findMember(request);
+    return member == null
+        ? RequestOrder.Decision.ADMIT
+        : member.heartbeatOrder.checkHeartbeat(
+            context,
+            origin,
+            request.memberEpoch(),
+            /* isRevoking= */ false,
+            request.subscribedTopicNames() != null);
+  }
+
+  /** Handles a heartbeat, and records {@code origin} for {@link #checkHeartbeatOrder}. */
+  public ShareGroupHeartbeatResponse handleHeartbeatInOrder(
+      ShareGroupHeartbeatRequest request, GroupClient client, RequestOrder.Origin origin) {
+    ShareGroupHeartbeatResponse result = handleHeartbeat(request, client);
+    ShareMember member = findMember(request);
+    if (member != null) {
+      member.heartbeatOrder.recordHeartbeat(context, origin);
+    }
+    return result;
+  }
+
+  private @Nullable ShareMember findMember(ShareGroupHeartbeatRequest request) {
+    return groups.get(request.groupId()) instanceof ShareGroup group
+        ? group.members.find(request.memberId(), null)
+        : null;
+  }
+
   public ShareGroupHeartbeatResponse handleHeartbeat(
       ShareGroupHeartbeatRequest request, GroupClient client) {
     boolean isJoin = request.memberEpoch() == ShareGroupHeartbeatRequest.JOIN_EPOCH;
@@ -83,6 +120,10 @@ public final class ShareGroups {
         request.memberEpoch() >= ShareGroupHeartbeatRequest.LEAVE_EPOCH, "MemberEpoch is invalid.");
     ShardContext.checkLengths(request.rackId(), client.clientId());
     names.forEach(ShardContext::checkLengths);
+    if (request.memberEpoch() > 0 && !groups.containsKey(request.groupId())) {
+      // The group was deleted after this member expired, for which GROUP_ID_NOT_FOUND is fatal.
+      throw new ApiException(ErrorCode.UNKNOWN_MEMBER_ID);
+    }
     ShareGroup group =
         isJoin ? getOrCreateGroup(request.groupId()) : requireGroup(request.groupId());
     ShareGroupHeartbeatResponse response = group.handleHeartbeat(request, client);
@@ -105,9 +146,10 @@ public final class ShareGroups {
   public CompletableFuture<Map<ShareKey, StateOutcome>> alterOffsets(
       String groupId, Map<ShareKey, Long> startOffsets) {
     ShareGroup group = requireUnused(getOrCreateGroup(groupId));
-    context.getMemory().reserveGrowth(ShareTopics.estimateTopicBytes("", 1) * startOffsets.size());
+    CompletableFuture<Map<ShareKey, StateOutcome>> outcomes =
+        group.stateChanges.resetPartitions(startOffsets);
     groups.put(groupId, group);
-    return group.stateChanges.initializePartitions(startOffsets, /* isByAdmin= */ true);
+    return outcomes;
   }
 
   /** Deletes an empty group's state in {@code topicIds}, and returns the failures. */
@@ -167,7 +209,9 @@ public final class ShareGroups {
     }
     ShardContext.checkLengths(groupId);
     context.getMemory().reserve(0, GroupMemory.estimateGroupBytes(groupId));
-    return new ShareGroup(context, store, groupId);
+    var group = new ShareGroup(context, store, budget, groupId);
+    group.startNewGroup();
+    return group;
   }
 
   private ShareGroup requireGroup(String groupId) {

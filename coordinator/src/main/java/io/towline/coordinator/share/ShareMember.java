@@ -2,6 +2,7 @@ package io.towline.coordinator.share;
 
 import io.towline.coordinator.record.ShareMemberValue;
 import io.towline.coordinator.shard.GroupMemory;
+import io.towline.coordinator.shard.HeartbeatOrder;
 import io.towline.coordinator.shard.MemberIndex;
 import io.towline.coordinator.shard.Timers;
 import io.towline.protocol.message.group.TopicPartitions;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One member of a share group. It needs no revocation, so it takes its target at once. */
 final class ShareMember implements MemberIndex.Member {
+  final HeartbeatOrder heartbeatOrder = new HeartbeatOrder();
   final String id;
   final Timers.Timer sessionTimer;
   ShareMemberValue description = new ShareMemberValue(null, "", "", List.of());

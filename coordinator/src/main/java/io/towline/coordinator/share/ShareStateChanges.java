@@ -18,11 +18,13 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.IntSupplier;
+import java.util.function.IntUnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,7 +41,15 @@ final class ShareStateChanges {
   private final ShareStateStore store;
   private final String groupId;
   private final ShareTopics topics;
-  private final IntSupplier epochRaiser;
+  private final ShareCalls calls;
+
+  /** Raises the group's epoch above its current value and the argument, and returns it. */
+  private final IntUnaryOperator epochRaiser;
+
+  /** The highest epoch that has fenced a change. The group's log has then lost records. */
+  private final AtomicInteger fencingEpoch = new AtomicInteger();
+
+  private boolean isWaitingForMemory;
   private boolean isRunning;
   private boolean isAdminChange;
   private long retryTimeMs = Long.MIN_VALUE;
@@ -47,9 +57,11 @@ final class ShareStateChanges {
   ShareStateChanges(
       ShardContext context,
       ShareStateStore store,
+      ShareCallBudget budget,
       String groupId,
       ShareTopics topics,
-      IntSupplier epochRaiser) {
+      IntUnaryOperator epochRaiser) {
+    calls = new ShareCalls(context, budget);
     this.context = context;
     this.store = store;
     this.groupId = groupId;
@@ -57,8 +69,13 @@ final class ShareStateChanges {
     this.epochRaiser = epochRaiser;
   }
 
-  boolean isRunning() {
-    return isRunning;
+  /** Returns whether a change is running, or waits for its turn. */
+  boolean isPending() {
+    return isRunning || isWaitingForMemory;
+  }
+
+  long getReservedBytes() {
+    return calls.getReservedBytes();
   }
 
   /** A member must not consume the state that an administrator is replacing. */
@@ -84,9 +101,17 @@ final class ShareStateChanges {
     if (isRunning || context.getNowMs() < retryTimeMs) {
       return;
     }
+    int missingCount =
+        subscribed.stream()
+            .mapToInt(topic -> topic.partitionCount() - topics.getInitialized(topic).cardinality())
+            .sum();
+    isWaitingForMemory = missingCount > 0 && !calls.tryReserveRun(missingCount);
+    if (missingCount == 0 || isWaitingForMemory) {
+      return;
+    }
     var startOffsets = new LinkedHashMap<ShareKey, Long>();
     for (Topic topic : subscribed) {
-      BitSet initialized = topics.getInitialized(topic.id());
+      BitSet initialized = topics.getInitialized(topic);
       for (int index = initialized.nextClearBit(0);
           index < topic.partitionCount();
           index = initialized.nextClearBit(index + 1)) {
@@ -95,13 +120,17 @@ final class ShareStateChanges {
             initialized.isEmpty() ? ShareStateShard.UNKNOWN_OFFSET : 0);
       }
     }
-    if (!startOffsets.isEmpty()) {
-      var _ = initializePartitions(startOffsets, /* isByAdmin= */ false);
-    }
+    var _ = initializePartitions(startOffsets, /* isByAdmin= */ false);
   }
 
-  /** Returns the outcomes. A topic counts as initialized only if all its partitions succeed. */
-  CompletableFuture<Map<ShareKey, StateOutcome>> initializePartitions(
+  /** Returns the outcomes. A refusal changes nothing. */
+  CompletableFuture<Map<ShareKey, StateOutcome>> resetPartitions(Map<ShareKey, Long> startOffsets) {
+    calls.reserveRun(startOffsets.size());
+    return initializePartitions(startOffsets, /* isByAdmin= */ true);
+  }
+
+  /** For members, a topic counts as initialized only if all its partitions succeed. */
+  private CompletableFuture<Map<ShareKey, StateOutcome>> initializePartitions(
       Map<ShareKey, Long> startOffsets, boolean isByAdmin) {
     for (ShareKey key : startOffsets.keySet()) {
       Topic topic = context.getMetadata().getTopic(key.topicId());
@@ -109,11 +138,12 @@ final class ShareStateChanges {
         topics.markInitializing(topic, key.partition());
       }
     }
-    int stateEpoch = epochRaiser.getAsInt();
+    int stateEpoch = epochRaiser.applyAsInt(fencingEpoch.get());
     return runChange(
         startOffsets.keySet(),
         isByAdmin,
-        key -> store.initializeState(key, stateEpoch, requireNonNull(startOffsets.get(key))),
+        key ->
+            initializePartition(key, stateEpoch, requireNonNull(startOffsets.get(key)), isByAdmin),
         outcomes -> {
           Map<Uuid, StateOutcome> failures = findFailures(outcomes);
           // Members of a partly initialized topic would start its other partitions at 0.
@@ -132,22 +162,45 @@ final class ShareStateChanges {
   }
 
   /**
+   * After a fencing, members continue from the existing state, since a new one could skip records.
+   * An administrator's retry gets a higher epoch.
+   */
+  private CompletableFuture<StateOutcome> initializePartition(
+      ShareKey key, int stateEpoch, long startOffset, boolean isByAdmin) {
+    return store
+        .initializeState(key, stateEpoch, startOffset, calls::confirmSender)
+        .thenCompose(outcome ->
+            outcome.errorCode() != ErrorCode.FENCED_STATE_EPOCH.code()
+                ? CompletableFuture.completedFuture(outcome)
+                : store
+                    .readSummary(key)
+                    .thenApply(summary -> {
+                      fencingEpoch.accumulateAndGet(summary.stateEpoch(), Math::max);
+                      return isByAdmin
+                          ? outcome
+                          : new StateOutcome(key.partition(), ErrorCode.NONE.code(), null);
+                    }));
+  }
+
+  /**
    * Deletes the state in topics that the group has, and returns a failure for each that remains.
    */
   CompletableFuture<Map<Uuid, StateOutcome>> deleteTopics(List<Uuid> topicIds) {
+    // Share coordinators delete the state in a deleted topic themselves.
+    List<Topic> existing =
+        topicIds.stream().map(context.getMetadata()::getTopic).filter(Objects::nonNull).toList();
+    calls.reserveRun(existing.stream().mapToInt(Topic::partitionCount).sum());
     var keys = new ArrayList<ShareKey>();
-    for (Uuid topicId : topicIds) {
-      // Share coordinators delete the state in a deleted topic themselves.
-      Topic topic = context.getMetadata().getTopic(topicId);
-      for (int index = 0; topic != null && index < topic.partitionCount(); index++) {
-        keys.add(new ShareKey(groupId, topicId, index));
+    for (Topic topic : existing) {
+      for (int index = 0; index < topic.partitionCount(); index++) {
+        keys.add(new ShareKey(groupId, topic.id(), index));
       }
-      topics.markDeleting(topicId);
     }
+    topicIds.forEach(topics::markDeleting);
     return runChange(
             keys,
             /* isByAdmin= */ true,
-            store::deleteState,
+            key -> store.deleteState(key, calls::confirmSender),
             outcomes -> {
               Map<Uuid, StateOutcome> failures = findFailures(outcomes);
               topicIds.stream()
@@ -174,22 +227,16 @@ final class ShareStateChanges {
     var result = new CompletableFuture<Map<ShareKey, StateOutcome>>();
     context
         .getHost()
-        .runAfterCommit(() -> {
-          var calls = new LinkedHashMap<ShareKey, CompletableFuture<StateOutcome>>();
-          keys.forEach(key -> calls.put(key, sender.apply(key)));
-          Runnable completion =
-              () -> {
-                var outcomes = new LinkedHashMap<ShareKey, StateOutcome>();
-                calls.forEach((key, call) -> outcomes.put(key, call.join()));
-                isRunning = false;
-                outcomeHandler.accept(outcomes);
-                saveTopics();
-                result.complete(outcomes);
-              };
-          var _ =
-              CompletableFuture.allOf(calls.values().toArray(CompletableFuture<?>[]::new))
-                  .whenComplete((_, _) -> context.getHost().submitTask(completion));
-        });
+        .runAfterCommit(() ->
+            calls.runCalls(
+                keys,
+                sender,
+                outcomes -> {
+                  isRunning = false;
+                  outcomeHandler.accept(outcomes);
+                  saveTopics();
+                  result.complete(outcomes);
+                }));
     return result;
   }
 

@@ -2,6 +2,7 @@ package io.towline.coordinator.share;
 
 import static java.util.Objects.requireNonNull;
 
+import io.towline.coordinator.record.ShareKey;
 import io.towline.coordinator.record.ShareTopicsValue;
 import io.towline.coordinator.shard.GroupMemory;
 import io.towline.metadata.Topic;
@@ -62,10 +63,15 @@ final class ShareTopics {
     return entries.keySet();
   }
 
-  /** Returns the indexes of the initialized partitions, which the caller must not change. */
-  BitSet getInitialized(Uuid topicId) {
-    Entry entry = entries.get(topicId);
-    return entry == null ? new BitSet() : entry.initialized;
+  /** Returns the indexes of the initialized partitions, without any that a restore has lost. */
+  BitSet getInitialized(Topic topic) {
+    Entry entry = entries.get(topic.id());
+    return entry == null ? new BitSet() : entry.initialized.get(0, topic.partitionCount());
+  }
+
+  boolean isInitialized(ShareKey key) {
+    Entry entry = entries.get(key.topicId());
+    return entry != null && entry.initialized.get(key.partition());
   }
 
   void markInitializing(Topic topic, int index) {
@@ -97,7 +103,7 @@ final class ShareTopics {
         .sum();
   }
 
-  static long estimateTopicBytes(String name, int partitionCount) {
+  private static long estimateTopicBytes(String name, int partitionCount) {
     return GroupMemory.PARTITION_BYTES
         + GroupMemory.estimateBytes(name)
         + (long) Integer.BYTES * partitionCount;

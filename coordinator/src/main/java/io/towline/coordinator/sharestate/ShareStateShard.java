@@ -7,6 +7,7 @@ import io.towline.coordinator.record.ShareSnapshotValue;
 import io.towline.coordinator.record.ShareSnapshotValueBuilder;
 import io.towline.coordinator.record.ShareUpdateValue;
 import io.towline.coordinator.shard.GroupMemory;
+import io.towline.coordinator.shard.LostPartitions;
 import io.towline.coordinator.shard.MetadataCatchUp;
 import io.towline.coordinator.shard.Shard;
 import io.towline.coordinator.shard.ShardContext;
@@ -27,14 +28,23 @@ import io.towline.protocol.message.share.WriteShareGroupStateRequest;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The share partitions of one partition of the state topic. A read fences the earlier leaders of a
  * share partition, and an initialization fences every leader that has read it before. Refusals are
  * {@link ApiException}s.
+ *
+ * <p>A deletion has no epoch, and a stock group coordinator repeats its epochs. So a request that
+ * discards state is refused once, unless its {@code sender}, an object that identifies its
+ * connection, has made the latest change. A delayed request is never repeated on its connection.
+ * See journal/decisions/coordinators/share-state-order.md.
  */
 public final class ShareStateShard implements Shard {
   public static final long UNKNOWN_OFFSET = -1;
+
+  /** The leader epoch of a state that no leader has read since its initialization. */
+  public static final int UNREAD_LEADER_EPOCH = -1;
 
   private static final int ENTRY_BYTES = 256;
   private static final int BATCH_BYTES = 48;
@@ -48,8 +58,8 @@ public final class ShareStateShard implements Shard {
     ShareSnapshotValue state;
     int updateCount;
 
-    /** The start offset of the latest initialization, if this shard has applied it. */
-    long initialOffset = UNKNOWN_OFFSET;
+    /** The sender whose next request may discard {@code state}. */
+    @Nullable Object orderedSender;
 
     Entry(ShareSnapshotValue state) {
       this.state = state;
@@ -68,14 +78,23 @@ public final class ShareStateShard implements Shard {
       ShardContext context, MetadataCatchUp.OffsetQuery offsetQuery, LatestRecords records) {
     this.context = context;
     catchUp = new MetadataCatchUp(context, offsetQuery);
-    records.forEach(RecordType.SHARE_SNAPSHOT, (key, value) -> entries.put(key, new Entry(value)));
+    records.forEachWithEpoch(
+        RecordType.SHARE_SNAPSHOT,
+        (key, value, logEpoch) -> {
+          Topic topic = context.getMetadata().getTopic(key.topicId());
+          if (LostPartitions.isLost(context, topic, key.partition(), logEpoch)) {
+            context.runWhenWritable(() -> deleteUnloaded(key));
+          } else {
+            entries.put(key, new Entry(value));
+          }
+        });
     recordCount = records.getRecordCount();
     cleanupTimer = context.getTimers().create(this::removeDeletedTopics);
     handleTopicDeletion();
   }
 
   public StateOutcome initializeState(
-      ShareKey key, InitializeShareGroupStateRequest.Partition request) {
+      ShareKey key, InitializeShareGroupStateRequest.Partition request, Object sender) {
     ApiException.requireValidRequest(
         request.stateEpoch() >= 0, "The state epoch cannot be a negative number.");
     ShardContext.checkLengths(key.groupId());
@@ -86,10 +105,11 @@ public final class ShareStateShard implements Shard {
     } else if (request.stateEpoch() < entry.state.stateEpoch()) {
       throw new ApiException(ErrorCode.FENCED_STATE_EPOCH);
     } else if (request.stateEpoch() == entry.state.stateEpoch()
-        && (request.startOffset() == UNKNOWN_OFFSET
-            || request.startOffset() == entry.initialOffset)) {
+        && request.startOffset() == UNKNOWN_OFFSET) {
       // A repeated request must not undo the progress since the first.
       return createSuccess(key);
+    } else {
+      requireOrder(entry, sender);
     }
     long nowMs = context.getWallClockMs();
     var initialized =
@@ -97,13 +117,13 @@ public final class ShareStateShard implements Shard {
             new ShareSnapshotValue(
                 entry == null ? 0 : entry.state.snapshotEpoch() + 1,
                 request.stateEpoch(),
-                0,
+                UNREAD_LEADER_EPOCH,
                 request.startOffset(),
                 request.startOffset() == UNKNOWN_OFFSET ? -1 : 0,
                 nowMs,
                 nowMs,
                 List.of()));
-    initialized.initialOffset = request.startOffset();
+    initialized.orderedSender = sender;
     entries.put(key, initialized);
     context.write(RecordType.SHARE_SNAPSHOT, key, initialized.state);
     countRecord();
@@ -134,14 +154,18 @@ public final class ShareStateShard implements Shard {
         state.stateBatches());
   }
 
-  public StateOutcome writeState(ShareKey key, WriteShareGroupStateRequest.Partition request) {
+  public StateOutcome writeState(
+      ShareKey key, WriteShareGroupStateRequest.Partition request, Object sender) {
     ApiException.requireValidRequest(
         request.stateEpoch() >= 0, "The state epoch cannot be a negative number.");
     Entry entry = requireEntry(key, request.leaderEpoch(), "Write");
     ShareSnapshotValue state = entry.state;
-    // A higher epoch is from before the group's deletion.
-    if (request.stateEpoch() != state.stateEpoch()) {
+    // A leader that has not read this state writes that of a former group or reset.
+    if (request.stateEpoch() != state.stateEpoch() || state.leaderEpoch() == UNREAD_LEADER_EPOCH) {
       throw new ApiException(ErrorCode.FENCED_STATE_EPOCH);
+    }
+    if (!sender.equals(entry.orderedSender)) {
+      entry.orderedSender = null;
     }
     long startOffset = Math.max(state.startOffset(), request.startOffset());
     int completeCount =
@@ -158,8 +182,12 @@ public final class ShareStateShard implements Shard {
     return createSuccess(key);
   }
 
-  public StateOutcome deleteState(ShareKey key) {
+  public StateOutcome deleteState(ShareKey key, Object sender) {
     requirePartition(key);
+    Entry entry = entries.get(key);
+    if (entry != null) {
+      requireOrder(entry, sender);
+    }
     removeEntry(key);
     return createSuccess(key);
   }
@@ -205,6 +233,23 @@ public final class ShareStateShard implements Shard {
     for (ShareKey key : keys) {
       context.getHost().flushIfFull();
       removeEntry(key);
+    }
+  }
+
+  private static void requireOrder(Entry entry, Object sender) {
+    if (!sender.equals(entry.orderedSender)) {
+      entry.orderedSender = sender;
+      throw new ApiException(
+          ErrorCode.COORDINATOR_LOAD_IN_PROGRESS,
+          "The request may be older than the state with stateEpoch=%d. Repeat it on this connection."
+              .formatted(entry.state.stateEpoch()));
+    }
+  }
+
+  private void deleteUnloaded(ShareKey key) {
+    if (!entries.containsKey(key)) {
+      context.getHost().flushIfFull();
+      context.write(RecordType.SHARE_SNAPSHOT, key, null);
     }
   }
 

@@ -17,6 +17,7 @@ import io.towline.coordinator.shard.GroupClient;
 import io.towline.coordinator.shard.GroupLookup;
 import io.towline.coordinator.shard.GroupMemory;
 import io.towline.coordinator.shard.GroupSettings;
+import io.towline.coordinator.shard.RequestOrder;
 import io.towline.coordinator.shard.ShardContext;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
@@ -120,6 +121,37 @@ public final class StreamsGroups {
 
   public StreamsGroupDescribeResponse.Group describeGroup(String groupId) {
     return requireGroup(groupId).describe();
+  }
+
+  /** Checks whether {@code request} could undo a later heartbeat of its member. */
+  public RequestOrder.Decision checkHeartbeatOrder(
+      StreamsGroupHeartbeatRequest request, RequestOrder.Origin origin) {
+    StreamsMember member = findMember(request);
+    return member == null
+        ? RequestOrder.Decision.ADMIT
+        : member.heartbeatOrder.checkHeartbeat(
+            context,
+            origin,
+            request.memberEpoch(),
+            member.tasks.isRevoking(),
+            request.topology() != null);
+  }
+
+  /** Handles a heartbeat, and records {@code origin} for {@link #checkHeartbeatOrder}. */
+  public Heartbeat handleHeartbeatInOrder(
+      StreamsGroupHeartbeatRequest request, GroupClient client, RequestOrder.Origin origin) {
+    Heartbeat result = handleHeartbeat(request, client);
+    StreamsMember member = findMember(request);
+    if (member != null) {
+      member.heartbeatOrder.recordHeartbeat(context, origin);
+    }
+    return result;
+  }
+
+  private @Nullable StreamsMember findMember(StreamsGroupHeartbeatRequest request) {
+    return groups.get(request.groupId()) instanceof StreamsGroup group
+        ? group.members.find(request.memberId(), null)
+        : null;
   }
 
   public Heartbeat handleHeartbeat(StreamsGroupHeartbeatRequest request, GroupClient client) {

@@ -3,6 +3,7 @@ package io.towline.coordinator.streams;
 import io.towline.coordinator.record.StreamsMemberValue;
 import io.towline.coordinator.record.StreamsMemberValueBuilder;
 import io.towline.coordinator.shard.GroupMemory;
+import io.towline.coordinator.shard.HeartbeatOrder;
 import io.towline.coordinator.shard.MemberIndex;
 import io.towline.coordinator.shard.Timers;
 import io.towline.protocol.message.streams.StreamsGroupDescribeResponse;
@@ -21,6 +22,7 @@ final class StreamsMember implements MemberIndex.Member {
   static final StreamsMemberValue NO_DESCRIPTION =
       new StreamsMemberValueBuilder().setInstanceId(null).setRackId(null).build();
 
+  final HeartbeatOrder heartbeatOrder = new HeartbeatOrder();
   final HeldTasks tasks;
   final Timers.Timer sessionTimer;
   final Timers.Timer rebalanceTimer;

@@ -156,10 +156,19 @@ class ShareDeliveryTest {
                 new InitializeShareGroupStateRequest.Partition(
                     id.index(), stateEpoch, startOffset)));
     var initialization = new InitializeShareGroupStateRequest("group", List.of(topic));
-    fixture.waitUntil(() ->
+    // A reset is refused once on each connection.
+    List<SimulatedSender> senders =
         fixture.cluster.getBrokerNodes().stream()
-            .map(node -> fixture.callNode(node, initialization).results().getFirst())
-            .anyMatch(result -> result.partitions().getFirst().errorCode() == 0));
+            .map(node -> new SimulatedSender(fixture.cluster.connectClient(node), Runnable::run))
+            .toList();
+    fixture.waitUntil(() ->
+        senders.stream()
+            .anyMatch(sender -> {
+              var response = sender.send(initialization, 5_000);
+              fixture.cluster.runUntil(response::isDone, 5_000);
+              return response.resultNow().results().getFirst().partitions().getFirst().errorCode()
+                  == 0;
+            }));
   }
 
   private static List<Long> readAllValues(TieredFixture fixture) {

@@ -136,7 +136,8 @@ final class GroupScript {
             request -> request.setSubscribedTopicNames(null),
             request -> request.setServerAssignor("other"),
             request -> request.setSubscribedTopicRegex("("),
-            request -> request.setMemberEpoch(4))) {
+            // With an epoch above 0, Towline lets the member of an absent group join again.
+            request -> request.setMemberEpoch(-1))) {
       send(invalid.apply(new ConsumerGroupHeartbeatRequestBuilder(join)).build(), 1);
     }
     int epoch = send(join, 1).memberEpoch();

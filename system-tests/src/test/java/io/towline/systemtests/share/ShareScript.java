@@ -78,7 +78,8 @@ final class ShareScript {
   private void joinGroup() throws IOException {
     send(new ShareGroupHeartbeatRequest(NAME, "first", 0, null, List.of()), 1);
     send(new ShareGroupHeartbeatRequest(NAME, "", 0, null, List.of(NAME)), 1);
-    send(new ShareGroupHeartbeatRequest(NAME, "first", 5, null, null), 1);
+    // With an epoch above 0, Towline lets the member of an absent group join again.
+    send(new ShareGroupHeartbeatRequest(NAME, "first", -1, null, null), 1);
     send(new ShareGroupDescribeRequest(List.of(NAME), false), 1);
     var join = new ShareGroupHeartbeatRequest(NAME, "first", 0, "rack", List.of(NAME));
     cluster.waitUntil(
