@@ -57,7 +57,9 @@ public final class ShareApis {
 
   /** See {@link ShareCoordinator#handleMetadata}. */
   public void handleMetadata(MetadataImage image) {
+    fetches.handleMetadata(image);
     coordinator.handleMetadata(image);
+    states.handleMetadata(image);
   }
 
   public void registerApis(ApiRegistry registry) {

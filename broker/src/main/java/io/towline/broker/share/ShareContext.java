@@ -20,6 +20,7 @@ final class ShareContext {
   final MemoryPool pool;
   final ReadAheadPool readAheadPool;
   final EffectiveConfigs configs;
+  final FormerLogs formerLogs;
   private long sequence;
 
   ShareContext(
@@ -35,6 +36,7 @@ final class ShareContext {
     this.states = states;
     pool = resources.getPool(MemoryOwner.GROUP_STATE);
     readAheadPool = new ReadAheadPool(resources.getPool(MemoryOwner.SHARE_READ_AHEAD), scheduler);
+    formerLogs = new FormerLogs(replicas.getBroker().getId());
     configs = new EffectiveConfigs(config);
   }
 

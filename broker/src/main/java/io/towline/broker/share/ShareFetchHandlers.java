@@ -10,6 +10,7 @@ import io.towline.config.concurrent.Scheduler;
 import io.towline.config.resource.ResourceBudget;
 import io.towline.coordinator.shard.ShardContext;
 import io.towline.coordinator.sharestate.ShareSettings;
+import io.towline.metadata.MetadataImage;
 import io.towline.network.ApiRegistry;
 import io.towline.network.Caller;
 import io.towline.network.Connection;
@@ -71,6 +72,11 @@ final class ShareFetchHandlers {
     registry.register(
         ShareAcknowledgeRequest.class,
         exchange -> context.scheduler.execute(() -> handleAcknowledge(exchange)));
+  }
+
+  /** Takes every image in order, on any thread. */
+  void handleMetadata(MetadataImage image) {
+    context.formerLogs.handleMetadata(image);
   }
 
   private Set<ShareSession> watchConnection(Connection connection) {
@@ -143,7 +149,12 @@ final class ShareFetchHandlers {
         "maxBytes, minBytes, maxRecords and maxWaitMs must be 0 if isRenewAck is true.");
     ShareSession session;
     if (request.shareSessionEpoch() != ShareFetchRequest.INITIAL_EPOCH) {
-      session = sessions.continueSession(groupId, memberId, request.shareSessionEpoch());
+      session =
+          sessions.continueSession(
+              groupId,
+              memberId,
+              request.shareSessionEpoch(),
+              exchange.connection().getOpenTimeMs());
     } else {
       ApiException.requireValidRequest(
           request.topics().stream()
@@ -152,7 +163,9 @@ final class ShareFetchHandlers {
           "The first request of a share session cannot acknowledge records.");
       // Nothing would end the session of a connection whose close listener has run.
       ApiException.requireValidRequest(exchange.connection().isOpen(), "The connection is closed.");
-      session = sessions.openSession(groupId, memberId, connectionSessions);
+      session =
+          sessions.openSession(
+              groupId, memberId, connectionSessions, exchange.connection().getOpenTimeMs());
     }
     sessions.updatePartitions(session, request);
     return session;
@@ -167,7 +180,8 @@ final class ShareFetchHandlers {
           sessions.continueSession(
               authorizeGroup(exchange.caller(), request.groupId()),
               ShareRequests.requireMemberId(request.memberId()),
-              request.shareSessionEpoch());
+              request.shareSessionEpoch(),
+              exchange.connection().getOpenTimeMs());
     } catch (ApiException e) {
       exchange.sendResponse(
           new ShareAcknowledgeResponse(

@@ -103,7 +103,7 @@ final class SharePartition implements StateSync.Listener, ReplicaWatcher {
     id = replica.getId();
     policyOffset = context.getImage().endOffset();
     policy = context.resolvePolicy(key.groupId());
-    sync = new StateSync(context, key, leaderEpoch, this);
+    sync = new StateSync(context, key, replica, leaderEpoch, this);
     buffer = new ReadAheadBuffer(context, replica, this::wakeFetches);
     deadLetters =
         new DeadLetterQueue(
@@ -163,6 +163,7 @@ final class SharePartition implements StateSync.Listener, ReplicaWatcher {
     }
     refreshPolicy();
     if (!findReadyOffsets(records)) {
+      sync.requestRoundIfDue();
       return Readiness.EMPTY;
     }
     sync.requestRoundAfter(sequence);

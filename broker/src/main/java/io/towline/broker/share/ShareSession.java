@@ -24,6 +24,9 @@ final class ShareSession {
   /** The epoch of the next request. */
   int epoch;
 
+  /** When the connection of its first request was opened. */
+  long connectionTimeMs = Long.MIN_VALUE;
+
   long reservedBytes;
   boolean isClosed;
 

@@ -35,7 +35,11 @@ final class ShareSessions {
    * Starts a session without partitions among {@code connectionSessions}. It keeps the locks of the
    * member's previous one, whose records the member may still process.
    */
-  ShareSession openSession(String groupId, String memberId, Set<ShareSession> connectionSessions) {
+  ShareSession openSession(
+      String groupId,
+      String memberId,
+      Set<ShareSession> connectionSessions,
+      long connectionTimeMs) {
     var key = new Key(groupId, memberId);
     if (!sessions.containsKey(key) && sessions.size() >= maxCount) {
       throw new ApiException(
@@ -44,6 +48,8 @@ final class ShareSessions {
               .formatted(ShareSettings.MAX_SESSION_COUNT.name(), maxCount));
     }
     ShareSession session = sessions.computeIfAbsent(key, _ -> new ShareSession(groupId, memberId));
+    requireCurrentConnection(session, connectionTimeMs);
+    session.connectionTimeMs = connectionTimeMs;
     session.cancelFetch();
     session.partitionIds.clear();
     session.siblings.remove(session);
@@ -54,7 +60,7 @@ final class ShareSessions {
   }
 
   /** Returns the session of a later request, and advances its epoch. */
-  ShareSession continueSession(String groupId, String memberId, int epoch) {
+  ShareSession continueSession(String groupId, String memberId, int epoch, long connectionTimeMs) {
     ShareSession session = sessions.get(new Key(groupId, memberId));
     if (session == null && epoch != ShareFetchRequest.INITIAL_EPOCH) {
       throw new ApiException(ErrorCode.SHARE_SESSION_NOT_FOUND);
@@ -62,9 +68,23 @@ final class ShareSessions {
     if (session == null || (epoch != session.epoch && epoch != ShareFetchRequest.FINAL_EPOCH)) {
       throw new ApiException(ErrorCode.INVALID_SHARE_SESSION_EPOCH);
     }
+    if (epoch == ShareFetchRequest.FINAL_EPOCH) {
+      requireCurrentConnection(session, connectionTimeMs);
+    }
     session.cancelFetch();
     session.epoch = session.epoch == Integer.MAX_VALUE ? 1 : session.epoch + 1;
     return session;
+  }
+
+  /**
+   * A first or final request fits any session, so a delayed one would release a later one's locks.
+   */
+  private static void requireCurrentConnection(ShareSession session, long connectionTimeMs) {
+    if (connectionTimeMs < session.connectionTimeMs) {
+      throw new ApiException(
+          ErrorCode.INVALID_SHARE_SESSION_EPOCH,
+          "memberId=%s has opened a session on a newer connection.".formatted(session.memberId));
+    }
   }
 
   /** Applies the additions and removals of {@code request}. A refusal closes the session. */

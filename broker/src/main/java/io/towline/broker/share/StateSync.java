@@ -2,6 +2,7 @@ package io.towline.broker.share;
 
 import static java.util.Objects.requireNonNull;
 
+import io.towline.broker.partition.PartitionReplica;
 import io.towline.config.concurrent.Backoff;
 import io.towline.coordinator.record.ShareKey;
 import io.towline.coordinator.sharestate.StateBatches;
@@ -12,9 +13,13 @@ import io.towline.protocol.message.share.StateMessages;
 import io.towline.protocol.message.share.WriteShareGroupStateRequest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a share partition's state at its coordinator, in one round trip at a time. A round writes
@@ -24,8 +29,14 @@ import org.jspecify.annotations.Nullable;
  * <p>A write can be repeated, so a change is never undone: it is sent until it is stored or fenced.
  */
 final class StateSync {
+  private static final Logger LOG = LoggerFactory.getLogger(StateSync.class);
+
+  /** The default heartbeat interval, and so less than the pause after which a member expires. */
+  private static final long VERIFICATION_INTERVAL_MS = 5_000;
+
   private static final int MIN_RETRY_DELAY_MS = 20;
   private static final int MAX_RETRY_DELAY_MS = 500;
+  private static final int UNKNOWN_EPOCH = -1;
 
   /** The share partition. */
   interface Listener {
@@ -40,6 +51,7 @@ final class StateSync {
 
   private final ShareContext context;
   private final ShareKey key;
+  private final PartitionReplica replica;
   private final int leaderEpoch;
   private final Listener listener;
   private final List<DeadLetter> unstoredLetters = new ArrayList<>();
@@ -49,29 +61,99 @@ final class StateSync {
   private long storedStartOffset;
   private long requestedSequence;
   private long confirmedSequence;
+  private long latestRoundTimeMs;
   private boolean isRoundActive = true;
   private final Backoff backoff = new Backoff(MIN_RETRY_DELAY_MS, MAX_RETRY_DELAY_MS);
   private boolean isClosed;
 
-  StateSync(ShareContext context, ShareKey key, int leaderEpoch, Listener listener) {
+  StateSync(
+      ShareContext context,
+      ShareKey key,
+      PartitionReplica replica,
+      int leaderEpoch,
+      Listener listener) {
+    this.replica = replica;
     this.context = context;
     this.key = key;
     this.leaderEpoch = leaderEpoch;
     this.listener = listener;
   }
 
+  /** A read replaces the stored leader epoch, so a summary precedes it if there was another. */
   void loadState() {
+    if (leaderEpoch == 0) {
+      readState(UNKNOWN_EPOCH, UNKNOWN_EPOCH);
+      return;
+    }
+    awaitResult(
+        context.states.inspectState(key),
+        this::loadState,
+        summary -> {
+          if (!restartIfLost(
+              summary.stateEpoch(), summary.startOffset(), List.of(), summary.leaderEpoch())) {
+            readState(summary.stateEpoch(), summary.leaderEpoch());
+          }
+        });
+  }
+
+  /** {@code storedEpoch} is the leader epoch in the state of {@code inspectedStateEpoch}. */
+  private void readState(int inspectedStateEpoch, int storedEpoch) {
     long sequence = context.takeSequence();
     awaitResult(
         context.states.readState(key, leaderEpoch),
-        this::loadState,
+        () -> readState(inspectedStateEpoch, storedEpoch),
         state -> {
+          if (restartIfLost(
+              state.stateEpoch(),
+              state.startOffset(),
+              state.stateBatches(),
+              state.stateEpoch() == inspectedStateEpoch ? storedEpoch : UNKNOWN_EPOCH)) {
+            return;
+          }
           stateEpoch = state.stateEpoch();
           storedStartOffset = state.startOffset();
           // A start offset that this leader chooses must be stored before a record is delivered.
           confirmedSequence = storedStartOffset < 0 ? 0 : sequence;
           listener.handleLoad(storedStartOffset, state.stateBatches());
         });
+  }
+
+  /** Returns whether the state describes records that the log has lost, and is being replaced. */
+  private boolean restartIfLost(
+      int lostStateEpoch, long startOffset, List<StateBatch> batches, int storedEpoch) {
+    long endOffset = batches.isEmpty() ? startOffset : batches.getLast().lastOffset() + 1;
+    OptionalLong validEndOffset =
+        context.formerLogs.findValidEndOffset(replica, leaderEpoch, endOffset, storedEpoch);
+    validEndOffset.ifPresent(
+        offset -> restartState(lostStateEpoch, endOffset, Math.min(startOffset, offset)));
+    return validEndOffset.isPresent();
+  }
+
+  /** A deposed leader's log is merely behind, so each attempt confirms the leadership first. */
+  private void restartState(int lostStateEpoch, long endOffset, long restartOffset) {
+    context
+        .replicas
+        .getConfirmer()
+        .confirm(
+            Set.of(replica),
+            context.scheduler,
+            confirmed -> {
+              if (isClosed || !confirmed.contains(replica, leaderEpoch)) {
+                listener.handleFencing();
+                return;
+              }
+              awaitResult(
+                  context.states.restartState(key, lostStateEpoch, restartOffset),
+                  () -> restartState(lostStateEpoch, endOffset, restartOffset),
+                  _ -> {
+                    LOG.warn(
+                        "The state of {} reached offset {} in records that the log lacks. It restarts at offset {}.",
+                        key,
+                        endOffset,
+                        restartOffset);
+                    readState(UNKNOWN_EPOCH, UNKNOWN_EPOCH);
+                  });
+            });
   }
 
   void start(InFlightRecords loaded) {
@@ -86,6 +168,14 @@ final class StateSync {
     if (!isRoundActive && !isConfirmedAfter(requestedSequence)) {
       isRoundActive = true;
       context.scheduler.execute(this::runRound);
+    }
+  }
+
+  /** Detects a reset or deletion in a partition that has nothing to deliver. */
+  void requestRoundIfDue() {
+    if (!isRoundActive
+        && context.scheduler.getNowMs() - latestRoundTimeMs >= VERIFICATION_INTERVAL_MS) {
+      requestRoundAfter(context.takeSequence());
     }
   }
 
@@ -111,6 +201,7 @@ final class StateSync {
       return;
     }
     InFlightRecords current = requireNonNull(records);
+    latestRoundTimeMs = context.scheduler.getNowMs();
     long sequence = context.takeSequence();
     long startOffset = current.getStartOffset();
     unstoredChanges =

@@ -2,6 +2,7 @@ package io.towline.broker.sharestate;
 
 import io.towline.coordinator.record.ShareKey;
 import io.towline.protocol.message.share.ReadShareGroupStateResponse;
+import io.towline.protocol.message.share.ReadShareGroupStateSummaryResponse;
 import io.towline.protocol.message.share.StateOutcome;
 import io.towline.protocol.message.share.WriteShareGroupStateRequest;
 import java.util.concurrent.CompletableFuture;
@@ -12,6 +13,12 @@ import java.util.concurrent.CompletableFuture;
  */
 public interface ShareStateAccess {
   CompletableFuture<ReadShareGroupStateResponse.Partition> readState(ShareKey key, int leaderEpoch);
+
+  /** Unlike {@link #readState}, it returns the previous leader's epoch and fences no leader. */
+  CompletableFuture<ReadShareGroupStateSummaryResponse.Partition> inspectState(ShareKey key);
+
+  /** Replaces the state of {@code stateEpoch}. A coordinator may require a second attempt. */
+  CompletableFuture<StateOutcome> restartState(ShareKey key, int stateEpoch, long startOffset);
 
   CompletableFuture<StateOutcome> writeState(
       ShareKey key, WriteShareGroupStateRequest.Partition change);

@@ -151,6 +151,21 @@ public final class ShareStateClient implements ShareStateStore, ShareStateAccess
   }
 
   @Override
+  public CompletableFuture<ReadShareGroupStateSummaryResponse.Partition> inspectState(
+      ShareKey key) {
+    return summaries.sendOnce(
+        key, new ReadShareGroupStateSummaryRequest.Partition(key.partition(), 0));
+  }
+
+  @Override
+  public CompletableFuture<StateOutcome> restartState(
+      ShareKey key, int stateEpoch, long startOffset) {
+    return initializations.sendOnce(
+        key,
+        new InitializeShareGroupStateRequest.Partition(key.partition(), stateEpoch, startOffset));
+  }
+
+  @Override
   public CompletableFuture<StateOutcome> writeState(
       ShareKey key, WriteShareGroupStateRequest.Partition change) {
     return writes.sendOnce(key, change);

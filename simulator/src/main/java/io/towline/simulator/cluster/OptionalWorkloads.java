@@ -29,7 +29,7 @@ final class OptionalWorkloads {
     return tiered;
   }
 
-  static ShareClients startShareGroup(SimulatedCluster cluster) {
+  static void createShareTopics(SimulatedCluster cluster) {
     cluster.sendRequest(
         requireNonNull(cluster.getQuorum().findLeader()),
         new CreateTopicsRequest(ShareClients.listTopics(), 0, false),
@@ -41,6 +41,10 @@ final class OptionalWorkloads {
             ShareClients.listTopics().stream()
                 .allMatch(
                     topic -> cluster.getHistory().getLatestImage().getTopic(topic.name()) != null));
+  }
+
+  static ShareClients startShareGroup(SimulatedCluster cluster) {
+    createShareTopics(cluster);
     var shares = new ShareClients(cluster);
     shares.start();
     return shares;

@@ -15,6 +15,7 @@ import io.towline.protocol.message.share.DescribeShareGroupOffsetsRequest;
 import io.towline.protocol.message.share.ShareGroupHeartbeatRequest;
 import io.towline.protocol.message.topic.CreateTopicsRequest;
 import io.towline.simulator.engine.Scheduler;
+import io.towline.simulator.quorum.QuorumNode;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -71,6 +72,14 @@ final class ShareClients {
                 List.of(),
                 List.of(new CreateTopicsRequest.ConfigEntry("retention.ms", "-1"))))
         .toList();
+  }
+
+  static QuorumNode pickGroupCoordinator(SimulatedCluster cluster, String groupId) {
+    return cluster.pickLeader(
+        new PartitionId(
+            requireNonNull(cluster.getHistory().getLatestImage().getTopic(GroupCoordinator.TOPIC))
+                .id(),
+            Coordinator.getPartitionIndex(groupId, COORDINATOR_PARTITION_COUNT)));
   }
 
   /** The group starts at offset 0, or wherever each partition's leader puts {@code latest}. */
@@ -165,13 +174,10 @@ final class ShareClients {
 
   private <R extends Response> void callCoordinator(
       Request<R> request, Consumer<@Nullable R> responseListener) {
-    var id =
-        new PartitionId(
-            requireNonNull(cluster.getHistory().getLatestImage().getTopic(GroupCoordinator.TOPIC))
-                .id(),
-            Coordinator.getPartitionIndex(GROUP_ID, COORDINATOR_PARTITION_COUNT));
     scheduler.scheduleMs(
         scheduler.getRandom().nextInt(INTERVAL_MS),
-        () -> cluster.sendRequest(cluster.pickLeader(id), request, responseListener));
+        () ->
+            cluster.sendRequest(
+                pickGroupCoordinator(cluster, GROUP_ID), request, responseListener));
   }
 }

@@ -1,0 +1,288 @@
+package io.towline.simulator.cluster;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.broker.partition.PartitionId;
+import io.towline.coordinator.record.ShareKey;
+import io.towline.coordinator.shard.Coordinator;
+import io.towline.coordinator.sharestate.ShareCoordinator;
+import io.towline.metadata.Partition;
+import io.towline.metadata.Topic;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Records;
+import io.towline.protocol.Request;
+import io.towline.protocol.Response;
+import io.towline.protocol.message.data.ProduceRequest;
+import io.towline.protocol.message.share.AcknowledgedTopic;
+import io.towline.protocol.message.share.AlterShareGroupOffsetsRequest;
+import io.towline.protocol.message.share.ShareFetchRequest;
+import io.towline.protocol.message.share.ShareFetchRequestBuilder;
+import io.towline.protocol.message.share.ShareFetchResponse;
+import io.towline.protocol.message.topic.CreateTopicsRequest;
+import io.towline.protocol.record.RecordBatch;
+import io.towline.protocol.record.RecordBatchBuilder;
+import io.towline.simulator.quorum.QuorumNode;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** How a partition's leader keeps a share group's state current. */
+class ShareLeaderStateTest {
+  private static final String TOPIC = "queue";
+  private static final String GROUP = "group";
+  private static final int FIRST_LEADER_ID = 2;
+  private static final int FOLLOWER_ID = 3;
+  private static final int TIMEOUT_MS = 60_000;
+
+  private final TieredFixture fixture = new TieredFixture(Map.of());
+  private final SimulatedCluster cluster = fixture.cluster;
+  private PartitionId id;
+
+  @BeforeEach
+  void createTopics() {
+    fixture.callController(new CreateTopicsRequest(ShareClients.listTopics(), 0, false));
+    var topic =
+        new CreateTopicsRequest.Topic(
+            TOPIC,
+            -1,
+            (short) -1,
+            List.of(
+                new CreateTopicsRequest.Assignment(0, new int[] {FIRST_LEADER_ID, FOLLOWER_ID})),
+            List.of(
+                new CreateTopicsRequest.ConfigEntry("min.insync.replicas", "1"),
+                new CreateTopicsRequest.ConfigEntry("unclean.leader.election.enable", "true")));
+    id =
+        new PartitionId(
+            fixture
+                .callController(new CreateTopicsRequest(List.of(topic), 0, false))
+                .topics()
+                .getFirst()
+                .topicId(),
+            0);
+    fixture.scheduler.runFor(1_000);
+    produceValues(0, 3);
+  }
+
+  @AfterEach
+  void closeFixture() {
+    fixture.close();
+  }
+
+  /** The new log ends below the group's position, or has already grown past it. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 5})
+  void deliversTheRecordsThatReplaceLostOnes(int newRecordCount) {
+    QuorumNode follower = cluster.getQuorum().getNode(FOLLOWER_ID);
+    fixture.scheduler.runFor(1_000);
+    follower.kill();
+    produceValues(3, 3);
+    resetGroup(GROUP, 6);
+    assertThat(fetchValues(connectLeader(), createFetch(GROUP, "first", 0))).isEmpty();
+    fixture.scheduler.runFor(10_000);
+    cluster.getQuorum().getNode(FIRST_LEADER_ID).kill();
+    follower.start();
+    fixture.waitUntil(() -> getPartition().leader() == FOLLOWER_ID);
+    cluster.getQuorum().getNode(FIRST_LEADER_ID).start();
+    produceValues(100, newRecordCount);
+
+    assertThat(waitForValues("second"))
+        .isEqualTo(LongStream.range(100, 100 + newRecordCount).boxed().toList());
+  }
+
+  @Test
+  void keepsAResetIntoTheCurrentEpochAfterACleanElection() {
+    cluster.getQuorum().getNode(FIRST_LEADER_ID).kill();
+    fixture.waitUntil(() -> getPartition().leader() == FOLLOWER_ID);
+    produceValues(3, 3);
+
+    resetGroup(GROUP, 5);
+
+    assertThat(waitForValues("first")).containsExactly(5L);
+  }
+
+  /** The session of a paused consumer already has the partition, so its fetches name none. */
+  @Test
+  void detectsAResetWithoutANewRecordOrANamedPartition() {
+    resetGroup(GROUP, 3);
+    SimulatedSender connection = connectLeader();
+    assertThat(fetchValues(connection, createFetch(GROUP, "paused", 0))).isEmpty();
+    fixture.scheduler.runFor(6_000);
+    resetGroup(GROUP, 2);
+
+    var values = new ArrayList<Long>();
+    for (int epoch = 1; epoch <= 3; epoch++) {
+      values.addAll(fetchValues(connection, createFetch(GROUP, "paused", epoch)));
+    }
+
+    assertThat(values).containsExactly(2L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {ShareFetchRequest.INITIAL_EPOCH, ShareFetchRequest.FINAL_EPOCH})
+  void keepsASessionAfterADelayedRequestOfAnOlderConnection(int delayedEpoch) {
+    resetGroup(GROUP, 3);
+    SimulatedSender abandoned = connectLeader();
+    assertThat(fetchValues(abandoned, createFetch(GROUP, "holder", 0))).isEmpty();
+    produceValues(3, 1);
+    assertThat(waitForValues("holder")).containsExactly(3L);
+
+    assertThat(call(abandoned, createFetch(GROUP, "holder", delayedEpoch)).errorCode())
+        .isEqualTo(ErrorCode.INVALID_SHARE_SESSION_EPOCH.code());
+
+    assertThat(fetchValues(connectLeader(), createFetch(GROUP, "other", 0))).isEmpty();
+  }
+
+  /** The calls of eight groups at a time would each wait for their own timeout of 6 s. */
+  @Test
+  void failsTheCallsToASilentCoordinatorWhenItsPartitionMoves() {
+    Topic stateTopic =
+        requireNonNull(cluster.getHistory().getLatestImage().getTopic(ShareCoordinator.TOPIC));
+    int stateIndex =
+        IntStream.range(0, stateTopic.partitionCount())
+            .filter(index -> stateTopic.requirePartition(index).leader() > FOLLOWER_ID)
+            .findFirst()
+            .orElseThrow();
+    List<String> groupIds =
+        IntStream.iterate(0, number -> number + 1)
+            .mapToObj(number -> "group-" + number)
+            .filter(groupId ->
+                Coordinator.getPartitionIndex(
+                        new ShareKey(groupId, id.topicId(), 0).toCoordinatorKey(),
+                        stateTopic.partitionCount())
+                    == stateIndex)
+            .limit(40)
+            .toList();
+    groupIds.forEach(groupId -> resetGroup(groupId, 2));
+    int silentId = stateTopic.requirePartition(stateIndex).leader();
+    cluster.getQuorum().getNetwork().partition(Set.of(silentId));
+    var servedIds = new HashSet<String>();
+    Runnable fetchRound =
+        () -> {
+          for (String groupId : groupIds) {
+            cluster.sendRequest(
+                getLeader(),
+                createFetch(groupId, "member", 0),
+                TIMEOUT_MS,
+                response -> {
+                  if (!listValues(response).isEmpty()) {
+                    servedIds.add(groupId);
+                  }
+                });
+          }
+          cluster.runUntil(() -> false, 1_500);
+        };
+    fixture.waitUntil(() -> {
+      fetchRound.run();
+      int leaderId =
+          requireNonNull(
+                  cluster.getHistory().getLatestImage().getPartition(stateTopic.id(), stateIndex))
+              .leader();
+      return leaderId >= 0 && leaderId != silentId;
+    });
+
+    fetchRound.run();
+    fetchRound.run();
+
+    assertThat(servedIds).containsExactlyInAnyOrderElementsOf(groupIds);
+  }
+
+  private Partition getPartition() {
+    return requireNonNull(cluster.getHistory().getLatestImage().getPartition(id.topicId(), 0));
+  }
+
+  private QuorumNode getLeader() {
+    return cluster.getQuorum().getNode(getPartition().leader());
+  }
+
+  private SimulatedSender connectLeader() {
+    return new SimulatedSender(cluster.connectClient(getLeader()), Runnable::run);
+  }
+
+  private void produceValues(long firstValue, int count) {
+    for (long value = firstValue; value < firstValue + count; value++) {
+      ByteBuffer batch =
+          new RecordBatchBuilder()
+              .append(
+                  DataClients.RECORD_TIMESTAMP_MS,
+                  ByteBuffer.allocate(0),
+                  ByteBuffer.allocate(Long.BYTES).putLong(0, value))
+              .build(0, -1);
+      var topic =
+          new ProduceRequest.Topic(
+              "",
+              id.topicId(),
+              List.of(new ProduceRequest.Partition(0, new Records.Memory(batch))));
+      var request = new ProduceRequest(null, (short) -1, TIMEOUT_MS, List.of(topic));
+      fixture.waitUntil(() ->
+          call(connectLeader(), request)
+                  .responses()
+                  .getFirst()
+                  .partitionResponses()
+                  .getFirst()
+                  .errorCode()
+              == 0);
+    }
+  }
+
+  private void resetGroup(String groupId, long offset) {
+    var topic =
+        new AlterShareGroupOffsetsRequest.Topic(
+            TOPIC, List.of(new AlterShareGroupOffsetsRequest.Partition(0, offset)));
+    var request = new AlterShareGroupOffsetsRequest(groupId, List.of(topic));
+    fixture.waitUntil(() -> {
+      QuorumNode node = ShareClients.pickGroupCoordinator(cluster, groupId);
+      return cluster.findBroker(node.getId()) != null
+          && fixture.callNode(node, request).responses().stream()
+              .anyMatch(result -> result.partitions().getFirst().errorCode() == 0);
+    });
+  }
+
+  private List<Long> waitForValues(String memberId) {
+    var values = new ArrayList<Long>();
+    fixture.waitUntil(
+        () -> values.addAll(fetchValues(connectLeader(), createFetch(GROUP, memberId, 0))));
+    return values;
+  }
+
+  private ShareFetchRequest createFetch(String groupId, String memberId, int sessionEpoch) {
+    var topic =
+        new AcknowledgedTopic(id.topicId(), List.of(new AcknowledgedTopic.Partition(0, List.of())));
+    return new ShareFetchRequestBuilder()
+        .setGroupId(groupId)
+        .setMemberId(memberId)
+        .setShareSessionEpoch(sessionEpoch)
+        .setMaxWaitMs(500)
+        .setMaxRecords(100)
+        .setTopics(sessionEpoch == ShareFetchRequest.INITIAL_EPOCH ? List.of(topic) : List.of())
+        .build();
+  }
+
+  private List<Long> fetchValues(SimulatedSender connection, ShareFetchRequest request) {
+    return listValues(call(connection, request));
+  }
+
+  private <R extends Response> R call(SimulatedSender connection, Request<R> request) {
+    var response = connection.send(request, TIMEOUT_MS);
+    cluster.runUntil(response::isDone, TIMEOUT_MS);
+    return response.resultNow();
+  }
+
+  private static List<Long> listValues(ShareFetchResponse response) {
+    return response.responses().stream()
+        .flatMap(topic -> topic.partitions().stream())
+        .flatMap(result -> RecordBatch.split(result.records().toBuffer()).stream())
+        .map(RecordTracker::readValue)
+        .toList();
+  }
+}
