@@ -15,16 +15,22 @@ import io.towline.protocol.message.data.ListOffsetsRequest;
 import io.towline.protocol.message.data.OffsetForLeaderEpochRequest;
 import io.towline.protocol.message.data.ProduceRequest;
 import io.towline.protocol.message.fetch.FetchRequest;
+import io.towline.protocol.message.group.ConsumerGroupHeartbeatRequest;
+import io.towline.protocol.message.group.DeleteGroupsRequest;
 import io.towline.protocol.message.group.ListGroupsRequest;
 import io.towline.protocol.message.group.OffsetFetchRequest;
 import io.towline.protocol.message.share.AlterShareGroupOffsetsRequest;
+import io.towline.protocol.message.share.DeleteShareGroupOffsetsRequest;
+import io.towline.protocol.message.share.DeleteShareGroupStateRequest;
 import io.towline.protocol.message.share.DescribeShareGroupOffsetsRequest;
 import io.towline.protocol.message.share.InitializeShareGroupStateRequest;
 import io.towline.protocol.message.share.ReadShareGroupStateRequest;
 import io.towline.protocol.message.share.ReadShareGroupStateSummaryRequest;
+import io.towline.protocol.message.share.ShareAcknowledgeRequest;
 import io.towline.protocol.message.share.ShareFetchRequest;
 import io.towline.protocol.message.share.ShareGroupHeartbeatRequest;
 import io.towline.protocol.message.share.WriteShareGroupStateRequest;
+import io.towline.protocol.message.streams.StreamsGroupHeartbeatRequest;
 import io.towline.protocol.message.transaction.AddOffsetsToTxnRequest;
 import io.towline.protocol.message.transaction.AddPartitionsToTxnRequest;
 import io.towline.protocol.message.transaction.EndTxnRequest;
@@ -68,6 +74,12 @@ final class SimulatedRegistry implements ApiRegistry {
             OffsetFetchRequest.class,
             ShareGroupHeartbeatRequest.class,
             ShareFetchRequest.class,
+            ShareAcknowledgeRequest.class,
+            DeleteShareGroupOffsetsRequest.class,
+            DeleteShareGroupStateRequest.class,
+            DeleteGroupsRequest.class,
+            ConsumerGroupHeartbeatRequest.class,
+            StreamsGroupHeartbeatRequest.class,
             AlterShareGroupOffsetsRequest.class,
             DescribeShareGroupOffsetsRequest.class,
             InitializeShareGroupStateRequest.class,

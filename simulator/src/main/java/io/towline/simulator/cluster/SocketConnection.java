@@ -74,7 +74,7 @@ final class SocketConnection implements Connection {
 
   @Override
   public void close() {
-    throw createSocketError();
+    currentCall.resetConnection();
   }
 
   private static IllegalStateException createSocketError() {
