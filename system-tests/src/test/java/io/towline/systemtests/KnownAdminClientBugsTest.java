@@ -1,7 +1,6 @@
 package io.towline.systemtests;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.towline.testkit.Cluster;
 import io.towline.testkit.ClusterBuilder;
@@ -9,6 +8,7 @@ import io.towline.testkit.Distribution;
 import io.towline.testkit.Node;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeFeaturesOptions;
 import org.apache.kafka.common.KafkaFuture;
@@ -25,26 +25,35 @@ class KnownAdminClientBugsTest {
   void describesFeaturesWithAClientThatConnectedWithoutALeader() throws Exception {
     try (Cluster cluster =
         new ClusterBuilder(directory).addControllers(2, Distribution.TOWLINE).start()) {
-      Node leader = cluster.findLeader();
-      Node follower = cluster.getNode(3 - leader.getId());
-      follower.pause();
+      // On a busy machine, the client can connect only after the election.
       cluster.waitUntil(
-          "the former leader names no controller",
-          () -> {
-            try (Admin probe = cluster.createControllerAdmin(leader.getAddress())) {
-              return hasFailed(describeFeatures(probe));
-            }
-          });
-      try (Admin admin = Admin.create(Map.of("bootstrap.controllers", leader.getAddress()))) {
-        assumeTrue(hasFailed(describeFeatures(admin)), "The client has learned of a controller");
-        follower.resume();
-        cluster.waitUntilCaughtUp();
+          "a call that times out beside a leader", () -> timesOutAfterElection(cluster));
+    }
+  }
 
-        KafkaFuture<?> features = describeFeatures(admin);
-
-        assumeTrue(hasFailed(features), "The client connected only after the election");
-        assertThatThrownBy(features::get).hasCauseInstanceOf(TimeoutException.class);
+  private static boolean timesOutAfterElection(Cluster cluster) {
+    Node leader = cluster.findLeader();
+    Node follower = cluster.getNode(3 - leader.getId());
+    follower.pause();
+    cluster.waitUntil(
+        "the former leader names no controller",
+        () -> {
+          try (Admin probe = cluster.createControllerAdmin(leader.getAddress())) {
+            return hasFailed(describeFeatures(probe));
+          }
+        });
+    try (Admin admin = Admin.create(Map.of("bootstrap.controllers", leader.getAddress()))) {
+      boolean hasNoController = hasFailed(describeFeatures(admin));
+      follower.resume();
+      cluster.waitUntilCaughtUp();
+      // A new client succeeds now.
+      try (Admin control = cluster.createControllerAdmin(leader.getAddress())) {
+        if (!hasNoController || hasFailed(describeFeatures(control))) {
+          return false;
+        }
       }
+      return catchThrowable(describeFeatures(admin)::get) instanceof ExecutionException failure
+          && failure.getCause() instanceof TimeoutException;
     }
   }
 

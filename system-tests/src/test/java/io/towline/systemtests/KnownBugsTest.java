@@ -1,7 +1,6 @@
 package io.towline.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.towline.systemtests.group.ClientProgram;
 import io.towline.testkit.ChildProcess;
@@ -31,13 +30,12 @@ class KnownBugsTest {
 
   @ParameterizedTest(name = "{0} {2}")
   @CsvFileSource(files = "../known-bugs/cases.csv")
-  void showsTheOpenBug(String bugId, String area, String caseName, boolean dependsOnTiming) {
+  void showsTheOpenBug(String bugId, String area, String caseName) {
     ClientProgram.KCAT.requireInstalled();
     ClientProgram.LIBRDKAFKA.requireInstalled();
     ClientProgram.KAFKAJS.requireInstalled();
     ProcessBuilder command = createCommand(area, caseName);
     ChildProcess.Result result = runCase(command, 0);
-    assumeFalse(dependsOnTiming && result.exitStatus() == 0, bugId + " did not show in this run");
     for (int index = 1;
         index < MAX_ATTEMPT_COUNT && result.exitStatus() != BUG_EXIT_STATUS;
         index++) {
