@@ -2,6 +2,7 @@ package io.towline.simulator.cluster;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.broker.partition.PartitionId;
 import io.towline.coordinator.record.ShareKey;
@@ -83,6 +84,27 @@ class ShareLeaderStateTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 5})
   void deliversTheRecordsThatReplaceLostOnes(int newRecordCount) {
+    replaceConsumedRecords(newRecordCount);
+
+    assertThat(waitForValues("second"))
+        .isEqualTo(LongStream.range(100, 100 + newRecordCount).boxed().toList());
+  }
+
+  // Expected to fail: journal/bugs/transactions/T-385-position-in-former-log.md
+  @Test
+  void deliversTheRecordsThatReplaceLostOnesAfterARestart() {
+    replaceConsumedRecords(5);
+    fixture.scheduler.runFor(10_000);
+    fixture.restartBrokers();
+
+    List<Long> values = waitForValues("second");
+
+    assertThatThrownBy(() -> assertThat(values).containsExactly(100L, 101L, 102L, 103L, 104L))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  /** An unclean election loses the three records below the group's position. */
+  private void replaceConsumedRecords(int newRecordCount) {
     QuorumNode follower = cluster.getQuorum().getNode(FOLLOWER_ID);
     fixture.scheduler.runFor(1_000);
     follower.kill();
@@ -95,9 +117,6 @@ class ShareLeaderStateTest {
     fixture.waitUntil(() -> getPartition().leader() == FOLLOWER_ID);
     cluster.getQuorum().getNode(FIRST_LEADER_ID).start();
     produceValues(100, newRecordCount);
-
-    assertThat(waitForValues("second"))
-        .isEqualTo(LongStream.range(100, 100 + newRecordCount).boxed().toList());
   }
 
   @Test
