@@ -6,5 +6,5 @@
 - **Fix:** once its image is current, a coordinator also deletes the loaded offsets of partitions that their topic lacks.
 - **Test:** `OffsetTopicsTest.deletesTheOffsetOfAnAbsentPartitionOnceTheImageIsCurrent`.
 - **Cost:** none.
-- **Of the same kind:** the coordinator must load before the partition is added again. The [runbook](../../../docs/operations/recovery.md#lost-majority) ends only when no partition is offline. A partition that starts empty
+- **Of the same kind:** [T-383](T-383-position-in-lost-partition.md) covers a partition that is added again before the coordinator loads. A partition that starts empty
   on other brokers keeps its offsets, which lie beyond its end.

@@ -6,5 +6,6 @@
 - **Fix:** it gets UNKNOWN_MEMBER_ID, so the member rejoins and the group is converted again.
 - **Test:** `GroupConversionTest.makesAFormerMemberRejoinIfItsGroupHasBecomeClassic`, and the original case on real processes.
 - **Cost:** none.
-- **Open, of the same kind:** a member of a deleted or expired group still gets the fatal GROUP_ID_NOT_FOUND, which is accurate and is stock's answer.
-  Expected to fail: `ConsumerGroupTest.makesAnExpiredMemberRejoinIfItsGroupWasDeleted`. UNKNOWN_MEMBER_ID there was not tried with clients, and `GroupDifferentialTest` compares that response with stock's.
+- **Of the same kind, fixed later:** a member of a deleted or expired consumer or share group got the fatal GROUP_ID_NOT_FOUND too. It now gets UNKNOWN_MEMBER_ID
+  (`ConsumerGroupTest.makesAnExpiredMemberRejoinIfItsGroupWasDeleted`, `ShareGroupTest.letsAnExpiredMemberOfADeletedGroupJoinAgain`). Java's consumer and share consumer and librdkafka were paused while their groups were deleted, and all rejoined.
+  The differential tests send a leave in place of that request, since the answer differs from stock's.

@@ -49,4 +49,4 @@ The first runs reported duplicates among the last records. The benchmark had clo
 
 ## Not covered
 
-A late Delete or Initialize of an administrator's operation that has timed out can still take effect, as on stock. Stock leaders keep stock's rules, so the guarantees need Towline in both roles.
+Delayed requests have [their own entry](share-state-order.md). Stock leaders keep stock's rules, so the guarantees need Towline in both roles.
