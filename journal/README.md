@@ -115,6 +115,7 @@ time at which it was written. [docs/](../docs) describes today's product.
 - [Pairing the requests of a listing](decisions/coordinators/listing-pairs.md)
 - [Transactions of a member that has regained a partition](decisions/coordinators/regained-partitions.md)
 - [Share groups](decisions/coordinators/share-groups.md)
+- [The order of a share group's state](decisions/coordinators/share-state-order.md)
 - [The read-ahead of share partitions](decisions/coordinators/share-read-ahead.md)
 - [Features that only stock brokers serve](decisions/coordinators/stock-broker-features.md)
 - [Streams groups](decisions/coordinators/streams-groups.md)
