@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Delays the responses on which the consumer of one connection acts irreversibly, until the
  * leadership is confirmed. On OFFSET_OUT_OF_RANGE and a diverging epoch it changes its position. On
- * the first response at the end of a partition, librdkafka signals end of file.
+ * the first response at the end of a partition, librdkafka signals end of file. Records wait only
+ * if the leader's last confirmation is too old to exclude their deletion by a successor.
  *
  * <p>A follower needs no such proof: it accepts answers only from the leader of the latest epoch
  * that it knows. Thread-safe.
@@ -112,7 +113,7 @@ public final class ConsumerConfirmations {
         .confirm(
             unconfirmed,
             scheduler,
-            confirmed -> next.accept(replaceUnconfirmed(plans, confirmed, scheduler)));
+            confirmed -> next.accept(replaceUnconfirmed(plans, unconfirmed, confirmed, scheduler)));
   }
 
   /** Returns the replicas whose plans need a proof. */
@@ -134,10 +135,17 @@ public final class ConsumerConfirmations {
   }
 
   private synchronized List<ReadPlan> replaceUnconfirmed(
-      List<ReadPlan> plans, ConfirmedLeaders confirmed, Scheduler scheduler) {
+      List<ReadPlan> plans,
+      Set<PartitionReplica> requested,
+      ConfirmedLeaders confirmed,
+      Scheduler scheduler) {
     var checked = new ArrayList<ReadPlan>(plans.size());
     for (ReadPlan plan : plans) {
-      checked.add(needsProof(plan) ? applyProof(plan, confirmed) : plan);
+      // A lease that has ended during the wait still covers its plan.
+      checked.add(
+          requested.contains(plan.replica()) && needsProof(plan)
+              ? applyProof(plan, confirmed)
+              : plan);
     }
     recordResponse(scheduler);
     return checked;
@@ -163,8 +171,10 @@ public final class ConsumerConfirmations {
       return bounds.refusesPosition();
     }
     PartitionReplica replica = requireNonNull(plan.replica());
-    return plan.position().fetchOffset() >= bounds.maxOffset()
-        && !confirmedIds.contains(replica.getId())
-        && !replica.isFollowing(bounds.leaderEpoch());
+    boolean isCovered =
+        plan.position().fetchOffset() >= bounds.maxOffset()
+            ? confirmedIds.contains(replica.getId())
+            : replica.getLeadership().hasReadLease(bounds.leaderEpoch());
+    return !isCovered && !replica.isFollowing(bounds.leaderEpoch());
   }
 }

@@ -40,10 +40,11 @@ public final class ReplicaAdmin {
     DeleteRecordsResponse.Partition getResult() {
       try {
         long lowWatermark = replica == null ? -1 : replica.getLowWatermark();
+        boolean isIncomplete =
+            lowWatermark < offset
+                || (replica != null && replica.getLeadership().mayHaveFormerLeaderBelow(offset));
         return new DeleteRecordsResponse.Partition(
-            index,
-            lowWatermark,
-            (lowWatermark < offset ? ErrorCode.REQUEST_TIMED_OUT : error).code());
+            index, lowWatermark, (isIncomplete ? ErrorCode.REQUEST_TIMED_OUT : error).code());
       } catch (ApiException e) {
         return new DeleteRecordsResponse.Partition(index, -1, e.error().code());
       }
@@ -70,7 +71,8 @@ public final class ReplicaAdmin {
   }
 
   /**
-   * Advances start offsets, and responds once the live and the electable replicas have followed.
+   * Advances start offsets, and responds once the live and the electable replicas have followed,
+   * and no former leader can serve the deleted records.
    */
   public void deleteRecords(
       DeleteRecordsRequest request,

@@ -183,6 +183,7 @@ public final class PartitionReplica {
     state.setPolicy(newPolicy);
     boolean isNewEpoch = partition.leaderEpoch() != getLeaderEpoch();
     state.applyMetadata(partition);
+    leadership.getReadLease().applyMetadata(partition);
     boolean wasLeader = leader != null;
     if (isNewEpoch) {
       follower.startEpoch(partition);

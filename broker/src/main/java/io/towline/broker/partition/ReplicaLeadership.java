@@ -24,6 +24,7 @@ public final class ReplicaLeadership implements LeaderEffects {
   private final LocalBroker broker;
   private final FollowerRole follower;
   private final BiConsumer<PartitionReplica, IsrProposal> proposalSender;
+  private final ReadLease readLease;
   private boolean isLatencyReviewed;
 
   ReplicaLeadership(
@@ -37,6 +38,29 @@ public final class ReplicaLeadership implements LeaderEffects {
     this.broker = broker;
     this.follower = follower;
     this.proposalSender = proposalSender;
+    readLease = new ReadLease(broker);
+  }
+
+  ReadLease getReadLease() {
+    return readLease;
+  }
+
+  /** Whether this replica may serve records as the leader of {@code epoch} without a new proof. */
+  public boolean hasReadLease(int epoch) {
+    synchronized (replica) {
+      return readLease.isValidIn(epoch);
+    }
+  }
+
+  /** Whether a former leader may still serve records below {@code offset} from its own log. */
+  public boolean mayHaveFormerLeaderBelow(long offset) {
+    synchronized (replica) {
+      LeaderRole leader = replica.getLeaderRole();
+      // Under the largest minimum ISR, the low watermark covers every follower.
+      return leader != null
+          && readLease.mayHaveFormerHolder(
+              leader.getLeadership().getLowWatermark(offset, Integer.MAX_VALUE) >= offset);
+    }
   }
 
   /** Whether this replica may have acknowledged {@code acks=1} records that are not committed. */
@@ -118,12 +142,19 @@ public final class ReplicaLeadership implements LeaderEffects {
     }
   }
 
+  /** Applies the result of a confirmation that began at {@code startMs}. */
   public void recordConfirmation(
-      int epoch, LeadershipClaim.CheckResult result, Set<Integer> missingFollowerIds) {
+      int epoch,
+      long startMs,
+      LeadershipClaim.CheckResult result,
+      Set<Integer> missingFollowerIds) {
     synchronized (replica) {
       LeaderRole leader = replica.getLeaderRole();
       if (leader != null && epoch == state.getLeaderEpoch()) {
         leader.recordConfirmation(result, missingFollowerIds);
+        if (result == LeadershipClaim.CheckResult.SUPPORTED) {
+          readLease.recordConfirmation(startMs);
+        }
       }
     }
   }

@@ -181,7 +181,7 @@ class LeadershipConfirmationTest {
   }
 
   @Test
-  void isolatedLeaderRedirectsAConsumerAtTheLogEndUntilItIsConfirmedAgain() {
+  void isolatedLeaderRedirectsAConsumerUntilItIsConfirmedAgain() {
     assertThat(cluster.fetchAsConsumer(1, 1).errorCode()).isZero();
     first.isIsolated = true;
     cluster.controller.isUnreachable = true;
@@ -189,17 +189,19 @@ class LeadershipConfirmationTest {
     FetchResponse.Partition refusal = cluster.fetchAsConsumer(1, 1);
     assertThat(refusal.errorCode()).isEqualTo(ErrorCode.NOT_LEADER_OR_FOLLOWER.code());
     assertThat(refusal.currentLeader()).isEqualTo(FetchResponse.CurrentLeader.NONE);
-    assertThat(Batches.readValues(cluster.fetchAsConsumer(1, 0))).containsExactly("a");
+    assertThat(cluster.fetchAsConsumer(1, 0).errorCode()).isEqualTo(refusal.errorCode());
 
     first.isIsolated = false;
     cluster.runFor(3 * ScriptedCluster.FETCH_TIMEOUT_MS);
+    assertThat(Batches.readValues(cluster.fetchAsConsumer(1, 0))).containsExactly("a");
     assertThat(cluster.fetchAsConsumer(1, 1).errorCode()).isZero();
   }
 
   @Test
   void confirmsTheEndOnceForEachReadOfAPartition() {
     var connection = new ConsumerConfirmations();
-    // Partition 0 has a record, and the others are empty.
+    // Partition 0 has a record, and the others are empty. The first read starts its read lease.
+    assertThat(waitsForProof(new ConsumerConfirmations(), 0)).isTrue();
     assertThat(waitsForProof(connection, 0)).isFalse();
     assertThat(waitsForProof(connection, 0, 1)).isTrue();
     assertThat(waitsForProof(connection, 0, 1)).isFalse();

@@ -114,7 +114,14 @@ class ReplicationTest {
     assertThat(pending).isNotDone();
     assertThat(cluster.awaitError(first.produce(-1, createBatch("c"))))
         .isEqualTo(ErrorCode.NOT_ENOUGH_REPLICAS);
-    assertThat(readValues(cluster.fetchAsConsumer(1, 0))).containsExactly("a");
+    // The first read waits for a confirmation, which only the controller can give.
+    var read =
+        first.fetch(
+            Batches.buildFetch(cluster.getTopicId(), Batches.createPosition(0, 0)).build(),
+            ScriptedBroker.CALLER);
+    cluster.runFor(FETCH_TIMEOUT_MS);
+    assertThat(readValues(read.resultNow().responses().getFirst().partitions().getFirst()))
+        .containsExactly("a");
 
     first.losePower();
     first.disk.erase(first.paths.getFirst());

@@ -153,16 +153,16 @@ public final class LeaderRole {
   /** See {@link ReplicaReads#startConsumerRead}. */
   public ReadBounds startConsumerRead(FetchRequest.Partition position, boolean readsCommitted) {
     leadership.hasServedConsumer = true;
+    if (leadership.isUnconfirmed) {
+      // A successor may have further records, or have deleted these.
+      return ReadBounds.ofError(ErrorCode.NOT_LEADER_OR_FOLLOWER);
+    }
     ReadBounds bounds =
         LogBounds.computeReadBounds(
                 replica.getReplicaLog(), position, leaderEpoch, /* isFollower= */ false)
             .applyIsolation(readsCommitted);
     if (position.fetchOffset() < bounds.maxOffset()) {
       return bounds;
-    }
-    if (leadership.isUnconfirmed) {
-      // A successor may have further records.
-      return ReadBounds.ofError(ErrorCode.NOT_LEADER_OR_FOLLOWER);
     }
     // A predecessor may have acknowledged records above the high watermark.
     return bounds.isRefusal() || isHighWatermarkCurrent()

@@ -204,7 +204,7 @@ public final class LeadershipConfirmer {
     claim
         .replica()
         .getLeadership()
-        .recordConfirmation(claim.leaderEpoch(), result, query.missingFollowerIds);
+        .recordConfirmation(claim.leaderEpoch(), query.startMs, result, query.missingFollowerIds);
     if (result == CheckResult.SUPPORTED) {
       query.call.confirmedEpochs.put(claim.replica(), claim.leaderEpoch());
     }

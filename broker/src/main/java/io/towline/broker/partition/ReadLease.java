@@ -1,0 +1,67 @@
+package io.towline.broker.partition;
+
+import io.towline.metadata.BrokerIds;
+import io.towline.metadata.Partition;
+import java.util.Arrays;
+
+/**
+ * Keeps a deposed leader from serving records that its successor has deleted. A leader serves
+ * records only for a limited time after a confirmation began, and a successor's DeleteRecords
+ * outwaits that time if a former leader may not have followed the deletion. The replica's lock
+ * guards it. See journal/decisions/replication/read-lease.md.
+ */
+final class ReadLease {
+  /** What the lease adds to the interval of {@link Replicas#confirmConsumedLeaders}. */
+  private static final int SLACK_MS = 2_000;
+
+  private static final int MIN_DURATION_MS = 3_000;
+  private static final long NEVER_MS = Long.MIN_VALUE / 2;
+
+  private final LocalBroker broker;
+  private int leaderEpoch;
+  private int[] replicaIds = BrokerIds.NONE;
+  private long confirmationMs = NEVER_MS;
+  private long electionMs = NEVER_MS;
+  private long replicaRemovalMs = NEVER_MS;
+
+  ReadLease(LocalBroker broker) {
+    this.broker = broker;
+  }
+
+  void applyMetadata(Partition state) {
+    if (state.leaderEpoch() != leaderEpoch) {
+      leaderEpoch = state.leaderEpoch();
+      confirmationMs = NEVER_MS;
+      electionMs = broker.getScheduler().getNowMs();
+    }
+    if (!Arrays.equals(replicaIds, state.replicas())) {
+      if (!Arrays.stream(replicaIds).allMatch(id -> BrokerIds.contains(state.replicas(), id))) {
+        replicaRemovalMs = broker.getScheduler().getNowMs();
+      }
+      replicaIds = state.replicas();
+    }
+  }
+
+  /** Records that the current epoch had no successor at {@code startMs}. */
+  void recordConfirmation(long startMs) {
+    confirmationMs = Math.max(confirmationMs, startMs);
+  }
+
+  boolean isValidIn(int epoch) {
+    return epoch == leaderEpoch && isWithinDuration(confirmationMs);
+  }
+
+  /**
+   * Returns whether a former leader may still serve deleted records.
+   *
+   * @param isFollowedByAll whether every assigned replica has followed the deletion
+   */
+  boolean mayHaveFormerHolder(boolean isFollowedByAll) {
+    return isWithinDuration(electionMs) && (!isFollowedByAll || isWithinDuration(replicaRemovalMs));
+  }
+
+  private boolean isWithinDuration(long startMs) {
+    return broker.getScheduler().getNowMs() - startMs
+        < Math.max(MIN_DURATION_MS, IdleTraffic.getIntervalMs(broker.getImage()) + SLACK_MS);
+  }
+}
