@@ -31,7 +31,12 @@ public final class ScriptedLink implements QuorumLink {
   private QuorumLink.Leader leader = createLeader(1, 1);
   private Optional<ApiVersionsResponse> handshake = Optional.empty();
   private long nowMs;
+  private long wallClockOffsetMs;
   private long timerCount;
+
+  public void shiftWallClock(long deltaMs) {
+    wallClockOffsetMs += deltaMs;
+  }
 
   /** Sets the peer's ApiVersions response on every connection. */
   public void setHandshake(ApiVersionsResponse response) {
@@ -82,7 +87,7 @@ public final class ScriptedLink implements QuorumLink {
 
   @Override
   public long getWallClockMs() {
-    return nowMs;
+    return nowMs + wallClockOffsetMs;
   }
 
   @Override

@@ -334,7 +334,7 @@ final class CommittedOffsets {
    * Deletes the offsets of deleted topics, and old ones of topics that the group does not consume.
    */
   void expire(String groupId, Group group) {
-    long nowMs = context.getExpiryClockMs();
+    long nowMs = context.getExpiryClockMs(getRetentionMs());
     Optional<Set<String>> subscribed = group.findSubscribedTopics();
     var expired = new ArrayList<OffsetKey>();
     getOffsets(groupId)

@@ -89,6 +89,8 @@ final class CoordinatorHarness implements CoordinatorEnvironment, CoordinatorLog
   private long nowMs = 1_000_000;
   long clockErrorMs;
   long controllerClockErrorMs;
+  private long stepMs;
+  private long stepTimeMs;
   private long taskCount;
   private long startOffset;
   private boolean holdsAppends;
@@ -398,7 +400,25 @@ final class CoordinatorHarness implements CoordinatorEnvironment, CoordinatorLog
 
   @Override
   public RemoteClocks getRemoteClocks() {
-    return () -> nowMs + controllerClockErrorMs;
+    return new RemoteClocks() {
+      @Override
+      public long getEarliestTimeMs() {
+        return nowMs + controllerClockErrorMs;
+      }
+
+      @Override
+      public long getExpiryTimeMs(long retentionMs) {
+        return getEarliestTimeMs() - (nowMs - stepTimeMs <= retentionMs ? stepMs : 0);
+      }
+    };
+  }
+
+  /** Steps the one clock of a host that also has the controller. */
+  public void stepSharedClock(long deltaMs) {
+    clockErrorMs += deltaMs;
+    controllerClockErrorMs += deltaMs;
+    stepMs = deltaMs;
+    stepTimeMs = nowMs;
   }
 
   @Override

@@ -170,6 +170,17 @@ class OffsetsTest {
   }
 
   @Test
+  void expiresNoOffsetByAStepOfTheSharedClock() {
+    assertThat(harness.commit("", -1, 0, 7)).isCompleted();
+    harness.stepSharedClock(TimeUnit.DAYS.toMillis(8));
+    harness.advance(TimeUnit.MINUTES.toMillis(30));
+    assertThat(harness.fetchOffset()).isCompletedWithValue(7L);
+
+    harness.advance(TimeUnit.DAYS.toMillis(7));
+    assertThat(harness.fetchOffset()).isCompletedWithValue(-1L);
+  }
+
+  @Test
   void deletesAGroupWithItsOffsets() {
     assertThat(harness.commit("", -1, 0, 7)).isCompleted();
     assertThat(harness.run(shard -> shard.deleteGroup(GROUP))).isCompletedWithValue(ErrorCode.NONE);

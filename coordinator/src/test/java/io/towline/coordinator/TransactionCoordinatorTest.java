@@ -340,6 +340,15 @@ class TransactionCoordinatorTest implements ClusterAccess {
   }
 
   @Test
+  void expiresNoIdByAStepOfTheSharedClock() {
+    ProducerIdentity producer = initProducer(null).resultNow();
+    harness.stepSharedClock(Duration.ofDays(8).toMillis());
+    failOver();
+    harness.advance(1_000);
+    assertThat(addPartition(producer)).isCompletedWithValue(ErrorCode.NONE);
+  }
+
+  @Test
   void expiresNoIdByAFastClock() {
     ProducerIdentity producer = initProducer(null).resultNow();
     harness.clockErrorMs = Duration.ofDays(8).toMillis();

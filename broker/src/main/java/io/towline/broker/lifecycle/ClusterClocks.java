@@ -39,6 +39,7 @@ public final class ClusterClocks implements RemoteClocks, MetadataListener {
   private record Sample(long offsetMs, boolean isRequired) {}
 
   private final ControllerClock controllerClock;
+  private final ClockSteps localSteps;
   private final ClockPeers peers;
   private final Scheduler scheduler;
   private final RandomGenerator random;
@@ -58,7 +59,13 @@ public final class ClusterClocks implements RemoteClocks, MetadataListener {
     this.random = random;
     scheduler = peers.link();
     controllerClock = new ControllerClock(scheduler::getNowMs, followsOtherNode);
+    localSteps = new ClockSteps(scheduler);
     nextWarningMs = scheduler.getNowMs() + SAMPLE_INTERVAL_MS;
+  }
+
+  @Override
+  public long getExpiryTimeMs(long retentionMs) {
+    return Math.min(getEarliestTimeMs(), localSteps.getTimeMs(retentionMs));
   }
 
   /** Returns 0, by which nothing expires, until a required peer has responded. */

@@ -68,8 +68,8 @@ public final class ReplicaCleanupGuard implements CleanupGuard {
   }
 
   @Override
-  public long getExpiryTimeMs(long wallClockMs) {
-    return Math.min(wallClockMs, broker.getRemoteClocks().getEarliestTimeMs());
+  public long getExpiryTimeMs(long wallClockMs, long retentionMs) {
+    return Math.min(wallClockMs, broker.getRemoteClocks().getExpiryTimeMs(retentionMs));
   }
 
   @Override

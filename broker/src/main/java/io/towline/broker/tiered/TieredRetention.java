@@ -85,7 +85,8 @@ final class TieredRetention {
         || log.getOrigin() == LogOrigin.MISSING_SEGMENTS) {
       return completedFuture(null);
     }
-    long nowMs = guard.getExpiryTimeMs(broker.getScheduler().getWallClockMs());
+    long nowMs =
+        guard.getExpiryTimeMs(broker.getScheduler().getWallClockMs(), policy.localRetentionMs());
     return AsyncLoop.submitCall(
             () ->
                 Retention.findExpiredEnd(
@@ -187,7 +188,8 @@ final class TieredRetention {
                   / (segment.endOffset() - segment.baseOffset()));
     }
     long remainingBytes = Arrays.stream(sizes).sum() + Retention.countCommittedBytes(log);
-    long nowMs = guard.getExpiryTimeMs(broker.getScheduler().getWallClockMs());
+    long nowMs =
+        guard.getExpiryTimeMs(broker.getScheduler().getWallClockMs(), policy.retentionMs());
     for (int index = 0; index < sizes.length; index++) {
       // Part of such a segment was counted with the local bytes.
       remainingBytes -=

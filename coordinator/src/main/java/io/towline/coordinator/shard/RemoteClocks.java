@@ -5,6 +5,15 @@ public interface RemoteClocks {
   /** Returns a lower bound of the slowest clock. */
   long getEarliestTimeMs();
 
+  /**
+   * Returns the time by which state expires that is kept for {@code retentionMs}. It is at most
+   * {@link #getEarliestTimeMs}, and omits this host's forward steps within that period, since all
+   * known clocks may be the same one.
+   */
+  default long getExpiryTimeMs(long retentionMs) {
+    return getEarliestTimeMs();
+  }
+
   /** Returns a lower bound of the fastest clock, if there are several. */
   default long getLatestTimeMs() {
     return getEarliestTimeMs();

@@ -103,6 +103,12 @@ public final class ShardContext {
         environment.getWallClockMs(), environment.getRemoteClocks().getEarliestTimeMs());
   }
 
+  /** Like {@link #getExpiryClockMs()}, but without the forward steps within {@code retentionMs}. */
+  public long getExpiryClockMs(long retentionMs) {
+    return Math.min(
+        environment.getWallClockMs(), environment.getRemoteClocks().getExpiryTimeMs(retentionMs));
+  }
+
   public ShardHost getHost() {
     return host;
   }

@@ -340,10 +340,10 @@ public final class TransactionShard implements Shard {
     } else if (id.state == TransactionState.ONGOING) {
       id.timer.restart(getRemainingMs(getTransactionAgeMs(id), id.timeoutMs));
     } else {
+      long expirationMs = context.getNumber(TransactionSettings.ID_EXPIRATION_MS);
       id.timer.restart(
           getRemainingMs(
-              context.getExpiryClockMs() - id.updateTimestamp,
-              context.getNumber(TransactionSettings.ID_EXPIRATION_MS)));
+              context.getExpiryClockMs(expirationMs) - id.updateTimestamp, expirationMs));
     }
   }
 

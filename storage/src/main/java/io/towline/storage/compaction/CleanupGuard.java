@@ -24,8 +24,11 @@ public interface CleanupGuard {
    */
   CompletableFuture<Boolean> confirmPolicies();
 
-  /** Returns the time by which records expire, which is at most {@code wallClockMs}. */
-  long getExpiryTimeMs(long wallClockMs);
+  /**
+   * Returns the time by which records expire that are kept for {@code retentionMs}. It is at most
+   * {@code wallClockMs}.
+   */
+  long getExpiryTimeMs(long wallClockMs, long retentionMs);
 
   /**
    * Deletes the records below {@code startOffset}, now or later, unless {@code policy} proves to be
@@ -51,7 +54,7 @@ public interface CleanupGuard {
     }
 
     @Override
-    public long getExpiryTimeMs(long wallClockMs) {
+    public long getExpiryTimeMs(long wallClockMs, long retentionMs) {
       return wallClockMs;
     }
 

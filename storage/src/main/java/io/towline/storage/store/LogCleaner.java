@@ -64,7 +64,8 @@ final class LogCleaner {
   /** Deletes the segments that each log's time and size limits no longer cover. */
   void applyRetention(long nowMs) throws IOException {
     for (PartitionLog log : registry.getLogs()) {
-      if (Retention.apply(log, cleanupGuard.getExpiryTimeMs(nowMs), cleanupGuard)) {
+      long expiryTimeMs = cleanupGuard.getExpiryTimeMs(nowMs, log.getPolicy().retentionMs());
+      if (Retention.apply(log, expiryTimeMs, cleanupGuard)) {
         log.flushSegments();
       }
     }
@@ -99,7 +100,10 @@ final class LogCleaner {
                 log,
                 disk,
                 nowMs,
-                cleanupGuard.getExpiryTimeMs(nowMs),
+                cleanupGuard.getExpiryTimeMs(
+                    nowMs,
+                    Math.max(
+                        log.getPolicy().deleteRetentionMs(), log.getPolicy().minCompactionLagMs())),
                 config.compactionBufferBytes(),
                 () ->
                     workers.isStopping() || log.isCompactionPaused() || log.areRewritesCanceled());

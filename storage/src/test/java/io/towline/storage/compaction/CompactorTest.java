@@ -477,7 +477,7 @@ class CompactorTest {
     }
 
     @Override
-    public long getExpiryTimeMs(long wallClockMs) {
+    public long getExpiryTimeMs(long wallClockMs, long retentionMs) {
       return wallClockMs;
     }
 
