@@ -3,6 +3,7 @@ package io.towline.simulator;
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
 import io.towline.simulator.cluster.ClusterScenario;
+import io.towline.simulator.cluster.RecreationScenario;
 import io.towline.simulator.engine.Scheduler;
 import io.towline.simulator.search.RecoverySearch;
 import java.util.Map;
@@ -31,6 +32,7 @@ public final class SimulatorCommand implements Callable<Integer> {
               Map.entry("cluster", new ClusterScenario()),
               Map.entry("relays", ClusterScenario.createWithRelays()),
               Map.entry("racks", ClusterScenario.createWithRacks()),
+              Map.entry("recreation", new RecreationScenario()),
               Map.entry("cascades", ClusterScenario.createWithCascades()),
               Map.entry("balancer", ClusterScenario.createWithBalancer()),
               Map.entry("quorum-relays", QuorumScenario.createWithRelays()),
@@ -43,7 +45,7 @@ public final class SimulatorCommand implements Callable<Integer> {
   @Option(
       names = "--scenario",
       description =
-          "What to simulate: quorum, quorum-relays, disk-loss, cluster, cascades, balancer, relays, compaction, share-groups, tiered, transactions or shared-epochs.")
+          "What to simulate: quorum, quorum-relays, disk-loss, cluster, cascades, recreation, balancer, relays, compaction, share-groups, tiered, transactions or shared-epochs.")
   private String scenarioName = "quorum";
 
   @Option(names = "--first-seed", description = "The first seed.")

@@ -159,6 +159,11 @@ final class SimulatedController implements MetadataListener, BrokerChannel {
     thread.execute(() -> core.getEngine().submit(operation, thread.getNowMs()));
   }
 
+  /** Precedes {@link #reportBrokerExit} with what the heartbeat connection has shown. */
+  void reportImminentExit(Broker broker, boolean isProven) {
+    thread.execute(() -> core.handleImminentExit(broker.id(), broker.epoch(), isProven));
+  }
+
   /** Reports a broker's exit, as the probe of its listener does. */
   void reportBrokerExit(Broker broker) {
     thread.execute(() -> core.handleBrokerExit(broker.id(), broker.epoch()));

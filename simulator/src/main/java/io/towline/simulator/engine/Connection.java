@@ -108,12 +108,22 @@ public final class Connection {
     Call call = calls.peek();
     if (call != null && client.isAlive()) {
       SimulatedProcess connected = server;
+      if (connected == null && network.rejectsConnection(client.getMachine(), destination)) {
+        client.scheduleUs(Scheduler.MICROS_PER_MS, () -> refuseCall(call));
+        return;
+      }
       call.closeCount = closeCount;
       call.correlationId = client.nextCorrelationId++;
       call.openTimeMs = openTimeMs;
       network.transmit(
           client.getMachine(), destination, call.getRequest(), () -> receive(call, connected));
       startTimer(call);
+    }
+  }
+
+  private void refuseCall(Call call) {
+    if (call.equals(calls.peek())) {
+      close(OutboundRequest.Failure.REFUSED);
     }
   }
 

@@ -29,6 +29,7 @@ public final class SimulatedNetwork {
   public static final class BlockRule {
     private final Predicate<Message> matcher;
     private final List<Runnable> held = new ArrayList<>();
+    private boolean isRejecting;
 
     private BlockRule(Predicate<Message> matcher) {
       this.matcher = matcher;
@@ -94,6 +95,13 @@ public final class SimulatedNetwork {
     return blockRule;
   }
 
+  /** Like {@link #block}, but refuses new connections, as a firewall that rejects packets does. */
+  public BlockRule reject(Predicate<Message> matcher) {
+    BlockRule blockRule = block(matcher);
+    blockRule.isRejecting = true;
+    return blockRule;
+  }
+
   /** Blocks all traffic between the machines {@code side} and the others. */
   public BlockRule partition(Set<Integer> side) {
     return block(
@@ -113,6 +121,11 @@ public final class SimulatedNetwork {
     spikeProbability = 0;
     extraDelayUs = _ -> 0;
     List.copyOf(blockRules).forEach(this::unblock);
+  }
+
+  boolean rejectsConnection(Machine source, Machine destination) {
+    var message = new Message(source.getId(), destination.getId(), null);
+    return blockRules.stream().anyMatch(rule -> rule.isRejecting && rule.matcher.test(message));
   }
 
   void transmit(Machine source, Machine destination, @Nullable Object body, Runnable onArrival) {
