@@ -285,20 +285,6 @@ def isolate_leader(cluster):
 
 
 @register_case
-def check_deposed_leader_serves_deleted_records():
-    """An isolated former leader serves a record that its successor has deleted. CONTROL=1 ends the isolation before the deletion."""
-    with create_isolable_cluster(TOWLINE) as cluster:
-        isolate_leader(cluster)
-        cluster.commit_batch(1, "orders", ["kept"])
-        if IS_CONTROL:
-            cluster.heal_links()
-            cluster.wait_for_state(1, "orders", isr=[1, 2])
-        delete_records(cluster, 1)
-        result = cluster.fetch_partition(2, "orders", 0, timeout_ms=20000)
-        return (0, "shared", "shared") in result["rows"], f"a Fetch at the deleted offset 0 returned {result['rows']} and error_code={result['errorCode']}"
-
-
-@register_case
 def check_stock_leader_lists_outdated_end():
     """An isolated former stock leader lists an end offset below an acknowledged record, and below its successor's. CONTROL=1 isolates Towline."""
     with create_isolable_cluster(TOWLINE if IS_CONTROL else RELEASE) as cluster:

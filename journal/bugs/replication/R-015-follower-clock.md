@@ -22,8 +22,11 @@ now continues its predecessor's clock while it leads the quorum (`deletesNothing
 [reads a peer's clock](../../decisions/storage/second-clock.md), and compaction's minimum lag and tombstone retention use the same time.
 Tests: `SharedClockTest`, `ClusterClocksTest` and `RetentionTest.compactsNothingWithinTheMinimumLagByAFastClock`.
 
-**No fix exists** if no other host runs a Towline node that reports its clock. No request that a broker may send returns a stock node's time, and stored timestamps cannot tell a fast clock
-from an outage. Ignoring forward steps would stop retention on every host that boots with a slow clock. Expected to fail: `ClusterClocksTest.boundsAFastClockBesideOnlyStockPeers`.
+**A step at run time** needs no second clock, since the monotonic clock shows it. `ClockSteps` omits it for the retention period of the data in question, which delays expiry by at most that period.
+Tests: `ClockStepsTest`, and `SharedClockTest` with a step of all clocks.
+
+**No fix exists** for a clock that is already fast when the broker starts, if no other host runs a Towline node that reports its clock. No request that a broker may send returns a stock node's time, and stored timestamps cannot tell a fast clock
+from an outage. Expected to fail: `ClusterClocksTest.boundsAFastClockBesideOnlyStockPeers`.
 
 **Found by the test of this fix:** A leader of release 0.2.0 does not announce the new start offset of an idle partition, so its follower kept
 the expired records. A follower of 0.3.0 therefore lists all its partitions every 5 s for a leader of another build. That was removed with the

@@ -12,4 +12,4 @@
   (`TransactionCoordinatorTest.abortsAtTheTimeoutAfterAStepOfOneClock`).
 - **Of the same kind:** a slow clock stored old commit times, which the next coordinator expired. A step of a day expired producers, whose
   retries were then stored again; their expiry now ignores forward steps too. A node that is both the active controller and the coordinator uses its predecessor's clock
-  as the second one. It also [reads a peer's clock](../../decisions/storage/second-clock.md), with the same limit [as for records](../replication/R-015-follower-clock.md) (`ClusterClocksTest`).
+  as the second one. It also [reads a peer's clock](../../decisions/storage/second-clock.md), and omits its own forward steps for one retention period, with the same limit [as for records](../replication/R-015-follower-clock.md) (`ClusterClocksTest`).

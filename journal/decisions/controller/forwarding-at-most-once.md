@@ -18,7 +18,7 @@ committed, another client created the topic again, the leader was killed, and th
 **A later epoch does not end the first copy.** It can wait in the network and reach the same controller when that leads again.
 The first idea was to bind a connection to the epoch in which the controller accepts it, but the broker does not know that epoch, so
 both copies could run in the same one. The broker therefore names the epoch in its client id. Controllers that enforce it mark their
-incarnation id, since 51e5617 does not. For the others the copy has ended only after an answer or a refused connection, and the
+incarnation id, since 51e5617 does not. For the others the copy has ended only after an answer or [an exit](proofs-and-hints.md), and the
 proof needs a record appended after that, which costs up to 500 ms on an idle cluster. Under a silent stock leader a change in
 flight ends with REQUEST_TIMED_OUT.
 
@@ -67,7 +67,7 @@ and 16 bulk ones at a time. If no result comes back, it decides from the committ
 |---|---|
 | Was never written to a connection, or got a `NOT_CONTROLLER` that a Towline controller has marked as final | Resends |
 | Is unanswered by a controller that has confirmed its [peer version](peer-version.md) on that connection | Resends once a later epoch has committed with no record that the request could have written. The connection's client id names the epoch, and the controller refuses a delayed copy in any other |
-| Went to a stock controller or an earlier Towline release | Resends once that controller has answered `NOT_CONTROLLER` or refuses connections, and a later record has committed with no such record before it |
+| Went to a stock controller or an earlier Towline release | Resends once that controller has answered `NOT_CONTROLLER` or has closed the connection, refuses new ones and is deposed, and a later record has committed with no such record before it |
 | May have taken effect, or is undecided after 15 s | Answers `REQUEST_TIMED_OUT`, which clients do not resend on. Read the state to learn the outcome |
 | Is unanswered, and has more than 256 KiB or 4 ACL filters, or has lost two connections | Answers `REQUEST_TIMED_OUT`, because the request may be what ended the controller |
 

@@ -39,7 +39,7 @@ A tombstone doubles a deletion's records. A request for over 5,000 topics theref
 
 ## Limits
 
-- A sole replica whose exit no current controller saw blocks its topic's name, or every name if it is a coordinator, until it starts or is unregistered.
+- A sole replica whose exit is not [proven](proofs-and-hints.md) blocks its topic's name, or every name if it is a coordinator, until it starts or is unregistered.
 - A stock controller can lead before its registration reaches a lagging broker, which then makes no check.
 
 ## Measurements

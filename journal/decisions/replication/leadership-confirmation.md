@@ -80,5 +80,5 @@ The leader ends the polls of the followers that could be elected, and their next
 partitions and waiting requests. If a follower is silent for 100 ms, the leader asks the controller. Without a proof in 2 s, the answer
 is `NOT_LEADER_OR_FOLLOWER`, or `NOT_COORDINATOR`. Like an acknowledgement, the proof does not cover an unclean election by an operator.
 
-Partitions with consumers are also confirmed once a second. While that fails, a Fetch at the high watermark gets
-`NOT_LEADER_OR_FOLLOWER`, so consumers leave an isolated leader after about 3 s.
+Partitions with consumers are also confirmed once a second. While that fails, a Fetch gets
+`NOT_LEADER_OR_FOLLOWER`, so consumers leave an isolated leader after about 3 s. Each confirmation renews the [read lease](read-lease.md).

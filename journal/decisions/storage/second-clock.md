@@ -20,4 +20,7 @@ retention on a broker whose controller already provides another host's clock.
 **Stored times.** Coordinators store the latest time, so that a slow clock does not make new state look old. Clients see that time, for example in the duration filter of
 ListTransactions. It therefore includes the peer's clock only under the condition for waiting; otherwise one fast broker would affect every coordinator in turn.
 
+**Steps.** Expiry also omits the local clock's forward steps within the retention period of the data in question. Omitting a step for good would stop retention on a host that
+boots with a slow clock, and one fixed period would either be shorter than some retention or fill the disks of short ones. It applies even if a peer agrees, since that may be the same machine.
+
 **Limits.** A sample from a third process on the same machine, under another host name, adds nothing for that minute. Stock and 0.3.0 report no clock.
