@@ -55,6 +55,7 @@ time at which it was written. [docs/](../docs) describes today's product.
 - [Comparing logs instead of trusting a disk](decisions/controller/log-comparison.md)
 - [The metadata image](decisions/controller/metadata-image.md)
 - [A barrier before a topic's name is reused](decisions/controller/name-reuse-barrier.md)
+- [What proves that a process has stopped, or that metadata is current](decisions/controller/proofs-and-hints.md)
 - [Telling overload from a faulty machine](decisions/controller/overload-and-suspicion.md)
 - [A registered peer version](decisions/controller/peer-version.md)
 - [Elections as a pure function](decisions/controller/pure-elections.md)
@@ -78,6 +79,7 @@ time at which it was written. [docs/](../docs) describes today's product.
 - [Idle traffic between brokers](decisions/replication/idle-traffic.md)
 - [A replica without the producer state of removed batches](decisions/replication/incomplete-producer-state.md)
 - [Confirming a partition's leadership](decisions/replication/leadership-confirmation.md)
+- [A read lease for deposed leaders](decisions/replication/read-lease.md)
 - [Replicas that miss a tombstone](decisions/replication/missed-tombstones.md)
 - [Transaction state in a partition](decisions/replication/partition-transactions.md)
 - [Producers that a partition does not know](decisions/replication/producer-state.md)
