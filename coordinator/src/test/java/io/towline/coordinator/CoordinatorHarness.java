@@ -68,6 +68,7 @@ final class CoordinatorHarness implements CoordinatorEnvironment, CoordinatorLog
   /** It uses the same log, so a test elects it in place of {@link #coordinator}. */
   final ShareCoordinator shareCoordinator;
 
+  final MemoryPool pool = new MemoryPool(Long.MAX_VALUE);
   final ScriptedShareStates shareStates = new ScriptedShareStates();
   boolean isDeposed;
   boolean isBelowMinIsr;
@@ -113,14 +114,14 @@ final class CoordinatorHarness implements CoordinatorEnvironment, CoordinatorLog
             new Config("test", values),
             this,
             callback -> callback.accept(image.endOffset() + metadataLag),
-            new MemoryPool(Long.MAX_VALUE),
+            pool,
             shareStates);
     shareCoordinator =
         new ShareCoordinator(
             new Config("test", values),
             this,
             callback -> callback.accept(image.endOffset() + metadataLag),
-            new MemoryPool(Long.MAX_VALUE));
+            pool);
     createTopic(GroupCoordinator.TOPIC, new Uuid(8, 8), 1);
     createTopic(TOPIC, TOPIC_ID, PARTITION_COUNT);
     failOver();

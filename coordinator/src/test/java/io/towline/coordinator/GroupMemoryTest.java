@@ -2,6 +2,7 @@ package io.towline.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.group.ConsumerGroupHeartbeatRequest;
@@ -12,7 +13,10 @@ import io.towline.protocol.message.group.JoinGroupResponse;
 import io.towline.protocol.message.group.OffsetCommitRequest;
 import io.towline.protocol.message.group.SyncGroupRequest;
 import io.towline.protocol.message.group.SyncGroupResponse;
+import io.towline.protocol.message.streams.StreamsGroupHeartbeatRequestBuilder;
+import io.towline.protocol.message.streams.Topology;
 import io.towline.protocol.metadata.RemoveTopicRecord;
+import java.lang.management.ManagementFactory;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -128,6 +132,77 @@ class GroupMemoryTest {
 
     assertThat(harness.run(shard -> shard.describeConsumerGroup(GROUP)).resultNow().members())
         .isEmpty();
+  }
+
+  /** T-363: only the coordinator's own growth released what it had freed. */
+  @Test
+  void releasesTheMemoryOfADeletedGroupWithoutFurtherGrowth() {
+    assertThat(commit(GROUP)).isCompleted();
+    assertThat(harness.pool.getUsedBytes()).isPositive();
+
+    assertThat(harness.run(shard -> shard.deleteGroup(GROUP))).isCompletedWithValue(ErrorCode.NONE);
+    harness.advance(1000);
+
+    assertThat(harness.pool.getUsedBytes()).isZero();
+  }
+
+  @Test
+  void countsAPartitionFromItsLoadToItsUnload() {
+    assertThat(commit(GROUP)).isCompleted();
+    harness.advance(1000);
+    long loadedBytes = harness.pool.getUsedBytes();
+
+    harness.coordinator.handleResignation(0);
+    harness.advance(1000);
+    assertThat(harness.pool.getUsedBytes()).isZero();
+
+    harness.failOver();
+    harness.advance(1000);
+    assertThat(harness.pool.getUsedBytes()).isPositive().isEqualTo(loadedBytes);
+  }
+
+  /** T-364: the tasks were listed before their memory was reserved. */
+  @Test
+  void refusesTheTasksOfAStreamsTopologyBeforeItAllocatesThem() {
+    var streams =
+        new CoordinatorHarness(
+            "towline.group.memory.bytes=10000000", "group.streams.initial.rebalance.delay.ms=0");
+    int partitionCount = 5_000;
+    streams.createTopic("wide", new Uuid(4, 4), partitionCount);
+    List<Topology.Subtopology> parts =
+        IntStream.range(0, 2_000)
+            .mapToObj(index ->
+                new Topology.Subtopology(
+                    Integer.toString(index),
+                    List.of("wide"),
+                    List.of(),
+                    List.of(),
+                    List.of(),
+                    List.of(),
+                    List.of()))
+            .toList();
+    var request =
+        new StreamsGroupHeartbeatRequestBuilder()
+            .setGroupId(GROUP)
+            .setMemberId("member")
+            .setProcessId("process")
+            .setRebalanceTimeoutMs(30_000)
+            .setTopology(new Topology(0, parts))
+            .setActiveTasks(List.of())
+            .setStandbyTasks(List.of())
+            .setWarmupTasks(List.of())
+            .build();
+    var threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+    CompletableFuture<?> response =
+        streams.run(shard ->
+            shard.getStreamsGroups().handleHeartbeat(request, CoordinatorHarness.createClient(1)));
+
+    assertThat(CoordinatorHarness.getError(response))
+        .isEqualTo(ErrorCode.COORDINATOR_NOT_AVAILABLE);
+    assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes)
+        .isLessThan(16L * parts.size() * partitionCount);
   }
 
   /** Creates groups, with a measurement before the last ones, and returns the first refused id. */

@@ -85,11 +85,7 @@ public class Coordinator<S extends Shard> {
     backgroundTasks = new BackgroundTasks(environment);
     memory =
         new StateMemory(
-            config,
-            memoryLimit,
-            pool,
-            environment::getNowMs,
-            () -> sumRuntimes(ShardRuntime::estimateBytes));
+            config, memoryLimit, pool, environment, () -> sumRuntimes(ShardRuntime::estimateBytes));
   }
 
   /** Returns the partition of {@code key}, as stock brokers and clients compute it. */
@@ -392,6 +388,7 @@ public class Coordinator<S extends Shard> {
 
   private void unloadPartition(int partitionIndex) {
     LedPartition partition = partitions.remove(partitionIndex);
+    memory.scheduleMeasurement();
     if (partition != null && partition.runtime != null) {
       partition.runtime.close(ErrorCode.NOT_COORDINATOR);
     }

@@ -114,6 +114,7 @@ final class ShardRuntime<S extends Shard> implements ShardHost {
     isReadOnly = !contents.isComplete();
     context = new ShardContext(config, environment, memory, backgroundTasks, this);
     shard = shardFactory.apply(context, contents.records());
+    memory.scheduleMeasurement();
     armTimer();
   }
 
@@ -338,6 +339,7 @@ final class ShardRuntime<S extends Shard> implements ShardHost {
 
   private void flushBatch() {
     isFlushScheduled = false;
+    context.getMemory().scheduleMeasurement();
     if (isClosed) {
       return;
     }

@@ -10,8 +10,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Bounds the estimated heap use of one coordinator's state on a broker. The state is measured at
- * most once a second, and growth is added up in between, so no path that frees state reports it.
+ * Bounds the estimated heap use of one coordinator's state on a broker. Growth is added up between
+ * measurements. No path that frees state reports its size, since a measurement follows every
+ * change.
  */
 public final class StateMemory {
 
@@ -19,12 +20,18 @@ public final class StateMemory {
 
   private static final int MEASUREMENT_INTERVAL_MS = 1000;
 
+  /** A measurement visits all state, so that of a large state follows a change later. */
+  private static final int MEASURED_BYTES_PER_MS = 16 << 10;
+
+  private static final int MAX_MEASUREMENT_DELAY_MS = 10_000;
+
   private final MemoryPool pool;
   private final String limitName;
-  private final LongSupplier clockMs;
+  private final CoordinatorEnvironment environment;
   private final LongSupplier stateBytes;
 
   private long nextMeasurementMs = Long.MIN_VALUE;
+  private boolean isMeasurementScheduled;
   private boolean hasLoggedRefusal;
 
   /** This coordinator's part of the pool. */
@@ -35,12 +42,12 @@ public final class StateMemory {
       Config config,
       Setting<Long> limit,
       MemoryPool pool,
-      LongSupplier clockMs,
+      CoordinatorEnvironment environment,
       LongSupplier stateBytes) {
     config.find(limit).ifPresent(pool::setLimitBytes);
     limitName = limit.name();
     this.pool = pool;
-    this.clockMs = clockMs;
+    this.environment = environment;
     this.stateBytes = stateBytes;
   }
 
@@ -60,6 +67,33 @@ public final class StateMemory {
   }
 
   /**
+   * Follows whatever may have changed the state, including a load and an unload. Other owners share
+   * the pool, so freed memory must return to it even if this state never grows again.
+   */
+  void scheduleMeasurement() {
+    if (!isMeasurementScheduled) {
+      isMeasurementScheduled = true;
+      environment.schedule(
+          () -> {
+            isMeasurementScheduled = false;
+            measureState();
+          },
+          Math.clamp(
+              reservedBytes / MEASURED_BYTES_PER_MS,
+              MEASUREMENT_INTERVAL_MS,
+              MAX_MEASUREMENT_DELAY_MS));
+    }
+  }
+
+  private void measureState() {
+    long measuredBytes = stateBytes.getAsLong();
+    pool.release(reservedBytes - measuredBytes);
+    reservedBytes = measuredBytes;
+    nextMeasurementMs = environment.getNowMs() + MEASUREMENT_INTERVAL_MS;
+    hasLoggedRefusal = false;
+  }
+
+  /**
    * Existing state may grow up to twice the limit, so that groups can still rebalance and
    * transactions can still commit after new state has reached it.
    */
@@ -67,12 +101,8 @@ public final class StateMemory {
     if (addedBytes <= 0) {
       return;
     }
-    if (clockMs.getAsLong() >= nextMeasurementMs) {
-      long measuredBytes = stateBytes.getAsLong();
-      pool.release(reservedBytes - measuredBytes);
-      reservedBytes = measuredBytes;
-      nextMeasurementMs = clockMs.getAsLong() + MEASUREMENT_INTERVAL_MS;
-      hasLoggedRefusal = false;
+    if (environment.getNowMs() >= nextMeasurementMs) {
+      measureState();
     }
     long usedBytes = pool.getUsedBytes();
     long limitBytes = pool.getLimitBytes();

@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A topology as the cluster's topics make it: its tasks, or why it cannot run. Immutable. */
@@ -48,9 +49,15 @@ final class ResolvedTopology {
     return missingTopics;
   }
 
+  long countTasks(boolean onlyStateful) {
+    return streamRunnableParts(onlyStateful)
+        .mapToLong(part -> Topologies.countTasks(part, partitionCounts))
+        .sum();
+  }
+
+  /** The caller has reserved memory for {@link #countTasks} tasks. */
   List<StreamsTask> listTasks(boolean onlyStateful) {
-    return topology.subtopologies().stream()
-        .filter(part -> problem == null && !(onlyStateful && part.stateChangelogTopics().isEmpty()))
+    return streamRunnableParts(onlyStateful)
         .flatMap(part ->
             IntStream.range(0, Topologies.countTasks(part, partitionCounts))
                 .mapToObj(partition -> new StreamsTask(part.subtopologyId(), partition)))
@@ -87,6 +94,12 @@ final class ResolvedTopology {
                     addCounts(part.stateChangelogTopics()),
                     addCounts(part.repartitionSourceTopics())))
             .toList());
+  }
+
+  private Stream<Topology.Subtopology> streamRunnableParts(boolean onlyStateful) {
+    return topology.subtopologies().stream()
+        .filter(
+            part -> problem == null && !(onlyStateful && part.stateChangelogTopics().isEmpty()));
   }
 
   private List<InternalTopic> addCounts(List<InternalTopic> topics) {

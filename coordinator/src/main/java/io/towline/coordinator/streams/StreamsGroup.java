@@ -207,14 +207,13 @@ public final class StreamsGroup implements Group {
     if (!isAssigning() || context.getNowMs() < nextAssignmentMs) {
       return;
     }
+    int standbyCount = context.getGroupConfig(groupId, "streams.num.standby.replicas");
+    long copyCount =
+        current.countTasks(/* onlyStateful= */ false)
+            + standbyCount * current.countTasks(/* onlyStateful= */ true);
+    context.getMemory().reserveGrowth(estimateTaskBytes(copyCount - countTargetTasks()));
     List<StreamsTask> tasks = current.listTasks(/* onlyStateful= */ false);
     List<StreamsTask> statefulTasks = current.listTasks(/* onlyStateful= */ true);
-    int standbyCount = context.getGroupConfig(groupId, "streams.num.standby.replicas");
-    context
-        .getMemory()
-        .reserveGrowth(
-            estimateTaskBytes(
-                tasks.size() + (long) standbyCount * statefulTasks.size() - countTargetTasks()));
     var targets =
         TaskAssignor.assignTasks(
             List.copyOf(members.getAll()), tasks, statefulTasks, standbyCount, getSpreadTags());
