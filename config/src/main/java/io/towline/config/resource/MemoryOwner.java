@@ -2,7 +2,7 @@ package io.towline.config.resource;
 
 /**
  * The users of memory whose demand depends on clients. The rest of the heap holds the metadata
- * image, replicas and fixed buffers, and leaves the collector free regions.
+ * image and the replicas: see {@link ResourceBudget#METADATA_SHARE_DIVISOR}.
  */
 public enum MemoryOwner {
   /** Requests and responses of clients, and decompression. */

@@ -9,6 +9,9 @@ import java.util.Objects;
 
 /** The memory and the file descriptors of one node, by owner. Thread-safe. */
 public final class ResourceBudget {
+  /** The metadata and a broker's replicas get the fifth of the heap that the pools leave. */
+  public static final int METADATA_SHARE_DIVISOR = 5;
+
   /** For the JVM, event loops, the HTTP listener, the metadata log and write-ahead logs. */
   private static final int MAX_FIXED_DESCRIPTORS = 640;
 

@@ -7,13 +7,15 @@ import org.junit.jupiter.api.Test;
 
 class ResourceBudgetTest {
   @Test
-  void leavesPartOfTheHeapUnassigned() {
+  void leavesTheMetadataAndTheReplicasTheirShareOfTheHeap() {
     ResourceBudget budget = ResourceBudget.createForProcess();
     long assignedBytes =
         Arrays.stream(MemoryOwner.values())
             .mapToLong(owner -> budget.getPool(owner).getLimitBytes())
             .sum();
-    assertThat(assignedBytes).isBetween(1L, Runtime.getRuntime().maxMemory() / 16 * 13);
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    assertThat(assignedBytes)
+        .isBetween(1L, heapBytes - heapBytes / ResourceBudget.METADATA_SHARE_DIVISOR);
   }
 
   @Test

@@ -40,7 +40,7 @@ public final class EngineSettings {
           "towline.controller.metadata.memory.bytes",
           null,
           1,
-          "The estimated heap of the metadata above which no topic, partition or delegation token is created. Every node must have five times as much heap. Default: a fifth of this controller's heap.");
+          "The estimated heap of the metadata and of the replicas of one broker, above which no topic, partition or delegation token is created. Every node must have five times as much heap. Default: a fifth of this controller's heap.");
 
   private EngineSettings() {}
 }

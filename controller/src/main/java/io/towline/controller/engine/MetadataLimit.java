@@ -1,6 +1,7 @@
 package io.towline.controller.engine;
 
 import io.towline.config.Config;
+import io.towline.config.resource.ResourceBudget;
 import io.towline.controller.operation.ChangeSet;
 import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataView;
@@ -17,22 +18,20 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Refuses the requests of clients that would grow the metadata beyond the heap. Every node replays
- * what is committed, so it would otherwise run out of heap again at every start.
+ * Refuses the requests of clients that would grow the metadata, together with the replicas of any
+ * one broker, beyond their share of the heap. Every node replays what is committed, so it would
+ * otherwise run out of heap again at every start.
  */
 final class MetadataLimit {
   private static final Logger LOG = LoggerFactory.getLogger(MetadataLimit.class);
-  private static final int HEAP_SHARE_DIVISOR = 5;
 
   /** Any user can create tokens, so they must not be able to use up the whole limit. */
   private static final int TOKEN_SHARE_DIVISOR = 4;
 
   private static final int REQUESTER_SHARE_DIVISOR = 16;
 
-  /**
-   * A broker needs about 3 KiB for each of its replicas. This admits one per 8,000 bytes of heap.
-   */
-  private static final int LIMIT_BYTES_PER_HOSTED_REPLICA = 1_600;
+  /** The heap that a broker needs for an idle replica, beside the metadata of its partition. */
+  private static final int REPLICA_BYTES = 4_200;
 
   private static final Set<ApiKey> CREATION_APIS =
       EnumSet.of(ApiKey.CREATE_TOPICS, ApiKey.CREATE_PARTITIONS, ApiKey.CREATE_DELEGATION_TOKEN);
@@ -43,7 +42,7 @@ final class MetadataLimit {
     limitBytes =
         config
             .find(EngineSettings.METADATA_MEMORY_BYTES)
-            .orElse(Runtime.getRuntime().maxMemory() / HEAP_SHARE_DIVISOR);
+            .orElse(Runtime.getRuntime().maxMemory() / ResourceBudget.METADATA_SHARE_DIVISOR);
   }
 
   /** Throws POLICY_VIOLATION if a request of {@code api} must not make {@code changes}. */
@@ -61,8 +60,7 @@ final class MetadataLimit {
         CREATION_APIS.contains(api) ? 0 : Math.min(limitBytes / 4, Long.MAX_VALUE - limitBytes);
     if (next.estimateSizeBytes() > previousBytes) {
       requireAtMost("The cluster's metadata", next.estimateSizeBytes(), limitBytes + reserveBytes);
-      checkReplicaCounts(
-          committed, next, (limitBytes + reserveBytes) / LIMIT_BYTES_PER_HOSTED_REPLICA);
+      checkReplicaCounts(committed, next, limitBytes + reserveBytes);
     }
     if (api == ApiKey.CREATE_DELEGATION_TOKEN) {
       requireAtMost(
@@ -76,21 +74,32 @@ final class MetadataLimit {
 
   private static boolean addsOnlyCoordinatorTopics(MetadataView committed, MetadataView next) {
     long addedCount =
-        Stream.of(TopicNames.CONSUMER_OFFSETS, TopicNames.TRANSACTION_STATE)
+        Stream.of(
+                TopicNames.CONSUMER_OFFSETS,
+                TopicNames.TRANSACTION_STATE,
+                TopicNames.SHARE_GROUP_STATE)
             .filter(name -> committed.getTopic(name) == null && next.getTopic(name) != null)
             .count();
     return addedCount > 0 && addedCount == next.topicCount() - committed.topicCount();
   }
 
-  private static void checkReplicaCounts(MetadataView committed, MetadataView next, long maxCount) {
+  /**
+   * A broker that is already above the limit, as after an upgrade, only gets no further replica.
+   */
+  private static void checkReplicaCounts(MetadataView committed, MetadataView next, long maxBytes) {
+    long maxCount = (maxBytes - next.estimateSizeBytes()) / REPLICA_BYTES;
     if (next.partitionCount() <= maxCount) {
       return;
     }
+    long committedMaxCount = (maxBytes - committed.estimateSizeBytes()) / REPLICA_BYTES;
     for (Broker broker : next.cluster().brokers()) {
       int count = next.countPartitionsOfBroker(broker.id());
-      if (count > maxCount && count > committed.countPartitionsOfBroker(broker.id())) {
+      int committedCount = committed.countPartitionsOfBroker(broker.id());
+      if (count > maxCount && (count > committedCount || committedCount <= committedMaxCount)) {
         throw createRefusal(
-            "Broker %d would have %d replicas".formatted(broker.id(), count), maxCount);
+            "Broker %d would have %d replicas beside %d bytes of metadata"
+                .formatted(broker.id(), count, next.estimateSizeBytes()),
+            maxCount);
       }
     }
   }

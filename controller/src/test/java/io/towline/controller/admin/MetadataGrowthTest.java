@@ -68,7 +68,26 @@ class MetadataGrowthTest {
   @Test
   void refusesMoreReplicasThanABrokersHeapHolds() {
     assertThat(createTopic("large", 200)).isEqualTo(ErrorCode.POLICY_VIOLATION.code());
-    assertThat(createTopic("small", 60)).isZero();
+    // N-360: these 30 replicas of each broker need 126,000 bytes.
+    assertThat(createTopic("medium", 60)).isEqualTo(ErrorCode.POLICY_VIOLATION.code());
+    assertThat(createTopic("small", 40)).isZero();
+  }
+
+  @Test
+  void countsTheMetadataAndTheReplicasTowardOneLimit() {
+    assertThat(createTopic("small", 40)).isZero();
+
+    repeatUntilRefused(this::createAcl);
+
+    assertThat(controller.getImage().estimateSizeBytes()).isLessThanOrEqualTo(125_000 - 20 * 4_200);
+  }
+
+  @Test
+  void onlyRefusesFurtherReplicasForABrokerAboveTheLimit() {
+    assertThat(createTopic("__share_group_state", 100)).isZero();
+
+    assertThat(createAcl(0)).isZero();
+    assertThat(createTopic(0)).isEqualTo(ErrorCode.POLICY_VIOLATION.code());
   }
 
   @Test
