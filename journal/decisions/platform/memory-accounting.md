@@ -29,6 +29,30 @@ fail at that commit, five of them because a node exits.
 
 None of the rejected options was built.
 
+## Responses that follow the state
+
+A request of 20 bytes can list all groups, so the decoder's charge does not cover its response ([N-362](../../bugs/network/N-362-responses-exhaust-heap.md)).
+The rule is that a thread holds at most one such object that is not counted. `HeapSizes` measures any message by its record components.
+The transport counts each response when its handler passes it on, and `Responses.countResult` counts each part that a coordinator computes. Only the chosen option was built.
+
+| Option | Why not |
+|---|---|
+| An estimate in each handler, before it builds the response | One guard for each API, of which a new one lacks its own. Metadata keeps that, because one response can take most of the pool |
+| A queue that admits a few such requests at a time | A listing waits for other brokers, whose queues can be full of listings that wait for this one. One unconfirmed partition would delay every OffsetFetch |
+| The encoded size | It is about a quarter of the objects' size, and a part of a response has no codec |
+
+A coordinator refuses with COORDINATOR_LOAD_IN_PROGRESS once results and other requests hold three quarters of the pool, which leaves the rest for encoding.
+Clients retry that error at the same broker, and only for the refused groups.
+
+## The shares and the replicas
+
+The pools have 79.7% of the heap. The metadata and the replicas of the fullest broker have the other fifth ([N-360](../../bugs/network/N-360-admitted-replicas-exhaust-heap.md)).
+A share of their own for replicas would have needed a sixth of the heap to admit 10,000 at 256 MiB, and so smaller traffic pools and a smaller largest batch.
+With the common limit, 1 GiB admits 1.2 million partitions on 1,008 brokers, or 49,000 replicas on each of three. `share_read_ahead` took its 1/64 from `fetch_sessions`, the one pool whose exhaustion refuses nothing.
+
+The sum leaves nothing for the collector, or for the pools that may exceed their limit. It relies on traffic being partly outside the heap, and on not all owners being full at once.
+`FullStateOverloadTest` fills the replicas, the groups and the transactional ids, and then the traffic, at 256 MiB.
+
 ## The cost of separate event loops
 
 `bench/data-load data-small`, 3 brokers on 4 processors each, CPU of all three in µs for each record, with its replication and one
@@ -111,4 +135,4 @@ A run of 19 minutes with ten times the churn had the controllers between 14 and 
 
 - A flood younger than 100 ms has no stalled connection, so a request as large as the flood's is refused meanwhile.
 - Segment indexes are on the heap and not counted: 1.25 MiB for each GiB in segments of up to 64 MiB, and 40 to 80 KiB for a larger segment.
-- Nothing bounds the number of topics, partitions or ACLs by the heap.
+- The MBeans of a replica take 3 KB, which the limit on replicas omits.

@@ -20,6 +20,12 @@ public interface RequestMemory extends MemoryMeter {
         public void release(long sizeBytes) {}
 
         @Override
+        public void reserveResult(long sizeBytes) {}
+
+        @Override
+        public void setConnectionStateBytes(long sizeBytes) {}
+
+        @Override
         public ByteBuffer allocateResponseBuffer(int capacity) {
           return ByteBuffer.allocate(capacity);
         }
@@ -45,6 +51,18 @@ public interface RequestMemory extends MemoryMeter {
   void reserve(long sizeBytes);
 
   void release(long sizeBytes);
+
+  /**
+   * Counts a part of the response that will wait for other parts. It also throws {@link
+   * MemoryLimitException} while such parts and other requests leave too little for the encoding.
+   */
+  void reserveResult(long sizeBytes);
+
+  /**
+   * Sets the size of what handlers keep on the connection, which counts until that closes, or
+   * throws {@link MemoryLimitException}.
+   */
+  void setConnectionStateBytes(long sizeBytes);
 
   /**
    * Reserves and returns a buffer for records, which the response sends without a copy. It is valid

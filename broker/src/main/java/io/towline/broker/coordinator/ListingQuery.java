@@ -1,5 +1,6 @@
 package io.towline.broker.coordinator;
 
+import io.towline.network.Exchange;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
 import java.util.List;
@@ -20,4 +21,14 @@ public record ListingQuery<S, T, R extends Response>(
     Function<List<String>, Request<R>> peerRequest,
     ToIntFunction<R> peerErrorCode,
     Function<R, List<T>> peerEntries,
-    Function<T, String> entryKey) {}
+    Function<T, String> entryKey) {
+  /** Returns the query whose entries count toward the memory of {@code exchange}. */
+  public ListingQuery<S, T, R> countResults(Exchange<?, ?> exchange) {
+    return new ListingQuery<>(
+        Responses.countResult(exchange, localEntries),
+        peerRequest,
+        peerErrorCode,
+        Responses.countResult(exchange, peerEntries),
+        entryKey);
+  }
+}

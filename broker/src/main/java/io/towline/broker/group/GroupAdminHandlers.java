@@ -80,7 +80,8 @@ record GroupAdminHandlers(GroupRequests requests, CoordinatorListings<GroupShard
     Predicate<String> hasType = compileFilter(request.typesFilter());
 
     if (CoordinatorListings.isPeerRequest(caller, request.statesFilter())) {
-      sendListing(exchange, listings.listForPeer(request.statesFilter(), QUERY));
+      sendListing(
+          exchange, listings.listForPeer(request.statesFilter(), QUERY.countResults(exchange)));
       return;
     }
 
@@ -88,7 +89,7 @@ record GroupAdminHandlers(GroupRequests requests, CoordinatorListings<GroupShard
     sendListing(
         exchange,
         listings
-            .listForClient(exchange, QUERY)
+            .listForClient(exchange, QUERY.countResults(exchange))
             .thenApply(groups ->
                 groups.stream()
                     .filter(group ->

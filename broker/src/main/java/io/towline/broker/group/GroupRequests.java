@@ -78,12 +78,12 @@ record GroupRequests(GroupCoordinator coordinator, TopicNameCheck nameCheck) {
       String groupId,
       Function<GroupShard, T> action,
       Function<ApiException, T> refusal) {
+    Function<GroupShard, T> counted =
+        getAccess(exchange.api()) == Coordinator.Access.READ
+            ? Responses.countResult(exchange, action)
+            : action;
     return runDeferred(
-        exchange,
-        operation,
-        groupId,
-        shard -> CompletableFuture.completedFuture(action.apply(shard)),
-        refusal);
+        exchange, operation, groupId, counted.andThen(CompletableFuture::completedFuture), refusal);
   }
 
   <T> CompletableFuture<T> runDeferred(

@@ -44,6 +44,9 @@ record ShareOffsetHandlers(
     LeaderEndOffsets endOffsets) {
   private static final long UNKNOWN = -1;
 
+  /** The calls and futures that find the start offset and the lag of one partition. */
+  private static final int PARTITION_LOOKUP_BYTES = 1_024;
+
   void registerApis(ApiRegistry registry) {
     registry.register(
         DescribeShareGroupOffsetsRequest.class,
@@ -83,8 +86,12 @@ record ShareOffsetHandlers(
             });
     return Responses.recover(
         topics
-            .thenCompose(
-                listed -> Responses.mapAll(listed, topic -> describeTopic(caller, groupId, topic)))
+            .thenCompose(listed -> {
+              long partitionCount =
+                  listed.stream().mapToLong(topic -> topic.partitions().length).sum();
+              Responses.reserveResult(exchange, partitionCount * PARTITION_LOOKUP_BYTES);
+              return Responses.mapAll(listed, topic -> describeTopic(caller, groupId, topic));
+            })
             .thenApply(described ->
                 new DescribeShareGroupOffsetsResponse.Group(
                     groupId, described, ErrorCode.NONE.code(), null)),

@@ -24,6 +24,16 @@ record QuotaLimitedMemory(RequestMemory delegate, IntSupplier quotaAllowanceByte
   }
 
   @Override
+  public void reserveResult(long sizeBytes) {
+    delegate.reserveResult(sizeBytes);
+  }
+
+  @Override
+  public void setConnectionStateBytes(long sizeBytes) {
+    delegate.setConnectionStateBytes(sizeBytes);
+  }
+
+  @Override
   public ByteBuffer allocateResponseBuffer(int capacity) {
     return delegate.allocateResponseBuffer(capacity);
   }

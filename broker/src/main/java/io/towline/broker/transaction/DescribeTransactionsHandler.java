@@ -3,8 +3,10 @@ package io.towline.broker.transaction;
 import io.towline.broker.coordinator.Responses;
 import io.towline.coordinator.shard.Coordinator;
 import io.towline.coordinator.transaction.TransactionCoordinator;
+import io.towline.coordinator.transaction.TransactionShard;
 import io.towline.network.ApiRegistry;
 import io.towline.network.Caller;
+import io.towline.network.Exchange;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.acl.AclOperation;
 import io.towline.protocol.acl.ResourceType;
@@ -23,12 +25,13 @@ record DescribeTransactionsHandler(TransactionCoordinator coordinator) {
                 exchange,
                 Responses.mapAll(
                         exchange.request().transactionalIds(),
-                        name -> describeTransaction(exchange.caller(), name))
+                        name -> describeTransaction(exchange, name))
                     .thenApply(states -> new DescribeTransactionsResponse(0, states))));
   }
 
   private CompletableFuture<DescribeTransactionsResponse.Transaction> describeTransaction(
-      Caller caller, String name) {
+      Exchange<?, ?> exchange, String name) {
+    Caller caller = exchange.caller();
     if (!caller.authorize(AclOperation.DESCRIBE, ResourceType.TRANSACTIONAL_ID, name)) {
       return CompletableFuture.completedFuture(
           createRefusal(name, ErrorCode.TRANSACTIONAL_ID_AUTHORIZATION_FAILED));
@@ -37,9 +40,10 @@ record DescribeTransactionsHandler(TransactionCoordinator coordinator) {
         coordinator.runDeferred(
             name,
             Coordinator.Access.READ,
-            shard ->
-                CompletableFuture.completedFuture(
-                    hideTopics(caller, shard.describeTransaction(name)))),
+            Responses.countResult(
+                    exchange,
+                    (TransactionShard shard) -> hideTopics(caller, shard.describeTransaction(name)))
+                .andThen(CompletableFuture::completedFuture)),
         refused -> createRefusal(name, refused.error()));
   }
 

@@ -50,7 +50,7 @@ record ListTransactionsHandler(
     } catch (ApiException e) {
       return CompletableFuture.failedFuture(e);
     }
-    var query = createQuery(request, filter);
+    var query = createQuery(request, filter).countResults(exchange);
     CompletableFuture<List<ListTransactionsResponse.Transaction>> candidates =
         isPeerRequest
             ? listings.listForPeer(states, query)

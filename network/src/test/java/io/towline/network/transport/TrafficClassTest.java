@@ -17,11 +17,14 @@ import io.towline.protocol.message.cluster.BrokerHeartbeatResponseBuilder;
 import io.towline.protocol.message.data.ProduceRequest;
 import io.towline.protocol.message.data.ProduceRequestBuilder;
 import io.towline.protocol.message.data.ProduceResponseBuilder;
+import io.towline.protocol.message.group.ListGroupsRequest;
+import io.towline.protocol.message.group.ListGroupsResponse;
 import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -36,6 +39,37 @@ final class TrafficClassTest {
 
   private final List<String> threadNames = new CopyOnWriteArrayList<>();
   private final List<Integer> allowancesBytes = new CopyOnWriteArrayList<>();
+
+  /** N-362: a response counted only once its event loop had encoded it. */
+  @Test
+  void countsAResponseThatWaitsForItsEventLoopAndRefusesOneAboveTheLimit() throws Exception {
+    var group = new ListGroupsResponse.Group("group", "consumer", "Empty", "classic");
+    var response = new ListGroupsResponse(0, (short) 0, Collections.nCopies(1_000, group));
+    try (var node = new TestNode(Map.of())) {
+      var exchanges = node.collectExchanges(ListGroupsRequest.class);
+      node.start();
+      MemoryPool pool = node.network.resources().getPool(MemoryOwner.CLIENT_TRAFFIC);
+      for (boolean fits : List.of(true, false)) {
+        try (var client = new RawClient(node.port)) {
+          client.write(RawClient.encode(new ListGroupsRequest(List.of(), List.of()), 4, 0));
+          var exchange = exchanges.take();
+          pool.setLimitBytes(fits ? 1_000_000 : 100_000);
+          var resumption = new CompletableFuture<Boolean>();
+          exchange.eventLoop().execute(resumption::join);
+          try {
+            exchange.sendResponse(response);
+            assertThat(pool.getUsedBytes() > 100_000).isEqualTo(fits);
+          } finally {
+            resumption.complete(true);
+          }
+          assertThat(client.isClosedByServer()).isEqualTo(!fits);
+        }
+        while (pool.getUsedBytes() > 0) {
+          Thread.sleep(1);
+        }
+      }
+    }
+  }
 
   @Test
   void givesANodeItsOwnEventLoopAndMemory() throws Exception {

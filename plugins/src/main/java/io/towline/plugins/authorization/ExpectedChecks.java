@@ -18,7 +18,6 @@ import io.towline.config.NodeSettings;
 import io.towline.metadata.ConfigResource;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Topic;
-import io.towline.network.Connection;
 import io.towline.network.Exchange;
 import io.towline.protocol.ApiKey;
 import io.towline.protocol.Request;
@@ -55,7 +54,6 @@ import io.towline.protocol.message.transaction.ListTransactionsRequest;
 import io.towline.protocol.message.transaction.TxnOffsetCommitRequest;
 import io.towline.protocol.message.transaction.WriteTxnMarkersRequest;
 import java.util.EnumSet;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -70,16 +68,8 @@ import org.jspecify.annotations.Nullable;
  * Any other handler may run again with the decisions that it lacked.
  */
 final class ExpectedChecks {
-  /** The topics of a connection's fetch session, which an incremental Fetch omits. */
-  private static final AttributeKey<Set<String>> SESSION_TOPICS =
+  private static final AttributeKey<SessionTopics> SESSION_TOPICS =
       AttributeKey.valueOf(ExpectedChecks.class, "topics");
-
-  private static final AttributeKey<Set<Uuid>> UNKNOWN_TOPIC_IDS =
-      AttributeKey.valueOf(ExpectedChecks.class, "topicIds");
-  private static final AttributeKey<Set<Uuid>> SHARE_TOPIC_IDS =
-      AttributeKey.valueOf(ExpectedChecks.class, "shareTopicIds");
-  private static final int MAX_SESSION_TOPIC_COUNT = 20_000;
-  private static final int MAX_NAME_LENGTH = 249;
   private static final int FIRST_BROKER_ADDITION_VERSION = 4;
   private static final Set<ApiKey> NODE_APIS =
       EnumSet.of(
@@ -152,7 +142,7 @@ final class ExpectedChecks {
             .topicData()
             .forEach(topic -> addCheck(WRITE, TOPIC, resolveName(topic.name(), topic.topicId())));
       }
-      case FetchRequest fetch -> addFetchChecks(fetch, exchange.connection());
+      case FetchRequest fetch -> addFetchChecks(fetch, exchange);
       case ListOffsetsRequest lookup when lookup.replicaId() < 0 ->
           lookup.topics().forEach(topic -> addCheck(DESCRIBE, TOPIC, topic.name()));
       // Without this decision, a peer's listing would count as a client's and query the peers
@@ -189,11 +179,9 @@ final class ExpectedChecks {
           addMemberChecks(heartbeat.groupId(), heartbeat.subscribedTopicNames());
       case StreamsGroupHeartbeatRequest heartbeat ->
           addStreamsChecks(heartbeat.groupId(), heartbeat.topology());
-      case ShareFetchRequest fetch ->
-          addShareChecks(fetch.groupId(), fetch.topics(), exchange.connection());
+      case ShareFetchRequest fetch -> addShareChecks(fetch.groupId(), fetch.topics(), exchange);
       case ShareAcknowledgeRequest acknowledgement ->
-          addShareChecks(
-              acknowledgement.groupId(), acknowledgement.topics(), exchange.connection());
+          addShareChecks(acknowledgement.groupId(), acknowledgement.topics(), exchange);
       case AlterShareGroupOffsetsRequest reset -> {
         addCheck(READ, GROUP, reset.groupId());
         reset.topics().forEach(topic -> addCheck(READ, TOPIC, topic.topicName()));
@@ -245,14 +233,13 @@ final class ExpectedChecks {
 
   /** A share session reads the topics of its connection's earlier requests too. */
   private void addShareChecks(
-      @Nullable String groupId, List<AcknowledgedTopic> topics, Connection connection) {
+      @Nullable String groupId, List<AcknowledgedTopic> topics, Exchange<?, ?> exchange) {
     addCheck(READ, GROUP, groupId);
-    Set<Uuid> topicIds = connection.getOrCreateAttribute(SHARE_TOPIC_IDS, HashSet::new);
-    if (topicIds.size() > MAX_SESSION_TOPIC_COUNT) {
-      topicIds.clear();
-    }
-    topics.forEach(topic -> topicIds.add(topic.topicId()));
-    topicIds.forEach(topicId -> addCheck(READ, TOPIC, resolveName(null, topicId)));
+    exchange
+        .connection()
+        .getOrCreateAttribute(SESSION_TOPICS, SessionTopics::new)
+        .addShareTopics(topics, exchange.memory())
+        .forEach(topicId -> addCheck(READ, TOPIC, resolveName(null, topicId)));
   }
 
   /** A broker checks its own resources, and forwards the others whatever the decision. */
@@ -265,39 +252,18 @@ final class ExpectedChecks {
     }
   }
 
-  private void addFetchChecks(FetchRequest fetch, Connection connection) {
+  private void addFetchChecks(FetchRequest fetch, Exchange<?, ?> exchange) {
     if (fetch.getSenderId() != -1) {
       checks.put(Check.CLUSTER_ACTION, fetch.getSenderId() >= 0);
     }
     if (fetch.getSenderId() >= 0) {
       return;
     }
-    Set<String> names = connection.getOrCreateAttribute(SESSION_TOPICS, HashSet::new);
-    Set<Uuid> unknownIds = connection.getOrCreateAttribute(UNKNOWN_TOPIC_IDS, HashSet::new);
-    if (fetch.sessionEpoch() <= 0 || names.size() + unknownIds.size() > MAX_SESSION_TOPIC_COUNT) {
-      names.clear();
-      unknownIds.clear();
-    }
-    for (FetchRequest.Topic topic : fetch.topics()) {
-      if (topic.topicId().equals(Uuid.ZERO)) {
-        // The limit bounds what a client's names hold. No topic has a longer one.
-        if (topic.topic().length() <= MAX_NAME_LENGTH) {
-          names.add(topic.topic());
-        } else {
-          addCheck(READ, TOPIC, topic.topic());
-        }
-      } else {
-        unknownIds.add(topic.topicId());
-      }
-    }
-    unknownIds.removeIf(id -> {
-      Topic topic = image.getTopic(id);
-      if (topic != null) {
-        names.add(topic.name());
-      }
-      return topic != null;
-    });
-    names.forEach(name -> addCheck(READ, TOPIC, name));
+    exchange
+        .connection()
+        .getOrCreateAttribute(SESSION_TOPICS, SessionTopics::new)
+        .addFetchTopics(fetch, image, exchange.memory())
+        .forEach(name -> addCheck(READ, TOPIC, name));
   }
 
   private @Nullable String resolveName(@Nullable String name, Uuid topicId) {

@@ -13,29 +13,42 @@ import java.util.concurrent.ConcurrentHashMap;
  * Thread-safe.
  */
 final class LearnedChecks {
-  private static final int MAX_CHECK_COUNT = 20_000;
+  private static final int MAX_SIZE_BYTES = 4 << 20;
+
+  /** A check and its entry, without the characters of its resource's name. */
+  private static final int CHECK_BYTES = 160;
 
   private record Key(Principal principal, InetAddress address, int apiKey) {}
 
   private final Map<Key, Set<Check>> checksByClient = new ConcurrentHashMap<>();
 
   @GuardedBy("this")
-  private int checkCount;
+  private long sizeBytes;
 
   synchronized void addChecks(RequestInfo request, Set<Check> checks) {
-    if (checkCount + checks.size() > MAX_CHECK_COUNT) {
+    if (sizeBytes + checks.stream().mapToLong(LearnedChecks::estimateBytes).sum()
+        > MAX_SIZE_BYTES) {
       checksByClient.clear();
-      checkCount = 0;
+      sizeBytes = 0;
     }
     Set<Check> known =
         checksByClient.computeIfAbsent(createKey(request), _ -> ConcurrentHashMap.newKeySet());
-    checkCount += (int) checks.stream().limit(MAX_CHECK_COUNT).filter(known::add).count();
+    for (Check check : checks) {
+      if (sizeBytes < MAX_SIZE_BYTES && known.add(check)) {
+        sizeBytes += estimateBytes(check);
+      }
+    }
   }
 
   Set<Check> getChecks(RequestInfo request) {
     return checksByClient.isEmpty()
         ? Set.of()
         : checksByClient.getOrDefault(createKey(request), Set.of());
+  }
+
+  private static long estimateBytes(Check check) {
+    String name = check.name();
+    return CHECK_BYTES + (name == null ? 0 : (long) Character.BYTES * name.length());
   }
 
   private static Key createKey(RequestInfo request) {

@@ -31,6 +31,10 @@ public final class ConnectionMemory implements MemoryMeter {
   @GuardedBy("this")
   private long handlerBytes;
 
+  /** The part of {@link #reclaimableBytes} that handlers keep between requests. */
+  @GuardedBy("this")
+  private long stateBytes;
+
   @GuardedBy("this")
   private long chargedBytes;
 
@@ -53,6 +57,9 @@ public final class ConnectionMemory implements MemoryMeter {
 
     @GuardedBy("ConnectionMemory.this")
     private long sizeBytes;
+
+    @GuardedBy("ConnectionMemory.this")
+    private long resultBytes;
 
     @GuardedBy("ConnectionMemory.this")
     private boolean isReleased;
@@ -82,6 +89,53 @@ public final class ConnectionMemory implements MemoryMeter {
     public void release(long releasedBytes) {
       synchronized (ConnectionMemory.this) {
         resize(-Math.min(releasedBytes, sizeBytes));
+      }
+    }
+
+    @Override
+    public void reserveResult(long addedBytes) {
+      synchronized (ConnectionMemory.this) {
+        if (sizeBytes + addedBytes > MAX_CONTROL_REQUEST_BYTES) {
+          traffic.requireResponseHeadroom(chargedHandlerBytes - resultBytes);
+        }
+        reserve(addedBytes);
+        resultBytes += addedBytes;
+      }
+    }
+
+    @Override
+    public void setConnectionStateBytes(long nextBytes) {
+      synchronized (ConnectionMemory.this) {
+        if (!isClosed) {
+          update(nextBytes - stateBytes, 0);
+          stateBytes = nextBytes;
+        }
+      }
+    }
+
+    /**
+     * Raises the reservation to the size of the whole response's objects, or throws as {@link
+     * #reserve} does.
+     */
+    public void reserveResponse(long responseBytes) {
+      synchronized (ConnectionMemory.this) {
+        long addedBytes = responseBytes - sizeBytes;
+        if (addedBytes > 0) {
+          reserve(addedBytes);
+          resultBytes += addedBytes;
+        }
+      }
+    }
+
+    /** Releases what it has reserved for the response's objects, and returns its former size. */
+    public long releaseResponse() {
+      synchronized (ConnectionMemory.this) {
+        long formerBytes = sizeBytes;
+        if (resultBytes > 0) {
+          release(resultBytes);
+          resultBytes = 0;
+        }
+        return formerBytes;
       }
     }
 
@@ -223,6 +277,8 @@ public final class ConnectionMemory implements MemoryMeter {
   /** Refuses handlers further memory. Their reservations count until they are closed. */
   public synchronized void close() {
     isClosed = true;
+    update(-stateBytes, 0);
+    stateBytes = 0;
     traffic.removeAccount(this);
   }
 

@@ -6,6 +6,8 @@ import io.towline.network.Connection;
 import io.towline.network.Endpoint;
 import io.towline.network.Envelopes;
 import io.towline.network.Exchange;
+import io.towline.network.HeapSizes;
+import io.towline.network.MemoryLimitException;
 import io.towline.network.transport.channel.FrameWriter;
 import io.towline.network.transport.memory.ConnectionMemory;
 import io.towline.network.transport.memory.ResponseBuffers;
@@ -16,11 +18,17 @@ import io.towline.protocol.RequestHeader;
 import io.towline.protocol.Response;
 import io.towline.protocol.WireWriter;
 import java.nio.ByteBuffer;
+import java.util.EnumSet;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A request that arrived on a connection, and its result until its turn to be written. */
 final class DirectExchange<Q extends Request<R>, R extends Response> extends ReceivedRequest<Q, R> {
+  /** The handlers of these reserve for their responses before they build them. */
+  private static final Set<ApiKey> SELF_RESERVING_APIS =
+      EnumSet.of(ApiKey.PRODUCE, ApiKey.METADATA, ApiKey.ENVELOPE);
+
   private final ServerConnection connection;
   private final ConnectionMemory.Reservation memory;
   private final int frameBytes;
@@ -94,8 +102,23 @@ final class DirectExchange<Q extends Request<R>, R extends Response> extends Rec
     writeListener = listener;
   }
 
+  /**
+   * A response waits for its event loop or for a bulk one before it is encoded, so its objects are
+   * counted at once, on the thread that has built it.
+   */
   @Override
   public void sendResponse(R response) {
+    if (!SELF_RESERVING_APIS.contains(api()) && !ClusterRequests.isClusterApi(api())) {
+      try {
+        memory.reserveResponse(HeapSizes.estimateBytes(response, memory.getLimitBytes()));
+      } catch (MemoryLimitException e) {
+        connection.execute(() -> {
+          connection.fail(e);
+          sendNoResponse();
+        });
+        return;
+      }
+    }
     complete(response, null);
   }
 
@@ -144,7 +167,14 @@ final class DirectExchange<Q extends Request<R>, R extends Response> extends Rec
   long writeTo(FrameWriter output) {
     long queuedBytes = 0;
     if (response != null || encodedResponse != null) {
-      queuedBytes = writeFrame(output);
+      // An event loop encodes one response at a time, whose bytes count in place of its objects.
+      long waitingBytes = memory.releaseResponse();
+      try {
+        queuedBytes = writeFrame(output);
+      } catch (CodecMeter.BulkWorkException e) {
+        memory.reserveResponse(waitingBytes);
+        throw e;
+      }
       response = null;
       encodedResponse = null;
     }
