@@ -90,7 +90,12 @@ final class SmallCluster {
   /** {@code gauge} is {@code used} or {@code limit}. */
   static long readClientMemoryBytes(Node node, String gauge)
       throws IOException, InterruptedException {
-    return readMetric(node, "memory_%s_bytes{owner=\"client_traffic\"}".formatted(gauge));
+    return readMemoryBytes(node, "client_traffic", gauge);
+  }
+
+  static long readMemoryBytes(Node node, String owner, String gauge)
+      throws IOException, InterruptedException {
+    return readMetric(node, "memory_%s_bytes{owner=\"%s\"}".formatted(gauge, owner));
   }
 
   static long readMetric(Node node, String series) throws IOException, InterruptedException {
