@@ -3,6 +3,7 @@ package io.towline.simulator;
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
 import io.towline.simulator.cluster.ClusterScenario;
+import io.towline.simulator.cluster.GroupStateScenario;
 import io.towline.simulator.cluster.RecreationScenario;
 import io.towline.simulator.engine.Scheduler;
 import io.towline.simulator.search.RecoverySearch;
@@ -37,6 +38,7 @@ public final class SimulatorCommand implements Callable<Integer> {
               Map.entry("balancer", ClusterScenario.createWithBalancer()),
               Map.entry("quorum-relays", QuorumScenario.createWithRelays()),
               Map.entry("compaction", ClusterScenario.createWithCompaction()),
+              Map.entry("group-states", new GroupStateScenario()),
               Map.entry("share-groups", ClusterScenario.createWithShareGroup()),
               Map.entry("shared-epochs", ClusterScenario.createWithSharedEpochs()),
               Map.entry("transactions", ClusterScenario.createWithTransactions())));
@@ -45,7 +47,7 @@ public final class SimulatorCommand implements Callable<Integer> {
   @Option(
       names = "--scenario",
       description =
-          "What to simulate: quorum, quorum-relays, disk-loss, cluster, cascades, recreation, balancer, relays, compaction, share-groups, tiered, transactions or shared-epochs.")
+          "What to simulate: quorum, quorum-relays, disk-loss, cluster, cascades, recreation, balancer, relays, compaction, group-states, share-groups, tiered, transactions or shared-epochs.")
   private String scenarioName = "quorum";
 
   @Option(names = "--first-seed", description = "The first seed.")
