@@ -1,5 +1,9 @@
 package io.towline.broker.share;
 
+import static java.util.Objects.requireNonNull;
+
+import io.towline.broker.partition.PartitionId;
+import io.towline.broker.peer.LeaderCalls;
 import io.towline.broker.peer.PeerClient;
 import io.towline.broker.replication.Peers;
 import io.towline.config.Setting;
@@ -8,6 +12,7 @@ import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Topic;
 import io.towline.metadata.TopicNames;
 import io.towline.metadata.config.TopicConfigs;
+import io.towline.network.Futures;
 import io.towline.network.VersionRange;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
@@ -19,7 +24,6 @@ import io.towline.protocol.message.topic.CreateTopicsRequest.ConfigEntry;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Appends batches to dead-letter topics (KIP-1191), with the broker's own permissions. */
@@ -31,11 +35,13 @@ final class DeadLetterWriter {
   private final ShareContext context;
   private final Consumer<CreateTopicsRequest.Topic> topicCreator;
   private final PeerClient<Append, ProduceResponse> client;
+  private final LeaderCalls calls;
 
   DeadLetterWriter(
       ShareContext context, Peers peers, Consumer<CreateTopicsRequest.Topic> topicCreator) {
     this.context = context;
     this.topicCreator = topicCreator;
+    calls = new LeaderCalls(context.scheduler, context::getImage, 2 * TIMEOUT_MS);
     // A request has one batch, since each is a key of its own.
     client =
         new PeerClient<>(
@@ -81,6 +87,11 @@ final class DeadLetterWriter {
     return null;
   }
 
+  /** Takes every image, on any thread. */
+  void handleMetadata(MetadataImage image) {
+    calls.handleMetadata(image);
+  }
+
   int getMaxBatchBytes(Topic topic) {
     return context.configs.getTopicValue(
         context.getImage(), topic.name(), TopicConfigs.MAX_MESSAGE_BYTES);
@@ -94,20 +105,21 @@ final class DeadLetterWriter {
       callback.accept(ErrorCode.LEADER_NOT_AVAILABLE);
       return;
     }
-    client.sendCall(
-        leaderId,
-        new PeerClient.Call<>(
+    Futures.handleResult(
+        calls.sendCall(
+            client,
+            new PartitionId(topic.id(), index),
+            leaderId,
             index,
-            new Append(topic, index, batch),
-            () -> false,
-            response ->
-                callback.accept(
-                    Stream.ofNullable(response)
-                        .flatMap(answered -> answered.responses().stream())
-                        .flatMap(result -> result.partitionResponses().stream())
-                        .map(result -> ErrorCode.forCode(result.errorCode()))
-                        .findFirst()
-                        .orElse(ErrorCode.REQUEST_TIMED_OUT))));
+            new Append(topic, index, batch)),
+        (response, _) ->
+            callback.accept(
+                requireNonNull(response).stream()
+                    .flatMap(answered -> answered.responses().stream())
+                    .flatMap(result -> result.partitionResponses().stream())
+                    .map(result -> ErrorCode.forCode(result.errorCode()))
+                    .findFirst()
+                    .orElse(ErrorCode.REQUEST_TIMED_OUT)));
   }
 
   private static ProduceRequest createRequest(Append append) {

@@ -41,6 +41,7 @@ final class ShareFetchHandlers {
   private final ShareContext context;
   private final ShareSessions sessions;
   private final SharePartitions partitions;
+  private final DeadLetterWriter deadLetterWriter;
   private final int maxResponseBytes;
 
   ShareFetchHandlers(
@@ -54,8 +55,8 @@ final class ShareFetchHandlers {
     context =
         new ShareContext(config, scheduler, diskExecutor, plane.getReplicas(), states, resources);
     sessions = new ShareSessions(context.pool, config.get(ShareSettings.MAX_SESSION_COUNT));
-    partitions =
-        new SharePartitions(context, new DeadLetterWriter(context, plane.getPeers(), topicCreator));
+    deadLetterWriter = new DeadLetterWriter(context, plane.getPeers(), topicCreator);
+    partitions = new SharePartitions(context, deadLetterWriter);
     maxResponseBytes = config.get(ReplicaSettings.FETCH_MAX_BYTES);
   }
 
@@ -77,6 +78,7 @@ final class ShareFetchHandlers {
   /** Takes every image in order, on any thread. */
   void handleMetadata(MetadataImage image) {
     context.formerLogs.handleMetadata(image);
+    deadLetterWriter.handleMetadata(image);
   }
 
   private Set<ShareSession> watchConnection(Connection connection) {

@@ -3,6 +3,8 @@ package io.towline.broker.sharestate;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.towline.broker.coordinator.CoordinatorThread;
+import io.towline.broker.partition.PartitionId;
+import io.towline.broker.peer.LeaderCalls;
 import io.towline.broker.peer.PeerClient;
 import io.towline.broker.replication.Peers;
 import io.towline.coordinator.record.ShareKey;
@@ -10,7 +12,6 @@ import io.towline.coordinator.shard.Coordinator;
 import io.towline.coordinator.share.ShareStateStore;
 import io.towline.coordinator.sharestate.ShareCoordinator;
 import io.towline.metadata.MetadataImage;
-import io.towline.metadata.Partition;
 import io.towline.metadata.Topic;
 import io.towline.network.ApiRegistry;
 import io.towline.network.VersionRange;
@@ -27,10 +28,7 @@ import io.towline.protocol.message.share.ReadShareGroupStateSummaryResponse;
 import io.towline.protocol.message.share.StateMessages;
 import io.towline.protocol.message.share.StateOutcome;
 import io.towline.protocol.message.share.WriteShareGroupStateRequest;
-import java.util.Collections;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -51,12 +49,7 @@ public final class ShareStateClient implements ShareStateStore, ShareStateAccess
 
   private record KeyedEntry<E>(ShareKey key, E entry) {}
 
-  /** A call to another broker, which leads the partition {@code stateIndex} of the state topic. */
-  private record RemoteCall(int stateIndex, int leaderId, Runnable canceller) {}
-
-  /** In the order of their submission, which keeps simulations deterministic. */
-  private final Set<RemoteCall> remoteCalls = Collections.synchronizedSet(new LinkedHashSet<>());
-
+  private final LeaderCalls remoteCalls;
   private final ShareCoordinator coordinator;
   private final int brokerId;
   private final Peers peers;
@@ -76,9 +69,6 @@ public final class ShareStateClient implements ShareStateStore, ShareStateAccess
           ?>
       summaries;
 
-  /** Belongs to the caller of {@link #handleMetadata}. */
-  private @Nullable Topic previousStateTopic;
-
   /** {@code stateTopicSource} returns null while the topic is being created. */
   public ShareStateClient(
       ShareCoordinator coordinator,
@@ -91,6 +81,7 @@ public final class ShareStateClient implements ShareStateStore, ShareStateAccess
     this.brokerId = brokerId;
     this.peers = peers;
     this.stateTopicSource = stateTopicSource;
+    remoteCalls = new LeaderCalls(thread, thread.images(), REQUEST_TIMEOUT_MS);
     initializations = new Route<>(StateApi.INITIALIZE, /* pinsGroups= */ true);
     reads = new Route<>(StateApi.READ, /* pinsGroups= */ false);
     writes = new Route<>(StateApi.WRITE, /* pinsGroups= */ false);
@@ -106,18 +97,7 @@ public final class ShareStateClient implements ShareStateStore, ShareStateAccess
 
   /** Fails the calls to each broker that no longer coordinates their key. Takes every image. */
   public void handleMetadata(MetadataImage image) {
-    Topic topic = image.getTopic(ShareCoordinator.TOPIC);
-    if (topic != null && !topic.equals(previousStateTopic)) {
-      List.copyOf(remoteCalls).forEach(call -> cancelIfMoved(call, topic));
-    }
-    previousStateTopic = topic;
-  }
-
-  private static void cancelIfMoved(RemoteCall call, @Nullable Topic stateTopic) {
-    Partition partition = stateTopic == null ? null : stateTopic.getPartition(call.stateIndex);
-    if (partition == null || partition.leader() != call.leaderId) {
-      call.canceller.run();
-    }
+    remoteCalls.handleMetadata(image);
   }
 
   @Override
@@ -247,25 +227,14 @@ public final class ShareStateClient implements ShareStateStore, ShareStateAccess
       if (leaderId < 0) {
         return completedFuture(findResult(key, null));
       }
-      var result = new CompletableFuture<O>();
-      var call = new RemoteCall(stateIndex, leaderId, () -> result.complete(findResult(key, null)));
-      remoteCalls.add(call);
-      // An image may have arrived before the call was in the set.
-      cancelIfMoved(call, thread.getMetadata().getTopic(ShareCoordinator.TOPIC));
-      long deadlineMs = thread.getNowMs() + REQUEST_TIMEOUT_MS;
-      clients
-          .get(Math.floorMod(key.groupId().hashCode(), clients.size()))
+      return remoteCalls
           .sendCall(
+              clients.get(Math.floorMod(key.groupId().hashCode(), clients.size())),
+              new PartitionId(topic.id(), stateIndex),
               leaderId,
-              new PeerClient.Call<>(
-                  key,
-                  new KeyedEntry<>(key, entry),
-                  () -> result.isDone() || thread.getNowMs() >= deadlineMs,
-                  response -> {
-                    remoteCalls.remove(call);
-                    result.complete(findResult(key, response));
-                  }));
-      return result;
+              key,
+              new KeyedEntry<>(key, entry))
+          .thenApply(response -> findResult(key, response.orElse(null)));
     }
 
     private O findResult(ShareKey key, @Nullable R response) {

@@ -130,18 +130,21 @@ final class SimulatedController implements MetadataListener, BrokerChannel {
 
   /** Commits {@code configs} without their validation, if this controller is active. */
   void setTopicConfigs(String topicName, Map<String, String> configs) {
+    setConfigs(ConfigResource.TOPIC, topicName, configs);
+  }
+
+  void setConfigs(byte resourceType, String name, Map<String, String> configs) {
     List<ConfigRecord> records =
         new TreeMap<>(configs)
             .entrySet().stream()
-                .map(entry ->
-                    new ConfigRecord(
-                        ConfigResource.TOPIC, topicName, entry.getKey(), entry.getValue()))
+                .map(
+                    entry -> new ConfigRecord(resourceType, name, entry.getKey(), entry.getValue()))
                 .toList();
     thread.execute(() ->
         core.getEngine()
             .submit(
                 Task.ofSingleStep(
-                    "set topic configs",
+                    "set configs",
                     Priority.NORMAL,
                     changes -> core.getMinIsrChanges().appendConfigRecords(changes, records))));
   }

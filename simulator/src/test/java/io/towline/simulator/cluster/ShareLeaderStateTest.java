@@ -8,6 +8,7 @@ import io.towline.broker.partition.PartitionId;
 import io.towline.coordinator.record.ShareKey;
 import io.towline.coordinator.shard.Coordinator;
 import io.towline.coordinator.sharestate.ShareCoordinator;
+import io.towline.metadata.ConfigResource;
 import io.towline.metadata.Partition;
 import io.towline.metadata.Topic;
 import io.towline.protocol.ErrorCode;
@@ -16,7 +17,9 @@ import io.towline.protocol.Request;
 import io.towline.protocol.Response;
 import io.towline.protocol.message.data.ProduceRequest;
 import io.towline.protocol.message.share.AcknowledgedTopic;
+import io.towline.protocol.message.share.AcknowledgementBatch;
 import io.towline.protocol.message.share.AlterShareGroupOffsetsRequest;
+import io.towline.protocol.message.share.ShareAcknowledgeRequest;
 import io.towline.protocol.message.share.ShareFetchRequest;
 import io.towline.protocol.message.share.ShareFetchRequestBuilder;
 import io.towline.protocol.message.share.ShareFetchResponse;
@@ -214,6 +217,67 @@ class ShareLeaderStateTest {
     fetchRound.run();
 
     assertThat(servedIds).containsExactlyInAnyOrderElementsOf(groupIds);
+  }
+
+  /** Eight appends at a time would each wait for their own timeout of 20 s. */
+  @Test
+  void writesDeadLettersToTheSuccessorOfASilentLeader() {
+    int silentId = 4;
+    int successorId = 5;
+    int groupCount = 10;
+    var topic =
+        new CreateTopicsRequest.Topic(
+            "dlq.queue",
+            -1,
+            (short) -1,
+            List.of(
+                new CreateTopicsRequest.Assignment(
+                    0, new int[] {silentId, successorId, FOLLOWER_ID})),
+            List.of(
+                new CreateTopicsRequest.ConfigEntry(
+                    "errors.deadletterqueue.group.enable", "true")));
+    var letterId =
+        new PartitionId(
+            fixture
+                .callController(new CreateTopicsRequest(List.of(topic), 0, false))
+                .topics()
+                .getFirst()
+                .topicId(),
+            0);
+    cluster
+        .getQuorum()
+        .getNetwork()
+        .block(message ->
+            message.destinationId() == silentId && message.body() instanceof ProduceRequest);
+    var rejection = new AcknowledgementBatch(2, 2, new byte[] {AcknowledgementBatch.REJECT});
+    var topics =
+        List.of(
+            new AcknowledgedTopic(
+                id.topicId(), List.of(new AcknowledgedTopic.Partition(0, List.of(rejection)))));
+    for (int number = 0; number < groupCount; number++) {
+      String groupId = "group-" + number;
+      cluster
+          .getControllers()
+          .forEach(controller ->
+              controller.setConfigs(
+                  ConfigResource.GROUP,
+                  groupId,
+                  Map.of("errors.deadletterqueue.topic.name", topic.name())));
+      resetGroup(groupId, 2);
+      fixture.waitUntil(
+          () -> !fetchValues(connectLeader(), createFetch(groupId, "member", 0)).isEmpty());
+      call(connectLeader(), new ShareAcknowledgeRequest(groupId, "member", 1, false, topics));
+    }
+    cluster.getQuorum().getNetwork().partition(Set.of(silentId));
+    fixture.waitUntil(() ->
+        requireNonNull(cluster.getHistory().getLatestImage().getPartition(letterId.topicId(), 0))
+                .leader()
+            == successorId);
+
+    fixture.scheduler.runFor(2_000);
+
+    assertThat(requireNonNull(cluster.findReplica(successorId, letterId)).getLog().getEndOffset())
+        .isEqualTo(groupCount);
   }
 
   private Partition getPartition() {
