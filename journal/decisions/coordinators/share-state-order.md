@@ -31,7 +31,7 @@ whose request has timed out, so a delayed request is never repeated. A Towline s
 and if it came later, the state has forgotten the connection. Stock and 0.4.0 repeat after COORDINATOR_LOAD_IN_PROGRESS without that confirmation, so only their delayed requests are excluded.
 A group's initializations and deletions use one connection to each broker, since a pool would send the repetition on another.
 
-The rule replaced the unstored initial offset by which 0.4.0 recognized a repetition. With the Java admin client, a reset or deletion took 0.01 to 0.09 s under a Towline group coordinator, and 1.8 to 2.3 s under a stock one.
+The rule replaced the unstored initial offset by which 0.4.0 recognized a repetition. With the Java admin client, a reset or deletion mostly took under 0.15 s with a Towline group coordinator, and 1.8 to 2.6 s with a stock one. Release 0.4.0, which uses a pool, took 1.8 s to delete 200 partitions.
 
 ## Positions in a former partition or log
 
@@ -44,4 +44,4 @@ The rule replaced the unstored initial offset by which 0.4.0 recognized a repeti
 ## Checks
 
 The simulator's `group-states` deletes, resets and consumes a share group while requests and responses between coordinators are delayed for up to 15 s and the coordinators move. It also runs the heartbeats of the three protocols.
-`PlantedGroupStateBugTest` removes the repetition, the epochs and the order of streams heartbeats, and a seed below 50 catches each.
+`PlantedGroupStateBugTest` removes the repetition, the epochs and the order of streams heartbeats, and seeds catch each. The first 2,000 seeds passed with the fixes.
