@@ -19,6 +19,11 @@ public interface ReplicatedLog {
   /** Gives up the leadership of {@code epoch}, if the node holds it. */
   void resign(int epoch);
 
+  /** Returns, on a leader, how long ago a majority of the voters had last fetched from it. */
+  default long getMajoritySilenceMs() {
+    return 0;
+  }
+
   /** Returns the offsets of the live observers that fetch from this node, in ascending order. */
   long[] getObserverOffsets();
 

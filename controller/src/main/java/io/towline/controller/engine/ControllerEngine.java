@@ -103,6 +103,11 @@ public final class ControllerEngine {
     return pipeline == null ? -1 : pipeline.getEpoch();
   }
 
+  /** See {@link ReplicatedLog#getMajoritySilenceMs}. */
+  public long getMajoritySilenceMs() {
+    return log.getMajoritySilenceMs();
+  }
+
   /** Returns whether a {@link #poll} would only run timers. */
   public boolean isIdle() {
     for (Priority priority : Priority.values()) {

@@ -49,6 +49,13 @@ public final class FailureDetector implements Suspects {
    */
   private static final int MAX_LEASE_MS = 600;
 
+  /**
+   * The leader answers an idle voter's Fetch after this time. A lease needs a majority's Fetch
+   * within that and the limit of a commit, because a deposed controller may have no record to
+   * commit.
+   */
+  private static final int IDLE_FETCH_WAIT_MS = 100;
+
   /** The period of readmissions, and of the rounds of {@link LeadershipReturns}. */
   private static final long ROUND_INTERVAL_MS = 250;
 
@@ -61,6 +68,7 @@ public final class FailureDetector implements Suspects {
   private static final int MAX_REMOVAL_COUNT = 5;
   private static final int BROKERS_PER_REMOVAL = 6;
 
+  private final ControllerEngine engine;
   private final int timeoutMs;
   private final boolean isAutoRebalanceEnabled;
   private final Suspicion silence;
@@ -86,6 +94,7 @@ public final class FailureDetector implements Suspects {
       int timeoutMs, boolean isAutoRebalanceEnabled, ControllerEngine engine, ElectionRules rules) {
     this.isAutoRebalanceEnabled = isAutoRebalanceEnabled;
 
+    this.engine = engine;
     this.timeoutMs = timeoutMs;
     partitions = new SuspectPartitions(rules, this);
     handovers = rules.getHandovers();
@@ -188,7 +197,9 @@ public final class FailureDetector implements Suspects {
             && !isBeingFenced
             && health.findSuspicion() == null
             && request.currentMetadataOffset() >= health.minLeaseOffset
-            && controller.isCommitting(nowMs);
+            && controller.isCommitting(nowMs)
+            && engine.getMajoritySilenceMs()
+                <= Math.max(timeoutMs, MAX_LEASE_MS) / 2 + IDLE_FETCH_WAIT_MS;
     if (isGranted) {
       health.leaseEndMs = Math.max(health.leaseEndMs, nowMs + Math.min(timeoutMs, MAX_LEASE_MS));
     }

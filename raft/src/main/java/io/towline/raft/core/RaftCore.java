@@ -144,6 +144,9 @@ public final class RaftCore extends AbstractReplica {
     if (maintenance.poll() && replica.getRole() instanceof Leader leader) {
       leadership.storeSoleVoterCommit(leader);
     }
+    if (replica.getRole() instanceof Leader leader) {
+      effects.publishMajorityContact(leader.getMajorityContactMs(Long.MAX_VALUE, -1));
+    }
     QuorumView view = replica.getView();
     // The view goes first, so that a listener that acts on a commit finds it there.
     if (!view.equals(publishedView)) {

@@ -86,6 +86,7 @@ public final class RaftDriver implements RaftNode {
   private final FanOut fanOut;
   private final String relayListenerName;
   private volatile QuorumView view;
+  private volatile long majorityContactMs = Long.MAX_VALUE;
   private volatile VoterListeners voterListeners = new VoterListeners(VoterSet.EMPTY, Map.of());
 
   /** Unlike the high watermark of {@link #view}, it does not fall when this node becomes leader. */
@@ -242,6 +243,12 @@ public final class RaftDriver implements RaftNode {
   @Override
   public void setObserverReplyInterval(int intervalMicros) {
     fanOut.setObserverReplyInterval(intervalMicros);
+  }
+
+  @Override
+  public long getMajoritySilenceMs() {
+    long nowMs = MonotonicClock.getMs();
+    return nowMs - Math.min(nowMs, majorityContactMs);
   }
 
   @Override
@@ -433,6 +440,11 @@ public final class RaftDriver implements RaftNode {
     public void reportHandover(Handovers.Cause cause, String reason) {
       handovers.updateAndGet(
           previous -> previous.withHandover(cause, reason, MonotonicClock.getMs()));
+    }
+
+    @Override
+    public void publishMajorityContact(long contactMs) {
+      majorityContactMs = contactMs;
     }
 
     @Override

@@ -66,6 +66,7 @@ public final class ReplicaHost implements RaftEffects, ReplicatedLog, RelayedLog
   private @Nullable RaftListener application;
   private @Nullable DeliveryChecker delivery;
   private @Nullable QuorumReplica replica;
+  private long majorityContactMs = Long.MAX_VALUE;
   private @Nullable QuorumView view;
   private @Nullable FanOut fanOut;
   private long timerDeadlineMs = Long.MAX_VALUE;
@@ -254,6 +255,16 @@ public final class ReplicaHost implements RaftEffects, ReplicatedLog, RelayedLog
     if (fanOut != null) {
       fanOut.setObserverReplyInterval(intervalMicros);
     }
+  }
+
+  @Override
+  public void publishMajorityContact(long contactMs) {
+    majorityContactMs = contactMs;
+  }
+
+  @Override
+  public long getMajoritySilenceMs() {
+    return scheduler.getNowMs() - Math.min(scheduler.getNowMs(), majorityContactMs);
   }
 
   @Override

@@ -24,6 +24,12 @@ public interface RaftEffects {
   /** Publishes a changed state, at most once in each {@link QuorumReplica#poll}. */
   void publishView(QuorumView view);
 
+  /**
+   * Reports, in each poll of a leader, the time since which a majority has fetched from it. That is
+   * {@link Long#MAX_VALUE} for a sole voter.
+   */
+  default void publishMajorityContact(long contactMs) {}
+
   /** Reports that the leader begins a handover because it delays the cluster. */
   void reportHandover(Handovers.Cause cause, String reason);
 }
