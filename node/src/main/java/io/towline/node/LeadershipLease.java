@@ -24,10 +24,9 @@ public final class LeadershipLease {
   /** Twice the default {@code metadataMaxAge} of kafkajs. */
   private static final long EXEMPTION_DURATION_MS = 600_000;
 
-  private static final long DEFAULT_SESSION_TIMEOUT_MS = 9_000;
-
   private final AtomicLong gapCount = new AtomicLong();
   private volatile long exemptionEndMs = Long.MIN_VALUE;
+  private volatile long sessionTimeoutMs = PeerCapabilities.DEFAULT_SESSION_TIMEOUT_MS;
   private volatile boolean isAnyBrokerExempt;
   private volatile long expiryMs = Long.MAX_VALUE;
   private volatile boolean hasSuspectingController;
@@ -87,9 +86,14 @@ public final class LeadershipLease {
     exemptionEndMs = nowMs + EXEMPTION_DURATION_MS;
   }
 
+  /** Sets the silence after which a controller fences this broker. */
+  public void setSessionTimeoutMs(long timeoutMs) {
+    sessionTimeoutMs = timeoutMs;
+  }
+
   /** Whether this broker is exempt, and had a lease too recently to be fenced for its silence. */
   public boolean isExemptWithinSession(long nowMs) {
-    return isExempt(nowMs) && expiryMs > nowMs - DEFAULT_SESSION_TIMEOUT_MS;
+    return isExempt(nowMs) && expiryMs > nowMs - sessionTimeoutMs;
   }
 
   private boolean isExempt(long nowMs) {

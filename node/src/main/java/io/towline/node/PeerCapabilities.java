@@ -23,6 +23,7 @@ import java.util.List;
  * metadata.version} 15. See journal/decisions/controller/peer-version.md.
  */
 public final class PeerCapabilities {
+  static final long DEFAULT_SESSION_TIMEOUT_MS = 9_000;
   private static final SupportedFeature FEATURE = PeerFeature.PEER_VERSION.getRange();
 
   private PeerCapabilities() {}
@@ -38,6 +39,26 @@ public final class PeerCapabilities {
     List<SupportedFeature> features = Feature.getSupportedRanges();
     return PeerFeature.PEER_VERSION.appendTo(
         suspicionTimeoutMs > 0 ? features : PeerFeature.LONG_LEASES.appendTo(features));
+  }
+
+  /**
+   * Returns a controller's {@code features} with its session timeout, if that is above the default.
+   */
+  public static List<SupportedFeature> appendSessionTimeout(
+      List<SupportedFeature> features, long timeoutMs) {
+    return timeoutMs > DEFAULT_SESSION_TIMEOUT_MS
+        ? PeerFeature.SESSION_TIMEOUT.appendTo(features, Math.ceilDiv(timeoutMs, 1_000))
+        : features;
+  }
+
+  /** Returns the longest session timeout of a registered controller, and the default at least. */
+  public static long getSessionTimeoutMs(Cluster cluster) {
+    return cluster
+        .controllers()
+        .streamValues()
+        .mapToLong(
+            controller -> 1_000L * PeerFeature.SESSION_TIMEOUT.findLevel(controller.features()))
+        .reduce(DEFAULT_SESSION_TIMEOUT_MS, Math::max);
   }
 
   /** Returns the feature by which a controller's ApiVersions response confirms its version. */

@@ -26,6 +26,7 @@ import io.towline.metadata.Partition;
 import io.towline.metadata.Topic;
 import io.towline.metadata.config.HandoverRequests;
 import io.towline.metadata.config.TopicConfigs;
+import io.towline.node.PeerCapabilities;
 import io.towline.protocol.ErrorCode;
 import io.towline.storage.log.LogOrigin;
 import java.util.ArrayList;
@@ -125,6 +126,7 @@ final class ReplicaRoles {
     hasSkippedRecords = next.snapshotEndOffset() > image.endOffset();
     image = next;
     broker.setImage(next);
+    broker.getLease().setSessionTimeoutMs(PeerCapabilities.getSessionTimeoutMs(next.cluster()));
     if (isFirst) {
       applyRates();
       directories.removeStrayLogs(next, broker.getId());

@@ -45,8 +45,10 @@ public final class ControllerRegistrar implements MetadataListener {
             incarnationId,
             false,
             endpoints.stream().map(Endpoint::toRegistered).toList(),
-            PeerCapabilities.listControllerFeatures(
-                config.get(ClusterSettings.SUSPICION_TIMEOUT_MS)));
+            PeerCapabilities.appendSessionTimeout(
+                PeerCapabilities.listControllerFeatures(
+                    config.get(ClusterSettings.SUSPICION_TIMEOUT_MS)),
+                config.get(ClusterSettings.SESSION_TIMEOUT_MS)));
   }
 
   /** Registers whenever the log shows no incarnation, or another. The next update is the retry. */

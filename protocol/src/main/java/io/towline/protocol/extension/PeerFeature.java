@@ -17,7 +17,10 @@ public enum PeerFeature {
    */
   LEADER_HANDOVER("towline.leader.handover", 2),
   /** The controller suspects no broker, so a lease lasts as long as under stock. */
-  LONG_LEASES("towline.long.leases", 1);
+  LONG_LEASES("towline.long.leases", 1),
+
+  /** Its maximum is the controller's {@code broker.session.timeout.ms} in seconds. */
+  SESSION_TIMEOUT("towline.session.timeout", Short.MAX_VALUE);
 
   private final String featureName;
   private final short maxLevel;
@@ -32,7 +35,13 @@ public enum PeerFeature {
   }
 
   public List<SupportedFeature> appendTo(List<SupportedFeature> features) {
-    return Stream.concat(features.stream(), Stream.of(getRange())).toList();
+    return appendTo(features, maxLevel);
+  }
+
+  /** Like {@link #appendTo(List)}, with the maximum {@code level} if that is in the range. */
+  public List<SupportedFeature> appendTo(List<SupportedFeature> features, long level) {
+    var range = new SupportedFeature(featureName, (short) 0, (short) Math.min(level, maxLevel));
+    return Stream.concat(features.stream(), Stream.of(range)).toList();
   }
 
   /** Returns this feature's maximum level in {@code features}, or 0 if it is absent. */

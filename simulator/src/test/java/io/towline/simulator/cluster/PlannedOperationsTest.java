@@ -84,7 +84,7 @@ class PlannedOperationsTest {
       startCluster(seed, failures);
       QuorumNode stopped = cluster.getQuorum().getNode(cluster.getPartition(getTracker()).leader());
       stopBroker(stopped);
-      cluster.getBrokerNodes().forEach(this::sendKafkajsRequest);
+      cluster.getBrokerNodes().forEach(node -> sendKafkajsRequest(cluster, node));
       runFor(1_000);
       List<Integer> leaderIds = listLeaderIds();
 
@@ -159,7 +159,7 @@ class PlannedOperationsTest {
   }
 
   /** EndTxn in version 1 without a handshake makes a broker exempt. */
-  private void sendKafkajsRequest(QuorumNode node) {
+  static void sendKafkajsRequest(SimulatedCluster cluster, QuorumNode node) {
     Connection connection = cluster.connectClient(node);
     connection.setVersionLimit(_ -> 1);
     var _ =
