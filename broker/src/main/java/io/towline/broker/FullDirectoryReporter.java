@@ -6,6 +6,7 @@ import io.towline.broker.directory.DataDirectory;
 import io.towline.broker.directory.LogDirectories;
 import io.towline.broker.partition.LocalBroker;
 import io.towline.broker.partition.Replicas;
+import io.towline.node.PeerCapabilities;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.extension.FullDirectories;
 import io.towline.storage.space.SpaceStatus;
@@ -14,8 +15,8 @@ import java.util.stream.Collectors;
 
 /**
  * Decides which directories the next heartbeat reports as full. The controller then moves their
- * leaderships, so the first report waits until the ISRs have every {@code acks=1} record. It
- * belongs to the heartbeat thread.
+ * leaderships. One of release 0.4.0 asks for no handover, so beside it the first report waits until
+ * the ISRs have every {@code acks=1} record. It belongs to the heartbeat thread.
  */
 final class FullDirectoryReporter {
   /** An election that the last report has caused arrives within a default session. */
@@ -38,6 +39,9 @@ final class FullDirectoryReporter {
             .collect(Collectors.toUnmodifiableSet());
     if (fullIds.isEmpty()) {
       isReporting = false;
+    } else if (PeerCapabilities.hasOnlyHandoverControllers(
+        replicas.getBroker().getImage().cluster())) {
+      isReporting = true;
     } else {
       LocalBroker broker = replicas.getBroker();
       broker.expectElectionsUntil(broker.getScheduler().getNowMs() + ELECTION_TIMEOUT_MS);

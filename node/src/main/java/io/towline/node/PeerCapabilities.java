@@ -36,7 +36,8 @@ public final class PeerCapabilities {
 
   /** Returns the features that a controller with {@code suspicionTimeoutMs} registers. */
   public static List<SupportedFeature> listControllerFeatures(int suspicionTimeoutMs) {
-    List<SupportedFeature> features = Feature.getSupportedRanges();
+    List<SupportedFeature> features =
+        PeerFeature.LEADER_HANDOVER.appendTo(Feature.getSupportedRanges());
     return PeerFeature.PEER_VERSION.appendTo(
         suspicionTimeoutMs > 0 ? features : PeerFeature.LONG_LEASES.appendTo(features));
   }
@@ -127,6 +128,18 @@ public final class PeerCapabilities {
   /** Returns whether {@code broker} has level 2 of {@link PeerFeature#LEADER_HANDOVER}. */
   public static boolean supportsHandoverRequests(Broker broker) {
     return PeerFeature.LEADER_HANDOVER.findLevel(broker.features()) >= 2;
+  }
+
+  /**
+   * Returns whether controllers are registered, and all have {@link PeerFeature#LEADER_HANDOVER}.
+   */
+  public static boolean hasOnlyHandoverControllers(Cluster cluster) {
+    return cluster.controllers().streamValues().findAny().isPresent()
+        && cluster
+            .controllers()
+            .streamValues()
+            .allMatch(
+                controller -> PeerFeature.LEADER_HANDOVER.isRegisteredIn(controller.features()));
   }
 
   /** Returns false below metadata.version 15, where no controller registers. */

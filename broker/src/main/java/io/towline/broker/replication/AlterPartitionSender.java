@@ -102,7 +102,7 @@ public final class AlterPartitionSender {
         proposal.leaderEpoch(),
         proposal.members().stream().mapToInt(AlterPartitionRequest.BrokerState::brokerId).toArray(),
         proposal.members(),
-        Partition.RECOVERED,
+        proposal.marksBacklog() ? Partition.RECOVERING : Partition.RECOVERED,
         proposal.partitionEpoch());
   }
 

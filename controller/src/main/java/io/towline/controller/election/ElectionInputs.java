@@ -42,6 +42,9 @@ public interface ElectionInputs {
   /** Returns whether {@code brokerId} has approved the handover request that {@code image} has. */
   boolean hasApprovedHandover(MetadataView image, int brokerId);
 
+  /** Returns whether {@code brokerId} has sent a heartbeat in this controller's term. */
+  boolean hasSentHeartbeat(int brokerId);
+
   UnlistedReplicas getUnlistedReplicas(PartitionEntry entry);
 
   /**

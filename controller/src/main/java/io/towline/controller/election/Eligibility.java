@@ -140,6 +140,14 @@ final class Eligibility {
         && !leader.isInControlledShutdown();
   }
 
+  /**
+   * Whether the leader has failed in this controller's term. One that has sent no heartbeat in it
+   * may have shut down while the quorum was down, so its marked backlog is awaited.
+   */
+  boolean isBacklogAbandoned() {
+    return hasLeaderFailed() && inputs.hasSentHeartbeat(current.leader());
+  }
+
   void updateBacklogMark(int backlogBrokerId, int leader, boolean hasBacklog) {
     if (backlogBrokerId == NO_BROKER || next.leaderSource == LeaderSource.UNCLEAN) {
       return;
@@ -153,7 +161,7 @@ final class Eligibility {
         leader == backlogBrokerId
             || (leader == Partition.NO_LEADER
                 && BrokerIds.contains(next.elr, backlogBrokerId)
-                && !hasLeaderFailed());
+                && !isBacklogAbandoned());
     if (!isRetained) {
       next.recoveryState = Partition.RECOVERED;
     } else if (hasBacklog) {

@@ -165,7 +165,7 @@ public final class PartitionTransition {
         choice.electLeader(
             effectiveElection,
             preferredLeaderId,
-            eligibility.hasLeaderFailed() ? NO_BROKER : backlogBrokerId);
+            eligibility.isBacklogAbandoned() ? NO_BROKER : backlogBrokerId);
     eligibility.updateBacklogMark(backlogBrokerId, leader, hasBacklog);
     boolean isCommitBlocked = eligibility.isCommitBlocked(leader);
     int[] eligibleIds = isCommitBlocked ? next.elr : BrokerIds.NONE;

@@ -264,8 +264,9 @@ public final class AlterPartitionHandler
             && BrokerIds.contains(isr, senderId);
     boolean isValidRecoveryState =
         proposal.leaderRecoveryState() == Partition.RECOVERED
-            || (proposal.leaderRecoveryState() == partition.leaderRecoveryState()
-                && isr.length == 1);
+            || (isr.length == 1
+                && (proposal.leaderRecoveryState() == partition.leaderRecoveryState()
+                    || isBacklogMark(image, partition, proposal)));
     if (!isValidIsr || !isValidRecoveryState) {
       return ErrorCode.INVALID_REQUEST;
     }
@@ -280,6 +281,16 @@ public final class AlterPartitionHandler
       }
     }
     return ErrorCode.NONE;
+  }
+
+  /** Returns whether a sole ISR member asks for the mark of an {@code acks=1} backlog. */
+  private static boolean isBacklogMark(
+      MetadataView image, Partition partition, AlterPartitionRequest.Partition proposal) {
+    return proposal.leaderRecoveryState() == Partition.RECOVERING
+        && partition.isr().length == 1
+        && image.features().isElrEnabled()
+        && PeerCapabilities.supportsHandoverRequests(
+            requireNonNull(image.getBroker(partition.leader())));
   }
 
   private static int[] getProposedIsr(AlterPartitionRequest.Partition proposal) {

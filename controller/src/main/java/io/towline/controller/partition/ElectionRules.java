@@ -100,6 +100,11 @@ public final class ElectionRules implements ElectionInputs {
     return handovers.hasApproved(image, brokerId);
   }
 
+  @Override
+  public boolean hasSentHeartbeat(int brokerId) {
+    return handovers.hasReport(brokerId);
+  }
+
   public LeaderHandovers getHandovers() {
     return handovers;
   }

@@ -56,8 +56,12 @@ public final class LeaderHandovers {
             HandoverApproval.findIn(request.offlineLogDirs())));
   }
 
+  boolean hasReport(int brokerId) {
+    return reports.containsKey(brokerId);
+  }
+
   LeaderRelease getOptionalRelease(Broker broker) {
-    if (!reports.containsKey(broker.id()) && IncarnationIds.isFromTowline(broker.incarnationId())) {
+    if (!hasReport(broker.id()) && IncarnationIds.isFromTowline(broker.incarnationId())) {
       return LeaderRelease.AWAITS_HANDOVER;
     }
     return isExempt(broker.id()) ? LeaderRelease.EXEMPT : LeaderRelease.ALLOWED;

@@ -13,7 +13,8 @@ public enum PeerFeature {
   PEER_VERSION("towline.peer.version", PeerVersion.CURRENT.level()),
   /**
    * The broker itself completes a reassignment that removes it as leader, by an AlterPartition.
-   * From level 2, it also answers a handover request with a {@link HandoverApproval}.
+   * From level 2, it also answers a handover request with a {@link HandoverApproval}. A controller
+   * with level 2 makes such requests, and lets a leader mark its {@code acks=1} backlog.
    */
   LEADER_HANDOVER("towline.leader.handover", 2),
   /** The controller suspects no broker, so a lease lasts as long as under stock. */

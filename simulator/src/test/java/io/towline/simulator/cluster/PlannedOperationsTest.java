@@ -63,6 +63,7 @@ class PlannedOperationsTest {
           new ArrayList<Runnable>(
               List.of(
                   this::restartLeader,
+                  this::restartCluster,
                   this::electNextReplicas,
                   this::reassignPartitions,
                   this::cancelDrainAfterFailover,
@@ -171,6 +172,21 @@ class PlannedOperationsTest {
     QuorumNode node = cluster.getQuorum().getNode(cluster.getPartition(getTracker()).leader());
     stopBroker(node);
     node.start();
+  }
+
+  /** The quorum ends before the last leader, which also returns last. */
+  private void restartCluster() {
+    QuorumNode leader = cluster.getQuorum().getNode(cluster.getPartition(getTracker()).leader());
+    List<QuorumNode> others =
+        cluster.getQuorum().getNodes().stream().filter(node -> !node.equals(leader)).toList();
+    others.stream().filter(node -> !node.isController()).forEach(this::stopBroker);
+    runFor(500);
+    others.stream().filter(QuorumNode::isController).forEach(QuorumNode::kill);
+    runFor(2_000);
+    stopBroker(leader);
+    others.forEach(QuorumNode::start);
+    runFor(20_000);
+    leader.start();
   }
 
   private void electNextReplicas() {

@@ -7,12 +7,23 @@ import java.util.List;
  * A change of the in-sync replicas, based on the state that the two epochs identify.
  *
  * @param isUrgent false only for the expansion of an ISR that already has the minimum size
+ * @param marksBacklog whether the sole member asks to be marked as the only one with some {@code
+ *     acks=1} records. Any other proposal removes that mark
  */
 public record IsrProposal(
     int leaderEpoch,
     int partitionEpoch,
     List<AlterPartitionRequest.BrokerState> members,
-    boolean isUrgent) {
+    boolean isUrgent,
+    boolean marksBacklog) {
+  public IsrProposal(
+      int leaderEpoch,
+      int partitionEpoch,
+      List<AlterPartitionRequest.BrokerState> members,
+      boolean isUrgent) {
+    this(leaderEpoch, partitionEpoch, members, isUrgent, /* marksBacklog= */ false);
+  }
+
   boolean contains(int brokerId) {
     for (var member : members) {
       if (member.brokerId() == brokerId) {

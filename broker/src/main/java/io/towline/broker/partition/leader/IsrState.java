@@ -7,6 +7,7 @@ import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.cluster.AlterPartitionRequest.BrokerState;
 import io.towline.protocol.message.cluster.AlterPartitionResponse;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
@@ -123,6 +124,15 @@ final class IsrState {
     return proposal;
   }
 
+  /** Proposes the unchanged ISR with {@link IsrProposal#marksBacklog}. */
+  IsrProposal proposeBacklogMark() {
+    List<BrokerState> states = propose(members, /* isUrgent= */ true).members();
+    proposal =
+        new IsrProposal(
+            leaderEpoch, partitionEpoch, states, /* isUrgent= */ true, /* marksBacklog= */ true);
+    return proposal;
+  }
+
   /** Notes that a request with the pending proposal has no response. */
   void recordUnansweredProposal() {
     possibleMembers = appendProposedAdditions(possibleMembers);
@@ -134,6 +144,10 @@ final class IsrState {
     boolean isUnchanged =
         error == ErrorCode.INELIGIBLE_REPLICA
             || error == ErrorCode.OPERATION_NOT_ATTEMPTED
+            // A controller that was rolled back refuses the mark before its registration shows
+            // that.
+            || (error == ErrorCode.INVALID_REQUEST
+                && Objects.requireNonNull(proposal).marksBacklog())
             || (error == ErrorCode.NONE && result.partitionEpoch() == partitionEpoch);
     if (!isUnchanged) {
       // The proposal stays pending until the newer state arrives through the metadata log.

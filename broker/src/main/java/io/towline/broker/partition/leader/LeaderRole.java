@@ -338,6 +338,7 @@ public final class LeaderRole {
     if (request.waitsForReplicas()) {
       waiters.completeCommitted(getAcknowledgeableOffset());
     } else {
+      leadership.leaderAppendEndOffset = getLog().getEndOffset();
       completeDurableWaiters();
     }
   }
@@ -351,6 +352,8 @@ public final class LeaderRole {
   }
 
   private void completeDurableWaiters() {
+    effects.sendProposal(
+        leadership.proposeBacklogMark(getLog().getHighWatermark(), replica.getMinIsrSize()));
     long offset =
         leadership.getLeaderAcknowledgeableOffset(
             getLog().getDurableEndOffset(), getLog().getHighWatermark(), replica.getMinIsrSize());

@@ -4,6 +4,7 @@ import io.towline.broker.partition.LocalBroker;
 import io.towline.metadata.Broker;
 import io.towline.metadata.BrokerIds;
 import io.towline.metadata.Partition;
+import io.towline.node.PeerCapabilities;
 import io.towline.protocol.message.cluster.AlterPartitionResponse;
 import io.towline.storage.log.FollowerOffsets;
 import java.util.Arrays;
@@ -22,6 +23,10 @@ public final class ReplicationTracker {
   private final IsrState isr;
   private final SlowFollowerPolicy slowFollowers;
   private int[] elr = BrokerIds.NONE;
+  private boolean hasBacklogMark;
+
+  /** The end of this epoch's last append that does not wait for the followers. */
+  long leaderAppendEndOffset;
 
   /** No record from this offset on was acknowledged with {@code acks=1}, in any epoch. */
   private long leaderAcknowledgedOffset;
@@ -73,6 +78,7 @@ public final class ReplicationTracker {
       commitIsr(state);
     }
     elr = state.elr();
+    hasBacklogMark = state.leaderRecoveryState() == Partition.RECOVERING;
   }
 
   /**
@@ -147,6 +153,7 @@ public final class ReplicationTracker {
   long getLeaderAcknowledgeableOffset(long durableOffset, long highWatermark, int minIsrSize) {
     if (mayBeReplaced(minIsrSize)
         || broker.isStopping()
+        || needsBacklogMark(minIsrSize)
         || (broker.expectsElections() && mayHaveMinIsr(minIsrSize))) {
       // A successor would discard uncommitted records.
       return Math.min(durableOffset, highWatermark);
@@ -283,6 +290,27 @@ public final class ReplicationTracker {
             && isr.canPropose(broker.getScheduler().getNowMs())
         ? isr.propose(isr.getMembers(), /* isUrgent= */ true)
         : null;
+  }
+
+  /** Returns a proposal of the backlog mark if {@code acks=1} records depend on it, or null. */
+  @Nullable IsrProposal proposeBacklogMark(long highWatermark, int minIsrSize) {
+    return leaderAppendEndOffset > highWatermark
+            && needsBacklogMark(minIsrSize)
+            && isr.canPropose(broker.getScheduler().getNowMs())
+        ? isr.proposeBacklogMark()
+        : null;
+  }
+
+  /**
+   * Whether a controller would elect an eligible replica if this sole ISR member stopped while the
+   * quorum is down, when its shutdown can report no backlog.
+   */
+  private boolean needsBacklogMark(int minIsrSize) {
+    return elr.length > 0
+        && isr.size() == 1
+        && minIsrSize > 1
+        && !hasBacklogMark
+        && PeerCapabilities.hasOnlyHandoverControllers(broker.getImage().cluster());
   }
 
   /** Returns a proposal to remove the members that lag, or null if there is none to make. */
