@@ -52,6 +52,7 @@ time at which it was written. [docs/](../docs) describes today's product.
 - [Whom the controller may elect](decisions/controller/controller-elections.md)
 - [The order of a stock broker's Envelopes](decisions/controller/envelope-order.md)
 - [A forwarded change takes effect at most once](decisions/controller/forwarding-at-most-once.md)
+- [One rule for replacing a live leader](decisions/controller/leader-handover.md)
 - [Comparing logs instead of trusting a disk](decisions/controller/log-comparison.md)
 - [The metadata image](decisions/controller/metadata-image.md)
 - [A barrier before a topic's name is reused](decisions/controller/name-reuse-barrier.md)

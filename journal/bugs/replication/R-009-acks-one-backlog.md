@@ -22,7 +22,7 @@
   would remove the leader is refused while an original replica is out of sync (`.refusesACancellationThatRemovesTheLeaderWithoutAHandover`).
 - **Regression:** An independent check found that a stock successor never completed a cancellation that listed the leader as both adding and
   removing. It is now only removing, and a cancellation gets NO_REASSIGNMENT_IN_PROGRESS while only the handover remains, as on stock.
-- **Same kind:** Any other election among members of the ISR loses the `acks=1` records that the new leader has not fetched.
+- **Same kind:** The other planned elections lost the `acks=1` records that the new leader had not fetched ([R-340](R-340-return-loses-acks-one.md)).
   A stock or 0.2.0 controller removes a leader at once, and a
   stock leader admits followers by its own rule. For a shutdown, see [R-31](R-031-shutdown-elects-eligible-replica.md).
 - **Open:** A stock or 0.2.0 leader acknowledges `acks=1` until it applies the record that deposes it, and then serves no follower. No request

@@ -6,7 +6,7 @@
 - **Fix:** a broker that has served such a commit in the last 10 minutes is [not suspected](../../../docs/operations/slow-brokers.md#exempt-brokers), so a pause
   moves no coordinator, as on stock. [T-33](T-033-kafkajs-after-leader-move.md) has the mechanism.
 - **The earlier fix remains** for a coordinator that has moved anyway: after a fence, a restart, or 10 idle minutes. The preferred leader holds the
-  request for up to 120 s, until its leadership returns. Any other retriable error becomes a disconnect, after which the client finds the new
+  request for up to [25 s](../../decisions/controller/leader-handover.md#which-moves-are-optional), until its leadership returns. Any other retriable error becomes a disconnect, after which the client finds the new
   coordinator. The disconnect alone was tried: the client then drops its request when the coordinator returns to a broker that has disconnected it.
 - **Test:** `SuspicionExemptionTest`, `DelayedRequestTest.preferredCoordinatorHoldsKafkaPythonUntilItLeadsAgain` and `.formerCoordinatorDisconnectsKafkaPython`.
 - **Cost:** all clients of that broker get stock's failover time, about 10 s. Every client that sends version 2 without ApiVersions has that effect.

@@ -9,3 +9,6 @@
 - **Cost:** none.
 - **Of the same kind:** a leave still waits behind heartbeats that follow a SyncGroup. The [other stalls](../../checks/leads-coordinators.md#stalls-under-repeated-restarts) are the protocol's.
   Expected to fail: `KnownCoordinatorBugsTest.reassignsThePartitionsOfAMemberWhoseLeaveMetAMove`.
+- **Not covered by the [handover rule](../../decisions/controller/leader-handover.md):** that orders a move after the replication of records, and a lost leave is no record. The client sends it once, to a broker
+  that may be dead. The next coordinator cannot tell that member from a live one that has yet to find it, so it must allow a full session. Withholding returns until then is a time window,
+  and the controller does not know the groups' session timeouts.
