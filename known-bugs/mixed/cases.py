@@ -419,36 +419,6 @@ def check_stock_skips_uploads_after_enabling_again():
 
 
 @register_case
-def check_leader_change_after_disabling():
-    """Tiering ends while the follower has fewer local records than its leader, and then it leads. CONTROL=1 gives both the same records."""
-    with start_tiered_cluster(RELEASE, [TOWLINE, TOWLINE], metadata_replica_count=2) as (cluster, store):
-        local_retention = {"local.retention.bytes": 100 * SEGMENT_BYTES}
-        cluster.create_topic(1, "orders", [[1, 2]], TOPIC_CONFIGS | local_retention | {"retention.ms": -1})
-        for index in range(4):
-            cluster.commit_batch(1, "orders", [pad_value(f"record-{index}")])
-        wait_for_offset(cluster, 1, LATEST_TIERED, 2)
-        cluster.stop_nodes(1)
-        cluster.wait_for_state(2, "orders", leader=2)
-        if not IS_CONTROL:
-            assert cluster.set_configs(2, "orders", {"local.retention.bytes": 1})[0] == 0
-            wait_for_offset(cluster, 2, EARLIEST_LOCAL, 3)
-            assert cluster.set_configs(2, "orders", local_retention)[0] == 0
-        cluster.start_nodes(1)
-        cluster.wait_for_state(2, "orders", isr=[1, 2])
-        wait_until(lambda: cluster.elect_leader(2, "orders") == 0 or cluster.describe_partition(2, "orders")["leader"] == 1, 30, "the election of broker 1")
-        cluster.wait_for_state(1, "orders", leader=1)
-        assert cluster.set_configs(1, "orders", {"remote.storage.enable": "false", "remote.log.delete.on.disable": "true"})[0] == 0
-        wait_until(lambda: not (store / "orders").exists(), 60, "the deletion of the objects")
-        assert read_names(cluster, 1, 0)[0].get(0) == "record-0"
-        cluster.stop_nodes(1)
-        cluster.wait_for_state(2, "orders", leader=2)
-        wait_for_offset(cluster, 2, EARLIEST, 0)
-        poll_until(lambda: read_names(cluster, 2, 0)[1] == OFFSET_OUT_OF_RANGE, 10)
-        names, error_code = read_names(cluster, 2, 0)
-        return names.get(0) != "record-0", f"a Fetch at offset 0 returned {names} and error_code={error_code} after the leader change"
-
-
-@register_case
 def check_stock_lookup_skips_remote_records():
     """DeleteRecords removes a remote segment's greatest timestamp, and a stock leader's lookup skips the later remote segments. CONTROL=1 removes a lower one."""
     with start_tiered_cluster(RELEASE, [RELEASE]) as (cluster, _):

@@ -20,6 +20,7 @@ import io.towline.protocol.message.data.ListOffsetsRequest;
 import io.towline.protocol.message.data.ListOffsetsResponse;
 import io.towline.protocol.message.data.OffsetForLeaderEpochRequest;
 import io.towline.protocol.message.data.OffsetForLeaderEpochResponse;
+import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.storage.EpochCache;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.log.TimestampedOffset;
@@ -162,6 +163,18 @@ public final class OffsetLookups {
                   caller, AclOperation.DESCRIBE, topic.name(), lookup.partitionIndex());
           if (lookupCounts.getOrDefault(List.of(topic.name(), lookup.partitionIndex()), 0L) > 1) {
             throw new ApiException(ErrorCode.INVALID_REQUEST);
+          }
+          if (request.replicaId() == FetchRequest.ANY_REPLICA_READER_ID
+              && lookup.timestamp() == ListOffsetsRequest.EARLIEST_LOCAL) {
+            // As on stock, this describes one replica, in any role.
+            results.add(
+                new ListOffsetsResponse.Partition(
+                    lookup.partitionIndex(),
+                    error.code(),
+                    -1,
+                    replica.getLog().getStartOffset(),
+                    -1));
+            continue;
           }
           LeaderView leader = replica.getLeaderView(lookup.currentLeaderEpoch());
           if (needsConfirmation(request, lookup, caller)) {

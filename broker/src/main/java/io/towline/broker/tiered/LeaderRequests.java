@@ -88,6 +88,16 @@ final class LeaderRequests {
   }
 
   CompletableFuture<Long> listOffset(Target target, long timestamp) {
+    return listOffset(target, timestamp, brokerId);
+  }
+
+  /** Returns the first local offset of the replica on the target's broker, which need not lead. */
+  CompletableFuture<Long> findLocalStart(Target target) {
+    return listOffset(
+        target, ListOffsetsRequest.EARLIEST_LOCAL, FetchRequest.ANY_REPLICA_READER_ID);
+  }
+
+  private CompletableFuture<Long> listOffset(Target target, long timestamp, int senderId) {
     var topic =
         new ListOffsetsRequest.Topic(
             target.topic,
@@ -96,7 +106,7 @@ final class LeaderRequests {
                     target.id.index(), target.leaderEpoch, timestamp)));
     return offsetLookups
         .sendAlone(
-            target.leaderId, new ListOffsetsRequest(brokerId, (byte) 0, List.of(topic), TIMEOUT_MS))
+            target.leaderId, new ListOffsetsRequest(senderId, (byte) 0, List.of(topic), TIMEOUT_MS))
         .thenApply(response -> {
           ListOffsetsResponse.Partition result =
               response.topics().getFirst().partitions().getFirst();

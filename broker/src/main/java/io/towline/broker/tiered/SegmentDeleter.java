@@ -38,13 +38,19 @@ final class SegmentDeleter {
   private final LocalBroker broker;
   private final TieredEnvironment environment;
   private final MetadataTopic metadata;
+  private final TieredRetention retention;
   private final long maxUploadMs;
 
   SegmentDeleter(
-      Config config, LocalBroker broker, TieredEnvironment environment, MetadataTopic metadata) {
+      Config config,
+      LocalBroker broker,
+      TieredEnvironment environment,
+      MetadataTopic metadata,
+      TieredRetention retention) {
     this.broker = broker;
     this.environment = environment;
     this.metadata = metadata;
+    this.retention = retention;
     maxUploadMs = (long) UPLOAD_TIMEOUT_COUNT * config.get(RemoteStoreSettings.COPY_TIMEOUT_MS);
   }
 
@@ -61,10 +67,12 @@ final class SegmentDeleter {
     PartitionLog log = replica.getLog();
     if (replica.getPolicy().tiered().deletesRemoteRecords()
         && lowWatermark >= log.getStartOffset()) {
-      return deleteAll(
-          replica.getId(),
-          catalog,
-          () -> replica.isLeader() && replica.getPolicy().tiered().deletesRemoteRecords());
+      BooleanSupplier isDisabled =
+          () -> replica.isLeader() && replica.getPolicy().tiered().deletesRemoteRecords();
+      return retention
+          .alignStartOffset(replica, catalog)
+          .thenCompose(isAligned ->
+              isAligned ? deleteAll(replica.getId(), catalog, isDisabled) : completedFuture(false));
     }
     RemoteView view = RemoteView.of(catalog, log);
     return deleteSegments(

@@ -3,11 +3,13 @@ package io.towline.broker.tiered;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.towline.broker.partition.LocalBroker;
+import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.ReplicaCleanupGuard;
 import io.towline.broker.partition.Replicas;
 import io.towline.broker.partition.TieredPolicy;
 import io.towline.broker.partition.TopicPolicy;
+import io.towline.metadata.Partition;
 import io.towline.network.Futures;
 import io.towline.storage.compaction.CleanupGuard;
 import io.towline.storage.compaction.Retention;
@@ -32,14 +34,20 @@ final class TieredRetention {
 
   private final LocalBroker broker;
   private final CleanupGuard guard;
+  private final LeaderRequests requests;
   private final MetadataTopic metadata;
   private final RemoteProducers producers;
   private final Executor diskExecutor;
 
   TieredRetention(
-      Replicas replicas, MetadataTopic metadata, RemoteProducers producers, Executor diskExecutor) {
+      Replicas replicas,
+      LeaderRequests requests,
+      MetadataTopic metadata,
+      RemoteProducers producers,
+      Executor diskExecutor) {
     broker = replicas.getBroker();
     guard = new ReplicaCleanupGuard(replicas);
+    this.requests = requests;
     this.metadata = metadata;
     this.producers = producers;
     this.diskExecutor = diskExecutor;
@@ -74,6 +82,43 @@ final class TieredRetention {
             }
           });
     }
+  }
+
+  /**
+   * Raises the start offset of a leader whose topic has left tiered storage to the latest local
+   * start among its replicas, and returns whether it was there already. Without the remote records,
+   * the election of that replica would otherwise raise it at any later time.
+   */
+  CompletableFuture<Boolean> alignStartOffset(PartitionReplica replica, SegmentCatalog catalog) {
+    PartitionLog log = replica.getLog();
+    LogPolicy policy = replica.getPolicy().logPolicy();
+    PartitionId id = replica.getId();
+    Partition state = broker.getImage().getPartition(id.topicId(), id.index());
+    if (state == null) {
+      return completedFuture(false);
+    }
+    // A replica deletes no local record that the store lacks.
+    long maxOffset =
+        catalog.listSegments().stream().mapToLong(RemoteSegment::endOffset).max().orElse(0);
+    if (maxOffset <= log.getStartOffset()) {
+      return completedFuture(true);
+    }
+    return Arrays.stream(state.replicas())
+        .filter(brokerId -> brokerId != broker.getId())
+        .mapToObj(brokerId ->
+            requests.findLocalStart(
+                new LeaderRequests.Target(replica.getTopic(), id, brokerId, -1)))
+        .reduce(completedFuture(0L), (first, second) -> first.thenCombine(second, Math::max))
+        .thenApply(latestOffset -> {
+          long offset = Math.min(latestOffset, maxOffset);
+          if (offset <= log.getStartOffset()) {
+            return true;
+          }
+          if (replica.getPolicy().tiered().deletesRemoteRecords()) {
+            guard.expireRecords(log, policy, offset);
+          }
+          return false;
+        });
   }
 
   /** Deletes the local segments that have expired and that the store has, in any role. */

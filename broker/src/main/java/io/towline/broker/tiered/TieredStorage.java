@@ -106,8 +106,9 @@ public final class TieredStorage implements RemoteLogs {
             producers,
             copyThrottle,
             () -> Uuid.generate(random));
-    deleter = new SegmentDeleter(config, broker, environment, metadata);
-    retention = new TieredRetention(replicas, metadata, producers, environment.diskExecutor());
+    retention =
+        new TieredRetention(replicas, requests, metadata, producers, environment.diskExecutor());
+    deleter = new SegmentDeleter(config, broker, environment, metadata, retention);
     rebuild = new FollowerRebuild(broker, requests, metadata, producers);
     tasks =
         new PartitionTasks(

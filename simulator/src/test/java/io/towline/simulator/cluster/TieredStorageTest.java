@@ -281,6 +281,31 @@ class TieredStorageTest {
   }
 
   @Test
+  void deletesNoObjectOnDisableUntilAllReplicasStartAtOneOffset() {
+    fixture.setConfigs(Map.of("local.retention.bytes", "-2"));
+    fixture.produceRecords(RECORD_COUNT);
+    fixture.waitUntil(
+        () -> fixture.listOffset(ListOffsetsRequest.LATEST_TIERED).offset() == TIERED_END - 1);
+    // Only the first replica is stopped while the local retention is low.
+    QuorumNode stopped = fixture.cluster.getBrokerNodes().stream().findFirst().orElseThrow();
+    stopped.losePower();
+    fixture.waitUntil(() -> fixture.getPartition().isr().length == 2);
+    fixture.setConfigs(Map.of("local.retention.bytes", "1"));
+    fixture.waitUntilTiered(TIERED_END);
+    fixture.setConfigs(Map.of("local.retention.bytes", "-2"));
+    stopped.start();
+    fixture.waitUntil(() -> fixture.getPartition().isr().length == 3);
+    fixture.callController(new ElectLeadersRequest((byte) 0, null, 0));
+    fixture.waitUntil(() -> fixture.getPartition().leader() == 2);
+    assertThat(fixture.getLeaderLog().getStartOffset()).isZero();
+    fixture.setConfigs(
+        Map.of("remote.storage.enable", "false", "remote.log.delete.on.disable", "true"));
+    fixture.waitUntil(() -> fixture.listObjects().isEmpty());
+
+    assertThat(fixture.listOffset(ListOffsetsRequest.EARLIEST).offset()).isEqualTo(TIERED_END);
+  }
+
+  @Test
   void neverTiersTheMetadataTopic() {
     tierRecords();
     Map<String, String> configs =
