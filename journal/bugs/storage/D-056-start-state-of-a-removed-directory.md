@@ -16,4 +16,6 @@
   It costs one more fetch for a log without either file, and a second read of the log if the leader has producers of deleted records. It restores no deleted open transaction.
 - **Fourth fix:** such a log could still lead first, or follow a leader that starts earlier. It now merges the [state of the other Towline replicas](../../decisions/replication/incomplete-producer-state.md) in either role, which replaces the replay
   (`.confirmsARetryIfItLeadsDirectlyAfterTheLossOfItsStateFiles`).
-- **Limit:** without another member of the ISR, no other copy of that state is available. Expected to fail: `ProducerStateTest.storesNoRetryIfItLeadsAloneAfterTheLossOfItsStateFiles`.
+- **Fifth fix:** without another member of the ISR, no other copy of that state is available, and the log could not tell the loss from never having had producers. The checkpoint now ends with each log's start offset for which a state was saved,
+  which earlier releases ignore. A log that then lacks the state counts as having [lost a segment](../../decisions/storage/lost-segment-election.md) (`.leadsAloneAfterTheLossOfItsStateFilesOnlyIfThatIsAccepted`).
+  It costs a full copy of such a log, or an operator's acceptance. A state that an earlier release saved is covered only from the log's next deletion on.

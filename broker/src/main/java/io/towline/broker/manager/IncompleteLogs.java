@@ -42,7 +42,7 @@ final class IncompleteLogs {
       removeRefusal(replica.getId());
     } else if (refusedIds.add(replica.getId())) {
       LOG.error(
-          "Not leading {}: its log lacks segments. To elect another replica, run kafka-leader-election --election-type unclean. To accept the loss, first set unclean.leader.election.enable=true for topic {}. See Lost segment in docs/operations/recovery.md",
+          "Not leading {}: its log lacks segments, or the producer state of deleted ones. To elect another replica, run kafka-leader-election --election-type unclean. To accept the loss, first set unclean.leader.election.enable=true for topic {}. See Lost segment in docs/operations/recovery.md",
           replica,
           replica.getTopic());
     }

@@ -415,6 +415,7 @@ class ProducerStateTest {
 
   @Test
   void confirmsARetryIfItLeadsDirectlyAfterTheLossOfItsStateFiles() throws IOException {
+    cluster.allowUncleanElections();
     removeStateFilesOfSecond();
     cluster.electLeader(2, 1, 2, 3);
     cluster.start(2);
@@ -424,9 +425,8 @@ class ProducerStateTest {
     assertThat(cluster.writeAndCommit(createBatch(1, 0, 0))).isZero();
   }
 
-  // Expected to fail: journal/bugs/storage/D-056-start-state-of-a-removed-directory.md
   @Test
-  void storesNoRetryIfItLeadsAloneAfterTheLossOfItsStateFiles() throws IOException {
+  void leadsAloneAfterTheLossOfItsStateFilesOnlyIfThatIsAccepted() throws IOException {
     cluster.setTopicConfig("min.insync.replicas", "1");
     cluster.writeAndCommit(createBatch(3, 0, 0));
     removeStateFilesOfSecond();
@@ -436,12 +436,15 @@ class ProducerStateTest {
     cluster.start(2);
     cluster.electLeader(2, 2);
     cluster.runFor(2 * ScriptedCluster.MAX_LAG_MS);
-    long endOffset = cluster.getBroker(2).getReplica(0).getLog().getEndOffset();
+    ScriptedBroker second = cluster.getBroker(2);
 
-    long offset = cluster.writeAndCommit(createBatch(3, 0, 0));
-
-    assertThatThrownBy(() -> assertThat(offset).isLessThan(endOffset))
-        .isInstanceOf(AssertionError.class);
+    assertThat(cluster.awaitError(second.produce(-1, createBatch(3, 0, 0))))
+        .isIn(ErrorCode.NOT_LEADER_OR_FOLLOWER, ErrorCode.KAFKA_STORAGE_ERROR);
+    cluster.allowUncleanElections();
+    cluster.electLeader(2, 2);
+    cluster.runFor(2 * ScriptedCluster.MAX_LAG_MS);
+    assertThat(second.readLog()).hasSize(3);
+    assertThat(cluster.writeAndCommit(createBatch(1, 2, 0))).isEqualTo(4);
   }
 
   @ParameterizedTest

@@ -9,6 +9,7 @@ import io.towline.storage.wal.LogIdentity;
  *
  * @param epochs used only for the offsets of a missing segment; empty if unknown
  * @param remotePrefix used only if the log's own file of it is missing or damaged
+ * @param startStateOffset the start offset for which a {@link StartState} was last saved, or 0
  */
 public record LogCheckpoint(
     LogIdentity identity,
@@ -17,7 +18,8 @@ public record LogCheckpoint(
     CompactionProgress compaction,
     LogOrigin origin,
     EpochCache epochs,
-    RemotePrefix remotePrefix) {
+    RemotePrefix remotePrefix,
+    long startStateOffset) {
   public LogCheckpoint(
       LogIdentity identity,
       Revision flushed,
@@ -25,20 +27,40 @@ public record LogCheckpoint(
       CompactionProgress compaction,
       LogOrigin origin,
       EpochCache epochs) {
-    this(identity, flushed, highWatermark, compaction, origin, epochs, RemotePrefix.NONE);
+    this(identity, flushed, highWatermark, compaction, origin, epochs, RemotePrefix.NONE, 0);
   }
 
   public LogCheckpoint withRemotePrefix(RemotePrefix prefix) {
-    return new LogCheckpoint(identity, flushed, highWatermark, compaction, origin, epochs, prefix);
+    return new LogCheckpoint(
+        identity, flushed, highWatermark, compaction, origin, epochs, prefix, startStateOffset);
   }
 
   public LogCheckpoint withOrigin(LogOrigin newOrigin) {
     return new LogCheckpoint(
-        identity, flushed, highWatermark, compaction, newOrigin, epochs, remotePrefix);
+        identity,
+        flushed,
+        highWatermark,
+        compaction,
+        newOrigin,
+        epochs,
+        remotePrefix,
+        startStateOffset);
   }
 
   public LogCheckpoint withEpochs(EpochCache newEpochs) {
     return new LogCheckpoint(
-        identity, flushed, highWatermark, compaction, origin, newEpochs, remotePrefix);
+        identity,
+        flushed,
+        highWatermark,
+        compaction,
+        origin,
+        newEpochs,
+        remotePrefix,
+        startStateOffset);
+  }
+
+  public LogCheckpoint withStartStateOffset(long offset) {
+    return new LogCheckpoint(
+        identity, flushed, highWatermark, compaction, origin, epochs, remotePrefix, offset);
   }
 }

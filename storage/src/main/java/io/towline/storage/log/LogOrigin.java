@@ -9,6 +9,9 @@ public enum LogOrigin {
    * be committed, until a high watermark has reached their end.
    */
   ADOPTED,
-  /** Segments before the last were missing, so other replicas may have more records. */
+  /**
+   * Segments before the last, or the state of the deleted ones, were missing. Other replicas may
+   * have them.
+   */
   MISSING_SEGMENTS
 }

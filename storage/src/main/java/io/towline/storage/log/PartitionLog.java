@@ -320,7 +320,8 @@ public final class PartitionLog extends Log {
         compaction,
         origin,
         getEpochs(),
-        remotePrefix.getPrefix());
+        remotePrefix.getPrefix(),
+        startState.getSavedOffset());
   }
 
   /**

@@ -22,6 +22,7 @@ public final class StartState {
 
   // Guarded by the log's monitor.
   private @Nullable ByteBuffer unwrittenContent;
+  private long savedOffset;
 
   StartState(PartitionLog log) {
     this.log = log;
@@ -33,9 +34,34 @@ public final class StartState {
       var content =
           ByteBuffer.allocate(Long.BYTES + state.length).putLong(startOffset).put(state).flip();
       unwrittenContent = content.duplicate();
+      savedOffset = startOffset;
       log.addWalEntry(
           new WalEntry.Append(log.identity.logId(), WalEntry.START_STATE_VERSION, content), null);
+    } else {
+      savedOffset = 0;
     }
+  }
+
+  /** Returns the start offset of the last saved state, or 0. Requires the log's monitor. */
+  long getSavedOffset() {
+    return savedOffset;
+  }
+
+  /**
+   * Returns false if the checkpoint shows a state at the start offset, but the recovery has found
+   * neither that nor a later one.
+   */
+  public boolean verifyRecovery(long checkpointOffset) throws IOException {
+    if (checkpointOffset == 0 || checkpointOffset != log.getStartOffset()) {
+      return true;
+    }
+    if (log.getRecoveredState().isEmpty()) {
+      return ConvertedStartState.loadFile(log).isPresent();
+    }
+    synchronized (log) {
+      savedOffset = checkpointOffset;
+    }
+    return true;
   }
 
   /** Adopts {@code content} from the write-ahead log, if it belongs to the log's start offset. */
@@ -43,6 +69,7 @@ public final class StartState {
     synchronized (log) {
       if (content.getLong(content.position()) == log.getStartOffset()) {
         unwrittenContent = content;
+        savedOffset = log.getStartOffset();
       }
     }
   }

@@ -87,6 +87,7 @@ public record Checkpoint(
       }
     }
     writer.writeBoolean(false);
+    entries.forEach(entry -> writer.writeVarlong(entry.startStateOffset()));
   }
 
   private static void writeEpochs(WireWriter writer, EpochCache epochs) {
@@ -141,6 +142,10 @@ public record Checkpoint(
     while (reader.remaining() > 0 && reader.readBoolean()) {
       int index = reader.readInt();
       entries.set(index, entries.get(index).withRemotePrefix(RemotePrefix.readFrom(reader)));
+    }
+    // Release 0.4.0 ends the file here, and ignores what follows.
+    if (reader.remaining() > 0) {
+      entries.replaceAll(entry -> entry.withStartStateOffset(reader.readVarlong()));
     }
     return new Checkpoint(
         brokerEpoch, previousBrokerEpoch, isClosed, walStart, entries, deletedLogs, directoryIds);

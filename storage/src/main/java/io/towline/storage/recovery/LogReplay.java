@@ -52,6 +52,7 @@ final class LogReplay {
 
   private RemotePrefix savedPrefix = RemotePrefix.NONE;
   private long savedVersion;
+  private long startStateOffset;
   private RecoveryFiles.@Nullable PendingCheckpoint checkpoint;
 
   /** Null if there is no checkpoint, and the segments are taken as they are. */
@@ -80,6 +81,7 @@ final class LogReplay {
     compaction = entry.compaction();
     savedEpochs = entry.epochs();
     savedPrefix = entry.remotePrefix();
+    startStateOffset = entry.startStateOffset();
     savedVersion = entry.flushed().version();
   }
 
@@ -246,6 +248,13 @@ final class LogReplay {
     // Segments that differ from the checkpoint may be another log's, and not compacted.
     log.finishRecovery(
         highWatermark, damage == null ? compaction : CompactionProgress.NONE, maxStateOffset);
+    if (damage == null && !log.getStartState().verifyRecovery(startStateOffset)) {
+      // As the only replica, it would store a retry of a deleted batch again.
+      damage =
+          "%s lacks towline-start-state, the producer state of the records below offset=%d"
+              .formatted(log.getDirectory(), log.getStartOffset());
+      log.setOrigin(LogOrigin.MISSING_SEGMENTS);
+    }
   }
 
   private void appendBatches(FileCache files, PartitionLog log) throws IOException {
