@@ -16,6 +16,7 @@ import io.towline.protocol.record.RecordBatchBuilder;
 import io.towline.protocol.record.RecordCursor;
 import io.towline.simulator.disk.MemoryDisk;
 import io.towline.storage.log.PartitionLog;
+import io.towline.storage.recovery.RemoteCopy;
 import io.towline.storage.segment.DirectoryNames;
 import io.towline.storage.store.LogStore;
 import java.io.IOException;
@@ -125,12 +126,14 @@ class TombstoneReplicationTest {
   void keepsAKeyDeletedIfTheLeaderRepairsItsTombstoneDuringACopy() throws IOException {
     third.isIsolated = true;
     cluster.electLeader(1, 1, 2);
-    writeBatch("deleted=" + LARGE_VALUE);
-    writeBatch("kept=" + LARGE_VALUE);
-    writeBatch("deleted");
     ScriptedBroker first = cluster.getBroker(1);
     PartitionLog log = first.getReplica(0).getLog();
-    long tombstoneEndPosition = log.getSizeBytes();
+    writeBatch("deleted=" + LARGE_VALUE);
+    log.roll();
+    writeBatch("kept=" + LARGE_VALUE);
+    log.roll();
+    writeBatch("deleted");
+    long tombstoneEndPosition = log.getSegments().getLast().getSizeBytes();
     writeBatch("later=1");
     throttleThird();
     third.isIsolated = false;
@@ -140,17 +143,26 @@ class TombstoneReplicationTest {
     log.flushSegments();
     log.shrinkCache(0);
     first.disk.flipBit(
-        StockFiles.getPath(log.getDirectory(), 0, ".log"), 8 * tombstoneEndPosition - 1);
+        StockFiles.getPath(log.getDirectory(), 2, ".log"), 8 * tombstoneEndPosition - 1);
     assertThatThrownBy(() -> readKeys(1)).isInstanceOf(IOException.class);
     PartitionLog peer = cluster.getBroker(2).getReplica(0).getLog();
     LogStore store = first.getReplica(0).getStore();
-    store.setCopyFinder(_ -> List.of(offset -> peer.read(offset, Long.MAX_VALUE, 0, true)));
+    RemoteCopy copy =
+        offset -> {
+          if (log.getSegments().getImportedCompactionCount() > 0) {
+            // The follower fetches between the replacements of the segments.
+            cluster.setTopicConfig("follower.replication.throttled.replicas", "");
+            cluster.runFor(ScriptedCluster.MAX_LAG_MS);
+          }
+          return peer.read(offset, Long.MAX_VALUE, 0, true);
+        };
+    store.setCopyFinder(_ -> List.of(copy));
     store.repairSegments();
-    cluster.setTopicConfig("follower.replication.throttled.replicas", "");
     waitUntilInSync();
 
     assertThat(readKeys(1)).containsExactly("kept", "later");
     assertThat(readKeys(3)).containsExactly("kept", "later");
+    assertThat(listStrays()).hasSize(1);
   }
 
   @Test

@@ -51,6 +51,7 @@ public final class PartitionLog extends Log {
   private volatile boolean hasMissingRecords;
   private volatile boolean isCompactionPaused;
   private volatile boolean areRewritesCanceled;
+  private volatile boolean isImportingCompaction;
   private volatile LogStateProvider stateProvider = LogStateProvider.NONE;
 
   /** Null during recovery and after deletion, when changes are not recorded. */
@@ -194,6 +195,15 @@ public final class PartitionLog extends Log {
 
   void cancelRewrites() {
     areRewritesCanceled = true;
+  }
+
+  /** Whether a repair has begun to import another replica's compaction, and is not complete. */
+  public boolean isImportingCompaction() {
+    return isImportingCompaction;
+  }
+
+  public void setImportingCompaction(boolean isImporting) {
+    isImportingCompaction = isImporting;
   }
 
   /** Returns whether the log, with all changes up to {@code revision}, survives a power loss. */

@@ -73,7 +73,11 @@ final class SegmentRepair {
     synchronized (log) {
       truncationCount = log.getSegments().getTruncationCount();
     }
-    return !isStillDamaged() || (hasSpace() && repairFromAny(copyFinder.apply(log)));
+    if (isStillDamaged() && !(hasSpace() && repairFromAny(copyFinder.apply(log)))) {
+      return false;
+    }
+    log.setImportingCompaction(false);
+    return true;
   }
 
   private boolean repairFromAny(List<RemoteCopy> copies) throws IOException {
@@ -207,6 +211,7 @@ final class SegmentRepair {
       steps.add(
           new Step(earlier, startOffset, endOffset, hashed.hashRange(startOffset, endOffset)));
     }
+    log.setImportingCompaction(true);
     for (Step step : steps) {
       RepairedSegment content = createContent(step.segment, copy, Mode.INTERSECTED);
       OutputCheck check =

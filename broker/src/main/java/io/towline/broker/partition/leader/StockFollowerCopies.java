@@ -100,6 +100,10 @@ public record StockFollowerCopies(
         || !follower.copy.isRunning()) {
       return false;
     }
+    if (getLog().isImportingCompaction()) {
+      // Each further segment would restart the copy again, and leave another stray.
+      throw new ApiException(ErrorCode.NOT_LEADER_OR_FOLLOWER);
+    }
     if (broker.isStockBroker(followerId)) {
       requireNoLostRecords(follower, getLog().getStartOffset(), fetchOffset);
     }
