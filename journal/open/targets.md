@@ -95,7 +95,7 @@ Tiered storage is refused without `unstable.api.versions.enable=true`.
 | Plug-ins, OAuth and Kerberos: swap and rollback with unchanged files and decisions; Strimzi's plug-ins; bad tokens refused | Met | Eight kinds and both mechanisms. An independent test left three differences in access | efca0d1d |
 | No cost without plug-ins; a connection storm and a policy beside stock | Met | Rebalance 478 (383-669) ms against 424 (310-605) at f5580f83, and 143 against 142 us for a record. Logins 1.2x to 1.7x, creation under a policy 2.8x | 98af0de2, 3162b251, 06c3cfa2 |
 | Tiered storage: every record with stock and Towline leaders in turn | Missed | [Four defects of stock leaders](../../docs/known-issues.md#unfinished-features) remain, which all-stock clusters share | 755e811e |
-| Nothing is lost under faults, and no object outlives its topic | Missed | D-209 is open. An independent test found a loss and two wrong answers, whose fixes nobody else has tested | 755e811e |
+| Nothing is lost under faults, and no object outlives its topic | Missed | D-209 was open. An independent test found a loss and two wrong answers, whose fixes nobody else has tested | 755e811e |
 | A 95% tiered broker drains ten times as fast | Met | 1.0 to 1.3 s against 17.5 to 21.9 in three runs | 3162b251 |
 | Catch-up reads 2x | Met | 3.4x to 4.6x in three alternating runs | 3162b251 |
 | Produce p99 meanwhile within twice the quiet one | Met in five of six runs | 1.6 to 1.85 times, and once 2.09 | 5e445bc5, 3162b251 |
