@@ -143,10 +143,25 @@ public final class ProduceHandler {
           return;
         }
       }
+      checkValidationBudget();
       checkSpace();
       checkBacklogs();
       appends.forEach(Append::start);
       countDown();
+    }
+
+    /** Other clients retry only the batches that exceeded the budget, and so make progress. */
+    private void checkValidationBudget() {
+      if (!producer.client().losesRecordsInRetries()) {
+        return;
+      }
+      for (Append append : appends) {
+        ApiException failure = append.validationFailure;
+        if (failure != null && failure.error() == ErrorCode.REQUEST_TIMED_OUT) {
+          append.validationFailure = null;
+          refuseAll(failure.error(), String.valueOf(failure.getMessage()));
+        }
+      }
     }
 
     private void checkSpace() {
@@ -155,19 +170,22 @@ public final class ProduceHandler {
             && append.validBatch != null
             && !append.target.getStore().getSpace().allowsWrite(SpaceUse.PRODUCE)
             && append.target.isLeader()) {
-          // Every client retries the second error, and none refreshes its metadata for it.
+          // Every client retries this error, and none refreshes its metadata for it.
           refuseAll(
-              producer.client().losesRecordsInRetries()
-                  ? ErrorCode.POLICY_VIOLATION
-                  : ErrorCode.NOT_ENOUGH_REPLICAS,
+              ErrorCode.NOT_ENOUGH_REPLICAS,
               "The batch was not appended: the broker's disk is full");
           return;
         }
       }
     }
 
-    /** A request is never refused in part: after an error, kafkajs reuses the sequences of all. */
-    private void refuseAll(ErrorCode error, String message) {
+    /**
+     * Refuses the request for lack of a resource. After an error, kafkajs reuses the sequences of
+     * all its batches, and its retry can lose records, so it gets a final error for all.
+     */
+    private void refuseAll(ErrorCode retriableError, String message) {
+      ErrorCode error =
+          producer.client().losesRecordsInRetries() ? ErrorCode.POLICY_VIOLATION : retriableError;
       var refusal = new ApiException(error, message);
       appends.stream()
           .filter(append -> append.validationFailure == null)

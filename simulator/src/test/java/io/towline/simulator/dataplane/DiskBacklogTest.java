@@ -2,8 +2,7 @@ package io.towline.simulator.dataplane;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.towline.broker.produce.ProduceOrigin;
-import io.towline.network.RequestMemory;
+import io.towline.broker.client.ClientProfile;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Records;
 import io.towline.protocol.Uuid;
@@ -54,6 +53,14 @@ class DiskBacklogTest {
         .allMatch(partition -> partition.errorCode() == ErrorCode.NONE.code());
   }
 
+  @Test
+  void refusesWithAFinalErrorIfTheClientLosesRecordsInRetries() {
+    leader.client = ClientProfile.KAFKAJS;
+
+    assertThat(produceToBoth("value", 12).join().responses().getFirst().partitionResponses())
+        .allMatch(partition -> partition.errorCode() == ErrorCode.POLICY_VIOLATION.code());
+  }
+
   private static void assertRefused(CompletableFuture<ProduceResponse> result) {
     assertThat(result).isDone();
     assertThat(result.join().responses().getFirst().partitionResponses())
@@ -67,21 +74,6 @@ class DiskBacklogTest {
                 new ProduceRequest.Partition(index, new Records.Memory(Batches.createBatch(value))))
             .toList();
     var topic = new ProduceRequest.Topic(ScriptedCluster.TOPIC, Uuid.ZERO, partitions);
-    var result = new CompletableFuture<ProduceResponse>();
-    leader
-        .getPlane()
-        .getProduceHandler()
-        .handle(
-            new ProduceRequest(null, (short) 1, ScriptedCluster.PRODUCE_TIMEOUT_MS, List.of(topic)),
-            new ProduceOrigin(
-                ScriptedBroker.CALLER,
-                (short) version,
-                ScriptedBroker.LISTENER,
-                leader.getScheduler(),
-                () -> {},
-                RequestMemory.UNCOUNTED,
-                task -> task.accept(leader.getScheduler()),
-                result::complete));
-    return result;
+    return leader.produce(topic, 1, version);
   }
 }

@@ -276,7 +276,12 @@ final class ScriptedBroker {
             ScriptedCluster.TOPIC,
             Uuid.ZERO,
             List.of(new ProduceRequest.Partition(partition, new Records.Memory(batch))));
-    var result = new CompletableFuture<ProduceResponse.Partition>();
+    return produce(topic, acks, version)
+        .thenApply(response -> response.responses().getFirst().partitionResponses().getFirst());
+  }
+
+  CompletableFuture<ProduceResponse> produce(ProduceRequest.Topic topic, int acks, int version) {
+    var result = new CompletableFuture<ProduceResponse>();
     getPlane()
         .getProduceHandler()
         .handle(
@@ -290,9 +295,7 @@ final class ScriptedBroker {
                 () -> {},
                 RequestMemory.UNCOUNTED,
                 task -> task.accept(scheduler),
-                response ->
-                    result.complete(
-                        response.responses().getFirst().partitionResponses().getFirst()),
+                result::complete,
                 client));
     return result;
   }
