@@ -8,9 +8,10 @@ import java.util.function.Consumer;
 
 /**
  * Makes large responses wait for each other, since a refused reservation closes the connection. A
- * connection has a limited number of requests, which bounds the queue. Thread-safe.
+ * connection has a limited number of requests, which bounds the queue. Batches of dead letters wait
+ * likewise, one for each share partition. Thread-safe.
  */
-final class LargeResponseQueue {
+public final class LargeResponseQueue {
   private record Waiter(long sizeBytes, long limitBytes, Consumer<Runnable> task) {}
 
   @GuardedBy("this")
@@ -23,7 +24,7 @@ final class LargeResponseQueue {
    * Calls {@code task} once {@code sizeBytes} and the admitted responses fit in {@code limitBytes},
    * or none is admitted. Its argument ends the admission, and may run more than once.
    */
-  void submit(long sizeBytes, long limitBytes, Consumer<Runnable> task) {
+  public void submit(long sizeBytes, long limitBytes, Consumer<Runnable> task) {
     synchronized (this) {
       waiters.add(new Waiter(sizeBytes, limitBytes, task));
     }

@@ -2,6 +2,7 @@ package io.towline.broker.share;
 
 import io.towline.broker.partition.PartitionReplica;
 import io.towline.coordinator.record.ShareKey;
+import io.towline.coordinator.shard.GroupMemory;
 import io.towline.metadata.Topic;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
@@ -24,6 +25,12 @@ final class DeadLetterQueue {
   private static final Logger LOG = LoggerFactory.getLogger(DeadLetterQueue.class);
   private static final long RETRY_DELAY_MS = 500;
   private static final int MAX_BATCH_BYTES = 256 << 10;
+
+  /** A letter without a copy and without the names of its group and topic. */
+  private static final int LETTER_BYTES = 256;
+
+  /** The batches of all share partitions wait for each other above this part of their pool. */
+  private static final int POOL_SHARE_DIVISOR = 8;
 
   private final ShareContext context;
   private final DeadLetterWriter writer;
@@ -79,13 +86,52 @@ final class DeadLetterQueue {
       return;
     }
     List<DeadLetter> waiting = List.copyOf(letters);
+    int maxBytes = writer.getMaxBatchBytes(topic);
+    long sizeBytes =
+        policy.copiesDeadLetters() ? maxBytes : Math.min(MAX_BATCH_BYTES, estimateBytes(waiting));
+    context.deadLetterBatches.submit(
+        sizeBytes,
+        context.pool.getLimitBytes() / POOL_SHARE_DIVISOR,
+        admissionEnd ->
+            context.scheduler.execute(() -> {
+              context.pool.forceReserve(sizeBytes);
+              writeBatch(
+                  topic,
+                  waiting,
+                  policy.copiesDeadLetters(),
+                  maxBytes,
+                  () -> {
+                    context.pool.release(sizeBytes);
+                    admissionEnd.run();
+                  });
+            }));
+  }
+
+  private long estimateBytes(List<DeadLetter> waiting) {
+    return waiting.stream()
+            .mapToLong(letter -> letter.lastOffset() - letter.firstOffset() + 1)
+            .sum()
+        * (LETTER_BYTES + GroupMemory.estimateBytes(key.groupId(), replica.getTopic()));
+  }
+
+  /** {@code release} runs once, when the batch is no longer in memory. */
+  private void writeBatch(
+      Topic topic,
+      List<DeadLetter> waiting,
+      boolean copiesRecords,
+      int maxBytes,
+      Runnable release) {
+    if (isClosed) {
+      release.run();
+      return;
+    }
     var builder =
         new DeadLetterBatch(
             key,
             replica,
-            policy.copiesDeadLetters(),
-            Math.min(MAX_BATCH_BYTES, writer.getMaxBatchBytes(topic)),
-            writer.getMaxBatchBytes(topic),
+            copiesRecords,
+            Math.min(MAX_BATCH_BYTES, maxBytes),
+            maxBytes,
             context.scheduler.getWallClockMs());
     context.diskExecutor.execute(() -> {
       try {
@@ -94,8 +140,12 @@ final class DeadLetterQueue {
             topic,
             key.partition(),
             builder.build(),
-            error -> context.scheduler.execute(() -> handleAppend(count, error)));
+            error -> {
+              release.run();
+              context.scheduler.execute(() -> handleAppend(count, error));
+            });
       } catch (IOException | ApiException e) {
+        release.run();
         LOG.warn("Cannot read the dead letters of {}: {}", replica, e.toString());
         context.scheduler.schedule(this::writeNext, RETRY_DELAY_MS);
       }

@@ -23,7 +23,6 @@ import io.towline.testkit.Waits;
 import io.towline.testkit.WireConnection;
 import io.towline.testkit.overload.HeavyRequests;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -69,7 +68,10 @@ final class FullState {
       // The first lookup of each type creates the coordinators' topic.
       connection.send(new FindCoordinatorRequest("", (byte) 0, List.of("key")), 4);
       connection.send(new FindCoordinatorRequest("", (byte) 1, List.of("key")), 4);
-      createAll(connection, SHARE_GROUP_IDS, FullState::createShareGroup);
+      createAll(
+          connection,
+          SHARE_GROUP_IDS,
+          (target, id) -> createShareGroup(target, id, TOPIC, PARTITION_COUNT));
       createAll(connection, CONSUMER_GROUP_IDS, FullState::joinConsumerGroup);
       createAll(
           connection, LARGE_GROUP_IDS, (target, id) -> commitOffsets(target, id, PARTITION_COUNT));
@@ -157,32 +159,43 @@ final class FullState {
         .errorCode();
   }
 
-  private static void writeBacklog(WireConnection connection) throws IOException {
-    ByteBuffer batch = HeavyRequests.createBatch(Compression.NONE, BACKLOG_BATCH_BYTES);
+  private static void writeBacklog(WireConnection connection) {
+    var records =
+        new Records.Memory(HeavyRequests.createBatch(Compression.NONE, BACKLOG_BATCH_BYTES));
     for (int firstIndex = 0;
         firstIndex < PARTITION_COUNT;
         firstIndex += BACKLOG_REQUEST_BATCH_COUNT) {
-      List<ProduceRequest.Partition> partitions =
-          IntStream.range(firstIndex, firstIndex + BACKLOG_REQUEST_BATCH_COUNT)
-              .mapToObj(index -> new ProduceRequest.Partition(index, new Records.Memory(batch)))
-              .toList();
-      var request =
-          new ProduceRequest(
-              null,
-              (short) -1,
-              TIMEOUT_MS,
-              List.of(new ProduceRequest.Topic(TOPIC, Uuid.ZERO, partitions)));
-      Waits.waitUntil(
-          "the backlog to be accepted",
-          () ->
-              connection
-                  .send(request, HeavyRequests.TOPIC_NAME_VERSION)
-                  .responses()
-                  .getFirst()
-                  .partitionResponses()
-                  .stream()
-                  .allMatch(result -> result.errorCode() == 0));
+      writeBatches(connection, TOPIC, firstIndex, BACKLOG_REQUEST_BATCH_COUNT, records);
     }
+  }
+
+  /** Appends {@code records} to {@code partitionCount} partitions from {@code firstIndex} on. */
+  static void writeBatches(
+      WireConnection connection,
+      String topicName,
+      int firstIndex,
+      int partitionCount,
+      Records records) {
+    List<ProduceRequest.Partition> partitions =
+        IntStream.range(firstIndex, firstIndex + partitionCount)
+            .mapToObj(index -> new ProduceRequest.Partition(index, records))
+            .toList();
+    var request =
+        new ProduceRequest(
+            null,
+            (short) -1,
+            TIMEOUT_MS,
+            List.of(new ProduceRequest.Topic(topicName, Uuid.ZERO, partitions)));
+    Waits.waitUntil(
+        "the batches to be accepted",
+        () ->
+            connection
+                .send(request, HeavyRequests.TOPIC_NAME_VERSION)
+                .responses()
+                .getFirst()
+                .partitionResponses()
+                .stream()
+                .allMatch(result -> result.errorCode() == 0));
   }
 
   private static CreateTopicsResponse.Topic createTopic(WireConnection connection, String name)
@@ -203,12 +216,14 @@ final class FullState {
     return result;
   }
 
-  private static short createShareGroup(WireConnection connection, String groupId)
+  /** Starts the group at offset 0 of each partition, and returns the first error code. */
+  static short createShareGroup(
+      WireConnection connection, String groupId, String topicName, int partitionCount)
       throws IOException {
     var topic =
         new AlterShareGroupOffsetsRequest.Topic(
-            TOPIC,
-            IntStream.range(0, PARTITION_COUNT)
+            topicName,
+            IntStream.range(0, partitionCount)
                 .mapToObj(index -> new AlterShareGroupOffsetsRequest.Partition(index, 0))
                 .toList());
     var response = connection.send(new AlterShareGroupOffsetsRequest(groupId, List.of(topic)), 0);
