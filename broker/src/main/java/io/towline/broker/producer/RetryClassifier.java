@@ -11,9 +11,16 @@ import org.jspecify.annotations.Nullable;
  * of a cached batch is its retry, unless their records are known to differ, or it may be a new send
  * that a confirmation would leave unreadable. It does no I/O and changes nothing. See
  * journal/decisions/replication/retry-classification.md.
+ *
+ * @param opensOwnEpoch whether the batch opens a transaction that the coordinator has confirmed as
+ *     ongoing, and that shares its producer epoch with no ended one
  */
 public record RetryClassifier(
-    ProducerStates producers, RecordBatch batch, ClientProfile client, BatchComparison comparison) {
+    ProducerStates producers,
+    RecordBatch batch,
+    ClientProfile client,
+    BatchComparison comparison,
+    boolean opensOwnEpoch) {
   private static final Decision APPEND = new Append();
 
   public sealed interface Decision {}
@@ -161,8 +168,11 @@ public record RetryClassifier(
   }
 
   private boolean mayBeEvictedRetry() {
+    // No producer is evicted during its transaction.
     return producers.precedesEvictedPosition(batch)
-        || (producers.getEvicted().mayBeRetry(batch) && !producers.isAtEvictedPosition(batch));
+        || (!opensOwnEpoch
+            && producers.getEvicted().mayBeRetry(batch)
+            && !producers.isAtEvictedPosition(batch));
   }
 
   /**

@@ -122,6 +122,21 @@ class TransactionStateTest {
   }
 
   @Test
+  void acceptsTheNextTransactionOfAnEvictedProducerOnlyInItsOwnEpoch() {
+    for (int producerId = 0; producerId < 500; producerId++) {
+      transactions.writeRecord(producerId, 0, 0, "first");
+      transactions.commitTransaction(producerId, 0);
+    }
+    first.getReplica(0).deleteRecords(-1);
+    cluster.runFor(1_000);
+
+    assertThat(cluster.awaitError(first.produce(0, -1, createBatch(0, 0, 0, "first"), 11)))
+        .isEqualTo(ErrorCode.UNKNOWN_SERVER_ERROR);
+    assertThat(cluster.awaitError(first.produce(0, -1, createBatch(0, 1, 0, "next"), 12)))
+        .isEqualTo(ErrorCode.NONE);
+  }
+
+  @Test
   void refusesNewTransactionsWhileAbortedOnesFillTheMemory() {
     transactions.setVerificationResult(ErrorCode.NONE);
     int sequence = 0;

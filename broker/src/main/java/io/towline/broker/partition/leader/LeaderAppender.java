@@ -84,7 +84,7 @@ final class LeaderAppender {
     // The group coordinator resends no batch, and starts each at sequence 0, as stock does.
     if (!batch.isTransactional() || !replica.getTopic().equals(TopicNames.CONSUMER_OFFSETS)) {
       producers.requireKnownSequences(batch, getLog(), broker.getDiskExecutor());
-      RetryClassifier.Decision decision = classifyBatch(batch, request);
+      RetryClassifier.Decision decision = classifyBatch(batch, request, guard);
       if (decision instanceof RetryClassifier.Reject(ErrorCode error, String message)) {
         throw new ApiException(error, message);
       }
@@ -115,15 +115,18 @@ final class LeaderAppender {
   @Nullable AppendResult findStoredBatch(RecordBatch received, AppendRequest request) {
     return received.baseSequence() >= 0
             && !received.isControl()
-            && classifyBatch(received, request)
+            && classifyBatch(received, request, null)
                 instanceof RetryClassifier.Duplicate(AppendResult stored)
         ? stored
         : null;
   }
 
-  private RetryClassifier.Decision classifyBatch(RecordBatch batch, AppendRequest request) {
+  private RetryClassifier.Decision classifyBatch(
+      RecordBatch batch, AppendRequest request, @Nullable VerificationGuard guard) {
+    boolean opensOwnEpoch = guard != null && guard.addsPartition() && guard.opensTransaction();
     RetryClassifier.Decision decision =
-        new RetryClassifier(getProducers(), batch, request.client(), request.comparison())
+        new RetryClassifier(
+                getProducers(), batch, request.client(), request.comparison(), opensOwnEpoch)
             .classifyBatch();
     if (decision instanceof RetryClassifier.CompareStored(long offset)) {
       throw new BatchComparison.RequiredException(offset);
