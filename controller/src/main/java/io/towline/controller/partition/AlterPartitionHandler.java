@@ -264,9 +264,9 @@ public final class AlterPartitionHandler
             && BrokerIds.contains(isr, senderId);
     boolean isValidRecoveryState =
         proposal.leaderRecoveryState() == Partition.RECOVERED
-            || (isr.length == 1
-                && (proposal.leaderRecoveryState() == partition.leaderRecoveryState()
-                    || isBacklogMark(image, partition, proposal)));
+            || (proposal.leaderRecoveryState() == partition.leaderRecoveryState()
+                && isr.length == 1)
+            || isBacklogMark(image, partition, proposal);
     if (!isValidIsr || !isValidRecoveryState) {
       return ErrorCode.INVALID_REQUEST;
     }
@@ -283,11 +283,13 @@ public final class AlterPartitionHandler
     return ErrorCode.NONE;
   }
 
-  /** Returns whether a sole ISR member asks for the mark of an {@code acks=1} backlog. */
+  /**
+   * Returns whether the leader of an unchanged ISR asks for the mark of an {@code acks=1} backlog.
+   */
   private static boolean isBacklogMark(
       MetadataView image, Partition partition, AlterPartitionRequest.Partition proposal) {
     return proposal.leaderRecoveryState() == Partition.RECOVERING
-        && partition.isr().length == 1
+        && Arrays.equals(getProposedIsr(proposal), partition.isr())
         && image.features().isElrEnabled()
         && PeerCapabilities.supportsHandoverRequests(
             requireNonNull(image.getBroker(partition.leader())));

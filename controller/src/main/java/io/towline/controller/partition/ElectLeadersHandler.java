@@ -129,8 +129,15 @@ public final class ElectLeadersHandler
       if (targets.hasNext()) {
         changes.continueWith(this::runStep);
       } else if (!waitingTargets.isEmpty()) {
+        // The first pass, which makes the handover requests, can be paced for longer than the
+        // timeout.
+        long nextDeadlineMs =
+            election == Election.PREFERRED && !isRetry
+                ? changes.getMonotonicMs() + ANSWER_TIMEOUT_MS
+                : deadlineMs;
         changes.continueAfterDelay(
-            new ElectionPass(waitingTargets, election, deadlineMs, /* isRetry= */ true)::runStep);
+            new ElectionPass(waitingTargets, election, nextDeadlineMs, /* isRetry= */ true)
+                ::runStep);
       }
     }
 
@@ -147,7 +154,7 @@ public final class ElectLeadersHandler
       if ((isRetry && isSatisfied(entry.partition(), election))
           || tryElectLeader(changes, entry, election)) {
         addResult(target, ErrorCode.NONE, null);
-      } else if (changes.getMonotonicMs() < deadlineMs) {
+      } else if (!isRetry || changes.getMonotonicMs() < deadlineMs) {
         waitingTargets.add(target);
       } else {
         throw new ApiException(

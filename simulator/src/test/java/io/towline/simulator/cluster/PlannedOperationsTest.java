@@ -27,6 +27,7 @@ import io.towline.storage.StorageSettings;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -48,10 +49,11 @@ class PlannedOperationsTest {
 
   private Scheduler scheduler;
   private SimulatedCluster cluster;
+  private int minIsrSize;
   private long nextValue;
 
   static LongStream listSeeds() {
-    return LongStream.range(0, 6);
+    return LongStream.range(0, 9);
   }
 
   @ParameterizedTest
@@ -100,6 +102,7 @@ class PlannedOperationsTest {
 
   private void startCluster(long seed, UncaughtFailures failures) {
     scheduler = new Scheduler(seed);
+    minIsrSize = seed < 6 ? 2 : 3;
     cluster =
         new SimulatedCluster(
             scheduler,
@@ -109,7 +112,7 @@ class PlannedOperationsTest {
             MetadataVersion.LATEST,
             Map.of(
                 "min.insync.replicas",
-                "2",
+                Integer.toString(minIsrSize),
                 StorageSettings.SYNC_THREADS.name(),
                 "1",
                 PartitionSettings.IMBALANCE_CHECK_INTERVAL_SECONDS.name(),
@@ -174,15 +177,20 @@ class PlannedOperationsTest {
     node.start();
   }
 
-  /** The quorum ends before the last leader, which also returns last. */
+  /** The quorum ends once the ISR is below its minimum. Its leader stops and returns last. */
   private void restartCluster() {
     QuorumNode leader = cluster.getQuorum().getNode(cluster.getPartition(getTracker()).leader());
     List<QuorumNode> others =
         cluster.getQuorum().getNodes().stream().filter(node -> !node.equals(leader)).toList();
-    others.stream().filter(node -> !node.isController()).forEach(this::stopBroker);
+    List<QuorumNode> brokers = others.stream().filter(node -> !node.isController()).toList();
+    Iterator<QuorumNode> running = brokers.iterator();
+    while (cluster.getPartition(getTracker()).isr().length >= minIsrSize) {
+      stopBroker(running.next());
+    }
     runFor(500);
     others.stream().filter(QuorumNode::isController).forEach(QuorumNode::kill);
     runFor(2_000);
+    running.forEachRemaining(this::stopBroker);
     stopBroker(leader);
     others.forEach(QuorumNode::start);
     runFor(20_000);

@@ -7,8 +7,8 @@ import java.util.List;
  * A change of the in-sync replicas, based on the state that the two epochs identify.
  *
  * @param isUrgent false only for the expansion of an ISR that already has the minimum size
- * @param marksBacklog whether the sole member asks to be marked as the only one with some {@code
- *     acks=1} records. Any other proposal removes that mark
+ * @param marksBacklog whether the leader asks for the mark that the replicas outside the ISR lack
+ *     {@code acks=1} records. Any other proposal removes that mark
  */
 public record IsrProposal(
     int leaderEpoch,

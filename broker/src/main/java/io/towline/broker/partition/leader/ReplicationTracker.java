@@ -164,7 +164,9 @@ public final class ReplicationTracker {
       for (FollowerProgress follower : followers.getAll()) {
         boolean isAwaited =
             isInIsr(follower.brokerId)
-                ? followers.isLeaderBeingRemoved() || broker.expectsElections()
+                ? followers.isLeaderBeingRemoved()
+                    || broker.expectsElections()
+                    || (hasBacklogMark && !broker.getLease().isValid(nowMs))
                 : isr.isProposed(follower.brokerId)
                     || (follower.hasCaughtUpRecently(nowMs) && isEligible(follower));
         if (isAwaited) {
@@ -302,13 +304,12 @@ public final class ReplicationTracker {
   }
 
   /**
-   * Whether a controller would elect an eligible replica if this sole ISR member stopped while the
-   * quorum is down, when its shutdown can report no backlog.
+   * Whether a controller would elect an eligible replica if this ISR stopped while the quorum is
+   * down, when no shutdown can report a backlog.
    */
   private boolean needsBacklogMark(int minIsrSize) {
     return elr.length > 0
-        && isr.size() == 1
-        && minIsrSize > 1
+        && isr.size() < minIsrSize
         && !hasBacklogMark
         && PeerCapabilities.hasOnlyHandoverControllers(broker.getImage().cluster());
   }
