@@ -9,7 +9,9 @@ The records between have one copy while both replicas are in sync. They had pass
 
 **Fix.** Before it deletes the objects, the leader asks every replica for its first local offset, with the ListOffsets that stock answers in any role (replica id -2). It raises the log's start to the greatest,
 and deletes once every electable replica starts there. So the start moves as part of turning tiering off, and no later election moves it.
+Stock lists its log start offset there once tiering is off, so the first attempt still lost the records with a stock follower. A bisection with Fetch requests now finds its first local offset.
+Under a stock leader, stock decides, and a leader change can still raise the start.
 
 **Cost.** If the leader has local records that the store has too, the objects stay while any replica is offline or runs release 0.4.0.
 
-**Test:** `TieredStorageTest.deletesNoObjectOnDisableUntilAllReplicasStartAtOneOffset`.
+**Test:** `TieredStorageTest.deletesNoObjectOnDisableUntilAllReplicasStartAtOneOffset`, `StockLeaderRepairTest.startsAtAStockFollowersFirstLocalRecordOnceTieringIsOff`.

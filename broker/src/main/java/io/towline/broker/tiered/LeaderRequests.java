@@ -73,14 +73,19 @@ final class LeaderRequests {
 
   /** Reads committed records without waiting. The result may have an error. */
   CompletableFuture<FetchResponse.Partition> fetchRecords(Target target, long offset) {
+    return fetchRecords(target, offset, -1, FETCH_BYTES);
+  }
+
+  private CompletableFuture<FetchResponse.Partition> fetchRecords(
+      Target target, long offset, int senderId, int maxBytes) {
     FetchRequest.Partition position =
         new FetchRequestBuilder.Partition()
             .setPartition(target.id.index())
             .setFetchOffset(offset)
-            .setPartitionMaxBytes(FETCH_BYTES)
+            .setPartitionMaxBytes(maxBytes)
             .build();
     return fetches
-        .sendAlone(target.leaderId, Fetches.createRequest(-1, target.id, position))
+        .sendAlone(target.leaderId, Fetches.createRequest(senderId, target.id, position))
         .thenApply(response -> {
           requireSuccess(target, response.errorCode());
           return Fetches.findPartition(response).orElseThrow();
@@ -95,6 +100,42 @@ final class LeaderRequests {
   CompletableFuture<Long> findLocalStart(Target target) {
     return listOffset(
         target, ListOffsetsRequest.EARLIEST_LOCAL, FetchRequest.ANY_REPLICA_READER_ID);
+  }
+
+  /**
+   * The same for a stock broker, which lists its log start offset instead once tiered storage is
+   * off. It then refuses a Fetch below its first local offset, so a bisection finds that, if it is
+   * from {@code minOffset} to {@code maxOffset}. The future fails if the replica ends before those.
+   */
+  CompletableFuture<Long> findStockLocalStart(Target target, long minOffset, long maxOffset) {
+    return findLocalStart(target)
+        .thenCompose(listedOffset ->
+            listedOffset >= maxOffset
+                ? CompletableFuture.completedFuture(listedOffset)
+                : probeOffset(target, maxOffset)
+                    .thenCompose(result -> {
+                      requireSuccess(target, result.errorCode());
+                      return bisectLocalStart(target, Math.max(minOffset, listedOffset), maxOffset);
+                    }));
+  }
+
+  private CompletableFuture<Long> bisectLocalStart(Target target, long minOffset, long maxOffset) {
+    if (minOffset >= maxOffset) {
+      return CompletableFuture.completedFuture(maxOffset);
+    }
+    long offset = (minOffset + maxOffset) >>> 1;
+    return probeOffset(target, offset)
+        .thenCompose(result -> {
+          if (result.errorCode() == ErrorCode.OFFSET_OUT_OF_RANGE.code()) {
+            return bisectLocalStart(target, offset + 1, maxOffset);
+          }
+          requireSuccess(target, result.errorCode());
+          return bisectLocalStart(target, minOffset, offset);
+        });
+  }
+
+  private CompletableFuture<FetchResponse.Partition> probeOffset(Target target, long offset) {
+    return fetchRecords(target, offset, FetchRequest.ANY_REPLICA_READER_ID, 1);
   }
 
   private CompletableFuture<Long> listOffset(Target target, long timestamp, int senderId) {

@@ -105,9 +105,11 @@ final class TieredRetention {
     }
     return Arrays.stream(state.replicas())
         .filter(brokerId -> brokerId != broker.getId())
-        .mapToObj(brokerId ->
-            requests.findLocalStart(
-                new LeaderRequests.Target(replica.getTopic(), id, brokerId, -1)))
+        .mapToObj(brokerId -> new LeaderRequests.Target(replica.getTopic(), id, brokerId, -1))
+        .map(target ->
+            broker.isStockBroker(target.leaderId())
+                ? requests.findStockLocalStart(target, log.getStartOffset(), maxOffset)
+                : requests.findLocalStart(target))
         .reduce(completedFuture(0L), (first, second) -> first.thenCombine(second, Math::max))
         .thenApply(latestOffset -> {
           long offset = Math.min(latestOffset, maxOffset);

@@ -32,7 +32,7 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A Towline follower keeps every tiered record readable on its stock leader. */
+/** A Towline replica keeps every tiered record readable on a stock replica that leads. */
 class StockLeaderRepairTest {
   private static final String TOPIC = "archive";
   private static final TopicPartition PARTITION = new TopicPartition(TOPIC, 0);
@@ -47,25 +47,13 @@ class StockLeaderRepairTest {
   @TempDir Path directory;
 
   private Cluster cluster;
+  private Path store;
   private int recordCount;
 
   @Test
   void withdrawsALateShorterCopyAndUploadsWhatStockSkips() throws Exception {
-    var builder =
-        new ClusterBuilder(directory)
-            .addControllers(1, Distribution.TOWLINE)
-            .addBrokers(1, Distribution.TOWLINE)
-            .addBrokers(1, Distribution.STOCK_4_4)
-            .disableBrokerTimeouts();
-    Path store = TieredClusters.useDirectoryStore(builder, directory, 2);
-    builder.setProperty("rlmm.config.remote.log.metadata.topic.num.partitions", "1");
-    try (Cluster started = builder.start();
-        var producer =
-            new KafkaProducer<>(
-                Map.<String, Object>of("bootstrap.servers", started.getBootstrapServers()),
-                new ByteArraySerializer(),
-                new ByteArraySerializer())) {
-      cluster = started;
+    try (var _ = startCluster();
+        var producer = createProducer()) {
       cluster.createTopics(
           new NewTopic(TOPIC, Map.of(0, List.of(101, 102)))
               .configs(
@@ -95,6 +83,64 @@ class StockLeaderRepairTest {
       waitForOffset(OffsetSpec.earliestLocal(), 4 * RECORDS_PER_SEGMENT);
       assertRecordsFrom(2 * RECORDS_PER_SEGMENT);
     }
+  }
+
+  @Test
+  void startsAtAStockFollowersFirstLocalRecordOnceTieringIsOff() throws Exception {
+    try (var _ = startCluster();
+        var producer = createProducer()) {
+      AdminOperations.setConfig(
+          cluster.getAdmin(),
+          new ConfigResource(ConfigResource.Type.BROKER, "102"),
+          "log.local.retention.bytes",
+          "1");
+      cluster.createTopics(
+          new NewTopic(TOPIC, Map.of(0, List.of(101, 102)))
+              .configs(Map.of("remote.storage.enable", "true", "internal.segment.bytes", "5000")));
+      produceRecords(producer, 2 * RECORDS_PER_SEGMENT + 1);
+      waitForOffset(OffsetSpec.latestTiered(), 2 * RECORDS_PER_SEGMENT - 1);
+      cluster.waitUntil(
+          "the stock follower's local retention",
+          () ->
+              cluster
+                  .getAdmin()
+                  .describeLogDirs(List.of(102))
+                  .allDescriptions()
+                  .get()
+                  .get(102)
+                  .values()
+                  .stream()
+                  .map(description -> description.replicaInfos().get(PARTITION))
+                  .anyMatch(replica -> replica != null && replica.size() < 2_000));
+      assertRecordsFrom(0);
+
+      setConfig("remote.log.delete.on.disable", "true");
+      setConfig("remote.storage.enable", "false");
+      cluster.waitUntil("the deletion of the objects", () -> !Files.exists(store.resolve(TOPIC)));
+      assertRecordsFrom(2 * RECORDS_PER_SEGMENT);
+      electStockLeader();
+      assertRecordsFrom(2 * RECORDS_PER_SEGMENT);
+    }
+  }
+
+  private Cluster startCluster() throws Exception {
+    var builder =
+        new ClusterBuilder(directory)
+            .addControllers(1, Distribution.TOWLINE)
+            .addBrokers(1, Distribution.TOWLINE)
+            .addBrokers(1, Distribution.STOCK_4_4)
+            .disableBrokerTimeouts();
+    store = TieredClusters.useDirectoryStore(builder, directory, 2);
+    builder.setProperty("rlmm.config.remote.log.metadata.topic.num.partitions", "1");
+    cluster = builder.start();
+    return cluster;
+  }
+
+  private KafkaProducer<byte[], byte[]> createProducer() {
+    return new KafkaProducer<>(
+        Map.<String, Object>of("bootstrap.servers", cluster.getBootstrapServers()),
+        new ByteArraySerializer(),
+        new ByteArraySerializer());
   }
 
   /** Writes what a former leader's delayed requests would, and waits for that copy's withdrawal. */
