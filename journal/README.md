@@ -196,6 +196,7 @@ time at which it was written. [docs/](../docs) describes today's product.
 - [Independent test: producer state, retries, lost segments and racks](checks/producers-and-elections-0.4.0.md)
 - [Promise check of release 0.4.0](checks/promise-check-0.4.0.md)
 - [Promise check](checks/promise-check.md)
+- [Independent tests of release 0.4.0: limits, core, tools and clients](checks/release-0.4.0-retest.md)
 - [Independent test of the relay tree, idle polls and zone failures](checks/relays-0.4.0.md)
 - [Stored formats and input checks of release 0.4.0](checks/release-0.4.0.md)
 - [Independent test of share groups and streams groups](checks/share-and-streams-0.4.0.md)

@@ -6,7 +6,7 @@ The `leads-*.md` files have the verdicts on the other suspicions, and [changed-t
 |---|---|---|
 | U-13 | A live quorum leader was replaced once at 1.2 million partitions | [Not reproduced](../checks/leads-quorum.md); it loses nothing |
 | C-2 | The "Nul character" failure, and one failure of `./build verify` on 2 cores | [No cause found](../bugs/testing/C-002-nul-character.md) |
-| U-7 | Under stock 4.0.2 controllers and faults, DeleteTopics of an existing topic once got UNKNOWN_TOPIC_OR_PARTITION | Not traced; it may be a resend |
+| U-7 | Under stock 4.0.2 controllers and faults, DeleteTopics of an existing topic once got UNKNOWN_TOPIC_OR_PARTITION | [Not reproduced](../checks/release-0.4.0-retest.md); probably a resend |
 | D-48 | In random swaps with 0.2.0, leaders forgot deleted open transactions and refused their retries | Resembles the known issue; not traced |
 | T-72 | `DeletedProducers` may use 64 MB for each conversion thread outside the memory budget | By reading; not run |
 | R-62 | Once after a heal, a former leader's Metadata returned to its earlier leader epoch for 0.1 s | No client failed; not traced |
@@ -20,9 +20,16 @@ The `leads-*.md` files have the verdicts on the other suspicions, and [changed-t
 - `RandomFaultTest` failed twice at 07002760, at a load of over 300. One run timed out before each transactional id had been fenced. In the other, all brokers were stopped over 6 s, and a partition
   stayed offline with diverged logs, which matches R-8. The harness now [applies the remedy](../checks/chance-failures.md#randomfaulttest-under-load) there.
 - After a rollback, a stock controller did not end four reassignments. One all-stock control did not show that, although stock is known to do so after a new target ([check](../checks/relays-0.4.0.md)).
-- Three of a share consumer's acknowledgements got UNKNOWN_SERVER_ERROR in a run with kills and pauses. That was not traced.
 - A delegation-token case of `SecuredClusterTest` timed out once with an authorizer plug-in and a principal builder. That was not traced.
-- Under stock or 0.3.0 controllers, a broker without `Describe` on the cluster takes its read index from a Fetch that a deposed controller can answer. By reading, retention trusts that; it was not run.
 - A zone's partition at 300 brokers stalled producers with short timeouts for 12.5 s, and a zone's leaderships at 1,008 took 25 s to move ([runs](../measurements/release-0.4.0-at-scale.md)). Neither was traced.
 - `towline train` failed once on saturated cores, after an election. A broker once exited after a pause as its tester's shell ended, without a kept log.
 - Two outages in docs/known-issues.md have no bug id or expected-to-fail test: nothing expires by age after a start, and writes wait for many copies.
+
+## Since 0.4.0
+
+- Transactions stopped for over 2 minutes, once, when open and aborted ones had filled their half of `producer_state`. By reading, the refused ones time out and add aborted ranges, so the state can last until retention.
+- A broker's loss stopped an exactly-once group for 70 s, once, while the survivors held twice `group_state`. Every transactional offset commit counts as growth.
+- A KIP-848 consumer reported a revocation 6 s after another's assignment, 6 times in 270. That was not traced.
+- A follower below its stock leader's start offset never joins the ISR if brokers lack `Describe` on the topic, as on stock. `preflight` does not warn, and the log hides the denial.
+- By reading, a late InitializeShareGroupState after a deletion leaves state that fences a stock coordinator which creates that group again.
+- The fault harness has no Java client before 3.9, and no transactions beside stock brokers.

@@ -1,5 +1,5 @@
 """Cases for clusters of stock nodes, Towline nodes or both. Each returns (has_bug, description)."""
-import fcntl, traceback
+import contextlib, fcntl, traceback
 from harness import *
 from tiered import *
 from voters import *
@@ -298,6 +298,49 @@ def check_stock_leader_lists_outdated_end():
         wait_until(lambda: list_end_offset(1) == (0, 2), 20, "the end offset 2 on the successor")
         result = list_end_offset(2)
         return result == (0, 1), f"after the successor listed the end offset 2, broker 2 listed (error code, offset) {result}"
+
+
+@register_case
+def check_stock_leader_redelivers_accepted_record():
+    """An isolated former stock leader delivers a record that a share group has accepted through its successor. CONTROL=1 isolates Towline."""
+    with Cluster(RELEASE, [TOWLINE], [TOWLINE, TOWLINE if IS_CONTROL else RELEASE], properties=SHORT_SESSIONS, uses_proxies=True) as cluster, \
+            contextlib.ExitStack() as consumers:
+        def start_consumer():
+            process = subprocess.Popen([*cluster.java_command, "org.apache.kafka.tools.consumer.ConsoleShareConsumer", "--bootstrap-server", cluster.get_address(1),
+                                        "--topic", "jobs", "--group", "workers"], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+            consumers.callback(process.kill)
+            return process
+
+        def get_lag():
+            response = cluster.send_request(1, "DescribeShareGroupOffsets", 1, {"groups": [{"groupId": "workers", "topics": [{"topicName": "jobs", "partitions": [0]}]}]})
+            return response["groups"][0]["topics"][0]["partitions"][0]["lag"]
+
+        for topic in ("__consumer_offsets", "__share_group_state"):
+            cluster.create_topic(1, topic, [[1]] * 50, {"min.insync.replicas": 1})
+        cluster.create_topic(1, "jobs", [[2, 1]], {"min.insync.replicas": 1})
+        cluster.commit_batch(2, "jobs", ["first"])
+        topic_id = cluster.send_request(1, "Metadata", 12, {"topics": [{"name": "jobs", "topicId": "A" * 22}], "allowAutoTopicCreation": False,
+                                                            "includeTopicAuthorizedOperations": False})["topics"][0]["topicId"]
+        reset = {"groupId": "workers", "topics": [{"topicName": "jobs", "partitions": [{"partitionIndex": 0, "startOffset": 0}]}]}
+        wait_until(lambda: (response := cluster.send_request(1, "AlterShareGroupOffsets", 0, reset, 30000))["errorCode"] == 0
+                   and response["responses"][0]["partitions"][0]["errorCode"] == 0, 60, "the reset")
+        consumer = start_consumer()
+        wait_until(lambda: get_lag() == 0, 60, "the first acceptance")
+        # Stock unloads a partition without a session. The paused consumer's last fetch can acquire one more batch.
+        consumer.send_signal(signal.SIGSTOP)
+        cluster.commit_batch(2, "jobs", ["prefetched"])
+        time.sleep(2)
+        cluster.commit_batch(2, "jobs", ["second"])
+        cluster.frame_filter = lambda client_id, server_id, *_: 2 in (client_id, server_id)
+        cluster.wait_for_state(1, "jobs", leader=1)
+        wait_until(lambda: cluster.list_brokers(1) == {1}, 45, "the fencing of broker 2")
+        start_consumer()
+        wait_until(lambda: get_lag() == 0, 60, "the second acceptance")
+        response = cluster.send_request(2, "ShareFetch", 1, {
+            "groupId": "workers", "memberId": "A" * 21 + "Q", "shareSessionEpoch": 0, "maxWaitMs": 2000, "minBytes": 1, "maxBytes": 1 << 20, "maxRecords": 500, "batchSize": 500,
+            "forgottenTopicsData": [], "topics": [{"topicId": topic_id, "partitions": [{"partitionIndex": 0, "acknowledgementBatches": []}]}]}, 40000)
+        ranges = [row for topic in response["responses"] for partition in topic["partitions"] for row in partition["acquiredRecords"]]
+        return bool(ranges), f"the group has accepted every record, and broker 2 delivered {ranges}"
 
 
 @register_case

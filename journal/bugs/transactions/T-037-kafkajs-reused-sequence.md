@@ -14,6 +14,7 @@
 - **Three more cases were confirmed without a comparison.** Batches above 4 MiB are now hashed as they are decompressed. Other records with an earlier timestamp can be a delayed request,
   and a deleted or compacted batch cannot be compared. Appending those could store a retry twice, so they get UNKNOWN_SERVER_ERROR. In the second case a true retry fails too, but
   [later records are accepted](../migration/M-035-refused-retry-repeats.md).
-- **No fix is possible** if the new `send` has exactly the records of the failed one. It equals the retry, and its records are stored once.
+- **No fix is possible** if the new `send` has exactly the records of the failed one. It equals the retry, and its records are stored once. A later test of clients showed on real processes that a key then keeps another producer's value.
+  kafkajs renews the timestamps of a retry too, so they decide nothing. Expected to fail: `RestartedSequenceTest.storesANewSendOfKafkajsThatEqualsAFailedOne`.
 - **Test.** `RestartedSequenceTest`: `storesOtherRecordsOfKafkajsThatReuseItsLastSequence`, `refusesARetryWithFurtherRecords`, `refusesTheSequenceOfADeletedBatchOfKafkajs` and
   `comparesLargeBatchesOfKafkajs`; `TransactionalAppendTest.storesTheRepetitionOfAnAbortedBatchOfKafkajsButNoDelayedRetry`.

@@ -2,6 +2,7 @@ package io.towline.simulator.dataplane;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.broker.client.ClientProfile;
 import io.towline.broker.partition.PartitionReplica;
@@ -186,6 +187,19 @@ class RestartedSequenceTest {
     cluster.writeAndCommit(createBatch(0, 0, "old").putInt(RecordBatch.LEADER_EPOCH_INDEX, 0));
     assertThat(produce(createBatch(0, 1, "new").putInt(RecordBatch.LEADER_EPOCH_INDEX, 0)))
         .isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
+  }
+
+  // Expected to fail: journal/bugs/transactions/T-037-kafkajs-reused-sequence.md
+  @Test
+  void storesANewSendOfKafkajsThatEqualsAFailedOne() {
+    cluster.getBroker(1).client = ClientProfile.KAFKAJS;
+    cluster.writeAndCommit(createBatch(0, 0, "open"));
+    long laterOffset = cluster.writeAndCommit("closed");
+
+    long offset = cluster.writeAndCommit(createBatch(0, 6_000, "open"));
+
+    assertThatThrownBy(() -> assertThat(offset).isGreaterThan(laterOffset))
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test
