@@ -57,7 +57,9 @@ class DiskBacklogTest {
   void refusesWithAFinalErrorIfTheClientLosesRecordsInRetries() {
     leader.client = ClientProfile.KAFKAJS;
 
-    assertThat(produceToBoth("value", 12).join().responses().getFirst().partitionResponses())
+    ProduceResponse response = cluster.awaitResponse(produceToBoth("value", 12));
+
+    assertThat(response.responses().getFirst().partitionResponses())
         .allMatch(partition -> partition.errorCode() == ErrorCode.POLICY_VIOLATION.code());
   }
 
