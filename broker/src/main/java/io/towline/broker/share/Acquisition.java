@@ -15,6 +15,8 @@ final class Acquisition {
   private long remainingCount;
   private long remainingBytes;
   private boolean hasRecords;
+  private boolean allowsIsolation = true;
+  private boolean isIsolated;
 
   /** Unless {@code splitsBatches}, the last batch may exceed {@code maxCount}. */
   Acquisition(String memberId, long timeMs, int maxCount, int maxBytes, boolean splitsBatches) {
@@ -35,6 +37,20 @@ final class Acquisition {
 
   boolean hasRecords() {
     return hasRecords;
+  }
+
+  /** Excludes the records that need {@link DeliveryIsolation}. */
+  void forbidIsolation() {
+    allowsIsolation = false;
+  }
+
+  boolean allowsIsolation() {
+    return allowsIsolation;
+  }
+
+  /** Returns whether its records must remain the member's only ones. */
+  boolean isIsolated() {
+    return isIsolated;
   }
 
   boolean isFull() {
@@ -96,8 +112,9 @@ final class Acquisition {
     return splitsBatches || maxCount <= 0 ? maxCount : Long.MAX_VALUE;
   }
 
-  void addRecords(long count, boolean isSuspect) {
+  void addRecords(long count, boolean isSuspect, boolean needsIsolation) {
     hasRecords = true;
+    isIsolated |= needsIsolation;
     remainingCount = isSuspect ? 0 : remainingCount - count;
   }
 }

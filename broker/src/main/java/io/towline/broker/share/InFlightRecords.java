@@ -41,6 +41,9 @@ final class InFlightRecords {
     String memberId = "";
     long deadlineMs;
 
+    /** Whether an attempt may have ended without an acknowledgement, as at a consumer's crash. */
+    boolean wasAbandoned;
+
     /** The {@link StateBatch#deliveryState} of a complete range. */
     byte storedState;
 
@@ -71,6 +74,7 @@ final class InFlightRecords {
       for (Range range : splitRanges(batch.firstOffset(), batch.lastOffset())) {
         range.deliveryCount = batch.deliveryCount();
         range.storedState = batch.deliveryState();
+        range.wasAbandoned = true;
         switch (batch.deliveryState()) {
           case StateBatch.ACKNOWLEDGED, StateBatch.ARCHIVED -> setState(range, State.COMPLETE);
           case StateBatch.ARCHIVING -> addDeadLetter(range, null);
@@ -128,13 +132,35 @@ final class InFlightRecords {
       return -1;
     }
     if (countOffsets(State.AVAILABLE) > 0) {
-      return ranges.values().stream()
-          .filter(range -> range.state == State.AVAILABLE)
-          .findFirst()
-          .orElseThrow()
-          .firstOffset;
+      return getFirstAvailableRange().firstOffset;
     }
     return endOffset - startOffset < MAX_SPAN ? endOffset : -1;
+  }
+
+  /** Returns whether the lowest available record must be its member's only delivery. */
+  boolean needsIsolation() {
+    return countOffsets(State.AVAILABLE) > 0 && needsIsolation(getFirstAvailableRange());
+  }
+
+  private boolean needsIsolation(Range range) {
+    return range.wasAbandoned && isSuspect(range);
+  }
+
+  /** A record that has failed repeatedly may crash its consumer, so ever fewer share its fate. */
+  private boolean isSuspect(Range range) {
+    return range.deliveryCount >= Math.ceilDiv(policies.get().deliveryLimit(), 2);
+  }
+
+  private Range getFirstAvailableRange() {
+    return ranges.values().stream()
+        .filter(range -> range.state == State.AVAILABLE)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  boolean hasLocksOf(String memberId) {
+    return ranges.values().stream()
+        .anyMatch(range -> range.state == State.ACQUIRED && range.memberId.equals(memberId));
   }
 
   /** Locks available offsets of one batch, as far as {@code acquisition} has room. */
@@ -145,9 +171,11 @@ final class InFlightRecords {
       if (range.state != State.AVAILABLE) {
         continue;
       }
-      // A record that has failed repeatedly may crash its consumer, so ever fewer share its fate.
-      boolean isSuspect =
-          range.deliveryCount >= Math.max(2, Math.ceilDiv(policy.deliveryLimit(), 2));
+      boolean isSuspect = isSuspect(range);
+      boolean needsIsolation = needsIsolation(range);
+      if (needsIsolation && !acquisition.allowsIsolation()) {
+        return;
+      }
       long maxCount = acquisition.getMaxCount(policy.maxLockCount() - countLocks(), isSuspect);
       if (isSuspect) {
         maxCount =
@@ -167,7 +195,7 @@ final class InFlightRecords {
       range.deliveryCount++;
       range.memberId = acquisition.getMemberId();
       range.deadlineMs = acquisition.getTimeMs() + policy.lockDurationMs();
-      acquisition.addRecords(range.countOffsets(), isSuspect);
+      acquisition.addRecords(range.countOffsets(), isSuspect, needsIsolation);
       boolean extendsLast =
           !acquired.isEmpty()
               && acquired.getLast().lastOffset() + 1 == range.firstOffset
@@ -279,7 +307,10 @@ final class InFlightRecords {
     ranges.values().stream()
         .filter(range -> range.state == State.ACQUIRED && isReleased.test(range))
         .toList()
-        .forEach(this::releaseRange);
+        .forEach(range -> {
+          range.wasAbandoned = true;
+          releaseRange(range);
+        });
     removeCompletePrefix();
   }
 
@@ -344,6 +375,7 @@ final class InFlightRecords {
     if (previous != null
         && previous.state == State.ACQUIRED
         && previous.memberId.equals(range.memberId)
+        && previous.wasAbandoned == range.wasAbandoned
         && previous.deadlineMs == range.deadlineMs
         && previous.deliveryCount == range.deliveryCount) {
       previous.lastOffset = range.lastOffset;
@@ -382,6 +414,7 @@ final class InFlightRecords {
       tail.state = head.state;
       tail.deliveryCount = head.deliveryCount;
       tail.storedState = head.storedState;
+      tail.wasAbandoned = head.wasAbandoned;
       tail.memberId = head.memberId;
       tail.deadlineMs = head.deadlineMs;
       head.lastOffset = offset - 1;

@@ -183,11 +183,17 @@ final class PendingShareFetch {
       return;
     }
     long nowMs = context.scheduler.getNowMs();
-    long waitEndMs = startMs + request.maxWaitMs();
+    DeliveryIsolation.Selection selection = session.isolation.selectPartitions(context, partitions);
+    long waitEndMs =
+        startMs
+            + (selection.isDeferred()
+                ? Math.min(
+                    request.maxWaitMs(), DeliveryIsolation.computeRetryDelayMs(arrivalSequence))
+                : request.maxWaitMs());
     long preparationEndMs = startMs + Math.max(request.maxWaitMs(), PREPARATION_TIMEOUT_MS);
     boolean hadPins = unpinPartitions();
     var check = new Check();
-    partitions.forEach(check::visitPartition);
+    selection.partitions().forEach(check::visitPartition);
     List<SharePartition> ready = check.ready;
     boolean isPreparing = check.awaitsFirst && nowMs < preparationEndMs;
     boolean isGathering = check.awaitsOthers && nowMs < gatherEndMs;
@@ -202,8 +208,10 @@ final class PendingShareFetch {
     }
     // A redirect also waits for the round trips, or one moved partition would starve the others.
     boolean isOver = !isPreparing && (isRedirected || nowMs >= waitEndMs);
-    if ((isOver || (!isPreparing && (check.isPartial || hasMinBytes(ready))))
-        && (acquireRecords(ready, nowMs) || isOver)) {
+    if ((isOver
+            || (!isPreparing
+                && (check.isPartial || selection.allowsIsolation() || hasMinBytes(ready))))
+        && (acquireRecords(ready, selection.allowsIsolation(), nowMs) || isOver)) {
       check.unavailable.forEach(partition ->
           results.setFetchError(
               partition.id,
@@ -271,7 +279,7 @@ final class PendingShareFetch {
                 >= minBytes);
   }
 
-  private boolean acquireRecords(List<SharePartition> ready, long nowMs) {
+  private boolean acquireRecords(List<SharePartition> ready, boolean allowsIsolation, long nowMs) {
     if (ready.isEmpty()) {
       return false;
     }
@@ -282,11 +290,17 @@ final class PendingShareFetch {
             request.maxRecords(),
             maxBytesSource.getAsInt(),
             request.shareAcquireMode() == ShareFetchRequest.RECORD_LIMIT_MODE);
+    if (!allowsIsolation) {
+      acquisition.forbidIsolation();
+    }
     for (SharePartition partition : ready) {
       if (!acquisition.isFull()) {
         SharePartition.Delivery delivery = partition.acquireRecords(acquisition);
         if (!delivery.acquired().isEmpty()) {
           results.setDelivery(partition.id, delivery);
+          if (acquisition.isIsolated()) {
+            session.isolation.recordDelivery(partition);
+          }
         }
       }
     }

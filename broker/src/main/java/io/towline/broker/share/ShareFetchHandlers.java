@@ -108,6 +108,7 @@ final class ShareFetchHandlers {
       return;
     }
     long arrivalSequence = context.takeSequence();
+    session.isolation.recordFetch(context.scheduler.getNowMs());
     int nextEpoch = session.epoch;
     var results = new PartitionResults(context.replicas, exchange.listenerName());
     Runnable responder =

@@ -170,6 +170,15 @@ final class SharePartition implements StateSync.Listener, ReplicaWatcher {
     return sync.isConfirmedAfter(sequence) ? Readiness.READY : Readiness.PREPARING;
   }
 
+  /** Returns whether the next records need {@link DeliveryIsolation}. */
+  boolean needsIsolation() {
+    return !isClosed && !sync.isFailing() && records != null && records.needsIsolation();
+  }
+
+  boolean hasLocksOf(String memberId) {
+    return !isClosed && records != null && records.hasLocksOf(memberId);
+  }
+
   ReadAheadBuffer getBuffer() {
     return buffer;
   }

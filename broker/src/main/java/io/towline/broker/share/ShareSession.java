@@ -21,6 +21,8 @@ final class ShareSession {
 
   @Nullable PendingShareFetch pendingFetch;
 
+  final DeliveryIsolation isolation = new DeliveryIsolation(this);
+
   /** The epoch of the next request. */
   int epoch;
 

@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.TreeSet;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class InFlightRecordsTest {
   private static final int LOCK_DURATION_MS = 1_000;
@@ -100,8 +102,13 @@ class InFlightRecordsTest {
     assertThatThrownBy(() -> acknowledge("first", 1, 1, RENEW)).hasMessageContaining("not enabled");
   }
 
-  @Test
-  void archivesOnlyTheRecordThatKeepsCrashingItsConsumer() {
+  /** T-465: with a limit of 2, no record became a suspect. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 5})
+  void archivesOnlyTheRecordThatKeepsCrashingItsConsumer(int deliveryLimit) {
+    policy =
+        new SharePolicy(
+            LOCK_DURATION_MS, deliveryLimit, MAX_LOCK_COUNT, false, true, "earliest", "", false);
     var acceptedOffsets = new TreeSet<Long>();
     for (int round = 0; round < 100 && records.getStartOffset() < 16; round++) {
       List<AcquiredRecords> acquired = acquire("member", 0, 15, 500, false);
