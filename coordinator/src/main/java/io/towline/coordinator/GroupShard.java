@@ -294,6 +294,7 @@ public final class GroupShard implements Shard {
   @Override
   public long estimateBytes() {
     return offsets.getSizeBytes()
+        + regainedPartitions.estimateBytes()
         + groups.entrySet().stream()
             .mapToLong(entry ->
                 GroupMemory.estimateGroupBytes(entry.getKey()) + entry.getValue().estimateBytes())

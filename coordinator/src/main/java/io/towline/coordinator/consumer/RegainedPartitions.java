@@ -7,7 +7,9 @@ import io.towline.metadata.Topic;
 import io.towline.protocol.message.group.ConsumerGroupHeartbeatRequest;
 import io.towline.protocol.message.group.OffsetCommitRequest;
 import io.towline.protocol.message.group.OffsetFetchRequest;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -27,8 +29,10 @@ import org.jspecify.annotations.Nullable;
  * application that sets its own positions never fetches.
  */
 public final class RegainedPartitions {
-  /** A client rejoins directly after its refused heartbeat. */
+  /** A client rejoins directly after its refused heartbeat, so only a mass expiry exceeds this. */
   private static final int MAX_EXPIRED_COUNT = 1_024;
+
+  private static final int OVERFLOW_BIT_COUNT = 1 << 20;
 
   private record Refusal(
       ConsumerGroup group, ConsumerMember member, Set<PartitionKey> partitions) {}
@@ -38,6 +42,12 @@ public final class RegainedPartitions {
    * collision only marks the partitions of a new member.
    */
   private final IntLinkedOpenHashSet expiredHashes = new IntLinkedOpenHashSet();
+
+  /**
+   * A Bloom filter of the hashes that {@code expiredHashes} has dropped. It forgets none, and a
+   * false positive is like a collision.
+   */
+  private final BitSet overflowFilter = new BitSet(0);
 
   /** By the id of a producer with an open transaction, which repeats a request after a timeout. */
   private final Map<Long, Refusal> refusals = new HashMap<>();
@@ -49,7 +59,7 @@ public final class RegainedPartitions {
             && consumer.members.find(request.memberId(), null) != null)) {
       expiredHashes.addAndMoveToLast(computeHash(request));
       if (expiredHashes.size() > MAX_EXPIRED_COUNT) {
-        expiredHashes.removeFirstInt();
+        overflowFilter.set(computeBitIndex(expiredHashes.removeFirstInt()));
       }
     }
   }
@@ -57,7 +67,11 @@ public final class RegainedPartitions {
   /** Marks the partitions of the sender of {@code request} if it had expired. */
   public void markIfRejoined(ConsumerGroup group, ConsumerGroupHeartbeatRequest request) {
     ConsumerMember member = group.members.find(request.memberId(), null);
-    if (member != null && expiredHashes.remove(computeHash(request))) {
+    int hash = computeHash(request);
+    if (member != null
+        && (expiredHashes.remove(hash)
+            || (request.memberEpoch() == ConsumerGroupHeartbeatRequest.JOIN_EPOCH
+                && overflowFilter.get(computeBitIndex(hash))))) {
       member.assignment.markAllRegained();
       group.writer.saveAssignment(member);
     }
@@ -108,6 +122,10 @@ public final class RegainedPartitions {
     }
   }
 
+  public long estimateBytes() {
+    return overflowFilter.size() / Byte.SIZE;
+  }
+
   /** A member that omits its id is known by its client id and host, and names its partitions. */
   private static List<ConsumerMember> findSenders(
       ConsumerGroup group, OffsetFetchRequest.Group request, GroupClient client) {
@@ -147,6 +165,10 @@ public final class RegainedPartitions {
         }
       });
     }
+  }
+
+  private static int computeBitIndex(int hash) {
+    return Math.floorMod(HashCommon.mix(hash), OVERFLOW_BIT_COUNT);
   }
 
   private static int computeHash(ConsumerGroupHeartbeatRequest request) {
