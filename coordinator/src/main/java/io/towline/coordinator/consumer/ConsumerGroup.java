@@ -416,10 +416,10 @@ public final class ConsumerGroup implements Group {
     if (topics.computeMetadataHash() != metadataHash) {
       saveEpoch();
     }
-    topics.assignTargets(writer::saveTarget);
     nextAssignmentMs =
         context.getNowMs()
             + (isEmpty() ? 0 : context.getGroupConfig(groupId, "consumer.assignment.interval.ms"));
+    topics.assignTargets(writer::saveTarget);
     targetEpoch = epoch;
     saveTargetEpoch();
   }

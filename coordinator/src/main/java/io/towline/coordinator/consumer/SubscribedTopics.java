@@ -8,14 +8,17 @@ import io.towline.coordinator.shard.ShardContext;
 import io.towline.metadata.PartitionKey;
 import io.towline.metadata.Topic;
 import io.towline.protocol.Uuid;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -53,6 +56,9 @@ final class SubscribedTopics {
    * any.
    */
   boolean removeUnsubscribed(ConsumerMember member) {
+    if (member.target.isEmpty()) {
+      return false;
+    }
     Set<Uuid> topicIds =
         streamTopics(member)
             .map(context.getMetadata()::getTopic)
@@ -62,7 +68,10 @@ final class SubscribedTopics {
     return member.target.removeIf(partition -> !topicIds.contains(partition.topicId()));
   }
 
-  /** Sets the target of every member, and passes those whose target has changed. */
+  /**
+   * Sets the target of every member, and passes those whose target has changed. At the memory
+   * limit, it throws and changes none.
+   */
   void assignTargets(Consumer<ConsumerMember> changeListener) {
     // Static members sort by instance id, so that a restart leaves their ranges as they are.
     List<ConsumerMember> ordered =
@@ -71,23 +80,11 @@ final class SubscribedTopics {
                 Comparator.comparing(member ->
                     Objects.requireNonNullElse(member.description.instanceId(), member.id)))
             .toList();
-    var subscribers = new TreeMap<String, List<Integer>>();
-    for (int index = 0; index < ordered.size(); index++) {
-      for (String name : streamTopics(ordered.get(index)).distinct().toList()) {
-        subscribers.computeIfAbsent(name, _ -> new ArrayList<>()).add(index);
-      }
-    }
-    var topics = new ArrayList<TargetAssignments.Subscribers>();
-    subscribers.forEach((name, memberIndexes) -> {
-      Topic topic = context.getMetadata().getTopic(name);
-      if (topic != null) {
-        topics.add(
-            new TargetAssignments.Subscribers(topic.id(), topic.partitionCount(), memberIndexes));
-      }
-    });
     List<SortedSet<PartitionKey>> targets =
         TargetAssignments.computeTargets(
-            selectAssignor(), topics, ordered.stream().map(member -> member.target).toList());
+            selectAssignor(),
+            findSubscribers(ordered),
+            ordered.stream().map(member -> member.target).toList());
     for (int index = 0; index < ordered.size(); index++) {
       ConsumerMember member = ordered.get(index);
       if (!member.target.equals(targets.get(index))) {
@@ -95,6 +92,47 @@ final class SubscribedTopics {
         changeListener.accept(member);
       }
     }
+  }
+
+  /**
+   * Visits the topics of each pattern once, whatever the number of its members. Topics with equal
+   * subscribers share one set.
+   */
+  private List<TargetAssignments.Subscribers> findSubscribers(List<ConsumerMember> ordered) {
+    var indexesByName = new HashMap<String, IntList>();
+    var indexesByRegex = new HashMap<String, BitSet>();
+    for (int index = 0; index < ordered.size(); index++) {
+      ConsumerMember member = ordered.get(index);
+      for (String name : member.description.subscribedTopicNames()) {
+        indexesByName.computeIfAbsent(name, _ -> new IntArrayList(1)).add(index);
+      }
+      indexesByRegex.computeIfAbsent(member.getRegex(), _ -> new BitSet()).set(index);
+    }
+    var regexIndexesByName = new HashMap<String, List<BitSet>>();
+    indexesByRegex.forEach((regex, indexes) -> {
+      for (String name : regexes.getTopics(regex)) {
+        regexIndexesByName.computeIfAbsent(name, _ -> new ArrayList<>(1)).add(indexes);
+      }
+    });
+    var distinctSets = new HashMap<BitSet, BitSet>();
+    var topics = new ArrayList<TargetAssignments.Subscribers>();
+    for (String name : getNames()) {
+      Topic topic = context.getMetadata().getTopic(name);
+      var indexes = new BitSet();
+      indexesByName.getOrDefault(name, IntList.of()).intStream().forEach(indexes::set);
+      regexIndexesByName.getOrDefault(name, List.of()).forEach(indexes::or);
+      if (topic != null && !indexes.isEmpty()) {
+        BitSet shared =
+            distinctSets.computeIfAbsent(
+                indexes,
+                added -> {
+                  context.getMemory().reserveGrowth(added.size() / Byte.SIZE);
+                  return added;
+                });
+        topics.add(new TargetAssignments.Subscribers(topic.id(), topic.partitionCount(), shared));
+      }
+    }
+    return topics;
   }
 
   /** Returns the assignor that most members ask for, and otherwise the broker's first. */
@@ -129,8 +167,14 @@ final class SubscribedTopics {
   SortedSet<String> getNames() {
     if (names == null) {
       names =
-          members.getAll().stream()
-              .flatMap(this::streamTopics)
+          Stream.concat(
+                  members.getAll().stream()
+                      .map(member -> member.description.subscribedTopicNames()),
+                  members.getAll().stream()
+                      .map(ConsumerMember::getRegex)
+                      .distinct()
+                      .map(regexes::getTopics))
+              .flatMap(List::stream)
               .collect(Collectors.toCollection(TreeSet::new));
     }
     return names;

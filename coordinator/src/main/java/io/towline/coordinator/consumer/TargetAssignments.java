@@ -3,6 +3,7 @@ package io.towline.coordinator.consumer;
 import io.towline.coordinator.shard.Assignor;
 import io.towline.metadata.PartitionKey;
 import io.towline.protocol.Uuid;
+import java.util.BitSet;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -13,9 +14,9 @@ final class TargetAssignments {
   /**
    * A topic and its subscribers.
    *
-   * @param memberIndexes the subscribers' positions in the list of assignments, ascending
+   * @param memberIndexes the subscribers' positions in the list of assignments
    */
-  record Subscribers(Uuid topicId, int partitionCount, List<Integer> memberIndexes) {}
+  record Subscribers(Uuid topicId, int partitionCount, BitSet memberIndexes) {}
 
   private TargetAssignments() {}
 
@@ -33,8 +34,10 @@ final class TargetAssignments {
 
   private static void assignRanges(Subscribers topic, List<SortedSet<PartitionKey>> result) {
     int partition = 0;
-    int remainingCount = topic.memberIndexes.size();
-    for (int memberIndex : topic.memberIndexes) {
+    int remainingCount = topic.memberIndexes.cardinality();
+    for (int memberIndex = topic.memberIndexes.nextSetBit(0);
+        partition < topic.partitionCount;
+        memberIndex = topic.memberIndexes.nextSetBit(memberIndex + 1)) {
       int end = partition + Math.ceilDiv(topic.partitionCount - partition, remainingCount--);
       while (partition < end) {
         result.get(memberIndex).add(new PartitionKey(topic.topicId, partition++));

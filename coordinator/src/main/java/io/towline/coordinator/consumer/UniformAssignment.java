@@ -2,16 +2,15 @@ package io.towline.coordinator.consumer;
 
 import io.towline.metadata.PartitionKey;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
 
 /**
  * One run of the uniform assignor. Members keep what they may, the rest goes to the least loaded
@@ -20,7 +19,9 @@ import java.util.stream.Collectors;
 final class UniformAssignment {
   /** The partitions of all topics that have the same subscribers, by owner. */
   private record Pool(
-      Map<Integer, List<PartitionKey>> partitionsByMember, List<PartitionKey> unassigned) {}
+      BitSet memberIndexes,
+      Map<Integer, List<PartitionKey>> partitionsByMember,
+      List<PartitionKey> unassigned) {}
 
   private final List<SortedSet<PartitionKey>> result;
   private final int[] loads;
@@ -57,20 +58,16 @@ final class UniformAssignment {
         previousOwners.put(partition, member);
       }
     }
-    var pools = new LinkedHashMap<List<Integer>, Pool>();
+    var pools = new LinkedHashMap<BitSet, Pool>();
     for (TargetAssignments.Subscribers topic : topics) {
       Pool pool =
           pools.computeIfAbsent(
               topic.memberIndexes(),
-              members ->
-                  new Pool(
-                      members.stream()
-                          .collect(Collectors.toMap(member -> member, _ -> new ArrayList<>())),
-                      new ArrayList<>()));
+              members -> new Pool(members, new HashMap<>(), new ArrayList<>()));
       for (int index = 0; index < topic.partitionCount(); index++) {
         var partition = new PartitionKey(topic.topicId(), index);
         int owner = previousOwners.getOrDefault(partition, -1);
-        if (pool.partitionsByMember.containsKey(owner)) {
+        if (owner >= 0 && pool.memberIndexes.get(owner)) {
           getPartitions(pool, owner).add(partition);
           loads[owner]++;
         } else {
@@ -83,8 +80,7 @@ final class UniformAssignment {
 
   /** Returns whether any load changed. */
   private boolean balancePool(Pool pool) {
-    var subscribers = new TreeSet<>(byLoad);
-    subscribers.addAll(pool.partitionsByMember.keySet());
+    SortedSet<Integer> subscribers = selectCandidates(pool);
     boolean hasMoved = !pool.unassigned.isEmpty();
     pool.unassigned.forEach(partition -> giveToLeastLoaded(pool, subscribers, partition));
     pool.unassigned.clear();
@@ -98,7 +94,31 @@ final class UniformAssignment {
         hasMoved = true;
       }
     }
+    pool.partitionsByMember.values().removeIf(List::isEmpty);
     return hasMoved;
+  }
+
+  /** Returns the owners, and as many of the least loaded subscribers as there are partitions. */
+  private SortedSet<Integer> selectCandidates(Pool pool) {
+    int partitionCount =
+        pool.unassigned.size()
+            + pool.partitionsByMember.values().stream().mapToInt(List::size).sum();
+    var candidates = new TreeSet<>(byLoad);
+    int maxLoad = Integer.MAX_VALUE;
+    for (int member = pool.memberIndexes.nextSetBit(0);
+        member >= 0;
+        member = pool.memberIndexes.nextSetBit(member + 1)) {
+      if (loads[member] < maxLoad) {
+        candidates.add(member);
+        // One more keeps the set from being empty.
+        if (candidates.size() > partitionCount + 1) {
+          candidates.removeLast();
+          maxLoad = loads[candidates.last()];
+        }
+      }
+    }
+    candidates.addAll(pool.partitionsByMember.keySet());
+    return candidates;
   }
 
   private void giveToLeastLoaded(
@@ -110,6 +130,6 @@ final class UniformAssignment {
   }
 
   private static List<PartitionKey> getPartitions(Pool pool, int member) {
-    return Objects.requireNonNull(pool.partitionsByMember.get(member));
+    return pool.partitionsByMember.computeIfAbsent(member, _ -> new ArrayList<>());
   }
 }

@@ -6,6 +6,7 @@ import io.towline.coordinator.shard.Assignor;
 import io.towline.metadata.PartitionKey;
 import io.towline.protocol.Uuid;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -47,9 +48,7 @@ class AssignorTest {
           IntStream.range(0, 5)
               .mapToObj(topic ->
                   new TargetAssignments.Subscribers(
-                      new Uuid(1, topic),
-                      1 + random.nextInt(20),
-                      random.ints(3, 0, 6).distinct().sorted().boxed().toList()))
+                      new Uuid(1, topic), 1 + random.nextInt(20), toBitSet(random.ints(3, 0, 6))))
               .toList();
       List<SortedSet<PartitionKey>> result =
           TargetAssignments.computeTargets(Assignor.UNIFORM, topics, previous);
@@ -58,12 +57,12 @@ class AssignorTest {
       for (TargetAssignments.Subscribers topic : topics) {
         int minLoad =
             topic.memberIndexes().stream()
-                .mapToInt(member -> result.get(member).size())
+                .map(member -> result.get(member).size())
                 .min()
                 .orElseThrow();
         for (int index = 0; index < topic.partitionCount(); index++) {
           var partition = new PartitionKey(topic.topicId(), index);
-          assertThat(topic.memberIndexes())
+          assertThat(topic.memberIndexes().stream().boxed())
               .map(result::get)
               .filteredOn(owned -> owned.contains(partition))
               .singleElement()
@@ -79,10 +78,12 @@ class AssignorTest {
     return IntStream.range(0, topicCount)
         .mapToObj(topic ->
             new TargetAssignments.Subscribers(
-                new Uuid(1, topic),
-                partitionCount,
-                IntStream.range(0, memberCount).boxed().toList()))
+                new Uuid(1, topic), partitionCount, toBitSet(IntStream.range(0, memberCount))))
         .toList();
+  }
+
+  private static BitSet toBitSet(IntStream indexes) {
+    return indexes.collect(BitSet::new, BitSet::set, BitSet::or);
   }
 
   private static List<SortedSet<PartitionKey>> createEmpty(int memberCount) {
