@@ -8,6 +8,8 @@ import io.towline.coordinator.consumer.ConsumerGroupLoader;
 import io.towline.coordinator.consumer.ConsumerHeartbeatOrder;
 import io.towline.coordinator.consumer.ConsumerHeartbeats;
 import io.towline.coordinator.consumer.RegainedPartitions;
+import io.towline.coordinator.record.ClassicGroupValue;
+import io.towline.coordinator.record.ConsumerProtocol;
 import io.towline.coordinator.record.LatestRecords;
 import io.towline.coordinator.record.RecordType;
 import io.towline.coordinator.shard.Group;
@@ -86,7 +88,15 @@ public final class ConsumerGroups {
     if (group != null) {
       group.delete();
     }
-    var classic = new ClassicGroup(context, request.groupId());
+    // Offsets keep aging from the replaced group's last change, even if no member ever joins.
+    var classic =
+        group == null
+            ? new ClassicGroup(context, request.groupId())
+            : new ClassicGroup(
+                context,
+                request.groupId(),
+                new ClassicGroupValue(
+                    ConsumerProtocol.TYPE, 0, null, null, group.getRetentionStartMs(0), List.of()));
     groups.put(request.groupId(), classic);
     classic.persistGroup();
     return classic.join(request, client);
