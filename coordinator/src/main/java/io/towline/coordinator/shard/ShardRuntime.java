@@ -435,10 +435,22 @@ final class ShardRuntime<S extends Shard> implements ShardHost {
     if (!isClosed && deadlineMs == armedDeadlineMs) {
       armedDeadlineMs = Long.MAX_VALUE;
       updateMode();
-      if (!isReadOnly) {
-        context.getTimers().runExpired();
+      Runnable sessionExpiry = isReadOnly ? null : context.getTimers().runExpired();
+      if (sessionExpiry != null) {
+        expireSessionsIfConfirmed(sessionExpiry);
       }
       flushBatch();
     }
+  }
+
+  /** A coordinator that is cut off gets no heartbeats, which says nothing about its members. */
+  private void expireSessionsIfConfirmed(Runnable sessionExpiry) {
+    confirmLeadership(isConfirmed -> {
+      recordConfirmation(isConfirmed);
+      updateMode();
+      if (!isClosed && !isReadOnly) {
+        sessionExpiry.run();
+      }
+    });
   }
 }

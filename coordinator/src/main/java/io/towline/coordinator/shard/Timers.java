@@ -1,8 +1,10 @@
 package io.towline.coordinator.shard;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.TreeSet;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Deadlines that fire in a deterministic order. */
 public final class Timers {
@@ -12,6 +14,9 @@ public final class Timers {
     private final boolean isSession;
     private long deadlineMs;
     private long sequence = -1;
+
+    /** Whether {@link #runExpired} has returned it, and it has not changed since. */
+    private boolean isDue;
 
     private Timer(Runnable task, boolean isSession) {
       this.isSession = isSession;
@@ -28,6 +33,7 @@ public final class Timers {
 
     public void cancel() {
       scheduled.remove(this);
+      isDue = false;
     }
   }
 
@@ -62,15 +68,36 @@ public final class Timers {
     return scheduled.isEmpty() ? Long.MAX_VALUE : scheduled.first().deadlineMs;
   }
 
-  public void runExpired() {
+  /**
+   * Runs the expired timers other than sessions.
+   *
+   * @return a task that ends the expired sessions, unless they are renewed or extended before it
+   *     runs; or null if there are none
+   */
+  public @Nullable Runnable runExpired() {
     long nowMs = clock.getAsLong();
+    var sessions = new ArrayList<Timer>();
     while (getNextDeadlineMs() <= nowMs) {
       Timer timer = scheduled.removeFirst();
-      if (timer.isSession && nowMs < minSessionEndMs) {
-        timer.restart(minSessionEndMs - nowMs);
+      if (timer.isSession) {
+        timer.isDue = true;
+        sessions.add(timer);
       } else {
         timer.task.run();
       }
+    }
+    return sessions.isEmpty() ? null : () -> sessions.forEach(timer -> endSession(timer, nowMs));
+  }
+
+  private void endSession(Timer timer, long expiryMs) {
+    if (!timer.isDue || timer.deadlineMs > expiryMs) {
+      return;
+    }
+    timer.isDue = false;
+    if (expiryMs < minSessionEndMs) {
+      timer.restart(minSessionEndMs - clock.getAsLong());
+    } else {
+      timer.task.run();
     }
   }
 }
