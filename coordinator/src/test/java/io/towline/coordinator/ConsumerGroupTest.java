@@ -8,15 +8,19 @@ import static io.towline.coordinator.CoordinatorHarness.getError;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
 import io.towline.coordinator.shard.GroupClient;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.group.ConsumerGroupDescribeResponse;
 import io.towline.protocol.message.group.ConsumerGroupHeartbeatRequest;
 import io.towline.protocol.message.group.ConsumerGroupHeartbeatResponse;
+import io.towline.protocol.message.group.JoinGroupRequest;
+import io.towline.protocol.message.group.JoinGroupRequestBuilder;
 import io.towline.protocol.message.group.OffsetCommitRequest;
 import io.towline.protocol.message.group.OffsetFetchRequest;
 import io.towline.protocol.message.group.TopicPartitions;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -440,6 +444,136 @@ class ConsumerGroupTest {
     member.regex = "unrelated";
 
     assertThat(member.sendHeartbeat().getPartitions()).isEmpty();
+  }
+
+  /** T-460: the coordinator forgot all but the last 1,024 refused members. */
+  @Test
+  void refusesATransactionOfAMemberThatExpiredWithThousandsOfOthers() {
+    Member member = expireMember();
+    for (int index = 0; index < 3_000; index++) {
+      Member other = new Member("other-" + index);
+      other.epoch = 1;
+      assertThat(getError(other.send())).isEqualTo(ErrorCode.UNKNOWN_MEMBER_ID);
+    }
+
+    assertThat(member.sendHeartbeat().commitInTransaction(TOPIC, 5))
+        .isEqualTo(ErrorCode.STALE_MEMBER_EPOCH);
+    harness.writeMarker(1, false);
+    assertThat(member.fetchOffsets().sendHeartbeat().commitInTransaction(TOPIC, 5))
+        .isEqualTo(ErrorCode.NONE);
+  }
+
+  /** T-461: the computation allocated an object for each pair of member and topic. */
+  @ParameterizedTest
+  @ValueSource(strings = {"uniform", "range"})
+  void assignsTheTopicsOfAPatternWithoutMemoryForEachPairOfMemberAndTopic(String assignor) {
+    int count = 2_000;
+    harness = new CoordinatorHarness("group.consumer.assignment.interval.ms=1000");
+    List<Member> members =
+        IntStream.range(0, count).mapToObj(index -> new Member("member-" + index)).toList();
+    for (Member member : members) {
+      member.regex = "raw-.*";
+      member.assignor = assignor;
+      member.sendHeartbeat();
+    }
+    IntStream.range(0, count)
+        .forEach(index -> harness.createTopic("raw-" + index, new Uuid(2, index), 1));
+    harness.advance(5_000);
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+    members.getFirst().sendHeartbeat();
+    harness.advance(1_000);
+    members.getFirst().sendHeartbeat();
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes)
+        .isLessThan(10L * count * count);
+    assertThat(
+            describeGroup().members().stream()
+                .flatMap(member -> member.targetAssignment().topicPartitions().stream()))
+        .hasSize(count);
+  }
+
+  /** T-462: the classic group that replaced it aged the offsets from their commit. */
+  @Test
+  void keepsTheRetentionOfAnEmptyGroupThatAClassicJoinReplaces() {
+    harness =
+        new CoordinatorHarness(
+            "offsets.retention.minutes=1",
+            "offsets.retention.check.interval.ms=1000",
+            "group.consumer.session.timeout.ms=600000");
+    Member member = new Member("member").sendHeartbeat();
+    assertThat(harness.commit(member.id, member.epoch, 0, 5)).isCompleted();
+    harness.advance(80_000);
+    member.epoch = -1;
+    member.sendHeartbeat();
+
+    var request =
+        new JoinGroupRequestBuilder()
+            .setGroupId(GROUP)
+            .setSessionTimeoutMs(45_000)
+            .setProtocolType("consumer")
+            .setProtocols(List.of(new JoinGroupRequest.Protocol("range", new byte[0])))
+            .build();
+    assertThat(
+            harness
+                .runDeferred(shard ->
+                    shard.getConsumerGroups().join(request, CoordinatorHarness.createClient(9)))
+                .resultNow()
+                .errorCode())
+        .isEqualTo(ErrorCode.MEMBER_ID_REQUIRED.code());
+
+    harness.advance(25_000);
+    harness.failOver();
+    harness.advance(25_000);
+    assertThat(harness.fetchOffset()).isCompletedWithValue(5L);
+    harness.advance(15_000);
+    assertThat(harness.fetchOffset()).isCompletedWithValue(-1L);
+  }
+
+  /** T-463: only a waiting response made the coordinator notice that it was cut off. */
+  @Test
+  void expiresASessionOnlyWhileTheLeadershipIsConfirmed() {
+    Member member = new Member("member").sendHeartbeat();
+    harness.isDeposed = true;
+    harness.advance(100_000);
+    harness.isDeposed = false;
+    harness.advance(5_000);
+
+    assertThat(getError(member.send())).isEqualTo(ErrorCode.NONE);
+    harness.advance(45_000);
+    assertThat(getError(member.send())).isEqualTo(ErrorCode.UNKNOWN_MEMBER_ID);
+  }
+
+  @Test
+  void keepsASessionThatIsRenewedWhileItsExpiryAwaitsTheConfirmation() {
+    Member member = new Member("member").sendHeartbeat();
+    harness.holdAppends();
+    harness.advance(45_000);
+    var response = member.send();
+    harness.releaseAppends(ErrorCode.NONE);
+
+    assertThat(getError(response)).isEqualTo(ErrorCode.NONE);
+    assertThat(getError(member.send())).isEqualTo(ErrorCode.NONE);
+  }
+
+  /** T-464: the second lost response replaced the only earlier epoch that was accepted. */
+  @Test
+  void acceptsAMemberThatHasMissedSeveralResponses() {
+    Member member = new Member("member").sendHeartbeat();
+    for (int index = 0; index < 3; index++) {
+      Member other = new Member("other-" + index);
+      other.regex = "unrelated";
+      other.sendHeartbeat();
+      assertThat(getError(member.send())).isEqualTo(ErrorCode.NONE);
+    }
+    Member second = new Member("second").sendHeartbeat();
+    assertThat(getError(member.send())).isEqualTo(ErrorCode.NONE);
+    harness.failOver();
+
+    assertThat(getError(member.send())).isEqualTo(ErrorCode.NONE);
+    assertThat(second.sendHeartbeat().getPartitions()).isEmpty();
+    assertThat(member.sendHeartbeat().getPartitions()).containsExactly(0, 1, 2);
   }
 
   /** Another member takes partition 5 from {@code owner}, commits it and leaves. */

@@ -101,6 +101,7 @@ public final class ConsumerHeartbeats {
               .formatted(request.memberEpoch(), member.assignment.getEpoch()));
     }
     member.hasSentHeartbeat = true;
+    member.assignment.memberEpochs.recordHeartbeat(request.memberEpoch());
     MemberValue description = mergeDescription(member.description, request, client);
     // A join has reserved its memory before the group or the member was created.
     if (request.memberEpoch() != JOIN_EPOCH && !description.equals(member.description)) {

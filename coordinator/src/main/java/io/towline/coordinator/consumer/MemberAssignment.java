@@ -1,6 +1,7 @@
 package io.towline.coordinator.consumer;
 
 import io.towline.coordinator.record.CurrentAssignmentValue;
+import io.towline.coordinator.shard.MemberEpochs;
 import io.towline.metadata.PartitionKey;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -48,8 +49,7 @@ final class MemberAssignment {
   /** Whether the member has rejoined after its removal, and its application may not know that. */
   private boolean hasUnnoticedExpiry;
 
-  private int epoch;
-  private int previousEpoch;
+  final MemberEpochs memberEpochs = new MemberEpochs(0);
   private boolean isAwaitingRelease;
 
   MemberAssignment(Set<PartitionKey> heldInGroup) {
@@ -57,8 +57,7 @@ final class MemberAssignment {
   }
 
   void restore(CurrentAssignmentValue stored) {
-    epoch = stored.memberEpoch();
-    previousEpoch = stored.previousMemberEpoch();
+    memberEpochs.reset(stored.memberEpoch(), stored.previousMemberEpoch());
     isAwaitingRelease = stored.state() != STABLE;
     restorePartitions(stored.assignedPartitions(), assigned);
     restorePartitions(stored.partitionsPendingRevocation(), revoking);
@@ -67,11 +66,11 @@ final class MemberAssignment {
   CurrentAssignmentValue toValue() {
     byte state = isRevoking() ? REVOKING : isAwaitingRelease ? AWAITING_RELEASE : STABLE;
     return new CurrentAssignmentValue(
-        epoch, previousEpoch, state, toTopics(assigned), toTopics(revoking));
+        getEpoch(), memberEpochs.getPrevious(), state, toTopics(assigned), toTopics(revoking));
   }
 
   int getEpoch() {
-    return epoch;
+    return memberEpochs.getCurrent();
   }
 
   Set<PartitionKey> getAssigned() {
@@ -109,23 +108,25 @@ final class MemberAssignment {
   }
 
   boolean isReconciled(int targetEpoch) {
-    return epoch == targetEpoch && !isRevoking() && !isAwaitingRelease;
+    return getEpoch() == targetEpoch && !isRevoking() && !isAwaitingRelease;
   }
 
   /** Returns whether the member has a partition to give up or one that it could now take. */
   boolean canProgress(int targetEpoch, Set<PartitionKey> target) {
-    return epoch != targetEpoch
+    return getEpoch() != targetEpoch
         || isRevoking()
         || (isAwaitingRelease && !heldInGroup.containsAll(target));
   }
 
   /**
-   * Returns whether a heartbeat may carry {@code claimedEpoch}. The previous epoch is accepted from
-   * a member that missed a response, unless it owns something that it should not.
+   * Returns whether a heartbeat may carry {@code claimedEpoch}. An earlier epoch is accepted from a
+   * member that missed a response, unless it owns something that it should not.
    */
   boolean acceptsEpoch(int claimedEpoch, @Nullable Set<PartitionKey> owned) {
-    return claimedEpoch == epoch
-        || (claimedEpoch == previousEpoch && owned != null && assigned.keySet().containsAll(owned));
+    return claimedEpoch == getEpoch()
+        || (memberEpochs.isAfterMissedResponse(claimedEpoch)
+            && owned != null
+            && owned.stream().allMatch(this::holdsPartition));
   }
 
   boolean holdsPartition(PartitionKey partition) {
@@ -157,14 +158,10 @@ final class MemberAssignment {
       return true;
     }
     hasChanged |= releaseRevoked();
-    if (epoch != targetEpoch) {
-      previousEpoch = epoch;
-      epoch = targetEpoch;
-      hasChanged = true;
-    }
+    hasChanged |= memberEpochs.advanceTo(targetEpoch);
     for (PartitionKey partition : target) {
       if (heldInGroup.add(partition)) {
-        assigned.put(partition, epoch);
+        assigned.put(partition, getEpoch());
         if (fetched.remove(partition) || hasUnnoticedExpiry) {
           regained.add(partition);
         }
@@ -178,8 +175,7 @@ final class MemberAssignment {
   /** Keeps a static member's partitions for its next incarnation, under {@code markerEpoch}. */
   void suspend(int markerEpoch) {
     releaseRevoked();
-    epoch = markerEpoch;
-    previousEpoch = 0;
+    memberEpochs.reset(markerEpoch, 0);
   }
 
   /**
@@ -189,7 +185,7 @@ final class MemberAssignment {
   void addRevoking(Set<PartitionKey> owned) {
     for (PartitionKey partition : owned) {
       if (heldInGroup.add(partition)) {
-        revoking.put(partition, epoch);
+        revoking.put(partition, getEpoch());
       }
     }
   }
@@ -222,7 +218,7 @@ final class MemberAssignment {
       int[] storedEpochs = topic.assignmentEpochs();
       for (int index = 0; index < topic.partitions().length; index++) {
         var partition = new PartitionKey(topic.topicId(), topic.partitions()[index]);
-        int storedEpoch = storedEpochs == null ? epoch : storedEpochs[index];
+        int storedEpoch = storedEpochs == null ? getEpoch() : storedEpochs[index];
         epochs.put(partition, storedEpoch % REGAINED_FLAG);
         if (storedEpoch >= REGAINED_FLAG) {
           regained.add(partition);

@@ -1,6 +1,7 @@
 package io.towline.coordinator.streams;
 
 import io.towline.coordinator.record.StreamsAssignmentValue;
+import io.towline.coordinator.shard.MemberEpochs;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -33,8 +34,7 @@ final class HeldTasks {
   private final Map<StreamsTask, Set<HeldTasks>> holdersByTask;
 
   private final Supplier<String> processId;
-  private int epoch;
-  private int previousEpoch = -1;
+  final MemberEpochs memberEpochs = new MemberEpochs(-1);
   private boolean isAwaitingRelease;
 
   HeldTasks(Map<StreamsTask, Set<HeldTasks>> holdersByTask, Supplier<String> processId) {
@@ -43,8 +43,7 @@ final class HeldTasks {
   }
 
   void restore(StreamsAssignmentValue value) {
-    epoch = value.memberEpoch();
-    previousEpoch = value.previousMemberEpoch();
+    memberEpochs.reset(value.memberEpoch(), value.previousMemberEpoch());
     isAwaitingRelease = value.state() != STABLE;
     restoreTasks(value.warmupTasks(), StreamsTask.Role.WARMUP, assigned);
     restoreTasks(value.standbyTasks(), StreamsTask.Role.STANDBY, assigned);
@@ -56,8 +55,8 @@ final class HeldTasks {
 
   StreamsAssignmentValue toValue() {
     return new StreamsAssignmentValue(
-        epoch,
-        previousEpoch,
+        getEpoch(),
+        memberEpochs.getPrevious(),
         isRevoking() ? REVOKING : isAwaitingRelease ? AWAITING_RELEASE : STABLE,
         listTasks(assigned, StreamsTask.Role.ACTIVE),
         listTasks(assigned, StreamsTask.Role.STANDBY),
@@ -68,7 +67,7 @@ final class HeldTasks {
   }
 
   int getEpoch() {
-    return epoch;
+    return memberEpochs.getCurrent();
   }
 
   boolean isRevoking() {
@@ -76,13 +75,13 @@ final class HeldTasks {
   }
 
   boolean isReconciled(int targetEpoch) {
-    return epoch == targetEpoch && !isRevoking() && !isAwaitingRelease;
+    return getEpoch() == targetEpoch && !isRevoking() && !isAwaitingRelease;
   }
 
-  /** The previous epoch is accepted from a member that missed a response and runs nothing else. */
+  /** An earlier epoch is accepted from a member that missed a response and runs nothing else. */
   boolean acceptsEpoch(int claimedEpoch, @Nullable Map<StreamsTask, StreamsTask.Role> owned) {
-    return claimedEpoch == epoch
-        || (claimedEpoch == previousEpoch
+    return claimedEpoch == getEpoch()
+        || (memberEpochs.isAfterMissedResponse(claimedEpoch)
             && owned != null
             && owned.entrySet().stream()
                 .allMatch(entry ->
@@ -120,15 +119,11 @@ final class HeldTasks {
       return true;
     }
     hasChanged |= releaseRevoked();
-    if (epoch != targetEpoch) {
-      previousEpoch = epoch;
-      epoch = targetEpoch;
-      hasChanged = true;
-    }
+    hasChanged |= memberEpochs.advanceTo(targetEpoch);
     for (Map.Entry<StreamsTask, StreamsTask.Role> entry : target.entrySet()) {
       if (assigned.get(entry.getKey()) != entry.getValue()
           && isFree(entry.getKey(), entry.getValue())) {
-        addTask(entry.getKey(), entry.getValue(), epoch, assigned);
+        addTask(entry.getKey(), entry.getValue(), getEpoch(), assigned);
         hasChanged = true;
       }
     }
@@ -139,8 +134,7 @@ final class HeldTasks {
   /** Keeps a static member's tasks for its next incarnation, under {@code markerEpoch}. */
   void suspend(int markerEpoch) {
     releaseRevoked();
-    epoch = markerEpoch;
-    previousEpoch = 0;
+    memberEpochs.reset(markerEpoch, 0);
   }
 
   void releaseAll() {
@@ -202,7 +196,7 @@ final class HeldTasks {
         addTask(
             new StreamsTask(tasks.subtopologyId(), tasks.partitions()[index]),
             role,
-            epochs == null || index >= epochs.length ? epoch : epochs[index],
+            epochs == null || index >= epochs.length ? getEpoch() : epochs[index],
             roles);
       }
     }
@@ -219,7 +213,7 @@ final class HeldTasks {
                     ? Arrays.stream(ids.partitions())
                         .map(partition ->
                             activeEpochs.getOrDefault(
-                                new StreamsTask(ids.subtopologyId(), partition), epoch))
+                                new StreamsTask(ids.subtopologyId(), partition), getEpoch()))
                         .toArray()
                     : null))
         .toList();

@@ -241,6 +241,7 @@ public final class StreamsGroups {
           "MemberEpoch=%d, expected %d. Give up all tasks and rejoin."
               .formatted(request.memberEpoch(), member.tasks.getEpoch()));
     }
+    member.tasks.memberEpochs.recordHeartbeat(request.memberEpoch());
     return member;
   }
 
