@@ -122,6 +122,19 @@ class StreamsGroupTest {
     assertThat(describeGroup().groupState()).isEqualTo("NotReady");
   }
 
+  /** T-464: the second lost response replaced the only earlier epoch that was accepted. */
+  @Test
+  void acceptsAMemberThatHasMissedSeveralResponses() {
+    var member = new Member("first", "process");
+    member.sendHeartbeat(false);
+    for (int index = 0; index < 3; index++) {
+      new Member("other-" + index, "process").sendHeartbeat(false);
+
+      assertThat(send(member.createRequest()).join().response().memberEpoch())
+          .isGreaterThan(member.epoch + index);
+    }
+  }
+
   @Test
   void refusesALoopAndAChangedTopology() {
     var member = new Member("first", "process");

@@ -51,7 +51,7 @@ final class ConsumerMember implements MemberIndex.Member {
     this.assignment = assignment;
     sessionTimer = timers.createSession(() -> expiryHandler.accept(this, "its session expired"));
     rebalanceTimer =
-        timers.create(() -> expiryHandler.accept(this, "it did not rebalance in time"));
+        timers.createSession(() -> expiryHandler.accept(this, "it did not rebalance in time"));
   }
 
   @Override
