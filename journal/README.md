@@ -117,6 +117,7 @@ time at which it was written. [docs/](../docs) describes today's product.
 - [Listings of a client whose broker list lacks a coordinator](decisions/coordinators/listing-forwarding.md)
 - [Pairing the requests of a listing](decisions/coordinators/listing-pairs.md)
 - [Transactions of a member that has regained a partition](decisions/coordinators/regained-partitions.md)
+- [Isolating the last attempts of share records](decisions/coordinators/isolated-share-deliveries.md)
 - [Share groups](decisions/coordinators/share-groups.md)
 - [The order of a share group's state](decisions/coordinators/share-state-order.md)
 - [The read-ahead of share partitions](decisions/coordinators/share-read-ahead.md)
