@@ -23,6 +23,7 @@ import io.towline.protocol.acl.ResourceType;
 import io.towline.protocol.message.admin.CreateAclsRequest;
 import io.towline.protocol.message.admin.CreateAclsResponse;
 import io.towline.protocol.message.admin.CreateAclsResponse.Result;
+import java.net.Inet4Address;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -102,7 +103,17 @@ final class CreateAclsHandler implements RequestHandler<CreateAclsRequest, Creat
       Lookups.requireSupport(image, MetadataVersion::supportsCidrAcls, "CIDR hosts in ACLs");
       requireValidRequest(
           isCidr(acl.host()), "The host must be an address, *, or a range such as 10.0.0.0/8.");
+      requireValidRequest(
+          !isMappedRange(acl.host()),
+          "The host is an IPv4-mapped IPv6 range. Use IPv4 notation, such as 10.0.0.0/8.");
     }
+  }
+
+  /** A client that connects from such an address has its IPv4 form. */
+  private static boolean isMappedRange(String range) {
+    String address = range.substring(0, range.indexOf('/'));
+    return address.contains(":")
+        && NetUtil.createInetAddressFromIpAddressString(address) instanceof Inet4Address;
   }
 
   private static boolean isCidr(String host) {

@@ -6,14 +6,22 @@ import io.netty.util.NetUtil;
 import io.towline.metadata.Acl;
 import io.towline.protocol.acl.AclOperation;
 import io.towline.protocol.acl.PermissionType;
+import java.net.Inet4Address;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** One ACL, prepared for matching against requests. */
 final class AclRule {
   static final String WILDCARD = "*";
   private static final String ANY_PRINCIPAL = "User:*";
+
+  /** The bits that precede the IPv4 address in an IPv4-mapped IPv6 address. */
+  private static final int MAPPED_PREFIX_LENGTH = 96;
+
+  private static final Pattern HOST = Pattern.compile("([^/]+)(?:/(\\d{1,3}))?");
 
   private final Acl acl;
   private final AclOperation operation;
@@ -22,7 +30,7 @@ final class AclRule {
   AclRule(Acl acl) {
     this.acl = acl;
     operation = AclOperation.fromCode(acl.operation());
-    hostMatcher = createHostMatcher(acl.host());
+    hostMatcher = createHostMatcher(allows() ? acl.host() : normalizeHost(acl.host()));
   }
 
   Acl getAcl() {
@@ -48,6 +56,28 @@ final class AclRule {
       case ALTER_CONFIGS -> requested == AclOperation.DESCRIBE_CONFIGS;
       default -> false;
     };
+  }
+
+  /**
+   * Returns {@code host} in the notation of a client's address. Only denials use it: a stored
+   * permission that has never matched must not start to grant access.
+   */
+  private static String normalizeHost(String host) {
+    Matcher matcher = HOST.matcher(host);
+    InetAddress address =
+        matcher.matches() ? NetUtil.createInetAddressFromIpAddressString(matcher.group(1)) : null;
+    if (address == null) {
+      return host;
+    }
+    if (matcher.group(2) == null) {
+      return address.getHostAddress();
+    }
+    int prefixLength = Integer.parseInt(matcher.group(2));
+    return address instanceof Inet4Address
+            && host.contains(":")
+            && prefixLength >= MAPPED_PREFIX_LENGTH
+        ? address.getHostAddress() + "/" + (prefixLength - MAPPED_PREFIX_LENGTH)
+        : host;
   }
 
   private static Predicate<InetAddress> createHostMatcher(String host) {

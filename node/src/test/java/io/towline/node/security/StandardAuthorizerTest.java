@@ -156,4 +156,20 @@ final class StandardAuthorizerTest {
   private boolean isAllowed(AclOperation operation, String topicName) {
     return authorizer.isAllowed(ALICE, ADDRESS, operation, ResourceType.TOPIC, topicName);
   }
+
+  // journal/bugs/network/N-425-ipv4-mapped-acl-host.md
+  @ParameterizedTest
+  @CsvSource({
+    "::ffff:192.0.2.0/120, false",
+    "::ffff:192.0.2.7, false",
+    "::ffff:192.0.3.0/120, true"
+  })
+  void appliesAStoredDenialInMappedNotationButNoSuchPermission(String host, boolean isAllowed) {
+    addAcl(PermissionType.ALLOW, AclOperation.WRITE, PatternType.LITERAL, "a", "User:alice", host);
+    addAcl(PermissionType.ALLOW, AclOperation.READ, PatternType.LITERAL, "a", "User:alice", "*");
+    addAcl(PermissionType.DENY, AclOperation.READ, PatternType.LITERAL, "a", "User:alice", host);
+
+    assertThat(isAllowed(AclOperation.READ, "a")).isEqualTo(isAllowed);
+    assertThat(isAllowed(AclOperation.WRITE, "a")).isFalse();
+  }
 }
