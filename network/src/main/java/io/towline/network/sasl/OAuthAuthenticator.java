@@ -22,6 +22,7 @@ import java.util.stream.Stream;
 final class OAuthAuthenticator implements SaslMechanism.Authenticator {
   private static final Pattern HEADER = Pattern.compile("n,(?:a=([^,]++))?,");
   private static final Pattern BEARER = Pattern.compile("auth=(?i:bearer) ++([\\w~+/.-]++=*+)");
+  private static final Pattern KEY_VALUE_PAIR = Pattern.compile("[A-Za-z]++=[ -~\\t\\r\\n]++");
   private static final byte[] REFUSAL = "{\"status\":\"invalid_token\"}".getBytes(UTF_8);
 
   private final SigningKeys keys;
@@ -33,6 +34,7 @@ final class OAuthAuthenticator implements SaslMechanism.Authenticator {
   private final PluginExecutor executor;
 
   OAuthAuthenticator(Config config, Map<String, String> jaasOptions) {
+    TokenValidator.requireIssuer(config);
     keys = new SigningKeys(config, jaasOptions);
     validator = new TokenValidator(config, keys);
     executor =
@@ -74,7 +76,10 @@ final class OAuthAuthenticator implements SaslMechanism.Authenticator {
     Matcher header = HEADER.matcher(fields.length == 0 ? "" : fields[0]);
     List<Matcher> bearers =
         Stream.of(fields).map(BEARER::matcher).filter(Matcher::matches).toList();
-    if (!header.matches() || bearers.size() != 1 || !text.endsWith("\u0001\u0001")) {
+    if (!header.matches()
+        || !Stream.of(fields).skip(1).allMatch(KEY_VALUE_PAIR.asMatchPredicate())
+        || bearers.size() != 1
+        || !text.endsWith("\u0001\u0001")) {
       throw new SaslFailure("the OAUTHBEARER message is malformed");
     }
     String authorizationId = header.group(1);

@@ -29,6 +29,11 @@ public final class OAuthSettings {
           "sasl.oauthbearer.allow.unverified.audience",
           false,
           "Whether any audience is valid while none is expected. Otherwise a token must then have none.");
+  public static final Setting<Boolean> ALLOWS_ANY_ISSUER =
+      Setting.defineBoolean(
+          "sasl.oauthbearer.allow.unverified.issuer",
+          false,
+          "Whether any issuer is valid while none is expected. Otherwise the node then does not start.");
   public static final Setting<Integer> CLOCK_SKEW_SECONDS =
       Setting.defineInt(
           "sasl.oauthbearer.clock.skew.seconds", 30, 0, "The tolerance for a token's times.");

@@ -21,13 +21,9 @@ import org.jose4j.jwx.JsonWebStructure;
 import org.jose4j.keys.resolvers.JwksVerificationKeyResolver;
 import org.jose4j.lang.UnresolvableKeyException;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Verifies the signature and the claims of a JWT. Thread-safe. */
 final class TokenValidator {
-  private static final Logger LOG = LoggerFactory.getLogger(TokenValidator.class);
-
   private final SigningKeys keys;
   private final JwtConsumer consumer;
   private final String subjectClaim;
@@ -54,14 +50,7 @@ final class TokenValidator {
             .setRequireIssuedAt()
             .setAllowedClockSkewInSeconds(config.get(OAuthSettings.CLOCK_SKEW_SECONDS))
             .setVerificationKeyResolver(this::resolveKey);
-    config
-        .find(OAuthSettings.EXPECTED_ISSUER)
-        .ifPresentOrElse(
-            builder::setExpectedIssuer,
-            () ->
-                LOG.warn(
-                    "Tokens of any issuer are accepted, because {} is not set",
-                    OAuthSettings.EXPECTED_ISSUER.name()));
+    config.find(OAuthSettings.EXPECTED_ISSUER).ifPresent(builder::setExpectedIssuer);
     List<String> audiences = config.get(OAuthSettings.EXPECTED_AUDIENCES);
     if (!audiences.isEmpty()) {
       builder.setExpectedAudience(audiences.toArray(String[]::new));
@@ -69,6 +58,17 @@ final class TokenValidator {
       builder.setSkipDefaultAudienceValidation();
     }
     consumer = builder.build();
+  }
+
+  /** An identity provider may sign the tokens of all its tenants with the same keys. */
+  static void requireIssuer(Config config) {
+    if (config.find(OAuthSettings.EXPECTED_ISSUER).isEmpty()
+        && !config.get(OAuthSettings.ALLOWS_ANY_ISSUER)) {
+      throw config.createError(
+          OAuthSettings.EXPECTED_ISSUER,
+          "set it to the claim iss of valid tokens, or set %s=true to accept any issuer"
+              .formatted(OAuthSettings.ALLOWS_ANY_ISSUER.name()));
+    }
   }
 
   /** Throws {@link UnknownKeyException}, or a {@link SaslFailure} whose message omits the token. */

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import org.jose4j.jwk.EcJwkGenerator;
 import org.jose4j.jwk.EllipticCurveJsonWebKey;
 import org.jose4j.jwk.JsonWebKey;
@@ -136,10 +137,48 @@ class OAuthAuthenticatorTest {
         .isInstanceOf(SaslFailure.class);
   }
 
+  // journal/bugs/network/N-424-oauth-accepts-any-issuer.md
+  @Test
+  void acceptsAnyIssuerOnlyIfConfiguredTo() throws JoseException {
+    String key = "sasl.oauthbearer.allow.unverified.issuer";
+    assertThatThrownBy(() -> createAuthenticator(key, "false"))
+        .isInstanceOf(ConfigException.class)
+        .hasMessageContainingAll(OAuthSettings.EXPECTED_ISSUER.name(), key + "=true");
+
+    byte[] message = createMessage(oldKey, "");
+    var lenient = createAuthenticator(key, "true");
+    var other = createAuthenticator(OAuthSettings.EXPECTED_ISSUER.name(), "other");
+    try {
+      assertThat(lenient.startExchange().evaluate(message).join().principal()).isNotNull();
+      assertThat(other.startExchange().evaluate(message).join().principal()).isNull();
+    } finally {
+      lenient.close();
+      other.close();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"traceId", "trace-id=1", "traceId=", "traceId=\u00e9"})
+  void refusesAMalformedExtension(String extension) throws JoseException {
+    String prefix = new String(createMessage(oldKey, ""), UTF_8).replace("\u0001\u0001", "\u0001");
+    Function<String, CompletableFuture<SaslServerExchange.Step>> login =
+        text ->
+            authenticator
+                .startExchange()
+                .evaluate((prefix + text + "\u0001\u0001").getBytes(UTF_8));
+
+    assertThat(login.apply("traceId=a b=1").join().principal()).isNotNull();
+    assertThatThrownBy(() -> login.apply(extension).join()).isInstanceOf(SaslFailure.class);
+  }
+
   private OAuthAuthenticator createAuthenticator() {
+    return createAuthenticator(OAuthSettings.EXPECTED_ISSUER.name(), "provider");
+  }
+
+  private OAuthAuthenticator createAuthenticator(String key, String value) {
     String url = "http://127.0.0.1:" + endpoint.getAddress().getPort();
     return new OAuthAuthenticator(
-        new Config("test", Map.of(OAuthSettings.JWKS_URL.name(), url)), Map.of());
+        new Config("test", Map.of(OAuthSettings.JWKS_URL.name(), url, key, value)), Map.of());
   }
 
   /** Acknowledges a refusal, as a client does. */
@@ -163,6 +202,7 @@ class OAuthAuthenticatorTest {
       EllipticCurveJsonWebKey key, String authorizationId, String subject) throws JoseException {
     var claims = new JwtClaims();
     claims.setSubject(subject);
+    claims.setIssuer("provider");
     claims.setIssuedAtToNow();
     claims.setExpirationTimeMinutesInTheFuture(60);
     var signature = new JsonWebSignature();
