@@ -10,7 +10,9 @@ import io.towline.protocol.metadata.AccessControlEntryRecord;
 import io.towline.protocol.metadata.NoOpRecord;
 import io.towline.protocol.metadata.RemoveTopicRecord;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -18,7 +20,28 @@ import org.junit.jupiter.api.Test;
 
 class PatternRefreshTest {
   private final CoordinatorHarness harness = new CoordinatorHarness();
+  private final Set<String> deniedNames = new HashSet<>();
+  private boolean isFilterVolatile;
   private int memberEpoch;
+
+  // journal/bugs/network/N-421-pattern-keeps-plug-in-decisions.md
+  @Test
+  void followsAGrantAndARevocationOutsideTheMetadata() {
+    isFilterVolatile = true;
+    harness.createTopic("events-new", new Uuid(3, 3), 1);
+    deniedNames.add("events-new");
+    listMatchedNames();
+    assertThat(harness.readValues(RecordType.REGEX).getFirst().topics()).containsExactly("events");
+
+    deniedNames.clear();
+    deniedNames.add("events");
+    List<String> checkedNames =
+        IntStream.range(0, 6).mapToObj(_ -> listMatchedNames()).flatMap(List::stream).toList();
+
+    assertThat(checkedNames).containsExactlyInAnyOrder("events", "events-new");
+    assertThat(harness.readValues(RecordType.REGEX).getFirst().topics())
+        .containsExactly("events-new");
+  }
 
   @Test
   void matchesOnlyTheTopicsThatWereCreatedSinceTheLastMatch() {
@@ -120,8 +143,12 @@ class PatternRefreshTest {
                             (short) 1,
                             topics -> {
                               names.addAll(topics);
-                              return CompletableFuture.completedFuture(topics);
-                            })))
+                              return CompletableFuture.completedFuture(
+                                  topics.stream()
+                                      .filter(name -> !deniedNames.contains(name))
+                                      .toList());
+                            },
+                            isFilterVolatile)))
             .resultNow()
             .memberEpoch();
   }

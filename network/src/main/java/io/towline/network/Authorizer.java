@@ -74,6 +74,11 @@ public interface Authorizer {
     return handler;
   }
 
+  /** Whether a decision can change without a change of the ACLs in the metadata log. */
+  default boolean hasExternalState() {
+    return false;
+  }
+
   /**
    * Whether a denial to {@code principal} is a decision, and not due to ACLs that are still
    * loading. Once true, it stays true.

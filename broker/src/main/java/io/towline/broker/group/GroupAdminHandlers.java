@@ -156,12 +156,12 @@ record GroupAdminHandlers(GroupRequests requests, CoordinatorListings<GroupShard
         groupId,
         shard -> {
           ConsumerGroupDescribeResponse.Group group = shard.describeConsumerGroup(groupId);
-          if (!group.members().stream()
-              .flatMap(member -> Stream.of(member.assignment(), member.targetAssignment()))
-              .flatMap(assignment -> assignment.topicPartitions().stream())
-              .map(ConsumerGroupDescribeResponse.Topic::topicName)
-              .distinct()
-              .allMatch(isVisible)) {
+          if (!GroupRequests.areAllAllowed(
+              group.members().stream()
+                  .flatMap(member -> Stream.of(member.assignment(), member.targetAssignment()))
+                  .flatMap(assignment -> assignment.topicPartitions().stream())
+                  .map(ConsumerGroupDescribeResponse.Topic::topicName),
+              isVisible)) {
             throw new ApiException(
                 ErrorCode.TOPIC_AUTHORIZATION_FAILED,
                 "The group consumes a topic that the client may not describe.");

@@ -22,7 +22,9 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** The steps that all group APIs share: authorize, run on the coordinator, and map a refusal. */
 record GroupRequests(GroupCoordinator coordinator, TopicNameCheck nameCheck) {
@@ -40,7 +42,8 @@ record GroupRequests(GroupCoordinator coordinator, TopicNameCheck nameCheck) {
                     caller.address(),
                     AclOperation.DESCRIBE,
                     ResourceType.TOPIC,
-                    topics));
+                    topics),
+        caller.authorizer().hasExternalState());
   }
 
   static int getOperations(Caller caller, String groupId, boolean isRequested) {
@@ -51,10 +54,19 @@ record GroupRequests(GroupCoordinator coordinator, TopicNameCheck nameCheck) {
 
   /** Throws unless {@code caller} may describe all topics with {@code names}. */
   static void authorizeTopics(Caller caller, List<String> names) {
-    if (!names.stream()
-        .allMatch(name -> caller.authorize(AclOperation.DESCRIBE, ResourceType.TOPIC, name))) {
+    if (!areAllAllowed(
+        names.stream(),
+        name -> caller.authorize(AclOperation.DESCRIBE, ResourceType.TOPIC, name))) {
       throw new ApiException(ErrorCode.TOPIC_AUTHORIZATION_FAILED);
     }
+  }
+
+  /**
+   * Checks every name, also after a denial. Under an authorizer plug-in, a handler runs again for
+   * each batch of checks that it reveals.
+   */
+  static boolean areAllAllowed(Stream<String> names, Predicate<String> check) {
+    return names.distinct().filter(check.negate()).toList().isEmpty();
   }
 
   /**

@@ -1,6 +1,7 @@
 package io.towline.broker.group;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.broker.ScriptedEnvironment;
 import io.towline.broker.metadata.NameCheckFixture;
@@ -14,6 +15,7 @@ import io.towline.metadata.feature.Feature;
 import io.towline.network.Caller;
 import io.towline.network.Exchange;
 import io.towline.node.PeerCapabilities;
+import io.towline.protocol.ApiException;
 import io.towline.protocol.ApiKey;
 import io.towline.protocol.Principal;
 import io.towline.protocol.acl.AclOperation;
@@ -21,10 +23,12 @@ import io.towline.protocol.extension.IncarnationIds;
 import io.towline.protocol.metadata.RegisterControllerRecord;
 import java.lang.reflect.Proxy;
 import java.net.InetAddress;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -113,5 +117,20 @@ class GroupRequestsTest {
             Exchange.class.getClassLoader(),
             new Class<?>[] {Exchange.class},
             (_, method, _) -> results.get(method.getName()));
+  }
+
+  // journal/bugs/network/N-427-group-with-many-topics-cannot-be-described.md
+  @Test
+  void checksEveryTopicAfterADenial() {
+    var checkedNames = new ArrayList<String>();
+    var caller =
+        new Caller(
+            Principal.ANONYMOUS,
+            InetAddress.getLoopbackAddress(),
+            (_, _, _, _, name) -> !checkedNames.add(name));
+
+    assertThatThrownBy(() -> GroupRequests.authorizeTopics(caller, List.of("a", "b", "c")))
+        .isInstanceOf(ApiException.class);
+    assertThat(checkedNames).containsExactly("a", "b", "c");
   }
 }

@@ -27,6 +27,9 @@ public final class RegexSubscriptions {
   /** Matching can read every topic name, so it is repeated no more often than this. */
   private static final long REFRESH_INTERVAL_MS = 5_000;
 
+  /** How long the decisions of an authorizer plug-in about matching topics are used. */
+  private static final long MAX_DECISION_AGE_MS = 30_000;
+
   /** Bounds the time of a match and the depth of its recursion. */
   private static final int MAX_PROGRAM_SIZE = 2_000;
 
@@ -36,6 +39,9 @@ public final class RegexSubscriptions {
 
   /** By expression, until a heartbeat takes the result. */
   private final Map<String, PatternScan> scans = new TreeMap<>();
+
+  /** By expression, when the last scan of all topics began. */
+  private final Map<String, Long> fullScanTimesMs = new TreeMap<>();
 
   RegexSubscriptions(ShardContext context, String groupId) {
     this.context = context;
@@ -84,6 +90,11 @@ public final class RegexSubscriptions {
     long nowMs = context.getWallClockMs();
     PatternScan scan = scans.get(regex);
     if (scan == null) {
+      if (previous != null && client.isFilterVolatile() && hasExpiredDecisions(regex, nowMs)) {
+        previous = new RegexValue(previous.topics(), -1, previous.timestamp());
+        // The invalidation also outlasts a scan whose filter fails.
+        matches.put(regex, previous);
+      }
       if (regex.isEmpty()
           || (previous != null
               && (previous.version() >= context.getTopicChanges().getRecordedOffset()
@@ -116,6 +127,11 @@ public final class RegexSubscriptions {
     return hasChanged;
   }
 
+  private boolean hasExpiredDecisions(String regex, long nowMs) {
+    Long scanTimeMs = fullScanTimesMs.get(regex);
+    return scanTimeMs == null || Math.abs(nowMs - scanTimeMs) >= MAX_DECISION_AGE_MS;
+  }
+
   private PatternScan startScan(String regex, @Nullable RegexValue previous, GroupClient client) {
     TopicChanges changes = context.getTopicChanges();
     Optional<List<String>> createdNames =
@@ -127,6 +143,9 @@ public final class RegexSubscriptions {
             createdNames.map(List::iterator).orElseGet(this::iterateTopicNames),
             client.topicFilter(),
             changes.getRecordedOffset());
+    if (createdNames.isEmpty()) {
+      fullScanTimesMs.put(regex, context.getWallClockMs());
+    }
     if (scan.runStep() || scan.isRunning()) {
       context.getMemory().reserveGrowth(scan.estimateBytes());
       scans.put(regex, scan);
@@ -147,6 +166,7 @@ public final class RegexSubscriptions {
   /** Deletes the expressions that no member uses any more. */
   void retain(Set<String> usedRegexes) {
     scans.keySet().retainAll(usedRegexes);
+    fullScanTimesMs.keySet().retainAll(usedRegexes);
     for (String regex : List.copyOf(matches.keySet())) {
       if (!usedRegexes.contains(regex)) {
         matches.remove(regex);
