@@ -43,7 +43,7 @@ final class AuthorizedRequest<Q extends Request<R>, R extends Response> {
   private final Exchange<Q, R> exchange;
   private final Consumer<Exchange<Q, R>> handler;
   private final RequestInfo request;
-  private final Map<Check, Boolean> decisions = new ConcurrentHashMap<>();
+  private final Map<Check, Decision> decisions = new ConcurrentHashMap<>();
   private int runCount;
 
   AuthorizedRequest(
@@ -74,7 +74,10 @@ final class AuthorizedRequest<Q extends Request<R>, R extends Response> {
     }
   }
 
-  /** The result fails only while the authorizer starts. Its other failures are denials. */
+  /**
+   * The result fails while the authorizer starts, or cannot confirm a known peer. Its other
+   * failures are denials.
+   */
   private CompletableFuture<?> decideChecks(Map<Check, Boolean> checks) {
     var others = new LinkedHashMap<>(checks);
     Boolean logsDenial = others.remove(Check.CLUSTER_ACTION);
@@ -83,17 +86,28 @@ final class AuthorizedRequest<Q extends Request<R>, R extends Response> {
             ? CompletableFuture.completedFuture(true)
             : grants
                 .decideClusterAction(request, logsDenial)
-                .thenAccept(isAllowed -> decisions.put(Check.CLUSTER_ACTION, isAllowed));
+                .thenAccept(isAllowed ->
+                    decisions.put(
+                        Check.CLUSTER_ACTION, Decision.fromResult(isAllowed, logsDenial)));
     CompletableFuture<?> all =
         others.isEmpty()
             ? grant
             : CompletableFuture.allOf(
-                grant, plugin.decideChecks(request, others).thenAccept(decisions::putAll));
+                grant,
+                plugin
+                    .decideChecks(request, others)
+                    .thenAccept(results ->
+                        results.forEach((check, isAllowed) ->
+                            decisions.put(
+                                check,
+                                Decision.fromResult(
+                                    isAllowed, others.getOrDefault(check, false))))));
     return all.exceptionally(failure -> {
-      if (AuthorizerPlugin.isStarting(failure)) {
+      if (AuthorizerPlugin.isStarting(failure)
+          || Futures.unwrapFailure(failure) instanceof NodeGrants.UnconfirmedGrantException) {
         throw new CompletionException(Futures.unwrapFailure(failure));
       }
-      checks.keySet().forEach(check -> decisions.putIfAbsent(check, false));
+      checks.keySet().forEach(check -> decisions.putIfAbsent(check, Decision.FAILED));
       return null;
     });
   }
@@ -109,8 +123,11 @@ final class AuthorizedRequest<Q extends Request<R>, R extends Response> {
               } else {
                 // Clients retry after a disconnect, but a denial is fatal to them.
                 LOG.info(
-                    "Closing the connection of {}: the authorizer is still starting",
-                    exchange.principal());
+                    "Closing the connection of {}: the authorizer {}",
+                    exchange.principal(),
+                    AuthorizerPlugin.isStarting(failure)
+                        ? "is still starting"
+                        : "cannot confirm its CLUSTER_ACTION");
                 exchange.closeConnection();
               }
             });
@@ -119,17 +136,37 @@ final class AuthorizedRequest<Q extends Request<R>, R extends Response> {
   private void runHandler() {
     runCount++;
     var run = new RequestDecisions(plugin, request, decisions);
-    handler.accept(new DecidedExchange<>(exchange, run, () -> handleIncompleteRun(run)));
+    handler.accept(new DecidedExchange<>(exchange, run, this));
   }
 
-  private void handleIncompleteRun(RequestDecisions run) {
+  /** Whether the answer of {@code run} may reach the client. */
+  boolean isValid(RequestDecisions run) {
+    // An empty listing would be a wrong answer.
+    return run.getMissingChecks().isEmpty() && !(run.hasFilteredByFailure() && isRepeatableApi());
+  }
+
+  /** Runs {@code sender} once the plug-in has been asked to log each denial of {@code run}. */
+  void acceptRun(RequestDecisions run, Runnable sender) {
+    Map<Check, Boolean> denials = run.listUnloggedDenials();
+    if (denials.isEmpty()) {
+      sender.run();
+    } else {
+      Futures.handleResult(plugin.decideChecks(request, denials), (_, _) -> sender.run());
+    }
+  }
+
+  void rejectRun(RequestDecisions run) {
     ApiKey api = exchange.api();
-    boolean isRepeatable =
-        REPEATABLE_APIS.contains(api)
-            || api.name().startsWith("LIST_")
-            || api.name().contains("DESCRIBE")
-            // A Fetch advances its session even without a permission.
-            || (!run.hasAllowed() && api != ApiKey.FETCH);
+    if (run.getMissingChecks().isEmpty()) {
+      LOG.info(
+          "Closing the connection of {}: the authorizer has failed to filter the response to its {}",
+          exchange.principal(),
+          api);
+      exchange.closeConnection();
+      return;
+    }
+    // A Fetch advances its session even without a permission.
+    boolean isRepeatable = isRepeatableApi() || (!run.hasAllowed() && api != ApiKey.FETCH);
     if (isRepeatable && runCount < MAX_RUN_COUNT) {
       runHandlerAfter(decideChecks(run.getMissingChecks()));
     } else {
@@ -141,5 +178,12 @@ final class AuthorizedRequest<Q extends Request<R>, R extends Response> {
       learned.addChecks(request, run.getMissingChecks().keySet());
       exchange.closeConnection();
     }
+  }
+
+  private boolean isRepeatableApi() {
+    ApiKey api = exchange.api();
+    return REPEATABLE_APIS.contains(api)
+        || api.name().startsWith("LIST_")
+        || api.name().contains("DESCRIBE");
   }
 }

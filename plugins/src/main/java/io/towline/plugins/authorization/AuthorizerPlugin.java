@@ -63,6 +63,8 @@ final class AuthorizerPlugin implements AutoCloseable {
   /** It belongs to the feed. */
   private boolean hasLoadedAcls;
 
+  private volatile boolean isClosed;
+
   private record ServerInfo(
       ClusterResource clusterResource,
       int brokerId,
@@ -107,6 +109,7 @@ final class AuthorizerPlugin implements AutoCloseable {
                 0,
                 (previous, next) -> updateAcls(replica, previous, next))
             : null;
+    startsByListener.forEach(this::haltOnFailure);
   }
 
   /** Returns whether the ACLs have changed. */
@@ -148,11 +151,24 @@ final class AuthorizerPlugin implements AutoCloseable {
 
   @Override
   public void close() {
+    isClosed = true;
     if (aclFeed != null) {
       aclFeed.close();
     }
     nodeExecutor.close();
     clientExecutor.closeAfter(plugin);
+  }
+
+  /** Such a listener never serves a request, but its broker would lead partitions. */
+  private void haltOnFailure(String listenerName, CompletableFuture<?> start) {
+    Futures.handleResult(
+        start,
+        (_, failure) -> {
+          if (failure != null && !isClosed) {
+            throw new IllegalStateException(
+                "The authorizer has failed to start for listener " + listenerName, failure);
+          }
+        });
   }
 
   private <T> CompletableFuture<T> callPlugin(

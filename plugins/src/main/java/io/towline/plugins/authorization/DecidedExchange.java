@@ -1,5 +1,6 @@
 package io.towline.plugins.authorization;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.netty.buffer.ByteBuf;
 import io.towline.network.Caller;
 import io.towline.network.Exchange;
@@ -20,14 +21,14 @@ final class DecidedExchange<Q extends Request<R>, R extends Response>
   private final Exchange<Q, R> delegate;
   private final RequestDecisions decisions;
   private final Caller caller;
-  private final Runnable incompleteRunHandler;
+  private final AuthorizedRequest<Q, R> reviewer;
   private volatile @Nullable Runnable writeListener;
 
   DecidedExchange(
-      Exchange<Q, R> delegate, RequestDecisions decisions, Runnable incompleteRunHandler) {
+      Exchange<Q, R> delegate, RequestDecisions decisions, AuthorizedRequest<Q, R> reviewer) {
     this.delegate = delegate;
     this.decisions = decisions;
-    this.incompleteRunHandler = incompleteRunHandler;
+    this.reviewer = reviewer;
     caller =
         new Caller(
             delegate.principal(),
@@ -53,47 +54,41 @@ final class DecidedExchange<Q extends Request<R>, R extends Response>
 
   @Override
   public void sendResponse(R response) {
-    if (finishRun()) {
-      delegate.sendResponse(response);
-    }
+    finishRun(() -> delegate.sendResponse(response));
   }
 
   @Override
   public void sendEncodedResponse(ByteBuf body) {
-    if (finishRun()) {
-      delegate.sendEncodedResponse(body);
-    } else {
+    if (!finishRun(() -> delegate.sendEncodedResponse(body))) {
       body.release();
     }
   }
 
   @Override
   public void sendNoResponse() {
-    if (finishRun()) {
-      delegate.sendNoResponse();
-    }
+    finishRun(delegate::sendNoResponse);
   }
 
   @Override
   public void closeConnection() {
-    if (finishRun()) {
-      delegate.closeConnection();
-    }
+    finishRun(delegate::closeConnection);
   }
 
-  /** Returns whether the handler's answer is valid. */
-  private boolean finishRun() {
+  /** Returns whether the handler's answer is valid, in which case {@code sender} runs. */
+  @CanIgnoreReturnValue
+  private boolean finishRun(Runnable sender) {
     Runnable listener = writeListener;
-    if (decisions.getMissingChecks().isEmpty()) {
+    if (reviewer.isValid(decisions)) {
       if (listener != null) {
         delegate.setWriteListener(listener);
       }
+      reviewer.acceptRun(decisions, sender);
       return true;
     }
     if (listener != null) {
       Futures.tryExecute(eventLoop(), listener);
     }
-    incompleteRunHandler.run();
+    reviewer.rejectRun(decisions);
     return false;
   }
 }

@@ -24,6 +24,7 @@ import io.towline.protocol.Request;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.acl.AclOperation;
 import io.towline.protocol.acl.ResourceType;
+import io.towline.protocol.extension.ClientIds;
 import io.towline.protocol.message.admin.AlterConfigsRequest;
 import io.towline.protocol.message.admin.AlteredResource;
 import io.towline.protocol.message.admin.IncrementalAlterConfigsRequest;
@@ -71,7 +72,7 @@ final class ExpectedChecks {
   private static final AttributeKey<SessionTopics> SESSION_TOPICS =
       AttributeKey.valueOf(ExpectedChecks.class, "topics");
   private static final int FIRST_BROKER_ADDITION_VERSION = 4;
-  private static final Set<ApiKey> NODE_APIS =
+  static final Set<ApiKey> NODE_APIS =
       EnumSet.of(
           ApiKey.ENVELOPE,
           ApiKey.FETCH_SNAPSHOT,
@@ -98,7 +99,7 @@ final class ExpectedChecks {
       Exchange<?, ?> exchange, NodeSettings.Role role, MetadataImage image) {
     var expected = new ExpectedChecks(image);
     if (NODE_APIS.contains(exchange.api())
-        || (role == NodeSettings.Role.CONTROLLER && exchange.api() == ApiKey.FETCH)) {
+        || (role == NodeSettings.Role.CONTROLLER && isFromQuorumReader(exchange))) {
       expected.checks.put(Check.CLUSTER_ACTION, true);
     } else if (role == NodeSettings.Role.CONTROLLER) {
       expected.addControllerChecks(exchange.request());
@@ -106,6 +107,14 @@ final class ExpectedChecks {
       expected.addBrokerChecks(exchange);
     }
     return expected.checks;
+  }
+
+  /** Whether a node reads the metadata log or its high watermark. */
+  private static boolean isFromQuorumReader(Exchange<?, ?> exchange) {
+    return exchange.api() == ApiKey.FETCH
+        || (exchange.api() == ApiKey.DESCRIBE_QUORUM
+            && !exchange.isForwarded()
+            && ClientIds.isQuery(exchange.clientId()));
   }
 
   private void addControllerChecks(Request<?> request) {

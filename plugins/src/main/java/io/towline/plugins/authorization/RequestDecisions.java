@@ -18,14 +18,20 @@ import java.util.stream.Collectors;
 final class RequestDecisions implements Authorizer {
   private final AuthorizerPlugin plugin;
   private final RequestInfo request;
-  private final Map<Check, Boolean> decisions;
+  private final Map<Check, Decision> decisions;
 
   /** Each check that the handler lacked, and whether its denial should be logged. */
   private final Map<Check, Boolean> missingChecks = new ConcurrentHashMap<>();
 
+  /**
+   * Each decided check that the handler was refused, and whether the request asked for its action.
+   * Otherwise the handler only filters its response.
+   */
+  private final Map<Check, Boolean> refusedChecks = new ConcurrentHashMap<>();
+
   private volatile boolean hasAllowed;
 
-  RequestDecisions(AuthorizerPlugin plugin, RequestInfo request, Map<Check, Boolean> decisions) {
+  RequestDecisions(AuthorizerPlugin plugin, RequestInfo request, Map<Check, Decision> decisions) {
     this.plugin = plugin;
     this.request = request;
     this.decisions = decisions;
@@ -38,6 +44,29 @@ final class RequestDecisions implements Authorizer {
   /** Whether the handler has received a permission, so that it may have had an effect. */
   boolean hasAllowed() {
     return hasAllowed;
+  }
+
+  /** Whether the response may omit something without an error, because the plug-in has failed. */
+  boolean hasFilteredByFailure() {
+    return !refusedChecks.isEmpty()
+        && refusedChecks.entrySet().stream()
+            .anyMatch(
+                entry -> !entry.getValue() && decisions.get(entry.getKey()) == Decision.FAILED);
+  }
+
+  /** Returns the denied actions of the request that the plug-in has not logged. */
+  Map<Check, Boolean> listUnloggedDenials() {
+    return refusedChecks.isEmpty()
+        ? Map.of()
+        : refusedChecks.entrySet().stream()
+            .filter(entry ->
+                entry.getValue() && decisions.get(entry.getKey()) == Decision.DENIED_WITHOUT_LOG)
+            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+  }
+
+  @Override
+  public boolean hasExternalState() {
+    return true;
   }
 
   @Override
@@ -86,14 +115,16 @@ final class RequestDecisions implements Authorizer {
   }
 
   private boolean decideCheck(Check check, boolean logsDenial) {
-    Boolean decision = decisions.get(check);
+    Decision decision = decisions.get(check);
     if (decision == null) {
       missingChecks.merge(check, logsDenial, Boolean::logicalOr);
       return false;
     }
-    if (decision) {
+    if (decision == Decision.ALLOWED) {
       hasAllowed = true;
+      return true;
     }
-    return decision;
+    refusedChecks.merge(check, logsDenial, Boolean::logicalOr);
+    return false;
   }
 }

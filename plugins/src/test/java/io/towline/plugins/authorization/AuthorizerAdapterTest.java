@@ -64,6 +64,9 @@ class AuthorizerAdapterTest {
     @Override
     public List<AuthorizationResult> authorize(
         AuthorizableRequestContext context, List<Action> actions) {
+      if (actions.stream().anyMatch(action -> action.resourcePattern().name().equals("failing"))) {
+        throw new IllegalStateException("no policy server");
+      }
       return actions.stream()
           .map(action ->
               action.resourcePattern().name().equals("secret")
@@ -153,6 +156,22 @@ class AuthorizerAdapterTest {
     createSender().send(new ListGroupsRequest(List.of(), List.of()), TIMEOUT_MS).join();
 
     assertThat(isPeerByRun).containsExactly(true);
+  }
+
+  // journal/bugs/network/N-423-failing-authorizer-empties-listing.md
+  @Test
+  void sendsNoListingThatAFailureOfTheAuthorizerHasFiltered() {
+    server.register(
+        ListGroupsRequest.class,
+        exchange -> {
+          var _ = exchange.caller().isAllowed(AclOperation.DESCRIBE, ResourceType.GROUP, "failing");
+          exchange.sendResponse(new ListGroupsResponse(0, ErrorCode.NONE.code(), List.of()));
+        });
+    server.start();
+
+    assertThatThrownBy(
+            createSender().send(new ListGroupsRequest(List.of(), List.of()), TIMEOUT_MS)::join)
+        .hasCauseInstanceOf(ConnectionException.class);
   }
 
   private RequestSender createSender() {

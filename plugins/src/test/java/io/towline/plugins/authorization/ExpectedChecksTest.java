@@ -8,6 +8,8 @@ import io.towline.network.Exchange;
 import io.towline.protocol.ApiKey;
 import io.towline.protocol.acl.AclOperation;
 import io.towline.protocol.acl.ResourceType;
+import io.towline.protocol.extension.ClientIds;
+import io.towline.protocol.message.quorum.DescribeQuorumRequest;
 import io.towline.protocol.message.streams.InternalTopic;
 import io.towline.protocol.message.streams.StreamsGroupHeartbeatRequestBuilder;
 import io.towline.protocol.message.streams.Topology;
@@ -33,15 +35,38 @@ class ExpectedChecksTest {
                 .setGroupId("application")
                 .setTopology(new Topology(0, List.of(part)))
                 .build());
-    var exchange =
-        (Exchange<?, ?>)
-            Proxy.newProxyInstance(
-                Exchange.class.getClassLoader(),
-                new Class<?>[] {Exchange.class},
-                (_, method, _) -> results.get(method.getName()));
+    Exchange<?, ?> exchange = createExchange(results);
 
     assertThat(ExpectedChecks.listChecks(exchange, NodeSettings.Role.BROKER, MetadataImage.EMPTY))
         .containsEntry(Check.onCluster(AclOperation.CREATE), false)
         .containsEntry(new Check(AclOperation.CREATE, ResourceType.TOPIC, "changelog"), false);
+  }
+
+  // journal/bugs/network/N-429-hung-authorizer-stops-retention.md
+  @Test
+  void listsOnlyClusterActionForABrokersReadIndex() {
+    Exchange<?, ?> exchange =
+        createExchange(
+            Map.of(
+                "api",
+                ApiKey.DESCRIBE_QUORUM,
+                "request",
+                new DescribeQuorumRequest(List.of()),
+                "isForwarded",
+                false,
+                "clientId",
+                ClientIds.formatQuery(7)));
+
+    assertThat(
+            ExpectedChecks.listChecks(exchange, NodeSettings.Role.CONTROLLER, MetadataImage.EMPTY))
+        .containsOnlyKeys(Check.CLUSTER_ACTION);
+  }
+
+  private static Exchange<?, ?> createExchange(Map<String, Object> results) {
+    return (Exchange<?, ?>)
+        Proxy.newProxyInstance(
+            Exchange.class.getClassLoader(),
+            new Class<?>[] {Exchange.class},
+            (_, method, _) -> results.get(method.getName()));
   }
 }

@@ -1,8 +1,10 @@
 package io.towline.plugins.authorization;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.config.Config;
 import io.towline.network.Authorizer;
@@ -23,18 +25,7 @@ import org.apache.kafka.server.authorizer.AuthorizationResult;
 import org.junit.jupiter.api.Test;
 
 class NodeGrantsTest {
-  private static final RequestInfo HEARTBEAT =
-      new RequestInfo(
-          new Caller(
-              Principal.ofUser("broker", false),
-              InetAddress.getLoopbackAddress(),
-              Authorizer.DISABLED),
-          "CONTROLLER",
-          SecurityProtocol.PLAINTEXT,
-          ApiKey.BROKER_HEARTBEAT.id(),
-          0,
-          "",
-          0);
+  private static final RequestInfo HEARTBEAT = describeRequest(ApiKey.BROKER_HEARTBEAT);
 
   private static final Config CONFIG =
       new Config(
@@ -111,5 +102,52 @@ class NodeGrantsTest {
       boolean hasTimedOut = System.nanoTime() - startNanos >= SECONDS.toNanos(1);
       assertThat(isAllowed && !hasTimedOut).as("allowed before the timeout").isFalse();
     }
+  }
+
+  // journal/bugs/network/N-422-failing-authorizer-keeps-cluster-action.md
+  @Test
+  void limitsTheApisAndTheDurationOfAGrantThatTheAuthorizerFailsToConfirm() {
+    try (var metrics = new Metrics();
+        var plugin = new AuthorizerPlugin(CONFIG, "cluster", metrics)) {
+      var clockNanos = new AtomicLong();
+      var grants = new NodeGrants(plugin, clockNanos::get);
+      answer = CompletableFuture.completedFuture(AuthorizationResult.ALLOWED);
+      assertThat(grants.decideClusterAction(HEARTBEAT, true).join()).isTrue();
+
+      answer = CompletableFuture.failedFuture(new IllegalStateException("no such user"));
+      clockNanos.addAndGet(MINUTES.toNanos(60));
+      assertThat(grants.decideClusterAction(HEARTBEAT, true).join()).isTrue();
+      for (ApiKey api : List.of(ApiKey.ENVELOPE, ApiKey.WRITE_TXN_MARKERS)) {
+        assertThatThrownBy(grants.decideClusterAction(describeRequest(api), true)::join)
+            .hasRootCauseMessage("no such user");
+      }
+
+      // A slow machine can deliver the first failure after a step of the clock.
+      long deadlineNanos = System.nanoTime() + SECONDS.toNanos(60);
+      while (grants.decideClusterAction(HEARTBEAT, true).exceptionally(_ -> false).join()) {
+        assertThat(System.nanoTime() - deadlineNanos).as("the wait for the expiry").isNegative();
+        clockNanos.addAndGet(MINUTES.toNanos(1));
+      }
+      assertThat(clockNanos.get()).isGreaterThanOrEqualTo(MINUTES.toNanos(70));
+
+      answer = CompletableFuture.completedFuture(AuthorizationResult.ALLOWED);
+      assertThat(grants.decideClusterAction(describeRequest(ApiKey.ENVELOPE), true).join())
+          .isTrue();
+      assertThat(grants.decideClusterAction(HEARTBEAT, true)).isCompletedWithValue(true);
+    }
+  }
+
+  private static RequestInfo describeRequest(ApiKey api) {
+    return new RequestInfo(
+        new Caller(
+            Principal.ofUser("broker", false),
+            InetAddress.getLoopbackAddress(),
+            Authorizer.DISABLED),
+        "CONTROLLER",
+        SecurityProtocol.PLAINTEXT,
+        api.id(),
+        0,
+        "",
+        0);
   }
 }
