@@ -1,20 +1,34 @@
 package io.towline.broker;
 
+import static io.towline.protocol.acl.AclOperation.READ;
+import static io.towline.protocol.acl.AclOperation.WRITE;
+import static io.towline.protocol.acl.ResourceType.GROUP;
+import static io.towline.protocol.acl.ResourceType.TOPIC;
+import static io.towline.protocol.acl.ResourceType.TRANSACTIONAL_ID;
+
 import io.towline.broker.client.ClientRecognition;
 import io.towline.broker.partition.LocalBroker;
 import io.towline.network.ApiRegistry;
+import io.towline.network.Caller;
 import io.towline.network.Exchange;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
+import io.towline.protocol.Uuid;
 import io.towline.protocol.extension.SuspicionExemption;
 import io.towline.protocol.message.data.InitProducerIdRequest;
 import io.towline.protocol.message.data.ProduceRequest;
+import io.towline.protocol.message.transaction.AddOffsetsToTxnRequest;
+import io.towline.protocol.message.transaction.AddPartitionsToTxnRequest;
+import io.towline.protocol.message.transaction.EndTxnRequest;
+import io.towline.protocol.message.transaction.TxnOffsetCommitRequest;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A view of a registry that renews the broker's {@link SuspicionExemption} at each request of a
- * client that fails when a leadership moves: a kafkajs producer, or kafka-python with transactional
- * offsets.
+ * A view of a registry that renews the broker's {@link SuspicionExemption} at each authorized
+ * request of a client that fails when a leadership moves: a kafkajs producer, or kafka-python with
+ * transactional offsets.
  */
 final class ExemptionRecorder implements ApiRegistry {
   /** The latest InitProducerId of kafkajs and kafka-python. Sarama sends the next one. */
@@ -34,11 +48,45 @@ final class ExemptionRecorder implements ApiRegistry {
     registry.register(
         requestType,
         exchange -> {
-          if (failsAtLeadershipMove(exchange)) {
+          if (needsExemption(exchange)) {
             broker.getLease().renewExemption(broker.getScheduler().getNowMs());
           }
           handler.accept(exchange);
         });
+  }
+
+  static boolean needsExemption(Exchange<?, ?> exchange) {
+    return failsAtLeadershipMove(exchange) && isAuthorized(exchange);
+  }
+
+  /** The handler logs a denial. */
+  private static boolean isAuthorized(Exchange<?, ?> exchange) {
+    Caller caller = exchange.caller();
+    Predicate<@Nullable String> mayUseId =
+        id -> id != null && caller.isAllowed(WRITE, TRANSACTIONAL_ID, id);
+    return switch (exchange.request()) {
+      case ProduceRequest produce ->
+          (produce.transactionalId() == null || mayUseId.test(produce.transactionalId()))
+              && produce.topicData().stream()
+                  // Those clients identify topics by name.
+                  .filter(topic -> topic.topicId().equals(Uuid.ZERO))
+                  .anyMatch(topic -> caller.isAllowed(WRITE, TOPIC, topic.name()));
+      case InitProducerIdRequest initialization -> mayUseId.test(initialization.transactionalId());
+      case AddPartitionsToTxnRequest addition ->
+          mayUseId.test(addition.v3AndBelowTransactionalId())
+              && addition.v3AndBelowTopics().stream()
+                  .allMatch(topic -> caller.isAllowed(WRITE, TOPIC, topic.name()));
+      case AddOffsetsToTxnRequest addition ->
+          mayUseId.test(addition.transactionalId())
+              && caller.isAllowed(READ, GROUP, addition.groupId());
+      case TxnOffsetCommitRequest commit ->
+          mayUseId.test(commit.transactionalId())
+              && caller.isAllowed(READ, GROUP, commit.groupId())
+              && commit.topics().stream()
+                  .anyMatch(topic -> caller.isAllowed(READ, TOPIC, topic.name()));
+      case EndTxnRequest end -> mayUseId.test(end.transactionalId());
+      default -> false;
+    };
   }
 
   private static boolean failsAtLeadershipMove(Exchange<?, ?> exchange) {

@@ -174,6 +174,19 @@ public enum ErrorCode {
     return retriable;
   }
 
+  /** Whether the authorizer has refused the request. */
+  public boolean isDenial() {
+    return switch (this) {
+      case TOPIC_AUTHORIZATION_FAILED,
+          GROUP_AUTHORIZATION_FAILED,
+          CLUSTER_AUTHORIZATION_FAILED,
+          TRANSACTIONAL_ID_AUTHORIZATION_FAILED,
+          DELEGATION_TOKEN_AUTHORIZATION_FAILED ->
+          true;
+      default -> false;
+    };
+  }
+
   /** Returns the name as a sentence, for a response that has no more specific message. */
   public String defaultMessage() {
     return name().charAt(0) + name().substring(1).toLowerCase(Locale.ROOT).replace('_', ' ') + ".";

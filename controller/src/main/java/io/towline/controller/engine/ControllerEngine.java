@@ -460,7 +460,7 @@ public final class ControllerEngine {
   /** A refusal depends on state like any other answer, so a deposed leader must not give it. */
   private static void refuseOperation(
       WritePipeline active, Operation operation, ApiException error) {
-    if (error.error() == ErrorCode.CLUSTER_AUTHORIZATION_FAILED) {
+    if (error.error().isDenial()) {
       // An unauthorized client must not be able to make the controller write.
       operation.fail(error.error(), error.getMessage());
     } else {

@@ -110,6 +110,10 @@ public final class RequestOperation<Q extends Request<R>, R extends Response> im
       changes.continueAfterDelay(this::execute);
     } else {
       response = handler.handle(request, context, changes);
+      if (ItemDenials.areAllDenied(response)) {
+        // An unauthorized client must not be able to make the controller write.
+        changes.skipConfirmation();
+      }
     }
   }
 
