@@ -6,6 +6,8 @@ import io.towline.controller.operation.ChangeSet;
 import io.towline.controller.operation.RequestContext;
 import io.towline.controller.operation.RequestHandler;
 import io.towline.metadata.ConfigResource;
+import io.towline.network.Futures;
+import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.acl.AclOperation;
 import io.towline.protocol.extension.balance.BalanceRequests;
@@ -68,6 +70,8 @@ public final class BalanceQueryHandler
         .getBackground()
         .submit(() -> BalanceRequests.encodeReport(supplier.get()))
         .exceptionally(failure ->
-            createErrorResponse(request, ErrorCode.UNKNOWN_SERVER_ERROR, failure.toString()));
+            Futures.unwrapFailure(failure) instanceof ApiException refusal
+                ? createErrorResponse(request, refusal.error(), refusal.getMessage())
+                : createErrorResponse(request, ErrorCode.UNKNOWN_SERVER_ERROR, failure.toString()));
   }
 }

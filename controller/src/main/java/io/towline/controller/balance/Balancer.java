@@ -17,6 +17,7 @@ import io.towline.controller.topic.PlacementAdvice;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.MetadataView;
 import io.towline.metadata.config.BalanceStore;
+import io.towline.metadata.log.TopologyRecords;
 import io.towline.protocol.extension.balance.BalanceCommand;
 import io.towline.protocol.extension.balance.BalanceRequests.Query;
 import io.towline.protocol.extension.balance.BalanceStatus;
@@ -89,6 +90,10 @@ public final class Balancer {
       case Query.Busiest _ -> {
         PlanInput input = current.createInput(changes.buildImage(), Demand.NONE);
         yield () -> HotspotFinder.findHotspots(input);
+      }
+      case Query.Topology _ -> {
+        MetadataImage image = changes.buildImage();
+        yield () -> TopologyRecords.encodeImage(image);
       }
       case Query.DryRun(BalanceCommand command) -> {
         commandRecords.appendRecords(changes, command);

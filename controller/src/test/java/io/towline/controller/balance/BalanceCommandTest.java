@@ -5,7 +5,13 @@ import static io.towline.controller.balance.BalancedCluster.MINUTE_MS;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.towline.metadata.Broker;
+import io.towline.metadata.ConfigResource;
+import io.towline.metadata.MetadataImage;
+import io.towline.metadata.log.ImageRecords;
+import io.towline.metadata.log.TopologyRecords;
 import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Uuid;
 import io.towline.protocol.extension.balance.BalanceCommand;
 import io.towline.protocol.extension.balance.BalancePlan;
 import io.towline.protocol.extension.balance.BalanceRequests;
@@ -13,7 +19,12 @@ import io.towline.protocol.extension.balance.BalanceRequests.Query;
 import io.towline.protocol.extension.balance.BalanceStatus.Activity;
 import io.towline.protocol.extension.balance.Hotspots;
 import io.towline.protocol.extension.balance.MoveReason;
+import io.towline.protocol.extension.balance.TopologyReport;
 import io.towline.protocol.message.cluster.UnregisterBrokerRequest;
+import io.towline.protocol.metadata.AccessControlEntryRecord;
+import io.towline.protocol.metadata.ConfigRecord;
+import io.towline.protocol.metadata.UserScramCredentialRecord;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -224,5 +235,35 @@ class BalanceCommandTest {
     assertThat(busiest.index()).isEqualTo(5);
     assertThat(cluster.getStatus().brokers().get(busiest.leaderId()).usage().leaderByteRate())
         .isEqualTo(MIB);
+  }
+
+  // journal/bugs/other/U-426-operator-commands-need-cluster-action.md
+  @Test
+  void reportsTheTopologyWithoutCredentialsAclsOrOtherConfigs() throws IOException {
+    cluster.killBrokers(5);
+    cluster.controller.commitRecords(
+        new ConfigRecord(ConfigResource.TOPIC, "events", "min.insync.replicas", "3"),
+        new ConfigRecord(ConfigResource.BROKER, "1", "ssl.key.password", "secret"),
+        new UserScramCredentialRecord(
+            "alice", (byte) 1, new byte[1], new byte[1], new byte[1], 4096),
+        new AccessControlEntryRecord(
+            new Uuid(5, 5), (byte) 2, "events", (byte) 3, "User:alice", "*", (byte) 8, (byte) 3));
+
+    MetadataImage topology =
+        TopologyRecords.decodeImage(
+            BalanceRequests.decodeReport(
+                cluster.sendQuery(new Query.Topology()), TopologyReport.class));
+
+    assertThat(topology.partitionCount()).isEqualTo(12);
+    assertThat(topology.getBrokers())
+        .filteredOn(Broker::isFenced)
+        .map(Broker::id)
+        .containsExactly(5);
+    assertThat(ImageRecords.list(topology))
+        .doesNotHaveAnyElementsOfTypes(
+            UserScramCredentialRecord.class, AccessControlEntryRecord.class)
+        .filteredOn(ConfigRecord.class::isInstance)
+        .contains(new ConfigRecord(ConfigResource.TOPIC, "events", "min.insync.replicas", "3"))
+        .allMatch(record -> ((ConfigRecord) record).name().equals("min.insync.replicas"));
   }
 }

@@ -9,6 +9,9 @@ public final class ClientIds {
   /** An authenticated ApiVersions request with this id is answered only after a disk write. */
   public static final String DISK_PROBE = "towline-disk-probe";
 
+  /** The operator's commands. A follower's refusal of their DescribeQuorum lists the voters. */
+  public static final String TOOL = "towline-cli";
+
   private static final String QUORUM_REPLICA_PREFIX = "raft-client-";
   private static final String QUERY_PREFIX = "towline-query-";
 

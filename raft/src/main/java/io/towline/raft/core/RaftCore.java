@@ -183,7 +183,7 @@ public final class RaftCore extends AbstractReplica {
       case EndQuorumEpochRequest request ->
           outbox.respond(inbound, epochHandler.handleEnd(request, listenerName));
       case DescribeQuorumRequest request ->
-          outbox.respond(inbound, describer.handleDescribe(request, inbound.needsObservers()));
+          outbox.respond(inbound, describer.handleDescribe(request, inbound));
       case UpdateRaftVoterRequest request ->
           outbox.respond(inbound, voterUpdates.handleUpdate(request, listenerName));
       case AddRaftVoterRequest request -> voterChanges.handleAdd(inbound, request);

@@ -37,6 +37,11 @@ record ExchangeRequest<Q extends Request<R>, R extends Response>(
   }
 
   @Override
+  public boolean needsVoterAddresses() {
+    return ClientIds.TOOL.equals(exchange.clientId());
+  }
+
+  @Override
   public boolean needsObservers() {
     return exchange.isForwarded() || !ClientIds.isQuery(exchange.clientId());
   }

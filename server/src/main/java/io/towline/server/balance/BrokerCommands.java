@@ -11,7 +11,7 @@ import io.towline.server.client.QuorumClient;
 import io.towline.server.client.RequestException;
 import io.towline.server.client.Retry;
 import io.towline.server.exit.CommandException;
-import io.towline.server.inspect.ImageReader;
+import io.towline.server.inspect.TopologyReader;
 import io.towline.server.text.Units;
 import java.io.IOException;
 import java.util.List;
@@ -78,7 +78,7 @@ public final class BrokerCommands {
         session -> {
           waitUntilEmpty(session, brokerIds);
           QuorumClient quorum = session.getClient().quorum();
-          requireRemovable(ImageReader.readRemote(quorum), brokerIds);
+          requireRemovable(new TopologyReader(quorum).readImage(), brokerIds);
           for (int brokerId : brokerIds) {
             Retry.runUntilSuccess(
                 BalanceSession.ELECTION_TIMEOUT, () -> unregisterBroker(quorum, brokerId));

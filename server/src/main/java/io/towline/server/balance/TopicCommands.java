@@ -5,7 +5,7 @@ import io.towline.protocol.extension.balance.BalanceCommand;
 import io.towline.protocol.extension.balance.BalanceStatus;
 import io.towline.server.balance.ChangeOptions.Outcome;
 import io.towline.server.exit.CommandException;
-import io.towline.server.inspect.ImageReader;
+import io.towline.server.inspect.TopologyReader;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -32,7 +32,8 @@ public final class TopicCommands {
         session -> {
           BalanceStatus status =
               session.waitForMoves(current -> !current.replicationFactors().containsKey(topicName));
-          Topic topic = ImageReader.readRemote(session.getClient().quorum()).getTopic(topicName);
+          Topic topic =
+              new TopologyReader(session.getClient().quorum()).readImage().getTopic(topicName);
           if (topic == null
               || topic
                   .partitions()

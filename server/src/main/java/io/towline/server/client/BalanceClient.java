@@ -1,5 +1,7 @@
 package io.towline.server.client;
 
+import io.towline.metadata.MetadataImage;
+import io.towline.metadata.log.TopologyRecords;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
@@ -9,6 +11,7 @@ import io.towline.protocol.extension.balance.BalanceRequests;
 import io.towline.protocol.extension.balance.BalanceRequests.Query;
 import io.towline.protocol.extension.balance.BalanceStatus;
 import io.towline.protocol.extension.balance.Hotspots;
+import io.towline.protocol.extension.balance.TopologyReport;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;
@@ -42,6 +45,19 @@ public record BalanceClient(QuorumClient quorum, Duration timeout) {
 
   public Hotspots getHotspots() throws IOException {
     return sendQuery(new Query.Busiest(), Hotspots.class);
+  }
+
+  /** Returns the nodes, partitions and minimum ISRs, without the need for CLUSTER_ACTION. */
+  public MetadataImage getTopology() throws IOException {
+    try {
+      return TopologyRecords.decodeImage(sendQuery(new Query.Topology(), TopologyReport.class));
+    } catch (RefusalException e) {
+      if (e.getError() == ErrorCode.UNSUPPORTED_VERSION) {
+        throw new DenialException(
+            "The active controller is stock or Towline 0.4.0 or older, so this command needs CLUSTER_ACTION on the cluster");
+      }
+      throw e.getError().isDenial() ? new DenialException(String.valueOf(e.getMessage())) : e;
+    }
   }
 
   /**

@@ -1,6 +1,10 @@
 package io.towline.server.client;
 
+import io.towline.network.ConnectionException;
+import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Request;
+import io.towline.protocol.Response;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchRequestBuilder;
@@ -14,13 +18,14 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -75,20 +80,34 @@ public final class QuorumClient implements AutoCloseable {
   private final Set<InetSocketAddress> bootstrapAddresses;
   private final Set<InetSocketAddress> addresses;
 
+  /** Whether the caller acts as a node, and so must have CLUSTER_ACTION. */
+  private final boolean isNode;
+
+  private volatile boolean isFetchDenied;
+
   /** Takes ownership of {@code client}. */
   public QuorumClient(ToolClient client, Collection<InetSocketAddress> bootstrapAddresses) {
-    this(client, bootstrapAddresses, null);
+    this(client, bootstrapAddresses, null, /* isNode= */ false);
   }
 
-  /** Accepts only controllers of {@code clusterId}, unless it is null. */
+  /** Connects as a node, and accepts only controllers of {@code clusterId}, unless it is null. */
   public QuorumClient(
       ToolClient client,
       Collection<InetSocketAddress> bootstrapAddresses,
       @Nullable String clusterId) {
+    this(client, bootstrapAddresses, clusterId, /* isNode= */ true);
+  }
+
+  private QuorumClient(
+      ToolClient client,
+      Collection<InetSocketAddress> bootstrapAddresses,
+      @Nullable String clusterId,
+      boolean isNode) {
+    this.isNode = isNode;
     this.clusterId = clusterId;
     this.client = client;
     this.bootstrapAddresses = Set.copyOf(bootstrapAddresses);
-    addresses = new LinkedHashSet<>(bootstrapAddresses);
+    addresses = new CopyOnWriteArraySet<>(bootstrapAddresses);
   }
 
   public ToolClient getClient() {
@@ -141,8 +160,64 @@ public final class QuorumClient implements AutoCloseable {
     }
   }
 
-  /** Returns the leader that the first answer names, at an address that this tool can use. */
+  /** Whether the controllers have refused a Fetch, for lack of CLUSTER_ACTION. */
+  public boolean isFetchDenied() {
+    return isFetchDenied;
+  }
+
+  /** Returns the leader at an address that this tool can use. */
   Leader findLeader() throws IOException {
+    if (!isFetchDenied) {
+      try {
+        return findLeaderByFetch();
+      } catch (DenialException e) {
+        if (isNode) {
+          throw e;
+        }
+        isFetchDenied = true;
+      }
+    }
+    return findLeaderByDescription();
+  }
+
+  /**
+   * Needs only DESCRIBE. A Towline follower lists the voters for the next attempt; stock's does
+   * not.
+   */
+  private Leader findLeaderByDescription() throws IOException {
+    return askControllers(
+        QuorumRequests.DESCRIBE_QUORUM,
+        (address, response) -> {
+          requireNoError(response.errorCode());
+          var partition = response.topics().getFirst().partitions().getFirst();
+          addVoterAddresses(address, response.nodes());
+          if (partition.errorCode() == ErrorCode.NOT_LEADER_OR_FOLLOWER.code()
+              && response.nodes().isEmpty()) {
+            throw new IllegalStateException(
+                "not the leader; without CLUSTER_ACTION, list all voters in --bootstrap-controller");
+          }
+          requireNoError(partition.errorCode());
+          return new Leader(partition.leaderId(), partition.leaderEpoch(), address);
+        });
+  }
+
+  /** Prefers the listener that has the port of {@code source}, which has listed {@code nodes}. */
+  private void addVoterAddresses(
+      InetSocketAddress source, List<DescribeQuorumResponse.Node> nodes) {
+    List<Listener> listeners = nodes.stream().flatMap(node -> node.listeners().stream()).toList();
+    Optional<String> listenerName =
+        listeners.stream()
+            .filter(listener -> listener.port() == source.getPort())
+            .map(Listener::name)
+            .findFirst();
+    listeners.stream()
+        .filter(listener -> listenerName.map(listener.name()::equals).orElse(true))
+        .map(listener -> InetSocketAddress.createUnresolved(listener.host(), listener.port()))
+        .forEach(addresses::add);
+  }
+
+  /** Returns the leader that the first answer names. */
+  private Leader findLeaderByFetch() throws IOException {
     Leader named =
         askControllers(
             buildFetchRequest(0, new LogPosition(0, 0), 0), (_, response) -> readLeader(response));
@@ -167,11 +242,10 @@ public final class QuorumClient implements AutoCloseable {
   /**
    * Sends {@code request} to every known address, and returns the first result of {@code reader}.
    */
-  private Leader askControllers(
-      FetchRequest request, BiFunction<InetSocketAddress, FetchResponse, Leader> reader)
-      throws IOException {
+  private <R extends Response> Leader askControllers(
+      Request<R> request, BiFunction<InetSocketAddress, R, Leader> reader) throws IOException {
     var firstLeader = new CompletableFuture<Leader>();
-    var failures = new ConcurrentHashMap<String, String>();
+    var failures = new ConcurrentHashMap<String, Throwable>();
     var probes =
         addresses.stream()
             .map(address ->
@@ -181,15 +255,39 @@ public final class QuorumClient implements AutoCloseable {
                     .exceptionally(failure -> {
                       failures.put(
                           ToolClient.formatAddress(address),
-                          String.valueOf(Objects.requireNonNull(failure.getCause()).getMessage()));
+                          Objects.requireNonNull(failure.getCause()));
                       return null;
                     }))
             .toArray(CompletableFuture<?>[]::new);
     CompletableFuture.anyOf(firstLeader, CompletableFuture.allOf(probes)).join();
     if (!firstLeader.isDone()) {
-      throw new RequestException("Found no quorum leader: " + new TreeMap<>(failures));
+      var reasons = new TreeMap<String, String>();
+      failures.forEach(
+          (address, failure) -> reasons.put(address, String.valueOf(failure.getMessage())));
+      String message = "Found no quorum leader: " + reasons;
+      throw isDenial(failures.values())
+          ? new DenialException(message)
+          : new RequestException(message);
     }
     return firstLeader.join();
+  }
+
+  /** One controller's failed login may be its own fault. */
+  private static boolean isDenial(Collection<Throwable> failures) {
+    return failures.stream()
+            .anyMatch(
+                failure -> failure instanceof ApiException refusal && refusal.error().isDenial())
+        || failures.stream()
+            .allMatch(failure ->
+                failure instanceof ConnectionException cause
+                    && cause.getReason() == ConnectionException.Reason.AUTHENTICATION_FAILED);
+  }
+
+  private static void requireNoError(short errorCode) {
+    ErrorCode error = ErrorCode.forCode(errorCode);
+    if (error != ErrorCode.NONE) {
+      throw new ApiException(error, error.toString());
+    }
   }
 
   /** Builds a Fetch with replica id -1, which the leader serves without tracking it. */
@@ -212,9 +310,7 @@ public final class QuorumClient implements AutoCloseable {
   }
 
   private static FetchResponse.Partition readPartition(FetchResponse response) {
-    if (response.errorCode() != ErrorCode.NONE.code()) {
-      throw new IllegalStateException(ErrorCode.forCode(response.errorCode()).toString());
-    }
+    requireNoError(response.errorCode());
     var partition = response.responses().getFirst().partitions().getFirst();
     if (partition.errorCode() == ErrorCode.UNKNOWN_TOPIC_ID.code()) {
       throw new IllegalStateException("this is a broker's listener, expected a controller's");

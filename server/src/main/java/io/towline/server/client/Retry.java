@@ -8,7 +8,7 @@ import java.time.Duration;
 public final class Retry {
   private static final Duration BACKOFF = Duration.ofMillis(20);
 
-  /** An attempt, which is repeated if it throws {@link RequestException}. */
+  /** An attempt, which is repeated if it throws a {@link RequestException} that is no denial. */
   public interface Attempt<T> {
     T run() throws IOException;
   }
@@ -22,7 +22,7 @@ public final class Retry {
       try {
         return attempt.run();
       } catch (RequestException e) {
-        if (System.nanoTime() - deadlineNanos >= 0) {
+        if (e instanceof DenialException || System.nanoTime() - deadlineNanos >= 0) {
           throw e;
         }
       }

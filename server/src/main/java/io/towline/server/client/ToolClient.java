@@ -27,7 +27,6 @@ import org.jspecify.annotations.Nullable;
 /** Sends requests to any address, keeping one connection to each. */
 public final class ToolClient implements AutoCloseable {
   private static final int REQUEST_TIMEOUT_MS = 5000;
-  private static final String CLIENT_ID = "towline-cli";
 
   private final Client client;
   private final Function<SecurityProtocol, @Nullable Client> brokerClients;
@@ -46,7 +45,7 @@ public final class ToolClient implements AutoCloseable {
   /** Connects with the security settings of a Kafka client's properties. */
   public static ToolClient openWithClientConfig(Config config) {
     var network = new ClientNetwork(config);
-    Client client = network.createClient(CLIENT_ID);
+    Client client = network.createClient(ClientIds.TOOL);
     Client probeClient = network.createClient(ClientIds.DISK_PROBE);
     return new ToolClient(client, _ -> probeClient, network::close);
   }
@@ -60,7 +59,7 @@ public final class ToolClient implements AutoCloseable {
   public static ToolClient openWithNodeConfig(Config config) {
     Network network = new NettyNetwork(config);
     return new ToolClient(
-        network.createClient(NodeSettings.Role.CONTROLLER, CLIENT_ID),
+        network.createClient(NodeSettings.Role.CONTROLLER, ClientIds.TOOL),
         protocol -> network.findBrokerClient(protocol, ClientIds.DISK_PROBE),
         network::close);
   }

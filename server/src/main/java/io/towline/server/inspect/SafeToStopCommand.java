@@ -5,6 +5,7 @@ import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.PartitionEntry;
 import io.towline.protocol.message.quorum.DescribeQuorumResponse.ReplicaState;
+import io.towline.server.client.DenialException;
 import io.towline.server.client.QuorumClient;
 import io.towline.server.client.QuorumClient.Description;
 import io.towline.server.client.RequestException;
@@ -33,7 +34,7 @@ import picocli.CommandLine.Parameters;
     name = "safe-to-stop",
     description = {
       "Checks whether the cluster stays writable without some nodes, or without a whole rack.",
-      "Exits with 0 if the other voters that are caught up form a majority and no partition falls below its minimum ISR. Exits with 4 if waiting cannot help, because a partition needs all of its replicas or the quorum all of its voters. Exits with 1 otherwise, or if the answer is unknown."
+      "Exits with 0 if the other voters that are caught up form a majority and no partition falls below its minimum ISR. Exits with 4 if waiting cannot help, because a partition needs all of its replicas or the quorum all of its voters. Exits with 2 if the arguments, the login or the permissions are refused. Exits with 1 otherwise, or if the answer is unknown."
     },
     footer = {
       "",
@@ -69,7 +70,7 @@ public final class SafeToStopCommand implements Callable<Integer> {
       throw new ConfigException("Name the nodes to stop with their ids, or with --rack RACK.");
     }
     try (QuorumClient quorum = quorumOptions.connect()) {
-      MetadataImage image = ImageReader.readRemote(quorum);
+      MetadataImage image = new TopologyReader(quorum).readImage();
       Description start = quorum.describeQuorum();
       List<Integer> voterIds =
           start.partition().currentVoters().stream().map(ReplicaState::replicaId).toList();
@@ -91,6 +92,8 @@ public final class SafeToStopCommand implements Callable<Integer> {
               FETCH_TIMEOUT, () -> requireMajority(start, quorum.describeQuorum()));
         }
         dependentPartitions = checkPartitions(quorum, start, image);
+      } catch (DenialException e) {
+        throw e;
       } catch (RequestException e) {
         System.out.printf("Not safe to stop %s. %s%n", subject, e.getMessage());
         return Failures.EXIT_FAILURE;
@@ -107,6 +110,10 @@ public final class SafeToStopCommand implements Callable<Integer> {
       }
       System.out.printf("Safe to stop %s.%n", subject);
       return 0;
+    } catch (DenialException e) {
+      // Scripts repeat the command while it exits with 1.
+      throw new ConfigException(
+          "%s. Waiting does not help: correct the login or its ACLs.".formatted(e.getMessage()));
     }
   }
 
@@ -194,7 +201,7 @@ public final class SafeToStopCommand implements Callable<Integer> {
     Set<Integer> listeningIds =
         ListenerProbe.listListeningIds(peers, quorum.getClient()::isBrokerResponding);
     // A broker that has restarted and opened its listeners meanwhile has left its ISRs.
-    MetadataImage laterImage = peers.isEmpty() ? image : ImageReader.readRemote(quorum);
+    MetadataImage laterImage = peers.isEmpty() ? image : new TopologyReader(quorum).readImage();
     try {
       return Retry.runUntilSuccess(
           FETCH_TIMEOUT,
@@ -207,7 +214,7 @@ public final class SafeToStopCommand implements Callable<Integer> {
     } catch (RequestException e) {
       List<Integer> unreachableIds =
           peers.stream().map(Broker::id).filter(id -> !listeningIds.contains(id)).toList();
-      throw unreachableIds.isEmpty()
+      throw unreachableIds.isEmpty() || e instanceof DenialException
           ? e
           : new RequestException(
               "%s No advertised listener of brokers %s responds to this host, or their disks complete no write or are below their reserve of free space; their logs say which. If a listener requires SASL or a client certificate, pass a broker's file as --config."

@@ -2,9 +2,9 @@ package io.towline.server.inspect;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.towline.controller.suspicion.Suspicion;
+import io.towline.metadata.MetadataImage;
 import io.towline.protocol.extension.StatusKeys;
 import io.towline.server.client.QuorumClient;
-import io.towline.server.client.RemoteLogReader;
 import io.towline.server.client.RequestException;
 import io.towline.server.client.Retry;
 import io.towline.server.client.StatusValueReader;
@@ -55,12 +55,11 @@ public final class StatusCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     try (QuorumClient quorum = quorumOptions.connect()) {
-      var images = new ImageReader();
-      var log = new RemoteLogReader(quorum, images);
+      var topology = new TopologyReader(quorum);
       var health = new HealthTracker(quorumOptions.findNodeConfig());
       var loads = new LoadReader(quorum);
       if (!watches) {
-        printStatus(readReport(quorum, log, images, health, loads));
+        printStatus(readReport(quorum, topology, health, loads));
       }
       // checkError ends the loop when the reader of a pipe has gone.
       while (watches && !System.out.checkError()) {
@@ -72,7 +71,7 @@ public final class StatusCommand implements Callable<Integer> {
                     WATCH_INTERVAL.toMillis(),
                     TimeUnit.MILLISECONDS);
         try {
-          Report report = readReport(quorum, log, images, health, loads);
+          Report report = readReport(quorum, topology, health, loads);
           notice.cancel(false);
           printStatus(report);
         } catch (RequestException e) {
@@ -86,13 +85,9 @@ public final class StatusCommand implements Callable<Integer> {
   }
 
   private Report readReport(
-      QuorumClient quorum,
-      RemoteLogReader log,
-      ImageReader images,
-      HealthTracker health,
-      LoadReader loads)
+      QuorumClient quorum, TopologyReader topology, HealthTracker health, LoadReader loads)
       throws IOException {
-    log.readToHighWatermark();
+    MetadataImage image = topology.readImage();
     QuorumClient.Description description = quorum.describeQuorum();
     QuorumClient.Leader leader = description.leader();
     if (!ClusterStatus.hasMajority(description.partition())) {
@@ -106,12 +101,12 @@ public final class StatusCommand implements Callable<Integer> {
     ClusterStatus status =
         ClusterStatus.create(
             description.partition(),
-            images.getImage(),
-            health.computeHealth(images.getImage()),
+            image,
+            health.computeHealth(image),
             Suspicion.parseReasons(reasons)::get,
             readHandovers(reader, description)::get);
     return new Report(
-        images.getImage().metadataVersion().supportsControllerRegistration()
+        image.metadataVersion().supportsControllerRegistration()
             ? status
             : status.withVoterKinds(
                 VoterKinds.readKinds(quorum.getClient(), description, VOTER_TIMEOUT_MS)),

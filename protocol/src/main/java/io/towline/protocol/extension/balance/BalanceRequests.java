@@ -36,6 +36,9 @@ public final class BalanceRequests {
     /** Asks for the {@link Hotspots}. */
     record Busiest() implements Query {}
 
+    /** Asks for the {@link TopologyReport}. */
+    record Topology() implements Query {}
+
     /** Asks for the {@link BalancePlan} that would follow {@code command}. */
     record DryRun(BalanceCommand command) implements Query {}
   }
@@ -81,6 +84,7 @@ public final class BalanceRequests {
         switch (query) {
           case Query.Status _ -> List.of("status");
           case Query.Busiest _ -> List.of("hotspots");
+          case Query.Topology _ -> List.of("topology");
           case Query.DryRun(BalanceCommand command) ->
               List.of(
                   "plan", command.getClass().getSimpleName(), RecordText.encode((Record) command));
@@ -107,13 +111,18 @@ public final class BalanceRequests {
       return new Query.Status();
     } else if (keys.equals(List.of("hotspots"))) {
       return new Query.Busiest();
+    } else if (keys.equals(List.of("topology"))) {
+      return new Query.Topology();
     } else if (keys.size() == 3 && keys.getFirst().equals("plan")) {
       return new Query.DryRun(parseCommand(keys.get(1), keys.get(2)));
     }
-    throw createError("expected the key status, hotspots or plan");
+    throw createError("expected the key status, hotspots, topology or plan");
   }
 
-  /** Encodes a {@link BalanceStatus}, a {@link BalancePlan} or {@link Hotspots}. */
+  /**
+   * Encodes a {@link BalanceStatus}, a {@link BalancePlan}, a {@link TopologyReport} or {@link
+   * Hotspots}.
+   */
   public static DescribeConfigsResponse encodeReport(Record report) {
     String text = RecordText.encode(report);
     var entries = new ArrayList<DescribeConfigsResponse.Entry>();

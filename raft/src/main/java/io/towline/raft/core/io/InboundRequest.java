@@ -23,5 +23,10 @@ public interface InboundRequest {
     return true;
   }
 
+  /** Returns true for a DescribeQuorum whose sender may have no other way to find the leader. */
+  default boolean needsVoterAddresses() {
+    return false;
+  }
+
   void sendResponse(Response response);
 }

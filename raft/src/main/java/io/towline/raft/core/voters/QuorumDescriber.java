@@ -3,6 +3,7 @@ package io.towline.raft.core.voters;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.quorum.DescribeQuorumRequest;
 import io.towline.protocol.message.quorum.DescribeQuorumResponse;
+import io.towline.raft.core.io.InboundRequest;
 import io.towline.raft.core.io.ObserverRegistry;
 import io.towline.raft.core.model.ReplicaKey;
 import io.towline.raft.core.model.ReplicaProgress;
@@ -14,6 +15,7 @@ import io.towline.raft.core.state.VoterProgress;
 import io.towline.raft.core.wire.EndpointCodec;
 import io.towline.raft.core.wire.MetadataPartition;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -39,17 +41,23 @@ public final class QuorumDescriber {
   }
 
   public DescribeQuorumResponse handleDescribe(
-      DescribeQuorumRequest request, boolean needsObservers) {
+      DescribeQuorumRequest request, InboundRequest inbound) {
     DescribeQuorumRequest.Partition requested =
         MetadataPartition.findOnly(request.topics(), DescribeQuorumRequest.Topic::partitions);
     if (requested == null
         || !MetadataPartition.matches(
             request.topics().getFirst().topicName(), requested.partitionIndex())) {
       return rejectRequest(
-          request, ErrorCode.UNKNOWN_TOPIC_OR_PARTITION, UNKNOWN_PARTITION_MESSAGE);
+          request, ErrorCode.UNKNOWN_TOPIC_OR_PARTITION, UNKNOWN_PARTITION_MESSAGE, List.of());
     }
     if (!(replica.getRole() instanceof Leader leader)) {
-      return rejectRequest(request, ErrorCode.NOT_LEADER_OR_FOLLOWER, NOT_LEADER_MESSAGE);
+      return rejectRequest(
+          request,
+          ErrorCode.NOT_LEADER_OR_FOLLOWER,
+          NOT_LEADER_MESSAGE,
+          inbound.needsVoterAddresses()
+              ? describeNodes(context.getVoterSet().voters())
+              : List.of());
     }
     // Stock lists voters in the iteration order of a hash map by id.
     var voters = new HashMap<Integer, Voter>();
@@ -63,16 +71,20 @@ public final class QuorumDescriber {
             replica.getEpoch(),
             leader.getHighWatermark(),
             voters.values().stream().map(voter -> describeVoter(leader, voter.key())).toList(),
-            needsObservers ? describeObservers() : List.of());
+            inbound.needsObservers() ? describeObservers() : List.of());
     return new DescribeQuorumResponse(
         ErrorCode.NONE.code(),
         "",
         List.of(new DescribeQuorumResponse.Topic(MetadataPartition.TOPIC_NAME, List.of(partition))),
-        voters.values().stream()
-            .map(voter ->
-                new DescribeQuorumResponse.Node(
-                    voter.nodeId(), EndpointCodec.toListeners(voter.endpoints())))
-            .toList());
+        describeNodes(voters.values()));
+  }
+
+  private static List<DescribeQuorumResponse.Node> describeNodes(Collection<Voter> voters) {
+    return voters.stream()
+        .map(voter ->
+            new DescribeQuorumResponse.Node(
+                voter.nodeId(), EndpointCodec.toListeners(voter.endpoints())))
+        .toList();
   }
 
   private DescribeQuorumResponse.ReplicaState describeVoter(Leader leader, ReplicaKey key) {
@@ -113,7 +125,10 @@ public final class QuorumDescriber {
   }
 
   private static DescribeQuorumResponse rejectRequest(
-      DescribeQuorumRequest request, ErrorCode error, String message) {
+      DescribeQuorumRequest request,
+      ErrorCode error,
+      String message,
+      List<DescribeQuorumResponse.Node> nodes) {
     var topics = new ArrayList<DescribeQuorumResponse.Topic>();
     for (DescribeQuorumRequest.Topic topic : request.topics()) {
       List<DescribeQuorumResponse.Partition> partitions =
@@ -131,6 +146,6 @@ public final class QuorumDescriber {
               .toList();
       topics.add(new DescribeQuorumResponse.Topic(topic.topicName(), partitions));
     }
-    return new DescribeQuorumResponse(ErrorCode.NONE.code(), "", topics, List.of());
+    return new DescribeQuorumResponse(ErrorCode.NONE.code(), "", topics, nodes);
   }
 }
