@@ -29,7 +29,7 @@ Otherwise the connection closes, and `LearnedChecks` adds the missing checks to 
 A wrong guess: that a read-only handler can always run with a denial first. A peer's ListGroups then counted as a client's, queried its own peers, and three brokers waited for each other until the client timed out.
 Running the existing security tests with an authorizer plug-in found that, and that stock refuses some ACLs before its plug-in sees them. A check that selects a handler's role must be in the list.
 
-`NodeGrants` keeps `CLUSTER_ACTION` while the plug-in fails. Without it, an outage of the plug-in's directory would end every heartbeat, vote and replica fetch.
+`NodeGrants` keeps `CLUSTER_ACTION` for [some APIs and 10 minutes](../../bugs/network/N-422-failing-authorizer-keeps-cluster-action.md) while the plug-in fails. Without it, an outage of the plug-in's directory would end every heartbeat, vote and replica fetch.
 
 ## Policies
 

@@ -75,6 +75,7 @@ public final class BrokerServer implements Closeable {
   private final ControllerChannel dataPlaneChannel;
   private final ControllerChannel expansionChannel;
   private final Server server;
+  private final CompletableFuture<?> authorizerStartup;
   private final BrokerCore core;
   private final AdminApis admin;
   private final ClientQuotas quotas;
@@ -116,6 +117,8 @@ public final class BrokerServer implements Closeable {
             : null;
     directories = LocalDirectories.openAll(config, identities, network.resources());
     server = network.createServer(Role.BROKER, authorizer);
+    // A plug-in may need this listener, and an unfenced broker, to prepare the other listeners.
+    authorizerStartup = authorizer.getStartup(network.listeners().getOutboundName(Role.BROKER));
     Function<String, EventLoop> eventLoops = name -> network.createEventLoops(name, 1).next();
     EventLoop heartbeatLoop = eventLoops.apply("broker-heartbeat");
     heartbeatLoop.execute(MetadataPriority::applyToCurrentThread);
@@ -181,7 +184,7 @@ public final class BrokerServer implements Closeable {
   /** Registers, catches up and blocks until the broker is unfenced. {@link #close} aborts it. */
   public void start() throws IOException, InterruptedException {
     try {
-      core.getLifecycle().start().get();
+      core.getLifecycle().start(authorizerStartup).get();
     } catch (ExecutionException e) {
       if (e.getCause() instanceof IOException cause) {
         throw cause;

@@ -74,6 +74,11 @@ public interface Authorizer {
     return handler;
   }
 
+  /** Returns a future that completes once requests on the listener can be decided. */
+  default CompletableFuture<?> getStartup(String listenerName) {
+    return CompletableFuture.completedFuture(null);
+  }
+
   /** Whether a decision can change without a change of the ACLs in the metadata log. */
   default boolean hasExternalState() {
     return false;

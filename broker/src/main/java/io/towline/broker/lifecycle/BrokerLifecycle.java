@@ -165,10 +165,15 @@ public final class BrokerLifecycle {
    * exception of a start-up step, or with a {@link BrokerStartException} after {@link #stop}.
    */
   public CompletableFuture<Void> start() {
+    return start(CompletableFuture.completedFuture(null));
+  }
+
+  /** Like {@link #start()}, but stays fenced until {@code readiness} completes. */
+  public CompletableFuture<Void> start(CompletableFuture<?> readiness) {
     long previousEpoch = member.getPreviousEpoch();
     continueStartup(
         previousEpoch < 0 ? waitUntilCaughtUp() : CompletableFuture.completedFuture(null),
-        () -> register(previousEpoch));
+        () -> register(previousEpoch, readiness));
     return startup;
   }
 
@@ -193,7 +198,7 @@ public final class BrokerLifecycle {
     });
   }
 
-  private void register(long previousEpoch) throws IOException {
+  private void register(long previousEpoch, CompletableFuture<?> readiness) throws IOException {
     if (previousEpoch < 0) {
       member.requireAdmission(applier.getReceivedImage().getImage());
     }
@@ -212,10 +217,11 @@ public final class BrokerLifecycle {
             List.copyOf(directoryIds.values()),
             previousEpoch,
             applier.getReceivedImage()::getImage);
-    continueStartup(epoch, () -> startRecovery(epoch.resultNow(), pending));
+    continueStartup(epoch, () -> startRecovery(epoch.resultNow(), pending, readiness));
   }
 
-  private void startRecovery(long epoch, PendingRegistration pending) throws IOException {
+  private void startRecovery(
+      long epoch, PendingRegistration pending, CompletableFuture<?> readiness) throws IOException {
     var started = new Heartbeats(config, epoch, link, channel, new Report(), member.getLease());
     heartbeats = started;
     started.triggerHeartbeat();
@@ -224,7 +230,10 @@ public final class BrokerLifecycle {
     pending.delete();
     applier.start(image -> hasEpoch(image, epoch), member::applyMetadata, this::handleApplied);
     continueStartup(
-        applier.getAppliedImage().waitUntil(image -> hasEpoch(image, epoch)),
+        applier
+            .getAppliedImage()
+            .waitUntil(image -> hasEpoch(image, epoch))
+            .thenCompose(_ -> readiness),
         () -> startServing(started, epoch));
   }
 

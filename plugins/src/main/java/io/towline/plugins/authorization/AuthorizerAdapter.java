@@ -16,6 +16,7 @@ import io.towline.protocol.acl.ResourceType;
 import java.net.InetAddress;
 import java.util.EnumSet;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.apache.kafka.common.metrics.Metrics;
 
@@ -55,6 +56,11 @@ public final class AuthorizerAdapter implements Authorizer, MetadataListener, Au
     return exchange ->
         new AuthorizedRequest<>(plugin, grants, learned, exchange, target)
             .start(ExpectedChecks.listChecks(exchange, role, image));
+  }
+
+  @Override
+  public CompletableFuture<?> getStartup(String listenerName) {
+    return plugin.getStartup(listenerName);
   }
 
   @Override

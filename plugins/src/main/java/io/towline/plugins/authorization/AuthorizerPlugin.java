@@ -50,6 +50,7 @@ final class AuthorizerPlugin implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(AuthorizerPlugin.class);
   private static final int CLIENT_THREAD_COUNT = 32;
   private static final int NODE_THREAD_COUNT = 8;
+  private static final CompletableFuture<?> STARTED = CompletableFuture.completedFuture(null);
 
   private final PluginExecutor clientExecutor;
 
@@ -112,6 +113,10 @@ final class AuthorizerPlugin implements AutoCloseable {
     startsByListener.forEach(this::haltOnFailure);
   }
 
+  CompletableFuture<?> getStartup(String listenerName) {
+    return startsByListener.getOrDefault(listenerName, STARTED);
+  }
+
   /** Returns whether the ACLs have changed. */
   boolean publishAcls(Acls acls) {
     return aclFeed != null && aclFeed.publish(acls);
@@ -128,8 +133,7 @@ final class AuthorizerPlugin implements AutoCloseable {
    */
   CompletableFuture<Map<Check, Boolean>> decideChecks(
       RequestInfo request, Map<Check, Boolean> checks) {
-    CompletableFuture<?> start = startsByListener.get(request.listenerName());
-    if (start != null && start.state() != Future.State.SUCCESS) {
+    if (getStartup(request.listenerName()).state() != Future.State.SUCCESS) {
       return CompletableFuture.failedFuture(new AuthorizerNotReadyException());
     }
     return callPlugin(

@@ -1,15 +1,15 @@
 package io.towline.systemtests.security;
 
-import io.towline.protocol.WireWriter;
-import io.towline.protocol.record.RecordBatchBuilder;
-import java.nio.ByteBuffer;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Records;
 import io.towline.protocol.Uuid;
+import io.towline.protocol.WireWriter;
+import io.towline.protocol.record.RecordBatchBuilder;
 import java.lang.reflect.Array;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
