@@ -12,7 +12,6 @@ import io.towline.controller.cluster.BrokerSessions;
 import io.towline.controller.cluster.ClusterSettings;
 import io.towline.controller.cluster.ControllerRegistrationHandler;
 import io.towline.controller.cluster.UnregisterBrokerHandler;
-import io.towline.controller.cluster.UnregisterControllerHandler;
 import io.towline.controller.comparison.BrokerChannel;
 import io.towline.controller.comparison.LogComparisons;
 import io.towline.controller.engine.ControllerEngine;
@@ -122,7 +121,6 @@ public final class ControllerCore {
             new UnregisterBrokerHandler(sessions, elections),
             new AllocateProducerIdsHandler(),
             new ControllerRegistrationHandler(elections::requestMissingLeaders),
-            new UnregisterControllerHandler(nodeId),
             new CreateTopicsHandler(
                 config, configs, quotas, nameReuseBarrier, balancer::getPlacementAdvice),
             new CreatePartitionsHandler(quotas, balancer::getPlacementAdvice),

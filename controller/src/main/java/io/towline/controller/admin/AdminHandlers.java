@@ -1,6 +1,8 @@
 package io.towline.controller.admin;
 
 import io.towline.config.Config;
+import io.towline.config.NodeSettings;
+import io.towline.controller.cluster.UnregisterControllerHandler;
 import io.towline.controller.engine.ControllerEngine;
 import io.towline.controller.engine.Task;
 import io.towline.controller.operation.Priority;
@@ -28,6 +30,8 @@ public final class AdminHandlers {
         new CreateTokenHandler(tokens),
         new RenewTokenHandler(tokens),
         new ExpireTokenHandler(tokens),
+        new UnregisterControllerHandler(
+            config.get(NodeSettings.NODE_ID), () -> raft.getStatus().voters().keySet()),
         new UpdateFeaturesHandler(config, raft, minIsrChanges));
   }
 

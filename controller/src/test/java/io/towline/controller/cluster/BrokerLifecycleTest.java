@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.towline.controller.ControllerFixture;
 import io.towline.metadata.Broker;
 import io.towline.metadata.DirectoryIds;
-import io.towline.metadata.feature.MetadataVersion;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.extension.IncarnationIds;
@@ -16,16 +15,13 @@ import io.towline.protocol.message.cluster.BrokerHeartbeatRequest;
 import io.towline.protocol.message.cluster.BrokerHeartbeatResponse;
 import io.towline.protocol.message.cluster.BrokerRegistrationRequest;
 import io.towline.protocol.message.cluster.BrokerRegistrationRequestBuilder;
-import io.towline.protocol.message.cluster.ControllerRegistrationRequest;
 import io.towline.protocol.message.cluster.UnregisterBrokerRequest;
-import io.towline.protocol.message.cluster.UnregisterControllerRequest;
 import io.towline.protocol.metadata.BrokerRegistrationChangeRecord;
 import io.towline.protocol.metadata.PartitionChangeRecord;
 import io.towline.protocol.metadata.RegisterBrokerRecord;
 import io.towline.protocol.metadata.RegisteredEndpoint;
 import io.towline.protocol.metadata.SupportedFeature;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -323,21 +319,5 @@ class BrokerLifecycleTest {
         .isEqualTo(new AllocateProducerIdsResponse(0, (short) 0, 0, 1_000));
     controller.startNewEpoch();
     assertThat(controller.call(request).producerIdStart()).isEqualTo(1_000);
-  }
-
-  @Test
-  void registersAndUnregistersControllers() {
-    var request = new ControllerRegistrationRequest(7, new Uuid(7, 7), true, List.of(), List.of());
-    assertThat(controller.call(request).errorCode()).isZero();
-    assertThat(
-            controller.call(new UnregisterControllerRequest(ControllerFixture.NODE_ID)).errorCode())
-        .isEqualTo(ErrorCode.INVALID_REQUEST.code());
-    assertThat(controller.call(new UnregisterControllerRequest(7)).errorCode()).isZero();
-    assertThat(controller.call(new UnregisterControllerRequest(7)).errorCode())
-        .isEqualTo(ErrorCode.CONTROLLER_ID_NOT_REGISTERED.code());
-    var old = new ControllerFixture(MetadataVersion.V3_6_IV2, Map.of());
-    assertThat(old.call(request).errorCode()).isEqualTo(ErrorCode.UNSUPPORTED_VERSION.code());
-    assertThat(old.call(new UnregisterControllerRequest(7)).errorCode())
-        .isEqualTo(ErrorCode.UNSUPPORTED_VERSION.code());
   }
 }

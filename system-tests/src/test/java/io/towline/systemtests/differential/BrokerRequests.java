@@ -7,6 +7,7 @@ import io.towline.metadata.BrokerIds;
 import io.towline.metadata.DirectoryIds;
 import io.towline.metadata.Partition;
 import io.towline.metadata.feature.Feature;
+import io.towline.metadata.feature.MetadataVersion;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.extension.BrokerCondition;
 import io.towline.protocol.message.cluster.AllocateProducerIdsRequest;
@@ -196,9 +197,18 @@ final class BrokerRequests {
                   false,
                   List.of(new RegisteredEndpoint("CONTROLLER", "controller.invalid", 1, (short) 0)),
                   features));
-      case 1 -> choices.callAsClient(new UnregisterControllerRequest(choices.pick(1, 2, 3)));
+      case 1 -> unregisterController(choices);
       default -> unregisterBroker(choices);
     };
+  }
+
+  private static Call unregisterController(RequestChoices choices) {
+    MetadataVersion version = choices.image.metadataVersion();
+    int controllerId = choices.pick(1, 2, 3);
+    // At these versions only Towline unregisters a non-voter: see ControllerUnregistrationTest.
+    boolean isLeaderOnly =
+        version.supportsControllerRegistration() && !version.supportsControllerUnregistration();
+    return choices.callAsClient(new UnregisterControllerRequest(isLeaderOnly ? 1 : controllerId));
   }
 
   private static Call unregisterBroker(RequestChoices choices) {
