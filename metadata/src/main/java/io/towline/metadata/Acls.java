@@ -2,6 +2,7 @@ package io.towline.metadata;
 
 import io.towline.metadata.collection.HashTrie;
 import io.towline.protocol.Uuid;
+import io.towline.protocol.acl.AclOperation;
 import io.towline.protocol.metadata.AccessControlEntryRecord;
 import io.towline.protocol.metadata.RemoveAccessControlEntryRecord;
 
@@ -16,7 +17,10 @@ public record Acls(HashTrie<Uuid, Acl> byId, HashTrie<Acl, Uuid> idsByAcl) {
 
   Acls replay(RemoveAccessControlEntryRecord record) {
     Acl acl = byId.get(record.id());
-    if (acl == null || !idsByAcl.containsKey(acl)) {
+    // An ACL that was created again while a snapshot hid its operation is a duplicate.
+    if (acl == null
+        || (!idsByAcl.containsKey(acl)
+            && acl.operation() != AclOperation.TWO_PHASE_COMMIT.code())) {
       throw new ReplayException(
           "ACL %s does not exist, or its duplicate was removed".formatted(record.id()));
     }

@@ -3,24 +3,30 @@ package io.towline.metadata.config;
 import static io.towline.protocol.ApiException.requireValidConfig;
 
 import io.towline.metadata.Broker;
+import io.towline.metadata.ConfigResource;
 import io.towline.metadata.MetadataView;
 import io.towline.metadata.feature.Feature;
 import io.towline.metadata.feature.MetadataVersion;
+import io.towline.metadata.feature.StockRelease;
 import io.towline.protocol.ApiException;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.acl.AclOperation;
 import io.towline.protocol.metadata.RegisterControllerRecord;
 import io.towline.protocol.metadata.SupportedFeature;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * The checks in which stock's releases differ. A key's parser accepts what any supported release
  * does, so that stored values stay readable. A new value must also suit the newest registered
- * broker, because a stock broker cannot open a log with a value that its release refuses.
+ * broker, because a stock broker cannot open a log with a value that its release refuses. An enum
+ * value must suit every registered node, because one that lacks it stores UNKNOWN.
  */
-final class ReleaseRules {
-  private static final MetadataVersion LAST_OF_3_9 = MetadataVersion.V3_9_IV0;
-  private static final MetadataVersion LAST_OF_4_0 = MetadataVersion.V4_0_IV3;
+public final class ReleaseRules {
+  private static final MetadataVersion LAST_OF_3_9 = StockRelease.V3_9.getMaxVersion();
+  private static final MetadataVersion LAST_OF_4_0 = StockRelease.V4_0.getMaxVersion();
   private static final int MIN_SEGMENT_BYTES = 1 << 20;
 
   /** For each newer topic key, the highest level of the last release that lacks it. */
@@ -66,8 +72,22 @@ final class ReleaseRules {
 
   private ReleaseRules() {}
 
+  /** Throws {@link ApiException} unless an ACL may have {@code operation}. */
+  public static void validateAclOperation(MetadataView metadata, AclOperation operation) {
+    requireOnAllNodes(
+        metadata,
+        release -> release.hasOperation(operation.code()),
+        ErrorCode.INVALID_REQUEST,
+        "the ACL operation " + operation);
+  }
+
   /** Throws {@link ApiException} unless a group may get the key {@code name}. */
   static void validateGroupKey(MetadataView metadata, String name) {
+    requireOnAllNodes(
+        metadata,
+        release -> release.hasResourceType(ConfigResource.GROUP),
+        ErrorCode.INVALID_CONFIG,
+        "group configs");
     NEWER_GROUP_KEYS.forEach((lastVersion, names) -> {
       if (names.contains(name)) {
         validateNewerKey(metadata, name, lastVersion);
@@ -119,9 +139,33 @@ final class ReleaseRules {
     for (RegisterControllerRecord controller : metadata.cluster().controllers()) {
       requireValidConfig(
           isNewerThan(controller.features(), lastVersionWithoutKey),
-          "The release of the registered controller %d lacks the key %s."
-              .formatted(controller.controllerId(), name));
+          describeLack("controller " + controller.controllerId(), "the key " + name));
     }
+  }
+
+  private static void requireOnAllNodes(
+      MetadataView metadata, Predicate<StockRelease> hasValue, ErrorCode error, String subject) {
+    for (StockRelease release : StockRelease.values()) {
+      if (hasValue.test(release)) {
+        continue;
+      }
+      for (Broker broker : metadata.getBrokers()) {
+        if (!isNewerThan(broker.features(), release.getMaxVersion())) {
+          throw new ApiException(error, describeLack("broker " + broker.id(), subject));
+        }
+      }
+      for (RegisterControllerRecord controller : metadata.cluster().controllers()) {
+        if (!isNewerThan(controller.features(), release.getMaxVersion())) {
+          throw new ApiException(
+              error, describeLack("controller " + controller.controllerId(), subject));
+        }
+      }
+    }
+  }
+
+  private static String describeLack(String nodeName, String subject) {
+    return "The release of the registered %s lacks %s. Swap or upgrade that node, or unregister it if it has been removed."
+        .formatted(nodeName, subject);
   }
 
   private static boolean isNewerThan(List<SupportedFeature> features, MetadataVersion version) {

@@ -4,6 +4,7 @@ import io.towline.metadata.ForeignChanges;
 import io.towline.metadata.MetadataImageBuilder;
 import io.towline.metadata.ReplayException;
 import io.towline.protocol.MalformedInputException;
+import io.towline.protocol.metadata.MetadataRecord;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordCursor;
 import java.nio.ByteBuffer;
@@ -87,7 +88,8 @@ public final class BatchReplay {
   private static void replayRecord(
       MetadataImageBuilder builder, ByteBuffer value, long offset, boolean isSnapshot) {
     try {
-      builder.replay(RecordFraming.read(value));
+      MetadataRecord record = RecordFraming.read(value);
+      builder.replay(isSnapshot ? UnknownValues.restoreRecord(record, builder) : record);
       if (isSnapshot && builder.isInTransaction()) {
         throw new ReplayException("A snapshot must not contain a transaction");
       }

@@ -12,6 +12,7 @@ import io.towline.metadata.MetadataImage;
 import io.towline.metadata.TestRecords;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
+import io.towline.protocol.acl.AclOperation;
 import io.towline.protocol.metadata.ConfigRecord;
 import io.towline.protocol.metadata.RegisterBrokerRecordBuilder;
 import io.towline.protocol.metadata.RegisterControllerRecordBuilder;
@@ -150,19 +151,7 @@ class ConfigRulesTest {
   @CsvSource({"25, 33, false", "33, 25, false", "33, 33, true"})
   void newerTopicKeyNeedsABrokerAndAllControllersToKnowIt(
       short brokerLevel, short controllerLevel, boolean isValid) {
-    MetadataImage image =
-        TestRecords.replay(
-            MetadataImage.EMPTY,
-            new RegisterBrokerRecordBuilder()
-                .setBrokerId(1)
-                .setFeatures(
-                    List.of(new SupportedFeature("metadata.version", (short) 7, brokerLevel)))
-                .build(),
-            new RegisterControllerRecordBuilder()
-                .setControllerId(2)
-                .setFeatures(
-                    List.of(new SupportedFeature("metadata.version", (short) 7, controllerLevel)))
-                .build());
+    MetadataImage image = registerNodes(brokerLevel, controllerLevel);
 
     Throwable failure =
         catchThrowable(() ->
@@ -189,6 +178,55 @@ class ConfigRulesTest {
             new ConfigValidator(NODE)
                 .validateGroup(image, Map.of(), Map.of("share.isolation.level", "read_committed")))
         .hasMessageContaining("controller 2 lacks the key");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "21, 33, broker 1, broker 1",
+    "33, 21, controller 2, controller 2",
+    "25, 33, , broker 1",
+    "33, 25, , controller 2",
+    "33, 33, , "
+  })
+  void enumValueIsRefusedWhileARegisteredNodeLacksIt(
+      short brokerLevel,
+      short controllerLevel,
+      String nodeWithoutType,
+      String nodeWithoutOperation) {
+    MetadataImage image = registerNodes(brokerLevel, controllerLevel);
+
+    Throwable configFailure =
+        catchThrowable(() ->
+            new ConfigValidator(NODE)
+                .validateGroup(image, Map.of(), Map.of("consumer.session.timeout.ms", "50000")));
+    Throwable aclFailure =
+        catchThrowable(
+            () -> ReleaseRules.validateAclOperation(image, AclOperation.TWO_PHASE_COMMIT));
+
+    assertRefusedFor(configFailure, nodeWithoutType);
+    assertRefusedFor(aclFailure, nodeWithoutOperation);
+  }
+
+  private static MetadataImage registerNodes(short brokerLevel, short controllerLevel) {
+    return TestRecords.replay(
+        MetadataImage.EMPTY,
+        new RegisterBrokerRecordBuilder()
+            .setBrokerId(1)
+            .setFeatures(List.of(new SupportedFeature("metadata.version", (short) 7, brokerLevel)))
+            .build(),
+        new RegisterControllerRecordBuilder()
+            .setControllerId(2)
+            .setFeatures(
+                List.of(new SupportedFeature("metadata.version", (short) 7, controllerLevel)))
+            .build());
+  }
+
+  private static void assertRefusedFor(Throwable failure, String nodeName) {
+    if (nodeName == null) {
+      assertThat(failure).isNull();
+    } else {
+      assertThat(failure).hasMessageContainingAll(nodeName + " lacks", "unregister");
+    }
   }
 
   @Test
