@@ -27,6 +27,13 @@ public record Features(
     return levels.getOrDefault(featureName, (short) 0);
   }
 
+  /** Returns whether a level is below that in {@code previous}. */
+  public boolean hasDowngradeFrom(Features previous) {
+    return !equals(previous)
+        && previous.levels.entrySet().stream()
+            .anyMatch(level -> getLevel(level.getKey()) < level.getValue());
+  }
+
   Features replay(FeatureLevelRecord record) {
     if (record.name().equals(Feature.KRAFT.featureName())) {
       return this;

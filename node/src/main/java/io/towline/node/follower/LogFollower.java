@@ -2,6 +2,7 @@ package io.towline.node.follower;
 
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
+import io.towline.metadata.Features;
 import io.towline.metadata.ForeignChanges;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.MetadataImageBuilder;
@@ -82,6 +83,7 @@ public final class LogFollower implements RaftListener {
     List<RecordBatch> adoptedBatches = new ArrayList<>();
     long uncompressedBytes = 0;
     for (RecordBatch batch : committed) {
+      Features previousFeatures = builder.features();
       PendingImage pending = takePendingImage(batch);
       if (pending != null) {
         ownBatches.add(batch);
@@ -93,6 +95,9 @@ public final class LogFollower implements RaftListener {
         adoptedBatches.add(batch);
         builder = pendingImage.toBuilder();
         builder.setEndOffset(batch.endOffset());
+      }
+      if (builder.features().hasDowngradeFrom(previousFeatures)) {
+        snapshots.handleDowngrade();
       }
     }
     image = builder.build();

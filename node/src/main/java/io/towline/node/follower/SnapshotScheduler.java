@@ -57,6 +57,7 @@ public final class SnapshotScheduler {
   private final long maxIntervalMs;
   private volatile boolean isWriting;
   private volatile @Nullable WrittenSnapshot latestSnapshot;
+  private boolean hasUncoveredDowngrade;
   private long uncoveredBytes;
   private long dueTimestampMs = NOT_DUE;
   private long firstUncoveredTimestampMs;
@@ -94,13 +95,24 @@ public final class SnapshotScheduler {
     }
   }
 
+  /**
+   * Makes a snapshot due at once. A stock controller exits at the record of a feature level that it
+   * lacks, so a rollback needs a snapshot that covers the former level.
+   */
+  void handleDowngrade() {
+    hasUncoveredDowngrade = true;
+  }
+
   void handleSnapshotLoad() {
+    hasUncoveredDowngrade = false;
     uncoveredBytes = 0;
   }
 
   /** Starts a snapshot of {@code image}, which ends with {@code lastBatch}, if one is due. */
   void startSnapshotIfDue(MetadataImage image, RecordBatch lastBatch) {
-    if (uncoveredBytes >= maxBytes
+    if (hasUncoveredDowngrade) {
+      startSnapshot(image, lastBatch);
+    } else if (uncoveredBytes >= maxBytes
         || (maxIntervalMs > 0
             && lastBatch.maxTimestamp() - firstUncoveredTimestampMs >= maxIntervalMs)) {
       if (isDeferred(image, lastBatch.maxTimestamp())) {
@@ -147,6 +159,7 @@ public final class SnapshotScheduler {
       return;
     }
     uncoveredBytes = 0;
+    hasUncoveredDowngrade = false;
     isWriting = true;
     var id = new LogPosition(image.endOffset(), lastBatch.leaderEpoch());
     executor.execute(() -> writeSnapshot(image, id, timestampMs));

@@ -63,6 +63,27 @@ class LogFollowerTest {
     }
   }
 
+  @Test
+  void writesOneSnapshotAfterAFeatureDowngrade() {
+    var enabled = new FeatureLevelRecord("share.version", (short) 2);
+    var disabled = new FeatureLevelRecord("share.version", (short) 0);
+    follower.handleCommit(encodeNext(1, VERSION), endOffset);
+    assertThat(snapshots).isEmpty();
+
+    // A replay at start-up sees both changes in one image, before it has caught up.
+    follower = createFollower(Map.of());
+    endOffset = 0;
+    follower.replayBatches(
+        List.of(
+            RecordBatch.wrap(encodeNext(1, VERSION, enabled)),
+            RecordBatch.wrap(encodeNext(1, disabled))),
+        endOffset + 1);
+    follower.handleCommit(encodeNext(1, createTopic("first")), endOffset);
+    follower.handleCommit(encodeNext(1, enabled), endOffset);
+
+    assertThat(snapshots).containsOnlyKeys(new LogPosition(4, 1));
+  }
+
   private static MetadataRecord[] createLargeTopic() {
     TopicRecord topic = createTopic("large");
     var records = new ArrayList<MetadataRecord>(List.of(VERSION, topic));
