@@ -8,6 +8,7 @@
 - **Test:** `ReplicaExpansionTest.storesNoKeyInAClusterOfStockBrokers`, `.storesNoClusterDefaultBesideAStockBroker`, `.storesNoClusterDefaultBesideAStockBrokerAndABrokerOfAnotherBuild`.
   On real processes, the tool of 3.9.1 then changed a cluster default on a stock broker, and the topic kept its one replica.
 - **Cost:** No client can remove that key, so such a topic gets more replicas only by a reassignment. If its leader and the active controller later both run 0.2.0, they add replicas.
-- **Open:** A cluster default that was stored before a stock broker joined stays until an operator deletes it. So does `towline.retention.paused`.
-  Moving the first at a stock broker's registration was not tried; it would remove a documented setting, which an operator may have set.
-  Expected to fail: `ReplicaExpansionTest.removesTheClusterDefaultWhenAStockBrokerJoins`.
+- **Second fix:** At a stock broker's registration, the controller moves the existing topics from the cluster default to that key. That includes a topic which an operator has listed.
+  Test: `ReplicaExpansionTest.removesTheClusterDefaultWhenAStockBrokerJoins`.
+- **Open:** The cluster default stays under a stock controller, and for a listed topic that does not exist. `towline.retention.paused` stays too, since the operator ends the pause by deleting it.
+  Expected to fail: `ReplicaExpansionTest.removesTheRetentionPauseFromTheClusterDefaultWhenAStockBrokerJoins`.

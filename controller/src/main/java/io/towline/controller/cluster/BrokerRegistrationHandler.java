@@ -5,6 +5,7 @@ import io.towline.controller.operation.Priority;
 import io.towline.controller.operation.RequestContext;
 import io.towline.controller.operation.RequestHandler;
 import io.towline.controller.partition.LeaderElections;
+import io.towline.controller.partition.ReplicaExpansions;
 import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataView;
 import io.towline.metadata.feature.Feature;
@@ -105,6 +106,9 @@ public final class BrokerRegistrationHandler
     }
     if (previous != null && RegistrationOrder.isPossiblyStale(request, previous.epoch())) {
       throw new ApiException(ErrorCode.STALE_BROKER_EPOCH);
+    }
+    if (!IncarnationIds.isFromTowline(request.incarnationId())) {
+      ReplicaExpansions.moveFixedTopics(changes);
     }
     long epoch = Math.max(image.endOffset(), previous == null ? 0 : previous.epoch() + 1);
     boolean isCleanRestart =

@@ -78,6 +78,25 @@ public final class ReplicaExpansions {
     }
   }
 
+  /**
+   * Moves the existing topics out of the cluster default that lists the fixed ones, because that
+   * key breaks the kafka-configs of Kafka 3.9 on a stock broker.
+   */
+  public static void moveFixedTopics(ChangeSet changes) {
+    var topicNames = new TreeSet<>(BrokerConfigs.listFixedReplicationTopics(changes.getImage()));
+    List<Topic> topics =
+        topicNames.stream()
+            .flatMap(name -> Stream.ofNullable(changes.getImage().getTopic(name)))
+            .toList();
+    for (Topic topic : topics) {
+      changes.append(ExpandableTopics.createFixedRecord(topic));
+      topicNames.remove(topic.name());
+    }
+    if (!topics.isEmpty()) {
+      storeClusterDefault(changes, topicNames);
+    }
+  }
+
   /** Whether an operator's {@code target}, or a cancellation if it is null, ends an expansion. */
   static boolean endsExpansion(MetadataView image, int @Nullable [] target) {
     return target == null || target.length < image.cluster().getSafeReplicationFactor();

@@ -142,7 +142,6 @@ class ReplicaExpansionTest {
     assertThat(BrokerConfigs.listFixedReplicationTopics(controller.getImage())).isEmpty();
   }
 
-  // Expected to fail: journal/bugs/migration/M-019-towline-key-breaks-tool.md
   @Test
   void removesTheClusterDefaultWhenAStockBrokerJoins() {
     var cluster = new ControllerFixture();
@@ -154,9 +153,21 @@ class ReplicaExpansionTest {
     cluster.createTopic(TOPIC, 1);
     cluster.reassignPartition(TOPIC, 2);
     cluster.startBrokers(3);
-    var topicNames = BrokerConfigs.listFixedReplicationTopics(cluster.getImage());
 
-    assertThatThrownBy(() -> assertThat(topicNames).isEmpty()).isInstanceOf(AssertionError.class);
+    assertThat(BrokerConfigs.listFixedReplicationTopics(cluster.getImage())).isEmpty();
+    assertThat(ExpandableTopics.isFixed(cluster.getImage(), TOPIC)).isTrue();
+  }
+
+  // Expected to fail: journal/bugs/migration/M-019-towline-key-breaks-tool.md
+  @Test
+  void removesTheRetentionPauseFromTheClusterDefaultWhenAStockBrokerJoins() {
+    controller.startNewEpoch(
+        new ConfigRecord(ConfigResource.BROKER, "", BrokerConfigs.RETENTION_PAUSED, "true"));
+    controller.startBrokers(3);
+    Map<String, String> defaults = getClusterDefaults();
+
+    assertThatThrownBy(() -> assertThat(defaults).doesNotContainKey(BrokerConfigs.RETENTION_PAUSED))
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test
