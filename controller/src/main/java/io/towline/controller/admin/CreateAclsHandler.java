@@ -10,6 +10,7 @@ import io.towline.controller.operation.RequestContext;
 import io.towline.controller.operation.RequestHandler;
 import io.towline.metadata.Acl;
 import io.towline.metadata.MetadataView;
+import io.towline.metadata.config.ReleaseRules;
 import io.towline.metadata.feature.MetadataVersion;
 import io.towline.network.Authorizer;
 import io.towline.node.admin.AclFilter;
@@ -82,6 +83,7 @@ final class CreateAclsHandler implements RequestHandler<CreateAclsRequest, Creat
     requireValidRequest(
         operation != AclOperation.UNKNOWN && operation != AclOperation.ANY,
         () -> "operation=%d is not a concrete operation.".formatted(acl.operation()));
+    ReleaseRules.validateAclOperation(image, operation);
     requireValidRequest(
         acl.patternType() == PatternType.LITERAL.code()
             || acl.patternType() == PatternType.PREFIXED.code(),
