@@ -11,7 +11,7 @@
 - **Cost:** One new file, which every voter writes at each recovery of any of them. One probe to each voter at a start. A restarted static
   voter that can reach no majority does not vote. A voter with a stalled disk does not answer a recovery.
 - **Same kind:** The former disk of a static voter that was replaced on another host; the same test covers it.
-- **Not covered:** Stock and 0.2.0 voters store no generation, and `quorum trust` on the copy skips the survey. A virtual machine
+- **Not covered:** Stock and 0.2.0 voters store no generation, and `quorum trust` on the copy [skips the survey](Q-440-copy-skips-recovery.md). A virtual machine
   that is restored with its memory does not start again, and has the same generation.
   Beside a stock voter no fix is possible: it and the original have the disks and messages of a plain restart of both, after which they must elect.
 - **Expected to fail:** `KnownQuorumBugsTest.supersededDirectoryElectsNoLaggingStockVoter`.

@@ -63,6 +63,7 @@ public final class ScriptedReplica implements RaftEffects, RaftListener {
   private long syncLimitOffset = Long.MAX_VALUE;
   private QuorumView view;
   private long reportedHighWatermark = -1;
+  private boolean dropsAnnouncements;
   private long nowMs;
   private boolean isReceivingResponse;
   private long wallClockMs;
@@ -225,16 +226,19 @@ public final class ScriptedReplica implements RaftEffects, RaftListener {
   /** Removes and returns the unanswered generation probes. */
   public List<OutboundRequest> takeGenerationProbes() {
     List<OutboundRequest> taken =
-        sentRequests.stream()
-            .filter(sent ->
-                sent.request() instanceof FetchRequest fetch
-                    && GenerationReport.read(fetch) != null)
-            .toList();
+        sentRequests.stream().filter(ScriptedReplica::isGenerationProbe).toList();
     sentRequests.removeAll(taken);
     return taken;
   }
 
-  /** Answers the generation probes as stock voters without a leader do, and returns this node. */
+  private static boolean isGenerationProbe(OutboundRequest sent) {
+    return sent.request() instanceof FetchRequest fetch && GenerationReport.read(fetch) != null;
+  }
+
+  /**
+   * Answers the generation probes as stock voters without a leader do, and returns this node. The
+   * announcement that follows them is dropped.
+   */
   public ScriptedReplica answerGenerationProbes() {
     FetchResponse.Partition partition =
         new FetchResponseBuilder.Partition()
@@ -245,6 +249,7 @@ public final class ScriptedReplica implements RaftEffects, RaftListener {
     for (OutboundRequest probe : takeGenerationProbes()) {
       core.handleResponse(probe, new FetchResponse(0, (short) 0, 0, List.of(topic), List.of()));
     }
+    dropsAnnouncements = true;
     return this;
   }
 
@@ -286,7 +291,9 @@ public final class ScriptedReplica implements RaftEffects, RaftListener {
 
   @Override
   public void sendRequest(OutboundRequest request) {
-    sentRequests.add(request);
+    if (!dropsAnnouncements || !isGenerationProbe(request) || view.recoveryPhase().isRecovering()) {
+      sentRequests.add(request);
+    }
   }
 
   public void setReceivingResponse(boolean isReceivingResponse) {

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Faults at the moments at which a witness could be behind what its voter has reported. */
 class OutdatedWitnessTest {
@@ -202,6 +203,58 @@ class OutdatedWitnessTest {
   }
 
   /** The copy keeps its witness, so that like stock it raises no generation. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void directoryDoesNotVoteAfterACopyThatSkippedItsRecovery(boolean isCopyTrusted) {
+    ScriptedQuorum quorum = restartOriginalAfterACopy(isCopyTrusted, /* isCopySeen= */ true);
+
+    quorum.runFor(20_000);
+
+    assertThat(quorum.cluster.findLeader()).isNull();
+    quorum.cluster.startAll();
+    quorum.waitForConvergence();
+  }
+
+  // Expected to fail: journal/bugs/quorum/Q-440-copy-skips-recovery.md
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void directoryDoesNotVoteWithAVoterThatMissedSuchACopy(boolean isCopyTrusted) {
+    ScriptedQuorum quorum = restartOriginalAfterACopy(isCopyTrusted, /* isCopySeen= */ false);
+
+    assertThatThrownBy(() -> quorum.runFor(20_000))
+        .isInstanceOf(SafetyViolation.class)
+        .hasMessageContaining("lacks the committed");
+  }
+
+  /** The copy is trusted by an operator, or else has a copy of the witness. */
+  private static ScriptedQuorum restartOriginalAfterACopy(
+      boolean isCopyTrusted, boolean isCopySeen) {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(3));
+    quorum.waitForConvergence();
+    QuorumNode moved = quorum.getFollowers().getFirst();
+    QuorumNode lagging = quorum.getFollowers().getLast();
+    moved.kill();
+    MemoryDisk.Backup original = moved.createBackup(QuorumNode.METADATA_DIRECTORY);
+    MemoryDisk.Backup originalWitness = moved.createBackup(QuorumNode.WITNESS_DIRECTORY);
+    if (isCopyTrusted) {
+      moved.deleteWitness();
+      moved.trustDirectory();
+    }
+    if (!isCopySeen) {
+      lagging.kill();
+    }
+    moved.start();
+    quorum.runFor(10_000);
+    lagging.kill();
+    quorum.commitRecord();
+    quorum.cluster.getNodes().forEach(QuorumNode::kill);
+    moved.restore(original);
+    moved.restore(originalWitness);
+    moved.start();
+    lagging.start();
+    return quorum;
+  }
+
   private static ScriptedQuorum restartOriginalAfterARollback(boolean isRollbackKnown) {
     var quorum = new ScriptedQuorum(ClusterSpec.create(3));
     quorum.waitForConvergence();
@@ -210,13 +263,14 @@ class OutdatedWitnessTest {
     moved.kill();
     MemoryDisk.Backup original = moved.createBackup(QuorumNode.METADATA_DIRECTORY);
     MemoryDisk.Backup originalWitness = moved.createBackup(QuorumNode.WITNESS_DIRECTORY);
-    moved.start();
-    quorum.waitForConvergence();
     if (isRollbackKnown) {
       lagging.getHost().submit(replica -> replica.supersedeDirectory(moved.getId()));
       quorum.runFor(1_000);
     }
+    // Stock announces no generation, so the lagging voter must not see this start.
     lagging.kill();
+    moved.start();
+    quorum.runFor(10_000);
     quorum.commitRecord();
     quorum.cluster.getNodes().forEach(QuorumNode::kill);
     moved.restore(original);

@@ -10,6 +10,7 @@ import io.towline.raft.core.model.VoterSet;
 import io.towline.raft.core.model.Witness;
 import io.towline.raft.core.runtime.RequestTracker;
 import io.towline.raft.core.runtime.WarningTimer;
+import io.towline.raft.core.state.Generations;
 import io.towline.raft.core.state.Replica;
 import io.towline.raft.core.state.ReplicaContext;
 import io.towline.raft.core.wire.ProbeResponse;
@@ -66,6 +67,9 @@ final class GenerationCheck {
         || voterSet.listIds().stream().filter(confirmingIds::contains).count()
             >= voterSet.getMajoritySize()) {
       replica.setGenerationConfirmed(true);
+      if (!replica.getRecoveryPhase().isRecovering() && context.isVoter() && voterSet.size() > 1) {
+        context.generations().advanceLocalGeneration(() -> announceGeneration(voterSet));
+      }
       return true;
     }
     if (mayHaveOldVoters && warningTimer.tryAcquire(context.clock())) {
@@ -85,7 +89,7 @@ final class GenerationCheck {
             endpoint,
             context.requests().buildRecoveryProbe(generation, /* hasAddress= */ false),
             FetchResponse.class,
-            response -> handleResponse(voterId, response),
+            response -> handleResponse(voterId, generation, response),
             _ -> {});
       }
     }
@@ -106,7 +110,31 @@ final class GenerationCheck {
     }
   }
 
-  private void handleResponse(int targetId, FetchResponse response) {
+  /**
+   * Supersedes every copy of this directory, in case this one is a copy that has skipped its
+   * recovery. It awaits no answer, since a restart must not need all voters. An absent voter learns
+   * the generation from the answers to its own check.
+   */
+  private void announceGeneration(VoterSet voterSet) {
+    Generations generations = context.generations();
+    RequestTracker announcements = context.createTracker(OutboundRequest.Lane.FETCH);
+    for (Voter voter : voterSet.voters()) {
+      RaftEndpoint endpoint = context.findPeerEndpoint(voter);
+      if (endpoint != null && voter.nodeId() != context.config().localId()) {
+        announcements.send(
+            voter.nodeId(),
+            endpoint,
+            context
+                .requests()
+                .buildRecoveryProbe(generations.getLocalGeneration(), /* hasAddress= */ false),
+            FetchResponse.class,
+            _ -> {},
+            _ -> {});
+      }
+    }
+  }
+
+  private void handleResponse(int targetId, long sentGeneration, FetchResponse response) {
     ProbeResponse answer = ProbeResponse.read(response, context.config().listenerName());
     if (answer == null) {
       requests.backOff(targetId);
@@ -116,7 +144,8 @@ final class GenerationCheck {
     context.recordGenerations(answer);
     int senderId = answer.senderId() < 0 ? targetId : answer.senderId();
     long localGeneration = context.generations().getLocalGeneration();
-    if (answer.receiverGeneration() <= localGeneration) {
+    if (answer.receiverGeneration() <= sentGeneration
+        || answer.receiverGeneration() == localGeneration) {
       answeredIds.add(senderId);
       if (answer.hasVoterIds(context.getVoterSet())) {
         candidateDeadlinesMs.remove(senderId);
@@ -127,7 +156,7 @@ final class GenerationCheck {
     } else if (!replica.getRecoveryPhase().isRecovering()) {
       replica.beginRecovery(
           "node %d knows generation %d of this node, which has run on another directory since this one's generation %d"
-              .formatted(senderId, answer.receiverGeneration(), localGeneration),
+              .formatted(senderId, answer.receiverGeneration(), sentGeneration),
           Witness.Status.INCOMPLETE);
     }
   }

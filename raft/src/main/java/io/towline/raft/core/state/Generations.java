@@ -9,10 +9,10 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * The latest known generation of each controller. A controller raises its own whenever it recovers,
- * and the voters that answer its survey store that. A directory with a lower generation has been
- * superseded by a copy or a replacement, although it still matches its witness. Stock raises none,
- * so the other voters do at a rollback.
+ * The latest known generation of each controller. A controller raises its own whenever it recovers
+ * or starts, and the voters that it reaches store that. A directory with a lower generation has
+ * been superseded by a copy or a replacement, although it still matches its witness. Stock raises
+ * none, so the other voters do at a rollback.
  */
 public final class Generations {
   private static final int MAX_NODE_COUNT = 256;
@@ -23,6 +23,9 @@ public final class Generations {
   private final Outbox outbox;
   private final Map<Integer, Long> latest;
   private Map<Integer, Long> durable;
+
+  /** A local generation that every write includes, but that is not reported until it is durable. */
+  private long pendingGeneration;
 
   Generations(
       int localId, Map<Integer, Long> stored, ReplicaClock clock, DiskQueue disk, Outbox outbox) {
@@ -53,7 +56,19 @@ public final class Generations {
    */
   public void raiseLocalGeneration(long generation) {
     latest.put(localId, Math.max(generation + 1, clock.getWallClockMs()));
-    outbox.persist(new DiskTask.WriteGenerations(new TreeMap<>(latest)));
+    outbox.persist(new DiskTask.WriteGenerations(copyForWrite()));
+  }
+
+  /**
+   * Raises the local generation once it is stored, and then runs {@code onDurable}. Unlike {@link
+   * #raiseLocalGeneration}, it delays no message.
+   */
+  public void advanceLocalGeneration(Runnable onDurable) {
+    pendingGeneration = Math.max(getLocalGeneration() + 1, clock.getWallClockMs());
+    writeGenerations(() -> {
+      latest.merge(localId, pendingGeneration, Math::max);
+      onDurable.run();
+    });
   }
 
   /** Raises another node's generation, and runs {@code onDurable} once it is stored. */
@@ -79,13 +94,21 @@ public final class Generations {
     }
   }
 
+  private Map<Integer, Long> copyForWrite() {
+    var copy = new TreeMap<>(latest);
+    if (pendingGeneration > getLocalGeneration()) {
+      copy.put(localId, pendingGeneration);
+    }
+    return copy;
+  }
+
   private void writeGenerations(Runnable onDurable) {
     while (latest.size() > MAX_NODE_COUNT) {
       var others = new TreeMap<>(latest);
       others.remove(localId);
       latest.remove(Collections.min(others.entrySet(), Map.Entry.comparingByValue()).getKey());
     }
-    var written = new TreeMap<>(latest);
+    Map<Integer, Long> written = copyForWrite();
     disk.write(
         new DiskTask.WriteGenerations(written),
         () -> {
