@@ -12,6 +12,8 @@
   `.restoredLogWithAHigherStartOffsetDoesNotHideACommittedTail`
 - **Cost:** That wait, also if retention has raised the start offset. It needs a single replica that stayed longer, or a controller failover that has erased the
   departures. Expected to fail: `KnownElectionBugsTest.comparisonAfterAMissedDeletionNeedsNoOperator`.
+- **Second fix:** That wait ends if the [matched epochs](../../decisions/controller/matched-epoch.md) show that a later leader lacked the tail. It remains for replicas without them.
+  Test: `MatchedEpochComparisonTest.longestLogThatMissedADeletionLoses`.
 - **Rejected:** In a first attempt the winner kept its tail, and the controller's Fetch told it to adopt the highest start offset. That offset does
   not prove a deletion: stock and 0.2.0 take a lost first segment for one. The winner would then delete the only copy of those records.
 - **Open:** If the replicas that start later are stock, the former leader still wins. They do not sync, so one power loss can take a committed

@@ -7,5 +7,5 @@
 - **Fix:** Beside a complete Towline replica, the second may be stock. A loss then needs both a restored disk and a stock replica's unsynced tail.
 - **Test:** `LogComparisonTest.completeTowlineReplicaAndAStockOneKeepADeletion`
 - **Cost:** None within the guarantees.
-- **Open:** If only one replica stayed in the ISR longer, the wait of R-47 remains. Electing it could lose a committed record, electing the other could undo a
+- **Open:** If only one replica stayed in the ISR longer and the [matched epochs](../../decisions/controller/matched-epoch.md) do not decide, the wait of R-47 remains. Electing it could lose a committed record, electing the other could undo a
   DeleteRecords, and a start offset does not show its cause. Expected to fail: `KnownElectionBugsTest.comparisonAfterAMissedDeletionNeedsNoOperator`.

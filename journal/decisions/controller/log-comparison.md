@@ -66,8 +66,8 @@ uncommitted if
 - two complete replicas lack it.
 
 A tail is also ignored if the active controller saw its replica leave the ISR no later than the other log's last epoch.
-If neither tail is ruled out, the partition waits for an unclean election, which prefers a complete replica and then the later epoch. Syncing
-each replica's latest accepted leader epoch would decide these cases too, at the cost of a storage format and a sync in each election.
+Between Towline replicas, [the matched epochs](matched-epoch.md) decide the remaining cases.
+If neither tail is ruled out, the partition waits for an unclean election, which prefers a complete replica and then the later epoch.
 
 ## The last epoch that could commit
 
@@ -86,7 +86,7 @@ A failover erases them, and that test has one every few seconds. A first attempt
 | A tagged field | Everything | Towline adds no tag to stock's formats |
 | **A repeated id in `lastKnownElr` for each blocked epoch** | Everything, once the partition is leaderless | Stock brokers show the repetitions |
 | The same while the blocked leader leads | Also a failover in that time | Unsafe if any controller expands the ISR without clearing the list. Not built |
-| A synced leader epoch on each replica | Everything, also if the leader could commit | Stock does not sync, and drops an epoch without records when it recovers. A format and a sync in each election. Not built |
+| A synced leader epoch on each replica | Everything, also if the leader could commit | Stock does not sync, and drops an epoch without records when it recovers. A format and a sync in each election. [Built later](matched-epoch.md), for Towline replicas |
 
 The repetitions cost no record and no sync. No earlier release writes any, and every controller clears the list when it elects. The registration of a stock controller cuts it back to one id.
 
@@ -121,8 +121,8 @@ machine. All brokers were killed and lost their witnesses. No partition was offl
 unfencing, which was 10.9, 8.9 and 11.7 s after the first fencing.
 
 The cluster simulation lost its operator: it used to send an unclean election, and to stop checking that partition if a disk had been lost. With
-restored volumes, reboots and power losses of all brokers added, 12,000 seeds passed without one. It has one again only for
-[diverged logs that no answer decides](../../bugs/replication/R-008-diverged-tail-wins.md), and keeps checking their records.
+restored volumes, reboots and power losses of all brokers added, 12,000 seeds passed without one. It had one again for
+[diverged logs that no answer decided](../../bugs/replication/R-008-diverged-tail-wins.md), until [the matched epochs](matched-epoch.md) decided them.
 
 ## The rules as built
 

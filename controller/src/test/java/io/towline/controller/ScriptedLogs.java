@@ -5,6 +5,7 @@ import io.towline.metadata.Broker;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
+import io.towline.protocol.extension.MatchedEpoch;
 import io.towline.protocol.extension.ReservedValues;
 import io.towline.protocol.message.data.DescribeLogDirsRequest;
 import io.towline.protocol.message.data.DescribeLogDirsResponse;
@@ -32,6 +33,7 @@ public final class ScriptedLogs implements BrokerChannel {
   private final ArrayDeque<Runnable> pendingResponses = new ArrayDeque<>();
   private final Set<Integer> incompleteBrokerIds = new HashSet<>();
   private final Map<Integer, FetchResponse.SnapshotId> endsAfterGap = new HashMap<>();
+  private final Map<Integer, MatchedEpoch> matchedEpochs = new HashMap<>();
   private Function<Broker, DescribeLogDirsResponse> logDirsSource =
       _ -> new DescribeLogDirsResponse(0, (short) 0, List.of());
   private boolean isStock;
@@ -50,6 +52,10 @@ public final class ScriptedLogs implements BrokerChannel {
   /** Sets a Towline broker's empty log, whose last deleted record had {@code deletedEpoch}. */
   public void setEmptiedLog(int brokerId, long endOffset, int deletedEpoch) {
     logs.put(brokerId, new ScriptedLog(endOffset, endOffset, List.of(), deletedEpoch));
+  }
+
+  public void setMatchedEpoch(int brokerId, MatchedEpoch epoch) {
+    matchedEpochs.put(brokerId, epoch);
   }
 
   public void setLacksSegments(int brokerId) {
@@ -137,6 +143,8 @@ public final class ScriptedLogs implements BrokerChannel {
             lacksSegments ? ReservedValues.MISSING_SEGMENTS_START_OFFSET : log.startOffset)
         .setSnapshotId(endsAfterGap.getOrDefault(brokerId, FetchResponse.SnapshotId.NONE))
         .setHighWatermark(log.highWatermark)
+        .setLastStableOffset(
+            matchedEpochs.getOrDefault(brokerId, MatchedEpoch.UNKNOWN).encodeValue())
         .setDivergingEpoch(
             new FetchResponse.DivergingEpoch(lastEpoch, log.startOffset + prefix.size()))
         .build();

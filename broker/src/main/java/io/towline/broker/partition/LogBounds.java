@@ -117,7 +117,9 @@ public final class LogBounds {
                 ErrorCode.NONE,
                 Math.min(log.getLogStartOffset(), extent.startOffset()),
                 Math.min(log.getHighWatermark(), extent.endOffset()),
-                Math.min(replicaLog.getLastStableOffset(), extent.endOffset()),
+                position.fetchOffset() == Long.MAX_VALUE
+                    ? log.getMatchedEpoch().getValue().encodeValue()
+                    : Math.min(replicaLog.getLastStableOffset(), extent.endOffset()),
                 -1,
                 PartitionReplica.ANY_EPOCH,
                 new DivergingEpoch(end.epoch(), end.endOffset()));

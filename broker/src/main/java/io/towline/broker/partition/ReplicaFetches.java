@@ -64,7 +64,8 @@ public final class ReplicaFetches {
     synchronized (replica) {
       PartitionLog current = replica.getLog();
       if (replica.isFollowing(epoch)
-          && current.getDurableEndOffset() < current.getEndOffset()
+          && (follower.awaitsMatchedEpoch()
+              || current.getDurableEndOffset() < current.getEndOffset())
           && !(isPipelined && follower.isBehindLeader())) {
         waiters.addFetchRetry(current.getEndOffset(), executor, retry);
         return null;
@@ -116,6 +117,10 @@ public final class ReplicaFetches {
           follower.applyLastRecordCheck(position, response, batches),
           "the check of the last record is incomplete after error "
               + ErrorCode.forCode(response.errorCode()));
+    }
+    FetchOutcome queryOutcome = follower.applyEpochQuery(position, response);
+    if (queryOutcome != null) {
+      return queryOutcome;
     }
     if (position.fetchOffset() != state.getLog().getEndOffset()) {
       return new FetchOutcome.Unapplied("the log has changed since the request");

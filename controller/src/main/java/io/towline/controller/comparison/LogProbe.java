@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.towline.metadata.Broker;
 import io.towline.metadata.PartitionKey;
 import io.towline.protocol.extension.IncarnationIds;
+import io.towline.protocol.extension.MatchedEpoch;
 import io.towline.raft.LogPosition;
 import java.util.HashMap;
 import java.util.Map;
@@ -47,6 +48,9 @@ final class LogProbe {
 
   /** The epoch of the last record of an emptied log, if a Towline broker knows it. */
   int deletedEpoch = NO_EPOCH;
+
+  /** Unknown if the broker is stock or of release 0.4.0 or earlier. */
+  MatchedEpoch matchedEpoch = MatchedEpoch.UNKNOWN;
 
   /** An upper bound of the last leader epoch in which the replica was in the ISR. */
   int lastIsrEpoch = Integer.MAX_VALUE;

@@ -2,6 +2,7 @@ package io.towline.controller.comparison;
 
 import io.towline.metadata.BrokerIds;
 import io.towline.metadata.Partition;
+import io.towline.protocol.extension.MatchedEpoch;
 import io.towline.raft.LogPosition;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -90,6 +91,10 @@ final class LogRanking {
                     && probe.getEnd().endOffset() >= latest.getHighWatermark())) {
       return latest;
     }
+    LogProbe replacement = findCommittedReplacement(latest);
+    if (replacement != null) {
+      return replaceIfDeletionMissed(replacement);
+    }
     List<LogProbe> successors =
         probes.stream().filter(probe -> getIsrRank(probe) > getIsrRank(latest)).toList();
     List<LogProbe> durable = successors.stream().filter(probe -> probe.isDurable).toList();
@@ -102,6 +107,28 @@ final class LogRanking {
     }
     // A log that lacks segments does not report its start offset.
     return isUnclean || latest.lacksSegments ? latest : null;
+  }
+
+  /**
+   * Returns a log that starts after {@code latest}, and that has every committed record according
+   * to the matched epochs, or null.
+   */
+  private @Nullable LogProbe findCommittedReplacement(LogProbe latest) {
+    return probes.stream()
+        .filter(probe -> probe.startOffset > latest.startOffset && probe.matchedEpoch.isKnown())
+        .sorted(Comparator.comparing(LogProbe::getEnd).reversed())
+        .filter(candidate -> probes.stream().allMatch(other -> isSupersededBy(other, candidate)))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns whether every record that {@code log} has beyond {@code other} is uncommitted. */
+  private boolean isSupersededBy(LogProbe log, LogProbe other) {
+    long offset = findCommonEnd(log, other);
+    return offset != UNKNOWN_OFFSET
+        && (offset >= log.getEnd().endOffset()
+            || (other.matchedEpoch.epoch() > log.matchedEpoch.epoch()
+                && isDiscardedByLeader(log, offset)));
   }
 
   /** Orders replicas by their departure from the ISR. An unknown one preceded the known ones. */
@@ -205,7 +232,10 @@ final class LogRanking {
     if (log.getEnd().epoch() < emptied.deletedEpoch) {
       return Comparison.LACKS_RECORDS;
     }
-    if (hasLastDeletedRecord(log, emptied)) {
+    // The leader that log has matched had every record that emptied has seen committed.
+    if (hasLastDeletedRecord(log, emptied)
+        || (emptied.matchedEpoch.isKnown()
+            && log.matchedEpoch.epoch() >= emptied.matchedEpoch.epoch())) {
       return Comparison.SUPERSEDES;
     }
     if (isComplete(log) && (isUnclean || !isComplete(emptied))) {
@@ -263,7 +293,34 @@ final class LogRanking {
         }
       }
     }
-    return false;
+    return isDiscardedByLeader(log, offset);
+  }
+
+  /**
+   * Returns whether a leader lacked the record of {@code log} at {@code offset}, in an epoch after
+   * every one in which a replica with that record can have counted toward its commit.
+   */
+  private boolean isDiscardedByLeader(LogProbe log, long offset) {
+    int lastHolderEpoch = LogProbe.NO_EPOCH;
+    int lastDiscardEpoch = LogProbe.NO_EPOCH;
+    for (LogProbe other : probes) {
+      long commonEndOffset = findCommonEnd(log, other);
+      MatchedEpoch matched = other.matchedEpoch;
+      // A stock replica can have lost the record in a power loss.
+      if (commonEndOffset == UNKNOWN_OFFSET || !other.isDurable) {
+        return false;
+      }
+      if (commonEndOffset > offset) {
+        if (!matched.isKnown()) {
+          return false;
+        }
+        lastHolderEpoch = Math.max(lastHolderEpoch, matched.epoch());
+      } else if (matched.isLeader() || other.getEnd().endOffset() > commonEndOffset) {
+        // A follower that merely ends earlier may have been catching up.
+        lastDiscardEpoch = Math.max(lastDiscardEpoch, matched.epoch());
+      }
+    }
+    return lastDiscardEpoch > lastHolderEpoch;
   }
 
   private boolean isComplete(LogProbe probe) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
+import io.towline.protocol.extension.MatchedEpoch;
 import io.towline.protocol.extension.ReservedValues;
 import io.towline.protocol.message.data.ListOffsetsRequest;
 import io.towline.protocol.message.data.ListOffsetsResponse;
@@ -113,6 +114,10 @@ final class ProbeBatch {
     if (error == ErrorCode.NONE && end.endOffset() >= 0) {
       probe.startOffset = result.logStartOffset();
       probe.lacksSegments = result.logStartOffset() == ReservedValues.MISSING_SEGMENTS_START_OFFSET;
+      MatchedEpoch matched = MatchedEpoch.decodeValue(result.lastStableOffset());
+      // A later epoch than the metadata's shows that the quorum has lost metadata.
+      probe.matchedEpoch =
+          probe.isDurable && matched.epoch() < probe.leaderEpoch ? matched : MatchedEpoch.UNKNOWN;
       FetchResponse.SnapshotId wholeEnd = result.snapshotId();
       if (wholeEnd.endOffset() >= 0 && wholeEnd.epoch() <= probe.getQueryEpoch()) {
         // A broker of release 0.3.0 reports a gap in a converted log as its end.

@@ -16,7 +16,10 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
-/** Open bugs. The final assertion of each test is the correct behavior, and is expected to fail. */
+/**
+ * Open bugs. The final assertion of each test is the correct behavior, and is expected to fail. The
+ * replicas report no matched epoch, like those of stock and of release 0.4.0.
+ */
 class KnownElectionBugsTest {
   // journal/bugs/replication/R-008-diverged-tail-wins.md
   @Test

@@ -95,7 +95,9 @@ class ReplicationTest {
     cluster.getBroker(lateId).isMetadataDelayed = false;
     cluster.publishImage();
     cluster.runFor(20);
-    assertThat(first.followerFetchCount - fetchCount).as("one for each follower").isEqualTo(2);
+    assertThat(first.followerFetchCount - fetchCount)
+        .as("an epoch query and a poll for each follower")
+        .isEqualTo(4);
 
     var result = first.produce(-1, createBatch("b"));
     cluster.runFor(10);

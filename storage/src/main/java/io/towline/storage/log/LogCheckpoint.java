@@ -1,5 +1,6 @@
 package io.towline.storage.log;
 
+import io.towline.protocol.extension.MatchedEpoch;
 import io.towline.storage.EpochCache;
 import io.towline.storage.Revision;
 import io.towline.storage.wal.LogIdentity;
@@ -19,7 +20,8 @@ public record LogCheckpoint(
     LogOrigin origin,
     EpochCache epochs,
     RemotePrefix remotePrefix,
-    long startStateOffset) {
+    long startStateOffset,
+    MatchedEpoch matchedEpoch) {
   public LogCheckpoint(
       LogIdentity identity,
       Revision flushed,
@@ -27,12 +29,29 @@ public record LogCheckpoint(
       CompactionProgress compaction,
       LogOrigin origin,
       EpochCache epochs) {
-    this(identity, flushed, highWatermark, compaction, origin, epochs, RemotePrefix.NONE, 0);
+    this(
+        identity,
+        flushed,
+        highWatermark,
+        compaction,
+        origin,
+        epochs,
+        RemotePrefix.NONE,
+        0,
+        MatchedEpoch.UNKNOWN);
   }
 
   public LogCheckpoint withRemotePrefix(RemotePrefix prefix) {
     return new LogCheckpoint(
-        identity, flushed, highWatermark, compaction, origin, epochs, prefix, startStateOffset);
+        identity,
+        flushed,
+        highWatermark,
+        compaction,
+        origin,
+        epochs,
+        prefix,
+        startStateOffset,
+        matchedEpoch);
   }
 
   public LogCheckpoint withOrigin(LogOrigin newOrigin) {
@@ -44,7 +63,8 @@ public record LogCheckpoint(
         newOrigin,
         epochs,
         remotePrefix,
-        startStateOffset);
+        startStateOffset,
+        matchedEpoch);
   }
 
   public LogCheckpoint withEpochs(EpochCache newEpochs) {
@@ -56,11 +76,33 @@ public record LogCheckpoint(
         origin,
         newEpochs,
         remotePrefix,
-        startStateOffset);
+        startStateOffset,
+        matchedEpoch);
   }
 
   public LogCheckpoint withStartStateOffset(long offset) {
     return new LogCheckpoint(
-        identity, flushed, highWatermark, compaction, origin, epochs, remotePrefix, offset);
+        identity,
+        flushed,
+        highWatermark,
+        compaction,
+        origin,
+        epochs,
+        remotePrefix,
+        offset,
+        matchedEpoch);
+  }
+
+  public LogCheckpoint withMatchedEpoch(MatchedEpoch epoch) {
+    return new LogCheckpoint(
+        identity,
+        flushed,
+        highWatermark,
+        compaction,
+        origin,
+        epochs,
+        remotePrefix,
+        startStateOffset,
+        epoch);
   }
 }

@@ -1,6 +1,7 @@
 package io.towline.storage.log;
 
 import io.towline.protocol.Uuid;
+import io.towline.protocol.extension.MatchedEpoch;
 import io.towline.storage.EpochCache;
 import io.towline.storage.Revision;
 import io.towline.storage.cache.FileCache;
@@ -38,6 +39,7 @@ public final class PartitionLog extends Log {
   final LogIdentity identity;
   final RecoveryFiles recoveryFiles = new RecoveryFiles(this);
   private final StartState startState = new StartState(this);
+  private final MatchedEpochState matchedEpoch = new MatchedEpochState(this);
   private final LogDurability durability = new LogDurability(this);
   private final DirectoryRemoval removal;
   private final RemotePrefixState remotePrefix = new RemotePrefixState(this);
@@ -98,6 +100,10 @@ public final class PartitionLog extends Log {
 
   public StartState getStartState() {
     return startState;
+  }
+
+  public MatchedEpochState getMatchedEpoch() {
+    return matchedEpoch;
   }
 
   public DirectoryRemoval getRemoval() {
@@ -331,7 +337,8 @@ public final class PartitionLog extends Log {
         origin,
         getEpochs(),
         remotePrefix.getPrefix(),
-        startState.getSavedOffset());
+        startState.getSavedOffset(),
+        matchedEpoch.getValue());
   }
 
   /**
@@ -453,6 +460,10 @@ public final class PartitionLog extends Log {
   @Override
   void onRemoval(boolean isRestart) {
     lastRemovalVersion = version;
+    if (isRestart) {
+      // A recovery derives the same from the Remove entry.
+      matchedEpoch.restoreValue(MatchedEpoch.UNKNOWN);
+    }
     recoveryFiles.invalidateState(isRestart ? -1 : getEndOffset());
     reportCachedBytes(segments.getCachedBytes());
     compaction = isRestart ? CompactionProgress.NONE : compaction.truncate(getEndOffset());

@@ -3,6 +3,7 @@ package io.towline.storage.recovery;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.WireReader;
 import io.towline.protocol.WireWriter;
+import io.towline.protocol.extension.MatchedEpoch;
 import io.towline.storage.EpochCache;
 import io.towline.storage.Revision;
 import io.towline.storage.disk.ChecksummedFile;
@@ -88,6 +89,7 @@ public record Checkpoint(
     }
     writer.writeBoolean(false);
     entries.forEach(entry -> writer.writeVarlong(entry.startStateOffset()));
+    entries.forEach(entry -> writer.writeVarlong(entry.matchedEpoch().encodeValue()));
   }
 
   private static void writeEpochs(WireWriter writer, EpochCache epochs) {
@@ -146,6 +148,10 @@ public record Checkpoint(
     // Release 0.4.0 ends the file here, and ignores what follows.
     if (reader.remaining() > 0) {
       entries.replaceAll(entry -> entry.withStartStateOffset(reader.readVarlong()));
+    }
+    if (reader.remaining() > 0) {
+      entries.replaceAll(
+          entry -> entry.withMatchedEpoch(MatchedEpoch.decodeValue(reader.readVarlong())));
     }
     return new Checkpoint(
         brokerEpoch, previousBrokerEpoch, isClosed, walStart, entries, deletedLogs, directoryIds);

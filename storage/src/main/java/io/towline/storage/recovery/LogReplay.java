@@ -1,5 +1,6 @@
 package io.towline.storage.recovery;
 
+import io.towline.protocol.extension.MatchedEpoch;
 import io.towline.storage.EpochCache;
 import io.towline.storage.Revision;
 import io.towline.storage.batch.Batches;
@@ -53,6 +54,7 @@ final class LogReplay {
   private RemotePrefix savedPrefix = RemotePrefix.NONE;
   private long savedVersion;
   private long startStateOffset;
+  private MatchedEpoch matchedEpoch = MatchedEpoch.UNKNOWN;
   private RecoveryFiles.@Nullable PendingCheckpoint checkpoint;
 
   /** Null if there is no checkpoint, and the segments are taken as they are. */
@@ -82,6 +84,7 @@ final class LogReplay {
     savedEpochs = entry.epochs();
     savedPrefix = entry.remotePrefix();
     startStateOffset = entry.startStateOffset();
+    matchedEpoch = entry.matchedEpoch();
     savedVersion = entry.flushed().version();
   }
 
@@ -104,7 +107,14 @@ final class LogReplay {
     }
   }
 
+  void setMatchedEpoch(MatchedEpoch epoch) {
+    matchedEpoch = epoch;
+  }
+
   void addRemoval(WalEntry.Remove removal) {
+    if (removal.isRestart()) {
+      matchedEpoch = MatchedEpoch.UNKNOWN;
+    }
     changes.add(new Removal(removal.revision(), removal.isRestart()));
     long endOffset = removal.isRestart() ? 0 : removal.revision().endOffset();
     compaction = compaction.truncate(endOffset);
@@ -255,6 +265,8 @@ final class LogReplay {
               .formatted(log.getDirectory(), log.getStartOffset());
       log.setOrigin(LogOrigin.MISSING_SEGMENTS);
     }
+    // A damaged or adopted log is not the one that has matched.
+    log.getMatchedEpoch().restoreValue(damage == null ? matchedEpoch : MatchedEpoch.UNKNOWN);
   }
 
   private void appendBatches(FileCache files, PartitionLog log) throws IOException {

@@ -1,5 +1,6 @@
 package io.towline.storage.recovery;
 
+import io.towline.protocol.extension.MatchedEpoch;
 import io.towline.storage.EpochCache;
 import io.towline.storage.Revision;
 import io.towline.storage.disk.Disk;
@@ -11,6 +12,7 @@ import io.towline.storage.wal.WalEntry;
 import io.towline.storage.wal.WalReader;
 import io.towline.storage.wal.WalRegion;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -77,6 +79,12 @@ final class StoreHistory {
       case WalEntry.Delete(long logId) ->
           Optional.ofNullable(replays.remove(logId))
               .ifPresent(replay -> deletedLogs.add(replay.identity));
+      case WalEntry.Append(long logId, long version, ByteBuffer content)
+          when version == WalEntry.MATCHED_EPOCH_VERSION ->
+          findReplay(logId)
+              .ifPresent(replay ->
+                  replay.setMatchedEpoch(
+                      MatchedEpoch.decodeValue(content.getLong(content.position()))));
       case WalEntry.Append append -> {
         int sizeBytes = append.batches().remaining();
         findReplay(append.logId())

@@ -23,6 +23,9 @@ public sealed interface WalEntry {
   /** The version of an {@link Append} that holds a log's remote prefix in place of batches. */
   long REMOTE_PREFIX_VERSION = -2;
 
+  /** The version of an {@link Append} that holds a log's matched epoch in place of batches. */
+  long MATCHED_EPOCH_VERSION = -3;
+
   record Create(LogIdentity identity) implements WalEntry {}
 
   record Delete(long logId) implements WalEntry {}

@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Records;
 import io.towline.protocol.Uuid;
+import io.towline.protocol.extension.MatchedEpoch;
 import io.towline.protocol.message.data.ProduceRequest;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchRequestBuilder;
+import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.record.RecordBatchBuilder;
 import io.towline.testkit.Cluster;
 import io.towline.testkit.ClusterBuilder;
@@ -42,7 +44,7 @@ class DivergedLogsTest {
   @EnumSource(names = {"TOWLINE", "STOCK_4_4"})
   void partitionReturnsWithoutAnOperatorAlsoAfterARestartOfTheController(Distribution distribution)
       throws Exception {
-    try (Cluster cluster = startCluster(distribution)) {
+    try (Cluster cluster = startCluster(distribution, distribution)) {
       TopicFixture topic = createDivergedLogs(cluster);
       cluster.getNode(103).kill();
       Node controller = cluster.getControllers().getFirst();
@@ -58,9 +60,30 @@ class DivergedLogsTest {
 
   // journal/bugs/replication/R-008-diverged-tail-wins.md
   @Test
-  void controllerThatMissedTheLastElectionAsksForAnUncleanOne() throws Exception {
+  void towlineReplicasNeedNoOperatorIfTheControllerMissedTheLastElection() throws Exception {
+    try (Cluster cluster = startCluster(Distribution.TOWLINE, Distribution.TOWLINE)) {
+      TopicFixture topic = createDivergedLogs(cluster);
+      cluster.waitUntil(
+          "broker 103 to lead", () -> readMatchedEpoch(cluster.getNode(103)).isLeader());
+      restartController(cluster);
+      cluster.getNode(103).kill();
+
+      rebootBrokers(cluster);
+
+      topic.waitForIsrSize(3);
+      // Neither tail is committed, and the last leader's log wins.
+      assertThat(topic.readValues())
+          .hasSize(FIRST_TAIL_END)
+          .startsWith("value-0", "value-1")
+          .doesNotContain(SECOND_TAIL);
+    }
+  }
+
+  // journal/bugs/replication/R-008-diverged-tail-wins.md
+  @Test
+  void stockReplicaNeedsAnUncleanElectionIfTheControllerMissedTheLastOne() throws Exception {
     Path historyFile = directory.resolve("history.jsonl");
-    try (Cluster cluster = startCluster(Distribution.TOWLINE);
+    try (Cluster cluster = startCluster(Distribution.STOCK_4_4, Distribution.TOWLINE);
         var history = new HistoryWriter(historyFile);
         var _ = new DivergenceOperator(cluster, history)) {
       TopicFixture topic = createDivergedLogs(cluster);
@@ -76,10 +99,13 @@ class DivergedLogsTest {
         .hasOnlyElementsOfType(Event.Action.class);
   }
 
-  private Cluster startCluster(Distribution brokerDistribution) throws IOException {
+  private Cluster startCluster(Distribution secondBroker, Distribution otherBrokers)
+      throws IOException {
     return new ClusterBuilder(directory)
         .addControllers(1, Distribution.TOWLINE)
-        .addBrokers(3, brokerDistribution)
+        .addBrokers(1, otherBrokers)
+        .addBrokers(1, secondBroker)
+        .addBrokers(1, otherBrokers)
         .disableBrokerTimeouts()
         .setProperty("replica.lag.time.max.ms", "600000")
         // Otherwise the first leader removes the paused follower, which then cannot succeed it.
@@ -151,6 +177,14 @@ class DivergedLogsTest {
 
   /** Returns where the records of leader epoch 0 end in the log of {@code broker}. */
   private static long readFirstEpochEnd(Node broker) throws IOException {
+    return probeLog(broker).divergingEpoch().endOffset();
+  }
+
+  private static MatchedEpoch readMatchedEpoch(Node broker) throws IOException {
+    return MatchedEpoch.decodeValue(probeLog(broker).lastStableOffset());
+  }
+
+  private static FetchResponse.Partition probeLog(Node broker) throws IOException {
     var position =
         new FetchRequestBuilder.Partition()
             .setLastFetchedEpoch(0)
@@ -162,14 +196,7 @@ class DivergedLogsTest {
             .setTopics(List.of(new FetchRequest.Topic(TOPIC, Uuid.ZERO, List.of(position))))
             .build();
     try (var connection = new WireConnection(broker)) {
-      return connection
-          .send(request, 12)
-          .responses()
-          .getFirst()
-          .partitions()
-          .getFirst()
-          .divergingEpoch()
-          .endOffset();
+      return connection.send(request, 12).responses().getFirst().partitions().getFirst();
     }
   }
 }

@@ -14,6 +14,7 @@ import io.towline.metadata.BrokerIds;
 import io.towline.metadata.Partition;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Records;
+import io.towline.protocol.extension.MatchedEpoch;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.message.fetch.FetchResponseBuilder;
@@ -40,6 +41,7 @@ public final class FollowerRole {
   private long checkedEndOffset = -1;
 
   private @Nullable LastRecordCheck lastRecordCheck;
+  private EpochMatch epochMatch = new EpochMatch(-1);
   private boolean hasServedConsumer;
   private volatile long lag;
   private volatile long leaderHighWatermark = -1;
@@ -59,6 +61,7 @@ public final class FollowerRole {
     checkedEndOffset = -1;
     lastRecordCheck = null;
     leaderEpoch = state.leaderEpoch();
+    epochMatch = new EpochMatch(leaderEpoch);
   }
 
   public boolean matchesLeader() {
@@ -115,7 +118,34 @@ public final class FollowerRole {
     return hasServedConsumer ? WriteMode.CACHED : WriteMode.UNCACHED;
   }
 
-  /** Returns {@code endPosition}, or that of a {@link LastRecordCheck} which must precede it. */
+  /**
+   * Returns whether a fetch at the log's end could commit records before the {@link MatchedEpoch}
+   * is durable. A stock leader gets no {@link EpochMatch} query, so the value becomes unknown.
+   */
+  public boolean awaitsMatchedEpoch() {
+    PartitionLog log = replica.getLog();
+    MatchedEpoch matched = log.getMatchedEpoch().getValue();
+    if (matched.isKnown() && matched.epoch() != leaderEpoch && broker.isStockBroker(leaderId)) {
+      log.getMatchedEpoch().saveValue(MatchedEpoch.UNKNOWN);
+    }
+    return epochMatch.awaitsSync(log);
+  }
+
+  /**
+   * Applies the response to {@code position} if that is an {@link EpochMatch} query, or returns
+   * null.
+   */
+  public @Nullable FetchOutcome applyEpochQuery(
+      FetchRequest.Partition position, FetchResponse.Partition response) {
+    return EpochMatch.isQuery(position)
+        ? epochMatch.applyAnswer(replica.getLog(), position, response)
+        : null;
+  }
+
+  /**
+   * Returns {@code endPosition}, or that of a {@link LastRecordCheck} or an {@link EpochMatch}
+   * query which must precede it.
+   */
   public FetchRequest.Partition choosePosition(FetchRequest.Partition endPosition) {
     // The position has a high watermark if a Towline leader is to make this check.
     boolean needsCheck =
@@ -127,7 +157,11 @@ public final class FollowerRole {
     LastRecordCheck.Step step =
         lastRecordCheck == null ? LastRecordCheck.Step.FIRST_READ : lastRecordCheck.step();
     lastRecordCheck = needsCheck ? new LastRecordCheck(endPosition, step) : null;
-    return lastRecordCheck == null ? endPosition : lastRecordCheck.getPosition();
+    if (lastRecordCheck != null) {
+      return lastRecordCheck.getPosition();
+    }
+    FetchRequest.Partition position = epochMatch.choosePosition(replica.getLog(), endPosition);
+    return EpochMatch.isQuery(position) && broker.isStockBroker(leaderId) ? endPosition : position;
   }
 
   public boolean isCheckingLastRecord() {

@@ -11,6 +11,7 @@ import io.towline.broker.producer.ProducerStates;
 import io.towline.broker.producer.TransactionRebuild;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
+import io.towline.protocol.extension.MatchedEpoch;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.record.RecordBatch;
@@ -110,6 +111,13 @@ public final class LogReplicator {
     }
     if (!isReplicating(leaderEpoch)) {
       state = new FollowerState.Replicating(leaderEpoch);
+    }
+    if (log.getMatchedEpoch().getValue().epoch() != leaderEpoch) {
+      log.getMatchedEpoch()
+          .saveValue(
+              broker.isStockBroker(leaderId)
+                  ? MatchedEpoch.UNKNOWN
+                  : new MatchedEpoch(leaderEpoch, /* isLeader= */ false));
     }
     updateCopy(leaderId, leaderEpoch, broker);
     return appendBatches(response, batches, leaderId, leaderEpoch, broker);

@@ -17,6 +17,7 @@ import io.towline.broker.producer.ProducerStates;
 import io.towline.metadata.Partition;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
+import io.towline.protocol.extension.MatchedEpoch;
 import io.towline.protocol.message.cluster.AlterPartitionResponse;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.transaction.WriteTxnMarkersRequest;
@@ -42,6 +43,7 @@ public final class LeaderRole {
   private final LeaderEffects effects;
   private final ReplicaWaiters waiters;
   private final int leaderEpoch;
+  private final MatchedEpoch matchedEpoch;
   private final ReplicationTracker leadership;
   private final LeaderAppender appender;
 
@@ -55,6 +57,8 @@ public final class LeaderRole {
     leadership = new ReplicationTracker(broker, leaderEpoch, getLog().getEndOffset());
     appender = new LeaderAppender(replica, broker, leadership, effects);
     getLog().prepareAppends(WriteMode.CACHED, 0);
+    matchedEpoch = new MatchedEpoch(leaderEpoch, /* isLeader= */ true);
+    getLog().getMatchedEpoch().saveValue(matchedEpoch);
   }
 
   public ReplicationTracker getLeadership() {
@@ -273,9 +277,13 @@ public final class LeaderRole {
   public void advanceHighWatermark() {
     replica.setAtMinIsr(leadership.getIsrSize() <= replica.getMinIsrSize());
     long offset = leadership.getReplicatedOffset(getLog().getDurableEndOffset());
+    // A move to another directory replaces the log with one that lacks the value.
+    getLog().getMatchedEpoch().saveValue(matchedEpoch);
     // Below the minimum the controller keeps former members electable, which is safe only if they
     // still have everything below the high watermark.
-    if (!isBelowMinIsr() && offset > getLog().getHighWatermark()) {
+    if (!isBelowMinIsr()
+        && offset > getLog().getHighWatermark()
+        && getLog().getMatchedEpoch().isDurable()) {
       getLog().setHighWatermark(offset);
       replica.notifyWatchers(
           replica.isHighWatermarkUrgent()
