@@ -84,6 +84,14 @@ final class AdminClients {
     isStopped = true;
   }
 
+  /**
+   * Whether no creation can still be refused for a deleted topic's tombstone. That refusal depends
+   * on heartbeats, which no image shows, so it must end once the brokers have recovered.
+   */
+  static boolean areNamesReusable(MetadataImage image) {
+    return TOPIC_NAMES.stream().noneMatch(name -> NameReuseBarrier.hasTombstone(image, name));
+  }
+
   private void createTopic(QuorumNode node) {
     String name = scheduler.pickRandom(TOPIC_NAMES);
     boolean validateOnly = random.nextInt(3) == 0;
@@ -102,7 +110,9 @@ final class AdminClients {
                 before.getTopic(name) == null
                     && (validateOnly || after.getTopic(result.topicId()) != null);
             case REPLICA_NOT_AVAILABLE ->
-                before.getTopic(name) == null && NameReuseBarrier.hasTombstone(before, name);
+                !validateOnly
+                    && before.getTopic(name) == null
+                    && NameReuseBarrier.hasTombstone(before, name);
             case TOPIC_ALREADY_EXISTS -> before.getTopic(name) != null;
             case INVALID_REPLICATION_FACTOR ->
                 before.getBrokers().stream().filter(Broker::isActive).count() < 2;

@@ -206,7 +206,6 @@ public final class ClusterScenario implements Scenario {
         operator.start();
       }
       runFaults(cluster, losesDisks, hasBalancer ? BALANCER_DURATION_FACTOR : 1);
-      DivergenceOperator.start(cluster);
       if (tiered != null) {
         tiered.stop();
       }
@@ -215,6 +214,10 @@ public final class ClusterScenario implements Scenario {
         waitUntil(cluster, "the balancer completes its work", operator::isComplete);
       }
       ClusterProgress.checkRecovery(cluster, clients);
+      waitUntil(
+          cluster,
+          "every deleted topic's name is reusable",
+          () -> AdminClients.areNamesReusable(cluster.getHistory().getLatestImage()));
       if (transactions != null) {
         OptionalWorkloads.checkTransactions(cluster, transactions);
       }

@@ -12,14 +12,16 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.ElectLeadersOptions;
 import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.TopicPartition;
 
 /**
  * Requests the documented unclean election when a controller reports that either of two diverged
- * tails may be committed, until it is closed. Any other leaderless partition stays offline, and no
- * check of the history is relaxed. See journal/bugs/replication/R-008-diverged-tail-wins.md.
+ * tails may be committed, if this cluster runs a replica of that partition on a stock broker, which
+ * stores no matched epoch (R-8). Any other such report is a failure, and no check of the history is
+ * relaxed. See journal/bugs/replication/R-008-diverged-tail-wins.md.
  */
 public final class DivergenceOperator implements AutoCloseable {
   private static final Duration INTERVAL = Duration.ofSeconds(2);
@@ -89,13 +91,35 @@ public final class DivergenceOperator implements AutoCloseable {
     }
   }
 
+  private boolean hasStockReplica(TopicPartition partition)
+      throws ExecutionException, InterruptedException {
+    return cluster
+        .getAdmin()
+        .describeTopics(
+            List.of(partition.topic()), new DescribeTopicsOptions().timeoutMs(ELECTION_TIMEOUT_MS))
+        .allTopicNames()
+        .get()
+        .values()
+        .stream()
+        .flatMap(topic -> topic.partitions().stream())
+        .filter(description -> description.partition() == partition.partition())
+        .flatMap(description -> description.replicas().stream())
+        .anyMatch(replica -> cluster.getNode(replica.id()).getDistribution().isStock());
+  }
+
   private void handleWarning(Warning warning) {
     if (!warning.isUndecidable()) {
       history.appendFailure("log comparison", "Expected an election instead of " + warning.line());
       return;
     }
-    history.appendAction("unclean elections between diverged logs");
     try {
+      if (!hasStockReplica(warning.partition())) {
+        history.appendFailure(
+            "log comparison",
+            "Expected an election among Towline replicas instead of " + warning.line());
+        return;
+      }
+      history.appendAction("unclean elections between diverged logs with a stock replica (R-8)");
       cluster
           .getAdmin()
           .electLeaders(
