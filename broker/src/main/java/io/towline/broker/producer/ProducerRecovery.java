@@ -138,6 +138,8 @@ public final class ProducerRecovery {
     states.setTransactions(PartitionTransactions.convert(stock, endOffset));
     addProducers(stock.listProducers(), committedOffset, wallClockMs, states);
     states.markIncompleteBelow(committedOffset);
+    // After a rollback or a crash, stock has rebuilt its state from the batches that remain.
+    states.setMissing(new MissingBatches(log.getStartOffset(), wallClockMs));
     long minTruncationOffset = committedOffset;
     var batches = new BatchCursor(log, committedOffset, endOffset);
     for (ByteBuffer bytes = batches.next(); bytes != null; bytes = batches.next()) {

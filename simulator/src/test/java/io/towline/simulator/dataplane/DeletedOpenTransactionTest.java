@@ -69,6 +69,18 @@ class DeletedOpenTransactionTest {
   }
 
   @Test
+  void keepsTheTransactionAfterARollbackAndASwap() throws IOException {
+    StockFiles.stopAsRolledBackStock(second);
+    StockFiles.convertDirectory(second);
+    cluster.restartSecondBroker(/* erasesDisk= */ false);
+    cluster.electLeaderOnceInSync(2);
+
+    assertThat(transactions.fetchCommitted(1).lastStableOffset()).isOne();
+    transactions.writeRecord(1, 0, 0, "deleted");
+    assertThat(second.getReplica(0).getLog().getEndOffset()).isEqualTo(2);
+  }
+
+  @Test
   void keepsTheTransactionThatAStockLeaderDescribes() throws IOException {
     copyFromStockAndElectSecond(
         new DescribeProducersResponse.Producer(1, 0, 0, Batches.TIMESTAMP, -1, 0),

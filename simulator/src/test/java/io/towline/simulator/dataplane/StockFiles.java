@@ -51,12 +51,15 @@ final class StockFiles {
   private long indexedTimestamp = -1;
   private long endOffset;
 
-  private StockFiles(PartitionLog log) throws IOException {
+  private StockFiles(PartitionLog log, long minProducerOffset) throws IOException {
     for (Segment segment : log.getSegments().copySegments()) {
       baseOffset = segment.getBaseOffset();
       var batches = new BatchCursor(log, baseOffset, segment.getEndOffset());
       for (ByteBuffer bytes = batches.next(); bytes != null; bytes = batches.next()) {
         addBatch(RecordBatch.wrap(bytes));
+        if (RecordBatch.wrap(bytes).endOffset() <= minProducerOffset) {
+          producers.clear();
+        }
       }
       closeSegment();
     }
@@ -68,8 +71,18 @@ final class StockFiles {
 
   /** Stops {@code broker}, and leaves its only log as a stock broker's clean shutdown does. */
   static void stopAsStock(ScriptedBroker broker) throws IOException {
+    stopAsStock(broker, 0);
+  }
+
+  /** Like {@link #stopAsStock}, but stock has rebuilt its producers from the start offset on. */
+  static void stopAsRolledBackStock(ScriptedBroker broker) throws IOException {
+    stopAsStock(broker, broker.getReplica(0).getLog().getStartOffset());
+  }
+
+  private static void stopAsStock(ScriptedBroker broker, long minProducerOffset)
+      throws IOException {
     PartitionLog log = broker.getReplica(0).getLog();
-    var files = new StockFiles(log);
+    var files = new StockFiles(log, minProducerOffset);
     LogStore store = broker.getReplica(0).getStore();
     store.close(1);
     DirectoryHandover.releaseDirectory(broker.disk, store.getDirectory(), store.getLogs());
