@@ -7,6 +7,8 @@
 - **Test:** `TransactionalOffsetsTest.writesTheSequenceThatStocksCompactionNeeds`. `DelayedRequestTest` commits several batches in one
   epoch.
 - **Cost:** none.
-- **Open:** batches that 0.2.0 wrote remain until all their offsets are replaced and compacted. Nothing is lost, but that stock replica's log grows. No fix was built. Committing those offsets again at a load
-  would not suffice, because stock still rebuilds the old batch while only some of the new records are in its cleanable range. Rewriting the batch in each replica's stored log is untried.
-  Expected to fail: `ReleasedDataTest.leavesNoTransactionalOffsetWithoutASequence`.
+- **Second fix:** `towline checkpoint` rewrites each segment that has a batch of 0.2.0, with sequence 0. That needs the segment's size as free space, and those bytes then differ from the other replicas'.
+  Committing the offsets again at a load would not suffice, because stock still rebuilds the old batch while only some of the new records are in its cleanable range.
+- **Open:** a stock broker that copies such a batch from a Towline leader, or starts without `checkpoint`, still has it until its offsets are replaced and compacted. Nothing is lost, but that replica's log grows.
+  The rewrite needs an idle log, and a running leader's would change bytes that its followers have.
+  `ReleasedDataTest.leavesNoTransactionalOffsetWithoutASequence` tests the rewrite, and its last assertion is expected to fail.

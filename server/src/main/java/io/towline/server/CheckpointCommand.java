@@ -5,21 +5,26 @@ import io.towline.broker.directory.LogDirectories;
 import io.towline.broker.partition.TopicPolicy;
 import io.towline.broker.producer.DeletedProducers;
 import io.towline.config.Config;
+import io.towline.config.ConfigException;
 import io.towline.config.ConfigFile;
 import io.towline.config.NodeSettings;
 import io.towline.config.resource.MemoryOwner;
 import io.towline.config.resource.ResourceBudget;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Topic;
+import io.towline.metadata.TopicNames;
 import io.towline.metadata.config.EffectiveConfigs;
+import io.towline.metadata.feature.StockRelease;
 import io.towline.protocol.Uuid;
 import io.towline.server.exit.Failures;
+import io.towline.server.inspect.RollbackCheck;
 import io.towline.server.inspect.StoredMetadata;
 import io.towline.server.setup.NodeDirectories;
 import io.towline.storage.MetaProperties;
 import io.towline.storage.disk.LocalDisk;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.stock.DirectoryHandover;
+import io.towline.storage.stock.MissingSequences;
 import io.towline.storage.stock.RollbackMerge;
 import io.towline.storage.store.LogStore;
 import io.towline.storage.store.LogStores;
@@ -30,7 +35,9 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code towline checkpoint}. */
@@ -38,22 +45,37 @@ import picocli.CommandLine.Parameters;
     name = "checkpoint",
     description = {
       "Writes a crashed broker's write-ahead logs to its segments, so that stock Kafka can start on them.",
-      "It also merges the segments at which stock's search by timestamp would end without a record."
+      "It also merges the segments at which stock's search by timestamp would end without a record.",
+      "On a broker or a controller, it fails if the node has data that the stock release cannot load."
     },
     footer = {"", "Example:", "  towline checkpoint /etc/kafka/broker.properties"})
 public final class CheckpointCommand implements Callable<Integer> {
-  @Parameters(paramLabel = "FILE", description = "The stopped broker's properties file.")
+  @Parameters(paramLabel = "FILE", description = "The stopped node's properties file.")
   private Path configFile;
+
+  @Option(
+      names = "--release",
+      paramLabel = "VERSION",
+      description =
+          "The stock release that will start: 3.9, 4.0 or 4.4. Default: check each that can run the cluster's metadata.version.")
+  private @Nullable String releaseText;
 
   @Override
   public Integer call() throws IOException {
     Config config = ConfigFile.load(configFile);
-    if (!config.get(NodeSettings.PROCESS_ROLES).contains(NodeSettings.Role.BROKER)) {
-      throw config.createError(NodeSettings.PROCESS_ROLES, "only a broker has a write-ahead log.");
-    }
+    var check = new RollbackCheck(parseRelease());
     var failures = new ArrayList<String>();
     try (var directories = new NodeDirectories(config)) {
-      Map<Path, MetaProperties> identities = directories.getLogIdentities();
+      try {
+        check.checkMetadata(config);
+      } catch (IOException | RuntimeException e) {
+        // Damaged metadata must not prevent a rollback.
+        System.err.println("The feature levels and ACLs were not checked: " + e);
+      }
+      Map<Path, MetaProperties> identities =
+          config.get(NodeSettings.PROCESS_ROLES).contains(NodeSettings.Role.BROKER)
+              ? directories.getLogIdentities()
+              : Map.of();
       for (Path path : List.copyOf(identities.keySet())) {
         if (DirectoryHandover.isOwnedByStock(LocalDisk.INSTANCE, path)) {
           identities.remove(path);
@@ -69,14 +91,17 @@ public final class CheckpointCommand implements Callable<Integer> {
                 (path, error) -> failures.add(path + ": " + Failures.describeFailure(error)));
         removeDuplicateLogs(stores);
         try {
-          mergeSegments(config, stores.values());
+          rewriteSegments(config, stores.values());
         } catch (IOException | RuntimeException e) {
           // A full disk or damaged metadata must not prevent a rollback.
           System.err.println(
-              "Stock's search by timestamp may miss records, because segments were not merged: "
+              "Stock's search by timestamp may miss records, or its cleaner may fail, because segments were not rewritten: "
                   + e);
         }
         for (LogStore store : stores.values()) {
+          for (PartitionLog log : store.getLogs()) {
+            check.checkLog(log);
+          }
           LogStores.releaseStore(store, store.getCleanShutdownEpoch().orElse(-1));
           DirectoryHandover.listIncompleteLogs(store.getLogs())
               .forEach(path ->
@@ -88,12 +113,22 @@ public final class CheckpointCommand implements Callable<Integer> {
     if (!failures.isEmpty()) {
       throw new IOException("Cannot recover " + String.join("; ", failures));
     }
+    check.requireNoFailure();
     System.out.println(
         "Stock Kafka or Towline can start on " + NodeSettings.getLogDirectories(config));
     return 0;
   }
 
-  private static void mergeSegments(Config config, Collection<LogStore> stores) throws IOException {
+  private @Nullable StockRelease parseRelease() {
+    try {
+      return releaseText == null ? null : StockRelease.parse(releaseText);
+    } catch (IllegalArgumentException e) {
+      throw new ConfigException("--release: " + e.getMessage());
+    }
+  }
+
+  private static void rewriteSegments(Config config, Collection<LogStore> stores)
+      throws IOException {
     var configs = new EffectiveConfigs(config);
     MetadataImage image =
         new StoredMetadata(NodeSettings.getMetadataDirectory(config)).replayUntilDamage();
@@ -101,6 +136,9 @@ public final class CheckpointCommand implements Callable<Integer> {
       // The next start puts transaction markers into the fillers of an incomplete log.
       if (DirectoryHandover.listIncompleteLogs(store.getLogs()).isEmpty()) {
         for (PartitionLog log : store.getLogs()) {
+          if (log.getTopic().equals(TopicNames.CONSUMER_OFFSETS)) {
+            MissingSequences.rewriteSegments(log);
+          }
           Topic topic = image.getTopic(log.getTopicId());
           if (topic != null) {
             RollbackMerge.mergeSegments(

@@ -81,6 +81,9 @@ public final class Node implements AutoCloseable {
       // A conversion would discard what stock knows about the remote segments of a tiered topic.
       predecessor =
           ConversionCheck.requireAdmission(config, directories.getMetadataIdentity().clusterId());
+    } else if (!roles.contains(Role.BROKER)) {
+      ConversionCheck.requireControllerAdmission(
+          config, directories.getMetadataIdentity().clusterId());
     }
     Config brokerConfig =
         roles.contains(Role.BROKER)

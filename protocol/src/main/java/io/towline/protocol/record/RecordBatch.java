@@ -242,6 +242,12 @@ public final class RecordBatch {
     updateChecksum();
   }
 
+  /** Overwrites the first record's sequence, and updates the checksum. */
+  public void setBaseSequence(int baseSequence) {
+    buffer.putInt(start + BASE_SEQUENCE_INDEX, baseSequence);
+    updateChecksum();
+  }
+
   /** Whether the batch is complete, has magic 2 and matches its CRC-32C. */
   public boolean isValid() {
     return isComplete() && magic() == MAGIC && checksum() == computeChecksum();

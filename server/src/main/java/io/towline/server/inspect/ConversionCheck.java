@@ -4,12 +4,15 @@ import io.towline.broker.lifecycle.BrokerStartException;
 import io.towline.broker.lifecycle.LifecycleSettings;
 import io.towline.broker.lifecycle.StockFeatureCheck;
 import io.towline.config.Config;
+import io.towline.config.ConfigException;
 import io.towline.config.NodeSettings;
 import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataImage;
+import io.towline.metadata.ReplayException;
 import io.towline.metadata.TopicNames;
 import io.towline.metadata.config.EffectiveConfigs;
 import io.towline.metadata.config.TopicConfigs;
+import io.towline.protocol.MalformedInputException;
 import io.towline.raft.disk.MetadataPaths;
 import io.towline.server.client.QuorumClient;
 import io.towline.server.client.Retry;
@@ -29,8 +32,12 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Decides whether a stock broker's directories may be converted. */
+/** Decides whether Towline may take over a stock node's directories. */
 public final class ConversionCheck {
+  private interface Comparison {
+    List<String> findFailures(QuorumClient quorum) throws IOException;
+  }
+
   private static final Logger LOG = LoggerFactory.getLogger(ConversionCheck.class);
 
   /** A smaller quorum has no leader while one voter is down. */
@@ -59,11 +66,30 @@ public final class ConversionCheck {
     }
     saveRemotePrefixes(config, checked);
     if (config.get(NodeSettings.PROCESS_ROLES).contains(NodeSettings.Role.CONTROLLER)) {
-      requireNoFailure(config, findControllerFailures(config, clusterId, stored));
+      requireNoFailure(
+          config,
+          findControllerFailures(
+              config, clusterId, quorum -> OrphanedConfigs.findControllerFailures(stored, quorum)));
     } else {
       discardOrphanedConfigs(config, clusterId, stored);
     }
     return stored.getBroker(config.get(NodeSettings.NODE_ID));
+  }
+
+  /** Throws if stock last ran on a controller's directory, and has left orphaned topic configs. */
+  public static void requireControllerAdmission(Config config, String clusterId)
+      throws IOException {
+    var stored = new StoredMetadata(NodeSettings.getMetadataDirectory(config));
+    if (stored.hasStockFiles()) {
+      List<String> failures =
+          findControllerFailures(
+              config, clusterId, quorum -> OrphanedConfigs.findProvenFailures(stored, quorum));
+      if (!failures.isEmpty()) {
+        throw new ConfigException(
+            "Controller %d cannot run Towline: %s. Run towline preflight for all findings."
+                .formatted(config.get(NodeSettings.NODE_ID), failures.getFirst()));
+      }
+    }
   }
 
   /**
@@ -102,13 +128,14 @@ public final class ConversionCheck {
 
   /** A voter cannot wait for the quorum, which may need its vote. */
   private static List<String> findControllerFailures(
-      Config config, String clusterId, MetadataImage stored) {
+      Config config, String clusterId, Comparison comparison) {
     if (QuorumOptions.getControllerAddresses(config).size() < MIN_REDUNDANT_VOTER_COUNT) {
       return List.of();
     }
     try (QuorumClient quorum = openQuorum(config, clusterId)) {
-      return OrphanedConfigs.findControllerFailures(stored, quorum);
-    } catch (IOException e) {
+      return comparison.findFailures(quorum);
+    } catch (IOException | ReplayException | MalformedInputException e) {
+      // A voter repairs a damaged snapshot from its peers once it runs.
       LOG.warn("Cannot compare this node's topic configs with the quorum's: {}", e.getMessage());
       return List.of();
     }

@@ -1,5 +1,6 @@
 package io.towline.server.inspect;
 
+import io.towline.metadata.Features;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.MetadataImageBuilder;
 import io.towline.metadata.log.BatchReplay;
@@ -29,6 +30,10 @@ public final class ImageReader implements RaftListener {
     reader.maxEndOffset = maxEndOffset;
     new RemoteLogReader(quorum, reader).readToHighWatermark();
     return reader.getImage();
+  }
+
+  Features getFeatures() {
+    return builder.features();
   }
 
   MetadataImage getImage() {

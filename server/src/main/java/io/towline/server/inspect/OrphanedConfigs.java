@@ -59,7 +59,38 @@ final class OrphanedConfigs {
     if (listTopics(stored).isEmpty()) {
       return List.of();
     }
-    return findKeys(stored, ImageReader.readRemote(quorum, stored.endOffset())).stream()
+    return describeKeys(
+        findKeys(stored, ImageReader.readRemote(quorum, stored.endOffset())), stored);
+  }
+
+  /**
+   * Like {@link #findControllerFailures} for a stopped voter. A key is no proof if it comes from
+   * the log, whose end may be uncommitted, or if the quorum has only a later state.
+   */
+  static List<String> findProvenFailures(StoredMetadata directory, QuorumClient quorum)
+      throws IOException {
+    MetadataImage snapshot = directory.loadSnapshot();
+    if (listTopics(snapshot).isEmpty()) {
+      return List.of();
+    }
+    MetadataImage stored = directory.replayUntilDamage();
+    MetadataImage current = ImageReader.readRemote(quorum, stored.endOffset());
+    if (current.endOffset() != stored.endOffset()) {
+      return List.of();
+    }
+    return describeKeys(
+        findKeys(stored, current).stream()
+            .filter(key ->
+                snapshot
+                    .configs()
+                    .get(ConfigResource.ofTopic(key.topicName()))
+                    .containsKey(key.key()))
+            .toList(),
+        stored);
+  }
+
+  private static List<String> describeKeys(List<TopicKey> keys, MetadataImage stored) {
+    return keys.stream()
         .filter(orphan -> DURABILITY_KEYS.contains(orphan.key()))
         .map(orphan ->
             "this node's metadata has %s for topic %s, which the quorum's lacks. While stock runs on it, %s"

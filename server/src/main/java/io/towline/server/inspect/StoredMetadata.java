@@ -2,6 +2,7 @@ package io.towline.server.inspect;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.towline.metadata.Features;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Topic;
 import io.towline.metadata.log.ImageRecords;
@@ -22,6 +23,7 @@ import io.towline.storage.log.Log;
 import io.towline.storage.log.LogConfig;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -61,15 +63,38 @@ public final class StoredMetadata {
 
   /** Replays the latest snapshot and the log after it, as start-up would. */
   public MetadataImage replayAll() throws IOException {
-    return replayLatest(StoredMetadata::requireIntact);
+    return replayLatest(StoredMetadata::requireIntact, _ -> {});
   }
 
   /** Like {@link #replayAll}, but stops at a damaged batch, which a power loss can leave. */
   public MetadataImage replayUntilDamage() throws IOException {
-    return replayLatest(_ -> {});
+    return replayLatest(_ -> {}, _ -> {});
   }
 
-  private MetadataImage replayLatest(Consumer<Log> logCheck) throws IOException {
+  /** Returns whether stock has run on the directory since Towline, which deletes this file. */
+  boolean hasStockFiles() throws IOException {
+    return LocalDisk.INSTANCE.exists(directory.resolve("leader-epoch-checkpoint"));
+  }
+
+  /** Returns the state of the latest snapshot. */
+  MetadataImage loadSnapshot() throws IOException {
+    if (snapshots.isEmpty()) {
+      return MetadataImage.EMPTY;
+    }
+    try (Log log = openLog()) {
+      return replay(log, snapshots.getLast(), snapshots.getLast().endOffset());
+    }
+  }
+
+  /** Returns the feature levels that start-up passes through. */
+  Set<Features> listReplayedFeatures() throws IOException {
+    var states = new HashSet<Features>();
+    replayLatest(_ -> {}, states::add);
+    return states;
+  }
+
+  private MetadataImage replayLatest(Consumer<Log> logCheck, Consumer<Features> listener)
+      throws IOException {
     if (!LocalDisk.INSTANCE.isDirectory(directory)) {
       return MetadataImage.EMPTY;
     }
@@ -78,7 +103,8 @@ public final class StoredMetadata {
       return replay(
           log,
           snapshots.isEmpty() ? MetadataPaths.BOOTSTRAP_ID : snapshots.getLast(),
-          log.getEndOffset());
+          log.getEndOffset(),
+          listener);
     }
   }
 
@@ -144,6 +170,12 @@ public final class StoredMetadata {
   }
 
   private MetadataImage replay(Log log, LogPosition start, long endOffset) throws IOException {
+    return replay(log, start, endOffset, _ -> {});
+  }
+
+  /** {@code listener} gets the feature levels after the snapshot and after each batch. */
+  private MetadataImage replay(
+      Log log, LogPosition start, long endOffset, Consumer<Features> listener) throws IOException {
     var reader = new ImageReader();
     if (snapshots.contains(start)) {
       SnapshotReader.forEachBatch(
@@ -152,12 +184,14 @@ public final class StoredMetadata {
           batch ->
               reader.handleSnapshotChunk(start, batch.toBuffer(), batch.baseOffset() == 0, false));
     }
+    listener.accept(reader.getFeatures());
     if (start.endOffset() < endOffset) {
       log.forEachBatch(
           Math.max(start.endOffset(), log.getStartOffset()),
           batch -> {
             if (RecordBatch.wrap(batch).endOffset() <= endOffset) {
               reader.handleCommit(batch, endOffset);
+              listener.accept(reader.getFeatures());
             }
           });
     }

@@ -10,7 +10,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.protocol.record.RecordBatch;
+import io.towline.testkit.ChildProcess;
 import io.towline.testkit.Cluster;
+import io.towline.testkit.Distribution;
 import io.towline.testkit.Node;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -69,7 +71,7 @@ class ReleasedDataTest {
 
   /**
    * Expected to fail: journal/bugs/migration/M-016-stock-cleaner-fails.md. Stock's cleaner cannot
-   * rebuild a producer's batch without a sequence.
+   * rebuild a producer's batch without a sequence, and only {@code towline checkpoint} adds one.
    */
   @Test
   void leavesNoTransactionalOffsetWithoutASequence() throws Exception {
@@ -79,22 +81,30 @@ class ReleasedDataTest {
       cluster.waitUntilServing();
       assertGroups(cluster.getAdmin());
       cluster.getNodes().reversed().forEach(Node::terminate);
-      Path segment =
-          cluster
-              .getBrokers()
-              .getFirst()
-              .getDataDirectory()
-              .resolve("__consumer_offsets-0/00000000000000000000.log");
+      Node broker = cluster.getBrokers().getFirst();
+      List<Integer> sequences = listOffsetSequences(broker);
 
-      List<Integer> sequences =
-          RecordBatch.split(ByteBuffer.wrap(Files.readAllBytes(segment))).stream()
-              .filter(batch -> batch.isTransactional() && !batch.isControl())
-              .map(RecordBatch::baseSequence)
-              .toList();
+      ChildProcess.run(
+              Distribution.TOWLINE.createCommand("checkpoint", broker.getConfigFile().toString()),
+              directory)
+          .requireSuccess();
+      assertThat(listOffsetSequences(broker)).hasSameSizeAs(sequences).containsOnly(0);
+      cluster.getNodes().forEach(Node::start);
+      cluster.waitUntilServing();
+      assertGroups(cluster.getAdmin());
 
       assertThatThrownBy(() -> assertThat(sequences).doesNotContain(RecordBatch.NO_SEQUENCE))
           .isInstanceOf(AssertionError.class);
     }
+  }
+
+  private static List<Integer> listOffsetSequences(Node broker) throws IOException {
+    Path segment =
+        broker.getDataDirectory().resolve("__consumer_offsets-0/00000000000000000000.log");
+    return RecordBatch.split(ByteBuffer.wrap(Files.readAllBytes(segment))).stream()
+        .filter(batch -> batch.isValid() && batch.isTransactional() && !batch.isControl())
+        .map(RecordBatch::baseSequence)
+        .toList();
   }
 
   @Test

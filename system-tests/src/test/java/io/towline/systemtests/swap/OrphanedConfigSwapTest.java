@@ -88,6 +88,37 @@ class OrphanedConfigSwapTest {
   }
 
   @Test
+  void refusesAControllerWithAnOrphanedConfigUntilItIsDeleted(@TempDir Path directory)
+      throws Exception {
+    try (Cluster cluster =
+        new ClusterBuilder(directory)
+            .addControllers(3, Distribution.STOCK_4_4)
+            .addBrokers(1, Distribution.TOWLINE)
+            .start()) {
+      Node node = cluster.getNode(1);
+      var topic = new NewTopic("events", 1, (short) 1);
+      cluster.createTopics(topic.configs(Map.of("retention.ms", RETENTION_MS)));
+      cluster.deleteTopic("events");
+      cluster.waitUntilCaughtUp();
+      node.terminate();
+      node.setProperty("metadata.log.max.record.bytes.between.snapshots", "1");
+      node.start();
+      cluster.waitUntil("a snapshot", () -> !node.listMetadataFiles(".checkpoint").isEmpty());
+      cluster.waitUntilCaughtUp();
+      node.swap(Distribution.TOWLINE);
+      assertThat(node.waitForExit()).contains("for topic events", "create that topic");
+
+      node.start(Distribution.STOCK_4_4);
+      cluster.waitUntilCaughtUp();
+      cluster.createTopics(topic.configs(Map.of()));
+      cluster.deleteTopic("events");
+      cluster.waitUntilCaughtUp();
+      node.swap(Distribution.TOWLINE);
+      cluster.waitForLogText(node, "Started");
+    }
+  }
+
+  @Test
   void refusesAVoterWithAnOrphanedConfigUntilItIsDeleted(@TempDir Path directory) throws Exception {
     try (Cluster cluster =
         new ClusterBuilder(directory)

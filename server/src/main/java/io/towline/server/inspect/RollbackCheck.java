@@ -1,0 +1,124 @@
+package io.towline.server.inspect;
+
+import io.towline.config.Config;
+import io.towline.config.NodeSettings;
+import io.towline.coordinator.record.RecordType;
+import io.towline.metadata.Features;
+import io.towline.metadata.MetadataImage;
+import io.towline.metadata.TopicNames;
+import io.towline.metadata.feature.Feature;
+import io.towline.metadata.feature.StockRelease;
+import io.towline.protocol.record.RecordBatch;
+import io.towline.protocol.record.RecordCursor;
+import io.towline.server.exit.CommandException;
+import io.towline.storage.log.BatchCursor;
+import io.towline.storage.log.PartitionLog;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Finds what a stock release cannot load from a stopped node's directories. */
+public final class RollbackCheck {
+  private final boolean isReleaseNamed;
+  private List<StockRelease> releases;
+  private final List<String> failures = new ArrayList<>();
+
+  /** Takes null to check each release that can run the cluster's {@code metadata.version}. */
+  public RollbackCheck(@Nullable StockRelease release) {
+    isReleaseNamed = release != null;
+    releases = release == null ? List.of(StockRelease.values()) : List.of(release);
+  }
+
+  /** Checks the metadata of the node with {@code config}. Call it before {@link #checkLog}. */
+  public void checkMetadata(Config config) throws IOException {
+    var stored = new StoredMetadata(NodeSettings.getMetadataDirectory(config));
+    MetadataImage image = stored.replayUntilDamage();
+    if (!isReleaseNamed) {
+      releases = StockRelease.listSupporting(image.metadataVersion());
+    }
+    StockRelease oldest = releases.getFirst();
+    checkImage(image, oldest);
+    if (failures.isEmpty()
+        && config.get(NodeSettings.PROCESS_ROLES).contains(NodeSettings.Role.CONTROLLER)
+        && stored.listReplayedFeatures().stream()
+            .anyMatch(features -> !listUnsupportedFeatures(features, oldest).isEmpty())) {
+      failures.add(
+          "Kafka %s would exit at a former feature level in the metadata log. Run Towline until it has caught up and logs a snapshot"
+              .formatted(oldest));
+    }
+  }
+
+  /** Kafka 4.0 reads the records of share groups with other schemas, and 3.9 skips them. */
+  public void checkLog(PartitionLog log) throws IOException {
+    if (releases.contains(StockRelease.V4_0)
+        && log.getTopic().equals(TopicNames.CONSUMER_OFFSETS)
+        && hasShareGroupRecord(log)) {
+      failures.add(
+          "Kafka 4.0 cannot load %s-%d, which has records of share groups. Reassign it to other brokers, or delete those groups and let compaction remove their records and tombstones"
+              .formatted(log.getTopic(), log.getPartition()));
+    }
+  }
+
+  /** Throws {@link CommandException} with every finding, if there is one. */
+  public void requireNoFailure() {
+    if (!failures.isEmpty()) {
+      throw new CommandException(
+          "Do not start stock Kafka on this node. %s.%s"
+              .formatted(
+                  String.join(". ", failures),
+                  isReleaseNamed
+                      ? ""
+                      : " If you roll back to another release, name it in --release."));
+    }
+  }
+
+  private void checkImage(MetadataImage image, StockRelease release) {
+    for (Feature feature : listUnsupportedFeatures(image.features(), release)) {
+      failures.add(
+          "Kafka %s supports %s up to level %d, but it is %d. Start Towline and lower it"
+              .formatted(
+                  release,
+                  feature.featureName(),
+                  release.getMaxLevel(feature),
+                  image.features().getLevel(feature.featureName())));
+    }
+    if (image.acls().byId().values().stream()
+        .anyMatch(acl -> !release.hasOperation(acl.operation()))) {
+      failures.add(
+          "Kafka %s cannot describe the ACLs of TwoPhaseCommit. Start Towline and delete them"
+              .formatted(release));
+    }
+  }
+
+  private static List<Feature> listUnsupportedFeatures(Features features, StockRelease release) {
+    return Arrays.stream(Feature.values())
+        .filter(feature -> features.getLevel(feature.featureName()) > release.getMaxLevel(feature))
+        .toList();
+  }
+
+  private static boolean hasShareGroupRecord(PartitionLog log) throws IOException {
+    var batches = new BatchCursor(log, log.getStartOffset(), log.getEndOffset());
+    for (ByteBuffer bytes = batches.next(); bytes != null; bytes = batches.next()) {
+      RecordBatch batch = RecordBatch.wrap(bytes);
+      if (!batch.isControl()) {
+        for (RecordCursor cursor = batch.openCursor(); cursor.next(); ) {
+          if (isShareGroupKey(cursor.key())) {
+            return true;
+          }
+        }
+      }
+    }
+    return false;
+  }
+
+  private static boolean isShareGroupKey(@Nullable ByteBuffer key) {
+    if (key == null || key.remaining() < Short.BYTES) {
+      return false;
+    }
+    int code = key.getShort(key.position());
+    return code >= RecordType.SHARE_MEMBER.code() && code <= RecordType.SHARE_TOPICS.code();
+  }
+}
