@@ -88,7 +88,7 @@ def restore_controller(cluster):
     directory = cluster.nodes[101].log_directories[0]
     shutil.rmtree(directory)
     shutil.copytree(cluster.directory / "backup", directory)
-    result = cluster.run_towline("quorum", "recover", "--execute", node_id=101)
+    result = cluster.run_towline("quorum", "recover", "--execute", "--trust-clock", node_id=101)
     assert result.returncode == 0, result.stdout
     cluster.start_nodes(101)
 

@@ -121,7 +121,9 @@ class QuorumRecoveryTest {
       }
 
       survivor.kill();
-      recover(survivor, "--execute").requireSuccess();
+      assertThat(recover(survivor, "--execute").output())
+          .contains("Nothing was changed", "Add --compare", "--trust-clock");
+      recover(survivor, "--execute", "--trust-clock").requireSuccess();
       survivor.start();
       cluster.getNode(101).start();
 
@@ -161,7 +163,7 @@ class QuorumRecoveryTest {
           controllers.stream()
               .map(node -> node.getId() + "@" + getAddress.apply(node))
               .collect(Collectors.joining(","));
-      recover(first, "--voters", voters, "--execute").requireSuccess();
+      recover(first, "--voters", voters, "--execute", "--trust-clock").requireSuccess();
       cluster.getNodes().forEach(Node::start);
 
       assertKeepsTopics(cluster);

@@ -46,7 +46,7 @@ import picocli.CommandLine.Option;
       "",
       "Examples:",
       "  towline quorum recover --config controller.properties --compare /mnt/copy-of-node-2",
-      "  towline quorum recover --config controller.properties --voters 1@host1:9093 --execute"
+      "  towline quorum recover --config controller.properties --compare /mnt/copy-of-node-2 --voters 1@host1:9093 --execute"
     })
 public final class RecoverCommand implements Callable<Integer> {
   @Option(
@@ -77,6 +77,12 @@ public final class RecoverCommand implements Callable<Integer> {
       names = "--accept-loss",
       description = "Execute even if this log is empty or a compared directory has a later one.")
   private boolean isLossAccepted;
+
+  @Option(
+      names = "--trust-clock",
+      description =
+          "Execute without --compare. The clock must be later than at every earlier recovery of this cluster.")
+  private boolean isClockTrusted;
 
   @Override
   public Integer call() throws IOException {
@@ -125,6 +131,11 @@ public final class RecoverCommand implements Callable<Integer> {
       throw new ConfigException(
           "Nothing was changed: node %d has no records, so keeping its log would erase all metadata. Recover from the controller with the latest log, or add --accept-loss."
               .formatted(config.localId()));
+    }
+    // A backup has no trace of an earlier recovery, whose epochs only the clock would then exceed.
+    if (otherDirectories.isEmpty() && !isClockTrusted) {
+      throw new ConfigException(
+          "Nothing was changed: without another directory, epochs and producer ids can repeat those of an earlier recovery. Add --compare with the metadata directory of a stopped broker, or check the system clock and add --trust-clock.");
     }
     MetadataImage image = replayCopy(copies.getFirst());
     var records = new RecoveryRecords(image, Instant.now());

@@ -207,7 +207,8 @@ class RestoredMetadataTest {
                 "recover",
                 "--config",
                 cluster.getNode(1).getConfigFile().toString(),
-                "--execute"),
+                "--execute",
+                "--trust-clock"),
             cluster.getDirectory())
         .requireSuccess();
     for (Node broker : cluster.getBrokers()) {

@@ -62,7 +62,13 @@ final class StaleStockBroker {
           broker.getDataDirectory().resolve("__cluster_metadata-0"),
           broker.getDirectory().resolve("lost"));
       backup.restore();
-      runTool(cluster, "recover", "--config", restored.getConfigFile().toString(), "--execute");
+      runTool(
+          cluster,
+          "recover",
+          "--config",
+          restored.getConfigFile().toString(),
+          "--execute",
+          "--trust-clock");
       cluster.getControllers().forEach(Node::start);
       broker.start();
       // The new history passes the offset of the stock broker's snapshot.
