@@ -39,4 +39,6 @@ A throttled response whose high watermark is at most the checked offset equals t
 every offset, which stock answers with the end of the epoch, throttled or not. If that covers the checked record, the follower waits for records
 (`StockLeaderEpochsTest.detectsADivergenceOfAThrottledStockLeaderWithAnOutdatedHighWatermark`). A fetch with replica id -2 could not do that: stock limits it to the high watermark.
 
-The delay remains open: `StockLeaderEpochsTest.needsNoThrottledRecordsIfItHasTheWholeLogOfAStockLeader` is expected to fail. Left to try: a fetch with replica id -3, which needs `Read` on the topic.
+After the first empty response, the follower also reads that batch with replica id -3, which stock neither throttles nor limits to the high watermark (`UnthrottledReads`,
+`StockLeaderEpochsTest.needsNoThrottledRecordsIfItHasTheWholeLogOfAStockLeader` and `.detectsADivergenceWithoutTheRecordsOfAThrottledStockLeader`). That costs one request for each such partition.
+It needs `Read` on the topic. Without that, the leader logs one denial and the follower waits as before.

@@ -108,6 +108,13 @@ public final class ReplicaFetches {
     }
   }
 
+  /** Returns whether the latest position was the first read of a check of the last record. */
+  public boolean isStartingLastRecordCheck() {
+    synchronized (replica) {
+      return follower.isStartingLastRecordCheck();
+    }
+  }
+
   private FetchOutcome applyResponse(
       FetchRequest.Partition position,
       FetchResponse.Partition response,

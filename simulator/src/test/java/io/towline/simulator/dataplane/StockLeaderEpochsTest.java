@@ -83,7 +83,6 @@ class StockLeaderEpochsTest {
     assertThat(first.readLog()).containsExactly("common", "latest");
   }
 
-  // Expected to fail: journal/bugs/migration/M-031-copy-lacks-epoch-start.md
   @Test
   void needsNoThrottledRecordsIfItHasTheWholeLogOfAStockLeader() throws IOException {
     cluster.writeAndCommit("common");
@@ -92,18 +91,37 @@ class StockLeaderEpochsTest {
     first.losePower();
     cluster.electLeader(2, 2);
     cluster.registerAsStock(2);
-    var recordBytes = new AtomicInteger();
+    ByteBuffer lastBatch = cluster.getBroker(2).getReplica(0).getLog().read(1, 2, 1, true);
+    first.stockLeaderTail = new StockLeaderTail(RecordBatch.wrap(lastBatch));
     first.responseEditor =
-        response -> {
-          recordBytes.addAndGet(response.records() == null ? 0 : response.records().sizeBytes());
-          return response;
-        };
+        response -> new FetchResponseBuilder.Partition(response).setRecords(Records.EMPTY).build();
     cluster.start(1);
     cluster.runFor(2 * ScriptedCluster.MAX_LAG_MS);
-    assertThat(first.readLog()).containsExactly("common", "latest");
 
-    assertThatThrownBy(() -> assertThat(recordBytes).hasValue(0))
-        .isInstanceOf(AssertionError.class);
+    assertThat(first.readLog()).containsExactly("common", "latest");
+    assertThat(cluster.getPartition().isr()).contains(1);
+  }
+
+  @Test
+  void detectsADivergenceWithoutTheRecordsOfAThrottledStockLeader() throws IOException {
+    writeDivergentLogs();
+    copyAcrossGap(1, 2);
+    cluster.setTopicConfig("cleanup.policy", "compact");
+    cluster.registerAsStock(3);
+    ByteBuffer nextBatch = third.getReplica(0).getLog().read(2, Long.MAX_VALUE, 1, true);
+    first.stockLeaderTail = new StockLeaderTail(RecordBatch.wrap(nextBatch));
+    first.responseEditor =
+        response ->
+            new FetchResponseBuilder.Partition(response)
+                .setDivergingEpoch(FetchResponse.DivergingEpoch.NONE)
+                .setRecords(Records.EMPTY)
+                .build();
+    cluster.electLeader(3, 2, 3);
+    first.isIsolated = false;
+    cluster.start(1);
+    cluster.runFor(2 * ScriptedCluster.MAX_LAG_MS);
+
+    assertThat(first.readLog()).containsExactly("common");
   }
 
   /** Returns the number of responses, of which the first ones have no records. */
@@ -113,6 +131,9 @@ class StockLeaderEpochsTest {
     cluster.setTopicConfig("cleanup.policy", "compact");
     cluster.registerAsStock(3);
     ByteBuffer nextBatch = third.getReplica(0).getLog().read(2, Long.MAX_VALUE, 1, true);
+    // An unthrottled read gets no records, as without Read on the topic.
+    ByteBuffer firstBatch = third.getReplica(0).getLog().read(0, 1, 1, true);
+    first.stockLeaderTail = new StockLeaderTail(RecordBatch.wrap(firstBatch));
     var responseCount = new AtomicInteger();
     first.responseEditor =
         response -> {

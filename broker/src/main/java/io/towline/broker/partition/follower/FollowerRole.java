@@ -164,6 +164,10 @@ public final class FollowerRole {
     return EpochMatch.isQuery(position) && broker.isStockBroker(leaderId) ? endPosition : position;
   }
 
+  public boolean isStartingLastRecordCheck() {
+    return lastRecordCheck != null && lastRecordCheck.step() == LastRecordCheck.Step.FIRST_READ;
+  }
+
   public boolean isCheckingLastRecord() {
     return lastRecordCheck != null;
   }

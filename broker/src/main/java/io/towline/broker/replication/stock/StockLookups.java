@@ -22,6 +22,7 @@ public final class StockLookups {
   private final LocalBroker broker;
   private final StartOffsetLookup startOffsets = new StartOffsetLookup();
   private final EpochStartLookup epochStarts = new EpochStartLookup();
+  private final UnthrottledReads unthrottledReads = new UnthrottledReads();
 
   public StockLookups(LocalBroker broker) {
     this.broker = broker;
@@ -57,6 +58,14 @@ public final class StockLookups {
           });
       return;
     }
+    if (response.errorCode() == ErrorCode.NONE.code()
+        && batches.isEmpty()
+        && response.divergingEpoch().endOffset() < 0
+        && replica.getFetches().isStartingLastRecordCheck()) {
+      unthrottledReads.addPartition(
+          replica.getId(), position, read -> resultHandler.accept(response, read));
+      return;
+    }
     var search = new EpochStartSearch(position, batches);
     if (search.isComplete()) {
       resultHandler.accept(response, batches);
@@ -76,13 +85,14 @@ public final class StockLookups {
   }
 
   public boolean isEmpty() {
-    return startOffsets.isEmpty() && epochStarts.isEmpty();
+    return startOffsets.isEmpty() && epochStarts.isEmpty() && unthrottledReads.isEmpty();
   }
 
   /** Calls the remaining handlers, and then {@code completion}. */
   public void sendRequests(RequestSender sender, int timeoutMs, Runnable completion) {
+    Runnable readBatches = () -> unthrottledReads.sendRequests(sender, timeoutMs, completion);
     Runnable lookUpEpochs =
-        () -> epochStarts.sendRequests(sender, broker.getId(), timeoutMs, completion);
+        () -> epochStarts.sendRequests(sender, broker.getId(), timeoutMs, readBatches);
     if (startOffsets.isEmpty()) {
       lookUpEpochs.run();
     } else {
