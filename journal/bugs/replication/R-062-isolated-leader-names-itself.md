@@ -12,6 +12,6 @@
 - **Cost:** While a leader is isolated and clients ask for it, up to two Metadata requests a second to each of those brokers.
 - **Same kind, open:**
   - A Produce request that was accepted before the confirmation failed still waits for its timeout, 30 s by default. Failing it earlier was not tried.
-  - The leader still names itself if it reaches none of those brokers, if ACLs deny the brokers `Describe` on the topic, or if its image lacks the
+  - The leader still names itself if it reaches none of those brokers, or if ACLs deny the brokers `Describe` on the topic. It names no leader if its image lacks the
     successor's registration. DescribeTopicPartitions is unchanged.
 - **Expected to fail:** `IsolatedBrokerTest.redirectsAProducerWhoseRequestPrecededTheIsolation` and `SuccessorLookupTest.leaderThatReachesNoNodeDoesNotNameItself`.

@@ -254,9 +254,9 @@ final class MetadataHandler {
       Partition partition = topic.requirePartition(index);
       MetadataResponse.Partition successor = successors.findSuccessor(topic.id(), index, partition);
       partitions.add(
-          successor != null && canDescribe(view, successor, exchange.version())
-              ? successor
-              : describePartition(view, index, partition, exchange.version()));
+          successor == null
+              ? describePartition(view, index, partition, exchange.version())
+              : describeSuccessor(view, successor, exchange.version()));
     }
     return new MetadataResponse.Topic(
         ErrorCode.NONE.code(),
@@ -267,24 +267,29 @@ final class MetadataHandler {
         getOperations(exchange, topic.name()));
   }
 
-  /** Whether the response lists the leader of {@code partition}, and in version 0 all replicas. */
-  private static boolean canDescribe(
-      ClusterView view, MetadataResponse.Partition partition, short version) {
-    return view.isLive(partition.leaderId())
-        && (version > 0 || Arrays.stream(partition.replicaNodes()).allMatch(view::isLive));
+  /** Omits a leader that the response does not list, and in version 0 such replicas. */
+  private static MetadataResponse.Partition describeSuccessor(
+      ClusterView view, MetadataResponse.Partition successor, short version) {
+    boolean hasLeader = view.isLive(successor.leaderId());
+    return new MetadataResponse.Partition(
+        hasLeader ? successor.errorCode() : ErrorCode.LEADER_NOT_AVAILABLE.code(),
+        successor.partitionIndex(),
+        hasLeader ? successor.leaderId() : Partition.NO_LEADER,
+        successor.leaderEpoch(),
+        filterBrokers(view, successor.replicaNodes(), version),
+        filterBrokers(view, successor.isrNodes(), version),
+        successor.offlineReplicas());
+  }
+
+  /** Version 0 cannot name a broker that the response does not list. */
+  private static int[] filterBrokers(ClusterView view, int[] brokerIds, short version) {
+    return version == 0 ? Arrays.stream(brokerIds).filter(view::isLive).toArray() : brokerIds;
   }
 
   private static MetadataResponse.Partition describePartition(
       ClusterView view, int index, Partition partition, short version) {
-    // Version 0 cannot name a broker that the response does not list.
-    int[] replicas =
-        version == 0
-            ? Arrays.stream(partition.replicas()).filter(view::isLive).toArray()
-            : partition.replicas();
-    int[] isr =
-        version == 0
-            ? Arrays.stream(partition.isr()).filter(view::isLive).toArray()
-            : partition.isr();
+    int[] replicas = filterBrokers(view, partition.replicas(), version);
+    int[] isr = filterBrokers(view, partition.isr(), version);
     int leaderId = view.getLeaderId(partition);
     ErrorCode error =
         replicas.length < partition.replicas().length

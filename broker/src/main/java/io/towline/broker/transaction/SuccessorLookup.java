@@ -54,31 +54,40 @@ public final class SuccessorLookup {
   }
 
   /**
-   * Returns a later state than {@code partition} if this broker is its isolated leader and another
-   * has reported one, or else null. It does not wait: its queries serve the client's next request.
+   * Returns a later state than {@code partition} if another broker has reported one while this
+   * broker was its isolated leader, or else null. It holds until the image has its leader epoch, so
+   * that no client sees that epoch decrease. It does not wait: queries serve the next request.
    */
   public MetadataResponse.@Nullable Partition findSuccessor(
       Uuid topicId, int index, Partition partition) {
-    if (partition.leader() != broker.getId()) {
-      return null;
+    if (partition.leader() == broker.getId()) {
+      queryIfIsolated(topicId, index);
     }
-    long nowMs = broker.getScheduler().getNowMs();
-    if (broker.getLease().isValid(nowMs)) {
+    if (successors.isEmpty()) {
       return null;
     }
     var id = new PartitionId(topicId, index);
-    PartitionReplica replica = replicas.find(id);
-    if (replica == null || !replica.getLeadership().isIsolatedLeader()) {
+    MetadataResponse.Partition successor = successors.get(id);
+    if (successor != null && successor.leaderEpoch() <= partition.leaderEpoch()) {
+      successors.remove(id, successor);
       return null;
     }
+    return successor;
+  }
+
+  private void queryIfIsolated(Uuid topicId, int index) {
+    long nowMs = broker.getScheduler().getNowMs();
+    if (broker.getLease().isValid(nowMs)) {
+      return;
+    }
+    PartitionReplica replica = replicas.find(new PartitionId(topicId, index));
     long queryMs = nextQueryMs.get();
-    if (nowMs >= queryMs && nextQueryMs.compareAndSet(queryMs, nowMs + QUERY_INTERVAL_MS)) {
+    if (replica != null
+        && replica.getLeadership().isIsolatedLeader()
+        && nowMs >= queryMs
+        && nextQueryMs.compareAndSet(queryMs, nowMs + QUERY_INTERVAL_MS)) {
       broker.getScheduler().execute(this::queryPeers);
     }
-    MetadataResponse.Partition successor = successors.get(id);
-    return successor != null && successor.leaderEpoch() > partition.leaderEpoch()
-        ? successor
-        : null;
   }
 
   private void queryPeers() {

@@ -3,16 +3,19 @@ package io.towline.systemtests.fault;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.towline.protocol.ApiKey;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.client.MetadataRequest;
 import io.towline.testkit.Cluster;
 import io.towline.testkit.ClusterBuilder;
 import io.towline.testkit.Distribution;
 import io.towline.testkit.Node;
+import io.towline.testkit.Waits;
 import io.towline.testkit.WireConnection;
 import io.towline.testkit.fault.ProxyNetwork;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -36,11 +39,7 @@ class SuccessorLookupTest {
         var network = new ProxyNetwork(cluster)) {
       startWithTopic(cluster);
       Node former = cluster.getNode(101);
-      try (var producer =
-          new KafkaProducer<>(
-              Map.<String, Object>of("bootstrap.servers", former.getAddress()),
-              new StringSerializer(),
-              new StringSerializer())) {
+      try (var producer = createProducer(former)) {
         producer.send(new ProducerRecord<>(TOPIC, "first")).get();
 
         Node controller = cluster.getControllers().getFirst();
@@ -53,6 +52,37 @@ class SuccessorLookupTest {
         cluster.waitUntil("a successor in Metadata", () -> fetchLeaderId(former) > former.getId());
 
         assertThat(producer.send(new ProducerRecord<>(TOPIC, "second")).get().offset()).isOne();
+      }
+    }
+  }
+
+  @Test
+  void successorOutlastsTheReturnOfTheLease(@TempDir Path directory) throws Exception {
+    try (Cluster cluster =
+            new ClusterBuilder(directory)
+                .addControllers(1, Distribution.TOWLINE)
+                .addBrokers(3, Distribution.TOWLINE)
+                .setProperty("towline.controller.suspicion.timeout.ms", "0")
+                .setProperty("auto.leader.rebalance.enable", "false")
+                .format();
+        var network = new ProxyNetwork(cluster)) {
+      startWithTopic(cluster);
+      Node former = cluster.getNode(101);
+      try (var producer = createProducer(former)) {
+        producer.send(new ProducerRecord<>(TOPIC, "first")).get();
+      }
+      Set<ProxyNetwork.Link> links = Set.of(new ProxyNetwork.Link(former, cluster.getNode(1)));
+      var fetches = new ProxyNetwork.Impairment(links, Optional.empty(), Optional.of(ApiKey.FETCH));
+      var allRequests = new ProxyNetwork.Impairment(links, Optional.empty());
+      network.addImpairment(fetches);
+      network.addImpairment(allRequests);
+      cluster.waitUntil("a successor in Metadata", () -> fetchLeaderId(former) > former.getId());
+
+      network.removeImpairment(allRequests);
+
+      for (int count = 0; count < 100; count++) {
+        assertThat(fetchLeaderId(former)).isNotEqualTo(former.getId());
+        Waits.sleep(Duration.ofMillis(50));
       }
     }
   }
@@ -77,6 +107,13 @@ class SuccessorLookupTest {
       assertThatThrownBy(() -> assertThat(leaderId).isNotEqualTo(former.getId()))
           .isInstanceOf(AssertionError.class);
     }
+  }
+
+  private static KafkaProducer<String, String> createProducer(Node broker) {
+    return new KafkaProducer<>(
+        Map.<String, Object>of("bootstrap.servers", broker.getAddress()),
+        new StringSerializer(),
+        new StringSerializer());
   }
 
   private static Cluster formatCluster(Path directory) throws IOException {
