@@ -10,4 +10,6 @@
   It reads with replica id -3. On stock 4.4.0, id -2 got nothing above the high watermark. A lost response now repeats the lookup, where it used to count as a description without producers.
 - **Tests:** `StartOffsetLookupTest`, and `ProducerStateTest.storesTheRetryOfAnUncommittedBatchThatStockHasDescribed`, which follows the retry to its response.
 - **Cost:** one more round trip for each lookup, one for each partition with records and producers, and one for each MiB of uncommitted records.
-- **Limit:** after 64 requests or a failed one, the remaining positions stay as described.
+- **Former limit:** after 64 requests or a failed one, the remaining positions stayed as described. An independent test of the core showed the refusal after one timed-out Fetch.
+  A lost response or a transient error now repeats the lookup, and the scan has no request limit. That delays the follower's other partitions of that leader until it has read the uncommitted records.
+  Only a permanent error, such as a corrupt batch, leaves positions as described. Tests: `StartOffsetLookupTest.failsIfAResponseOfTheScanIsLost` and `.scansEveryUncommittedBatch`.

@@ -99,7 +99,8 @@ final class StartOffsetLookup {
                 sender,
                 timeoutMs,
                 committed -> {
-                  query.callback.accept(startOffset, committed);
+                  query.callback.accept(
+                      committed.isPresent() ? startOffset : -1, committed.orElse(List.of()));
                   completeQueries(sender, timeoutMs, endOffsets, completion);
                 });
         return;

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -29,9 +30,6 @@ final class UncommittedBatchScan {
   private static final int LOG_END_READER_ID = -3;
 
   private static final int MAX_BYTES = 1 << 20;
-
-  /** Bounds the time for which the scan delays the leader's other partitions. */
-  private static final int MAX_REQUEST_COUNT = 64;
 
   private final PartitionId id;
   private final int leaderEpoch;
@@ -54,9 +52,11 @@ final class UncommittedBatchScan {
   }
 
   /**
-   * Passes the producers to {@code callback}. After a failure, the remaining ones are unchanged.
+   * Passes the producers to {@code callback}, or nothing if a new description may succeed. After a
+   * permanent failure, the remaining ones are unchanged.
    */
-  void sendRequests(RequestSender sender, int timeoutMs, Consumer<List<Producer>> callback) {
+  void sendRequests(
+      RequestSender sender, int timeoutMs, Consumer<Optional<List<Producer>>> callback) {
     FetchRequest.Partition position =
         new FetchRequestBuilder.Partition()
             .setPartition(id.index())
@@ -69,15 +69,23 @@ final class UncommittedBatchScan {
         sender.send(
             Fetches.createRequest(LOG_END_READER_ID, id, position), Fetches.VERSIONS, timeoutMs),
         (response, _) -> {
-          if (response != null
-              && Fetches.findPartition(response).map(this::applyResult).orElse(false)
-              && offset < endOffset
-              && requestCount < MAX_REQUEST_COUNT) {
+          FetchResponse.Partition result =
+              response == null ? null : Fetches.findPartition(response).orElse(null);
+          if (result == null || isTransient(ErrorCode.forCode(result.errorCode()))) {
+            callback.accept(Optional.empty());
+          } else if (applyResult(result) && offset < endOffset && !unchanged.isEmpty()) {
             sendRequests(sender, timeoutMs, callback);
           } else {
-            callback.accept(Stream.concat(unchanged.values().stream(), rewound.stream()).toList());
+            callback.accept(
+                Optional.of(Stream.concat(unchanged.values().stream(), rewound.stream()).toList()));
           }
         });
+  }
+
+  private static boolean isTransient(ErrorCode error) {
+    // The follower's own fetch reports a corrupt batch.
+    return error == ErrorCode.OFFSET_OUT_OF_RANGE
+        || (error.isRetriable() && error != ErrorCode.CORRUPT_MESSAGE);
   }
 
   /** Returns whether {@code offset} has changed. */

@@ -6,6 +6,7 @@ import io.towline.broker.partition.PartitionId;
 import io.towline.network.RequestSender;
 import io.towline.network.VersionRange;
 import io.towline.protocol.Api;
+import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Records;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
@@ -29,6 +30,8 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class StartOffsetLookupTest {
   private static final PartitionId ID = new PartitionId(new Uuid(1, 1), 0);
@@ -39,8 +42,12 @@ class StartOffsetLookupTest {
    */
   private static final long START_OFFSET = 5;
 
-  private static final long END_OFFSET = 8;
+  /** The offset of the last batch of producer 2, if the log reaches it. */
+  private static final long LATE_OFFSET = 100;
 
+  private long endOffset = 8;
+  private boolean losesScanResponse;
+  private ErrorCode scanError = ErrorCode.NONE;
   private boolean failsDescription;
   private long startOffset;
   private List<Producer> producers = List.of();
@@ -59,6 +66,35 @@ class StartOffsetLookupTest {
     runLookup();
 
     assertThat(startOffset).isEqualTo(-1);
+  }
+
+  @Test
+  void failsIfAResponseOfTheScanIsLost() {
+    losesScanResponse = true;
+    runLookup();
+
+    assertThat(startOffset).isEqualTo(-1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "FENCED_LEADER_EPOCH, -1",
+    "OFFSET_OUT_OF_RANGE, -1",
+    "TOPIC_AUTHORIZATION_FAILED, 5"
+  })
+  void failsAfterAnErrorOfTheScanUnlessItIsPermanent(ErrorCode error, long expectedOffset) {
+    scanError = error;
+    runLookup();
+
+    assertThat(startOffset).isEqualTo(expectedOffset);
+  }
+
+  @Test
+  void scansEveryUncommittedBatch() {
+    endOffset = LATE_OFFSET + 1;
+    runLookup();
+
+    assertThat(producers).containsExactlyInAnyOrder(createProducer(1, 4), createProducer(2, 8));
   }
 
   private void runLookup() {
@@ -88,7 +124,8 @@ class StartOffsetLookupTest {
     @Override
     public <R extends Response> CompletableFuture<R> send(
         Request<R> request, VersionRange versions, int timeoutMs) {
-      if (failsDescription && request instanceof DescribeProducersRequest) {
+      if ((failsDescription && request instanceof DescribeProducersRequest)
+          || (losesScanResponse && request instanceof FetchRequest)) {
         return CompletableFuture.failedFuture(new IOException("Connection reset"));
       }
       Api<?, R> api = Api.forRequest(request);
@@ -107,11 +144,11 @@ class StartOffsetLookupTest {
     @Override
     public void close() {}
 
-    private static ListOffsetsResponse listOffsets(ListOffsetsRequest request) {
+    private ListOffsetsResponse listOffsets(ListOffsetsRequest request) {
       long timestamp = request.topics().getFirst().partitions().getFirst().timestamp();
       var result =
           new ListOffsetsResponseBuilder.Partition()
-              .setOffset(timestamp == ListOffsetsRequest.EARLIEST ? START_OFFSET : END_OFFSET)
+              .setOffset(timestamp == ListOffsetsRequest.EARLIEST ? START_OFFSET : endOffset)
               .build();
       return new ListOffsetsResponse(
           0, List.of(new ListOffsetsResponse.Topic(TOPIC, List.of(result))));
@@ -126,14 +163,20 @@ class StartOffsetLookupTest {
           0, List.of(new DescribeProducersResponse.Topic(TOPIC, List.of(result))));
     }
 
-    private static FetchResponse readBatch(FetchRequest request) {
+    private FetchResponse readBatch(FetchRequest request) {
       long offset = request.topics().getFirst().partitions().getFirst().fetchOffset();
-      var result = new FetchResponseBuilder.Partition().setHighWatermark(START_OFFSET);
-      if (request.getSenderId() == -3 && offset < END_OFFSET) {
+      var result =
+          new FetchResponseBuilder.Partition()
+              .setHighWatermark(START_OFFSET)
+              .setErrorCode(scanError.code());
+      if (request.getSenderId() == -3 && offset < endOffset) {
         result.setRecords(
             new Records.Memory(
                 new RecordBatchBuilder()
-                    .setProducer(1, (short) 0, (int) offset)
+                    .setProducer(
+                        offset == LATE_OFFSET ? 2 : 1,
+                        (short) 0,
+                        offset == LATE_OFFSET ? 9 : (int) offset)
                     .append(0, null, null)
                     .build(offset, 0)));
       }
