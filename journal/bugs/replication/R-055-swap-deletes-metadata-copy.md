@@ -6,4 +6,5 @@
 - **Fix:** The directory becomes a stray, with a warning. That blocks no rollback: stock reads the topic from the name, and skips `__cluster_metadata`.
 - **Test:** `OrphanedConfigSwapTest` checks the stray, and starts stock beside it. With the fix reverted, its three cases fail on the missing snapshot.
 - **Cost:** One copy of the metadata log, and the warning about strays at each start, until an operator removes it.
-- **Limit:** Such a broker follows the restored quorum without reporting another history. The restore procedure moves stock brokers' copies away first.
+- **Former limit:** Such a broker followed the restored quorum without reporting another history, as an independent test of the core showed. It now logs the error of any other node
+  if a forced recovery may separate its epoch from the quorum's, and names the stray. Test: `RestoredMetadataTest.swappedBrokerReportsLostMetadataThatIncludesATopicConfig`.

@@ -13,6 +13,7 @@ import io.towline.metadata.TopicNames;
 import io.towline.metadata.config.EffectiveConfigs;
 import io.towline.metadata.config.TopicConfigs;
 import io.towline.protocol.MalformedInputException;
+import io.towline.raft.core.log.ForcedRecord;
 import io.towline.raft.disk.MetadataPaths;
 import io.towline.server.client.QuorumClient;
 import io.towline.server.client.Retry;
@@ -103,11 +104,11 @@ public final class ConversionCheck {
     }
     LOG.info("Reading the quorum's metadata, to compare its topic configs with this broker's");
     MetadataImage current;
+    int quorumEpoch;
     try (QuorumClient quorum = openQuorum(config, clusterId)) {
-      current =
-          Retry.runUntilSuccess(
-              Duration.ofMillis(config.get(LifecycleSettings.REGISTRATION_TIMEOUT_MS)),
-              () -> ImageReader.readRemote(quorum));
+      var timeout = Duration.ofMillis(config.get(LifecycleSettings.REGISTRATION_TIMEOUT_MS));
+      current = Retry.runUntilSuccess(timeout, () -> ImageReader.readRemote(quorum));
+      quorumEpoch = Retry.runUntilSuccess(timeout, quorum::describeQuorum).leader().epoch();
     } catch (IOException e) {
       throw new IOException(
           ("Broker %d cannot read the quorum's metadata, which its first start as Towline requires."
@@ -117,12 +118,22 @@ public final class ConversionCheck {
     }
     List<OrphanedConfigs.TopicKey> orphans = OrphanedConfigs.findKeys(stored, current);
     if (!orphans.isEmpty()) {
+      Path directory = NodeSettings.getMetadataDirectory(config);
+      int storedEpoch = new StoredMetadata(directory).readLastEpoch();
       // A restored quorum may lack records of this copy. Stock ignores a stray of the metadata log.
-      DirectoryNames.renameToStray(
-          LocalDisk.INSTANCE,
-          MetadataPaths.getPartitionDirectory(NodeSettings.getMetadataDirectory(config)),
-          "it has a config of topic %s that the quorum lacks, so the metadata is copied again"
-              .formatted(orphans.getFirst().topicName()));
+      Path stray =
+          DirectoryNames.renameToStray(
+              LocalDisk.INSTANCE,
+              MetadataPaths.getPartitionDirectory(directory),
+              "it has a config of topic %s that the quorum lacks, so the metadata is copied again"
+                  .formatted(orphans.getFirst().topicName()));
+      if (ForcedRecord.maySeparateEpochs(storedEpoch, quorumEpoch)) {
+        // The metadata replica, which otherwise reports this, starts without a log.
+        LOG.error(
+            "towline quorum recover may have discarded committed records of this log below offset {}. They are kept in {}",
+            stored.endOffset(),
+            stray);
+      }
     }
   }
 

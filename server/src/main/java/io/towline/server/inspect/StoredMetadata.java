@@ -71,6 +71,14 @@ public final class StoredMetadata {
     return replayLatest(_ -> {}, _ -> {});
   }
 
+  /** Returns the epoch of the last record. The directory must exist. */
+  int readLastEpoch() throws IOException {
+    try (Log log = openLog()) {
+      return Math.max(
+          log.getEpochs().getLastEpoch(), snapshots.isEmpty() ? 0 : snapshots.getLast().epoch());
+    }
+  }
+
   /** Returns whether stock has run on the directory since Towline, which deletes this file. */
   boolean hasStockFiles() throws IOException {
     return LocalDisk.INSTANCE.exists(directory.resolve("leader-epoch-checkpoint"));

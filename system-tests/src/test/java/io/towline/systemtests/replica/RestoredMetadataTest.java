@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -89,6 +90,43 @@ class RestoredMetadataTest {
       topic.assertRecords();
       singleReplicaTopic.assertRecords();
       assertThat(cluster.findStockFaults()).isEmpty();
+    }
+  }
+
+  @Test
+  void swappedBrokerReportsLostMetadataThatIncludesATopicConfig() throws Exception {
+    try (Cluster cluster =
+        new ClusterBuilder(directory)
+            .addControllers(1, Distribution.TOWLINE)
+            .addBrokers(1, Distribution.STOCK_4_4)
+            .start()) {
+      Node controller = cluster.getNode(1);
+      Node broker = cluster.getNode(101);
+      cluster.createTopics(new NewTopic("events", 1, (short) 1));
+      controller.pause();
+      VolumeSnapshot backup = VolumeSnapshot.create(controller);
+      controller.resume();
+      var resource = new ConfigResource(ConfigResource.Type.TOPIC, "events");
+      AdminOperations.setConfig(cluster.getAdmin(), resource, "retention.ms", "-1");
+      cluster.waitUntilBrokersCaughtUp();
+      long lostEndOffset = cluster.describeQuorum().highWatermark();
+      broker.terminate();
+      recoverBackup(cluster, backup);
+      controller.start();
+      // The broker's shutdown has written fewer than 20 records.
+      try (Admin admin = cluster.createControllerAdmin(cluster.getBootstrapControllers())) {
+        cluster.waitUntil(
+            "a longer log than the broker's",
+            () ->
+                admin.describeMetadataQuorum().quorumInfo().get().highWatermark()
+                    > lostEndOffset + 20);
+      }
+
+      broker.start(Distribution.TOWLINE);
+
+      cluster.waitUntil(
+          "the report", () -> broker.readLog().contains("may have discarded committed records"));
+      assertThat(broker.getDataDirectory().resolve("__cluster_metadata-0.1-stray")).exists();
     }
   }
 
@@ -197,7 +235,7 @@ class RestoredMetadataTest {
         .offset();
   }
 
-  private static void restoreQuorum(Cluster cluster, VolumeSnapshot backup) throws Exception {
+  private static void recoverBackup(Cluster cluster, VolumeSnapshot backup) throws Exception {
     cluster.getNodes().stream().filter(Node::isStarted).forEach(Node::kill);
 
     backup.restore();
@@ -211,6 +249,10 @@ class RestoredMetadataTest {
                 "--trust-clock"),
             cluster.getDirectory())
         .requireSuccess();
+  }
+
+  private static void restoreQuorum(Cluster cluster, VolumeSnapshot backup) throws Exception {
+    recoverBackup(cluster, backup);
     for (Node broker : cluster.getBrokers()) {
       Files.move(
           broker.getDataDirectory().resolve("__cluster_metadata-0"),
