@@ -296,6 +296,18 @@ public final class ProducerStates {
     return offsets.longStream().sorted().toArray();
   }
 
+  /** Adopts the checksums of {@code earlier}, an earlier state of the same log. */
+  void addChecksums(ProducerStates earlier) {
+    earlier.entries.forEach((id, saved) -> {
+      ProducerEntry entry = entries.get(id);
+      if (entry != null && entry.getEpoch() == saved.getEpoch()) {
+        entry.setChecksums(
+            CachedChecksums.joinChecksums(entry.getChecksums(), saved.getChecksums()));
+      }
+    });
+    recountBytes();
+  }
+
   /** Keeps the {@code checksum} of {@code stored} for as long as that batch is cached. */
   public void addChecksum(RecordBatch stored, long checksum) {
     ProducerEntry entry = entries.get(stored.producerId());

@@ -49,6 +49,48 @@ class RetryComparisonTest {
   }
 
   @Test
+  void comparesWithADeletedBatchAfterACrashThatFollowsAnEarlierSnapshot() throws IOException {
+    writeBatches();
+    cluster.writeAndCommit(
+        new RecordBatchBuilder().append(Batches.TIMESTAMP, null, null).build(0, -1));
+    cluster.runFor(ScriptedCluster.FETCH_TIMEOUT_MS);
+    PartitionReplica follower = cluster.getBroker(2).getReplica(0);
+    follower.getLog().getRecoveryFiles().markStateOutdated();
+    follower.getStore().checkpoint();
+    // The checkpoint after a further write syncs the snapshot.
+    cluster.writeAndCommit(
+        new RecordBatchBuilder().append(Batches.TIMESTAMP, null, null).build(0, -1));
+    follower.getStore().checkpoint();
+    first.getReplica(0).deleteRecords(BATCH_COUNT);
+    cluster.runFor(ScriptedCluster.FETCH_TIMEOUT_MS);
+    cluster.getBroker(2).losePower();
+    cluster.restartSecondBroker(/* erasesDisk= */ false);
+    cluster.runFor(ScriptedCluster.FETCH_TIMEOUT_MS);
+    cluster.electLeader(2, 1, 2, 3);
+    assertRetriesAreIdentified(cluster.getBroker(2), /* isReadable= */ false);
+  }
+
+  @Test
+  void comparesWithADeletedBatchAfterACrashBeforeItsRead() throws IOException {
+    writeBatches();
+    cluster.runFor(ScriptedCluster.FETCH_TIMEOUT_MS);
+    cluster.electLeader(2, 1, 2, 3);
+    cluster.runFor(ScriptedCluster.FETCH_TIMEOUT_MS);
+    PartitionReplica replica = cluster.getBroker(2).getReplica(0);
+    replica.deleteRecords(BATCH_COUNT);
+    replica.getStore().commit();
+    cluster.getBroker(2).losePower();
+    cluster.restartSecondBroker(/* erasesDisk= */ false);
+    cluster.runFor(ScriptedCluster.FETCH_TIMEOUT_MS);
+    cluster.electLeader(2, 1, 2, 3);
+    ErrorCode error = produce(createBatch(2, 0, "new"));
+
+    // Expected to fail: journal/bugs/transactions/T-048-reused-cached-sequence.md
+    assertThatThrownBy(() -> assertThat(error).isNotEqualTo(ErrorCode.NONE))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  @Test
   void readsDeletedBatchesAfterTheRemovalOfTheirSegment() throws IOException {
     writeBatches();
     PartitionReplica leader = first.getReplica(0);

@@ -91,7 +91,7 @@ public final class StartState {
   }
 
   /** Returns the state in the file, if it belongs to the log's start offset. */
-  Optional<StateSnapshot> loadFile() throws IOException {
+  public Optional<StateSnapshot> loadFile() throws IOException {
     Disk disk = log.files.getDisk();
     Path path = log.directory.resolve(FILE_NAME);
     if (!disk.exists(path)) {
