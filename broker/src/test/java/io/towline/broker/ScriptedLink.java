@@ -33,6 +33,12 @@ public final class ScriptedLink implements QuorumLink {
   private long nowMs;
   private long wallClockOffsetMs;
   private long timerCount;
+  private int closeCount;
+
+  /** Returns how many connections have been closed. */
+  public int getCloseCount() {
+    return closeCount;
+  }
 
   public void shiftWallClock(long deltaMs) {
     wallClockOffsetMs += deltaMs;
@@ -123,7 +129,9 @@ public final class ScriptedLink implements QuorumLink {
       }
 
       @Override
-      public void close() {}
+      public void close() {
+        closeCount++;
+      }
     };
   }
 

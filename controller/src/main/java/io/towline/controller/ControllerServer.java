@@ -85,6 +85,7 @@ public final class ControllerServer implements AutoCloseable {
   private final Server server;
   private final NodePlugins plugins;
   private final EnvelopeOrder envelopeOrder = new EnvelopeOrder();
+  private final ChangeOrder changeOrder;
   private final ControllerChannel registrationChannel;
   private final UpstreamRelay relay;
   private final @Nullable BrokerExitDetector exitDetector;
@@ -144,10 +145,11 @@ public final class ControllerServer implements AutoCloseable {
 
     server = network.createServer(NodeSettings.Role.CONTROLLER, authorizer);
     server.serveEnvelopes();
+    changeOrder = new ChangeOrder(() -> raft.getStatus().logEnd().endOffset());
     raft.addLeaderListener(() ->
         envelopeOrder.handleLeaderChange(
             raft.getStatus().leaderId() == identity.nodeId(), MonotonicClock.getMs()));
-    raft.registerApis(envelopeOrder.wrapRegistry(server));
+    raft.registerApis(envelopeOrder.wrapRegistry(server, changeOrder));
     var link = new NetworkQuorumLink(network, raft, network.clusterEventLoops().next());
     relay = UpstreamRelay.createOnController(link, identity.nodeId());
     core.getHandlers().forEach(this::registerHandler);
@@ -290,7 +292,7 @@ public final class ControllerServer implements AutoCloseable {
 
   private <Q extends Request<R>, R extends Response> void registerHandler(
       RequestHandler<Q, R> handler) {
-    routeBalancerRequests(envelopeOrder.wrapRegistry(server))
+    routeBalancerRequests(envelopeOrder.wrapRegistry(server, changeOrder))
         .register(
             handler.getRequestType(),
             exchange -> {
@@ -369,7 +371,8 @@ public final class ControllerServer implements AutoCloseable {
                       }
                     }));
     operation.limitEpoch(exchange.peerClientId());
-    operation.setExecutionCheck(() -> envelopeOrder.admitRequest(exchange));
+    operation.setExecutionCheck(
+        () -> envelopeOrder.admitRequest(exchange) && !ChangeOrder.isAbandoned(exchange));
     operation.setCommitListener(exchange::setCommitOffset);
     thread.execute(() -> core.getEngine().submit(operation, nowMs));
   }

@@ -38,9 +38,10 @@ final class EnvelopeOrder {
 
   /**
    * Returns a view of {@code registry} that closes a superseded connection instead of handling its
-   * Envelope. A broker that still uses the connection resends the request.
+   * Envelope, and applies {@code changeOrder}. A broker whose client still waits resends the
+   * request.
    */
-  ApiRegistry wrapRegistry(ApiRegistry registry) {
+  ApiRegistry wrapRegistry(ApiRegistry registry, ChangeOrder changeOrder) {
     return new ApiRegistry() {
       @Override
       public <Q extends Request<R>, R extends Response> void register(
@@ -48,10 +49,12 @@ final class EnvelopeOrder {
         registry.register(
             requestType,
             exchange -> {
-              if (admitRequest(exchange)) {
+              if (!admitRequest(exchange)) {
+                exchange.closeConnection();
+              } else if (changeOrder.admitRequest(exchange)) {
                 handler.accept(exchange);
               } else {
-                exchange.closeConnection();
+                exchange.sendConflictRefusal();
               }
             });
       }

@@ -16,6 +16,14 @@ public interface Connection {
   boolean isOpen();
 
   /**
+   * Returns {@link #isOpen} after a poll of the socket that starts after this call, so that an
+   * unread FIN counts. Thread-safe.
+   */
+  default CompletableFuture<Boolean> confirmOpen() {
+    return CompletableFuture.completedFuture(isOpen());
+  }
+
+  /**
    * Returns whether a FIN from the peer has ended the connection. A firewall can forge a reset or a
    * refusal, but no FIN.
    */

@@ -5,9 +5,18 @@ import io.towline.protocol.ApiKey;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.MalformedInputException;
 import io.towline.protocol.Principal;
+import io.towline.protocol.Request;
 import io.towline.protocol.WireReader;
 import io.towline.protocol.WireWriter;
+import io.towline.protocol.message.admin.AlterClientQuotasRequest;
+import io.towline.protocol.message.admin.AlterConfigsRequest;
+import io.towline.protocol.message.admin.IncrementalAlterConfigsRequest;
+import io.towline.protocol.message.admin.UpdateFeaturesRequest;
 import io.towline.protocol.message.common.EnvelopeRequest;
+import io.towline.protocol.message.quorum.DescribeQuorumRequest;
+import io.towline.protocol.message.topic.CreatePartitionsRequest;
+import io.towline.protocol.message.topic.CreateTopicsRequest;
+import io.towline.protocol.message.topic.ListPartitionReassignmentsRequest;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.ByteBuffer;
@@ -48,6 +57,22 @@ public final class Envelopes {
 
   public static boolean isForwardable(ApiKey api) {
     return FORWARDABLE_APIS.contains(api);
+  }
+
+  /**
+   * Returns whether {@code request} changes nothing, so that it may execute any number of times.
+   */
+  public static boolean isReadOnly(Request<?> request) {
+    return switch (request) {
+      case DescribeQuorumRequest _, ListPartitionReassignmentsRequest _ -> true;
+      case CreateTopicsRequest change -> change.validateOnly();
+      case CreatePartitionsRequest change -> change.validateOnly();
+      case AlterConfigsRequest change -> change.validateOnly();
+      case IncrementalAlterConfigsRequest change -> change.validateOnly();
+      case AlterClientQuotasRequest change -> change.validateOnly();
+      case UpdateFeaturesRequest change -> change.validateOnly();
+      default -> false;
+    };
   }
 
   /** Wraps {@code frame}, a request's header and body, on behalf of {@code caller}. */

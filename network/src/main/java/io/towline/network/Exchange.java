@@ -108,6 +108,11 @@ public interface Exchange<Q extends Request<R>, R extends Response> {
     sendNotController(response);
   }
 
+  /** Answers the Envelope of this request with {@link EnvelopeSignals#createConflictRefusal}. */
+  default void sendConflictRefusal() {
+    throw new IllegalStateException(api() + " was not forwarded");
+  }
+
   /**
    * Sets a callback for when the kernel has taken the whole response or the connection has closed.
    * It runs once, on the event loop. Call this before a {@code send} method.

@@ -130,6 +130,11 @@ public interface ForwardingExchange<Q extends Request<R>, R extends Response>
   }
 
   @Override
+  default void sendConflictRefusal() {
+    delegate().sendConflictRefusal();
+  }
+
+  @Override
   default void sendEncodedResponse(ByteBuf body) {
     delegate().sendEncodedResponse(body);
   }

@@ -1,6 +1,7 @@
 package io.towline.broker.forward;
 
 import io.towline.network.ConnectionException;
+import io.towline.network.Envelopes;
 import io.towline.network.Futures;
 import io.towline.node.QuorumLink;
 import io.towline.protocol.Response;
@@ -31,7 +32,9 @@ final class Attempt<R extends Response> {
     ANSWERED,
     /** The copy has not taken effect and never will. */
     NOT_APPLIED,
-    /** The same, but the controller may have received it and has not answered. */
+    /** The same, because of a later change. The controller expects a resend on that connection. */
+    CONFLICT,
+    /** As NOT_APPLIED, but the controller may have received it and has not answered. */
     UNANSWERED,
     /** The same, and the controller's connection has ended. */
     DISCONNECTED,
@@ -82,7 +85,9 @@ final class Attempt<R extends Response> {
   }
 
   private void handleResponse(@Nullable R answer, @Nullable Throwable failure) {
-    if (answer != null && change.isNotController().test(answer)) {
+    if (answer != null && EnvelopeSignals.isConflictRefusal(answer)) {
+      outcome.complete(Outcome.CONFLICT);
+    } else if (answer != null && change.isNotController().test(answer)) {
       outcomeWithoutEffect = Outcome.NOT_APPLIED;
       check.handleAnswer();
       if (EnvelopeSignals.isFinalRefusal(answer)) {
@@ -114,7 +119,7 @@ final class Attempt<R extends Response> {
       return;
     }
     OutcomeCheck.Result result =
-        WriteSet.isReadOnly(change.content())
+        Envelopes.isReadOnly(change.content())
             ? OutcomeCheck.Result.NOT_APPLIED
             : check.pollResult();
     boolean hasNoEffect = result == OutcomeCheck.Result.NOT_APPLIED;

@@ -13,7 +13,11 @@ import java.util.function.Predicate;
  * @param isNotController whether a response says that its sender is not the active controller
  */
 record Change<R extends Response>(
-    Request<R> request, Request<?> content, RequestCost cost, Predicate<R> isNotController) {
+    Request<R> request,
+    Request<?> content,
+    RequestCost cost,
+    Predicate<R> isNotController,
+    ClientCheck clientCheck) {
   /**
    * Whether this is the broker's own reassignment, which only a Towline controller makes
    * conditional.

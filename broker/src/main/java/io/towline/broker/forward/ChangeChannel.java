@@ -11,6 +11,8 @@ import io.towline.protocol.Api;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Response;
+import io.towline.protocol.extension.EnvelopeSignals;
+import io.towline.protocol.message.common.EnvelopeRequest;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -116,7 +118,7 @@ final class ChangeChannel {
         return;
       }
       queue.remove(pending);
-      pending.startAttempt(lease);
+      pending.confirmClient(lease, /* hasConflict= */ false);
     }
   }
 
@@ -149,15 +151,42 @@ final class ChangeChannel {
               link.tryExecute(() -> {
                 cancelTimeout.run();
                 queue.remove(this);
+                if (currentAttempt != null) {
+                  // This resets its connection, so that TCP retransmits nothing.
+                  currentAttempt.getOutcome().complete(Attempt.Outcome.MAYBE_APPLIED);
+                }
               }));
       queue.add(this);
       sendQueued();
     }
 
-    void startAttempt(ConnectionPool.Lease lease) {
+    /**
+     * Sends the change if its client is still connected. The offset is read first, so that the
+     * client has not abandoned the change before any record below it was written.
+     */
+    void confirmClient(ConnectionPool.Lease lease, boolean hasConflict) {
+      long endOffset = commits.getImage().endOffset();
+      Futures.handleResult(
+          change.clientCheck().confirmClient(hasConflict),
+          (isConnected, _) ->
+              link.tryExecute(() -> {
+                if (isClosed || !requireNonNull(isConnected)) {
+                  failWithoutEffect(
+                      ConnectionException.Reason.CLOSED,
+                      isClosed ? "the channel is closed" : "the client has disconnected");
+                }
+                startAttempt(lease, endOffset);
+                sendQueued();
+              }));
+    }
+
+    private void startAttempt(ConnectionPool.Lease lease, long endOffset) {
       if (result.isDone()) {
         pool.release(lease, true);
         return;
+      }
+      if (change.request() instanceof EnvelopeRequest envelope) {
+        EnvelopeSignals.writeBrokerOffset(envelope, endOffset);
       }
       var check = new OutcomeCheck(link, queries, commits, lease, change.content());
       if (change.isReplicaExpansion() && !check.isRegisteredAsTowline()) {
@@ -179,10 +208,14 @@ final class ChangeChannel {
             currentAttempt = null;
             attempts.remove(attempt);
             check.close();
-            pool.release(lease, attempt.getResponse().isDone());
-            handleOutcome(requireNonNull(outcome), attempt.getResponse());
+            if (outcome != Attempt.Outcome.CONFLICT) {
+              pool.release(lease, attempt.getResponse().isDone());
+            }
+            handleOutcome(requireNonNull(outcome), attempt.getResponse(), lease);
             sendQueued();
           });
+      // The leader may have changed since the lease began.
+      link.findLeader().ifPresent(attempt::handleLeader);
     }
 
     void failWithoutEffect(ConnectionException.Reason reason, String problem) {
@@ -193,7 +226,8 @@ final class ChangeChannel {
                   .formatted(Api.forRequest(change.content()).key(), problem)));
     }
 
-    private void handleOutcome(Attempt.Outcome outcome, CompletableFuture<R> response) {
+    private void handleOutcome(
+        Attempt.Outcome outcome, CompletableFuture<R> response, ConnectionPool.Lease lease) {
       switch (outcome) {
         case ANSWERED -> {
           backoff.reset();
@@ -203,6 +237,7 @@ final class ChangeChannel {
             result.complete(response.resultNow());
           }
         }
+        case CONFLICT -> confirmClient(lease, /* hasConflict= */ true);
         case NOT_APPLIED -> scheduleResend();
         case UNANSWERED, DISCONNECTED -> {
           boolean isDisconnected = outcome == Attempt.Outcome.DISCONNECTED;

@@ -45,7 +45,8 @@ final class ConnectionPool {
     addLeases(isSmall, 1);
     RequestSender sender =
         idleSenders.isEmpty()
-            ? link.connect(leader.address(), EpochFence.formatClientId(brokerId, leader.epoch()))
+            ? link.connect(
+                leader.address(), EpochFence.formatOrderedClientId(brokerId, leader.epoch()))
             : idleSenders.pop();
     return new Lease(sender, leader, isSmall);
   }

@@ -152,9 +152,14 @@ public final class Forwarder implements AutoCloseable {
    */
   public <R extends Response> CompletableFuture<ByteBuffer> relayRequest(
       Request<R> request, short version, ByteBuffer frame, Caller caller) {
+    return relayRequest(request, version, frame, caller, ClientCheck.NONE);
+  }
+
+  <R extends Response> CompletableFuture<ByteBuffer> relayRequest(
+      Request<R> request, short version, ByteBuffer frame, Caller caller, ClientCheck clientCheck) {
     Api<Request<R>, R> api = Api.forRequest(request);
     EnvelopeRequest wrapped = Envelopes.wrap(frame, caller);
-    CompletableFuture<EnvelopeResponse> envelope = sendEnvelope(wrapped, request);
+    CompletableFuture<EnvelopeResponse> envelope = sendEnvelope(wrapped, request, clientCheck);
     CompletableFuture<ByteBuffer> result =
         envelope
             .thenCompose(response -> {
@@ -182,14 +187,21 @@ public final class Forwarder implements AutoCloseable {
     return result;
   }
 
-  /** Sends a request of the broker's making under the identity of the client of {@code origin}. */
+  /**
+   * Sends a request of the broker's making under the identity of the client of {@code origin}. That
+   * client does not wait for the result, so it must be connected only after a conflicting change.
+   */
   public <R extends Response> CompletableFuture<R> sendAsClient(
       Request<R> request, Exchange<?, ?> origin) {
     Api<Request<R>, R> api = Api.forRequest(request);
     var local = new VersionRange(api.minVersion(), api.maxVersion());
     short version = (short) limitVersions(api.key(), local).orElse(local).max();
+    Connection connection = origin.connection();
     return sendEnvelope(
-            Envelopes.wrap(encodeRequest(request, version, origin), origin.caller()), request)
+            Envelopes.wrap(encodeRequest(request, version, origin), origin.caller()),
+            request,
+            hasConflict ->
+                hasConflict ? connection.confirmOpen() : CompletableFuture.completedFuture(true))
         .thenApply(
             envelope -> api.responseCodec().decode(readBody(envelope, api, version), version));
   }
@@ -197,7 +209,8 @@ public final class Forwarder implements AutoCloseable {
   /** Sends an admin request under the broker's own identity. */
   public <R extends Response> CompletableFuture<R> sendAsBroker(
       Request<R> request, Predicate<R> isNotController) {
-    return changes.send(new Change<>(request, request, RequestCost.BULK, isNotController));
+    return changes.send(
+        new Change<>(request, request, RequestCost.BULK, isNotController, ClientCheck.NONE));
   }
 
   @Override
@@ -212,9 +225,11 @@ public final class Forwarder implements AutoCloseable {
       Request<?> request,
       ByteBuffer frame,
       Consumer<ByteBuffer> responder) {
+    Connection connection = exchange.connection();
     CompletableFuture<ByteBuffer> body =
-        relayRequest(request, exchange.version(), frame, exchange.caller());
-    cancelOnDisconnect(exchange.connection(), body);
+        relayRequest(
+            request, exchange.version(), frame, exchange.caller(), _ -> connection.confirmOpen());
+    cancelOnDisconnect(connection, body);
     body.thenAccept(responder)
         .exceptionally(failure -> {
           if (!body.isCancelled()) {
@@ -267,13 +282,14 @@ public final class Forwarder implements AutoCloseable {
   }
 
   private CompletableFuture<EnvelopeResponse> sendEnvelope(
-      EnvelopeRequest envelope, Request<?> request) {
+      EnvelopeRequest envelope, Request<?> request, ClientCheck clientCheck) {
     return changes.send(
         new Change<>(
             envelope,
             request,
             RequestCost.classifyRequest(request, envelope.requestData().length, commits.getImage()),
-            ControllerResponse::isNotController));
+            ControllerResponse::isNotController,
+            clientCheck));
   }
 
   private static <R extends Response> ByteBuffer encodeRequest(

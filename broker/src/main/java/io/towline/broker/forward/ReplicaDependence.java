@@ -3,6 +3,7 @@ package io.towline.broker.forward;
 import io.towline.metadata.ConfigResource;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Topic;
+import io.towline.network.Envelopes;
 import io.towline.protocol.Request;
 import io.towline.protocol.message.admin.AlterConfigsRequest;
 import io.towline.protocol.message.admin.AlteredResource;
@@ -27,7 +28,7 @@ final class ReplicaDependence {
    * replica.
    */
   static boolean affectsReplicas(Request<?> change, MetadataImage image, int brokerId) {
-    if (WriteSet.isReadOnly(change)) {
+    if (Envelopes.isReadOnly(change)) {
       return false;
     }
     return switch (change) {

@@ -25,14 +25,12 @@ import io.towline.protocol.message.admin.UpdateFeaturesRequest;
 import io.towline.protocol.message.cluster.UnregisterBrokerRequest;
 import io.towline.protocol.message.cluster.UnregisterControllerRequest;
 import io.towline.protocol.message.quorum.AddRaftVoterRequest;
-import io.towline.protocol.message.quorum.DescribeQuorumRequest;
 import io.towline.protocol.message.quorum.RemoveRaftVoterRequest;
 import io.towline.protocol.message.topic.AlterPartitionReassignmentsRequest;
 import io.towline.protocol.message.topic.CreatePartitionsRequest;
 import io.towline.protocol.message.topic.CreateTopicsRequest;
 import io.towline.protocol.message.topic.DeleteTopicsRequest;
 import io.towline.protocol.message.topic.ElectLeadersRequest;
-import io.towline.protocol.message.topic.ListPartitionReassignmentsRequest;
 import io.towline.protocol.metadata.AccessControlEntryRecord;
 import io.towline.protocol.metadata.ClientQuotaRecord;
 import io.towline.protocol.metadata.ConfigRecord;
@@ -116,22 +114,6 @@ final class WriteSet {
           throw new IllegalArgumentException(
               "No write set is defined for " + Api.forRequest(change).key());
     }
-  }
-
-  /**
-   * Returns whether {@code request} changes nothing, so that it may execute any number of times.
-   */
-  static boolean isReadOnly(Request<?> request) {
-    return switch (request) {
-      case DescribeQuorumRequest _, ListPartitionReassignmentsRequest _ -> true;
-      case CreateTopicsRequest change -> change.validateOnly();
-      case CreatePartitionsRequest change -> change.validateOnly();
-      case AlterConfigsRequest change -> change.validateOnly();
-      case IncrementalAlterConfigsRequest change -> change.validateOnly();
-      case AlterClientQuotasRequest change -> change.validateOnly();
-      case UpdateFeaturesRequest change -> change.validateOnly();
-      default -> false;
-    };
   }
 
   /** Returns whether the request could have written a record of {@code batch}. */

@@ -20,8 +20,10 @@ import io.towline.protocol.Api;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Principal;
 import io.towline.protocol.Request;
+import io.towline.protocol.RequestHeader;
 import io.towline.protocol.Response;
 import io.towline.protocol.Uuid;
+import io.towline.protocol.WireReader;
 import io.towline.protocol.WireWriter;
 import io.towline.protocol.extension.EnvelopeSignals;
 import io.towline.protocol.extension.EpochFence;
@@ -363,6 +365,49 @@ final class ForwarderTest {
   }
 
   @Test
+  void resetsTheConnectionOfAClientThatHasLeft() {
+    var response = forwarder.relayRequest(DELETION, (short) 6, encodeFrame(DELETION), CALLER);
+    takeRequest();
+    response.cancel(false);
+    link.advanceTime(0);
+    assertThat(link.getCloseCount()).isEqualTo(1);
+  }
+
+  @Test
+  void sendsTheOffsetFromBeforeItConfirmedTheClient() {
+    var isConnected = new CompletableFuture<Boolean>();
+    long endOffset = image.endOffset();
+    var _ =
+        forwarder.relayRequest(
+            DELETION, (short) 6, encodeFrame(DELETION), CALLER, _ -> isConnected);
+    assertThat(takeEnvelopes()).isEmpty();
+    commitRecord(1, new NoOpRecord());
+    isConnected.complete(true);
+
+    Sent sent = takeRequest();
+    byte[] frame = ((EnvelopeRequest) sent.request()).requestData();
+    assertThat(EpochFence.isOrdered(sent.clientId())).isTrue();
+    assertThat(RequestHeader.read(new WireReader(ByteBuffer.wrap(frame))).correlationId())
+        .isEqualTo(endOffset);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resendsAfterAConflictOnlyIfTheClientIsConnected(boolean isConnected) {
+    var response =
+        forwarder.relayRequest(
+            DELETION,
+            (short) 6,
+            encodeFrame(DELETION),
+            CALLER,
+            hasConflict -> CompletableFuture.completedFuture(isConnected || !hasConflict));
+    takeRequest().response().complete(EnvelopeSignals.createConflictRefusal());
+
+    assertThat(link.takeRequests(0)).hasSize(isConnected ? 1 : 0);
+    assertThat(response.isCompletedExceptionally()).isEqualTo(!isConnected);
+  }
+
+  @Test
   void sendsASmallRequestWhileBulkOnesWaitForConnections() {
     for (int index = 0; index < 100; index++) {
       var _ = forwardRequest(buildCreation("bulk-" + index, 1_000));
@@ -511,10 +556,11 @@ final class ForwarderTest {
     return writer.toBuffer();
   }
 
-  private static <R extends Response> byte[] encodeResponse(Request<R> request, R response) {
+  /** Echoes the correlation id of a request that was sent at the current offset. */
+  private <R extends Response> byte[] encodeResponse(Request<R> request, R response) {
     var writer = new WireWriter();
     Api<Request<R>, R> api = Api.forRequest(request);
-    api.writeResponse(writer, api.maxVersion(), CORRELATION_ID, response);
+    api.writeResponse(writer, api.maxVersion(), (int) image.endOffset(), response);
     byte[] frame = new byte[writer.sizeBytes()];
     writer.toBuffer().get(frame);
     return frame;

@@ -10,9 +10,30 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.OptionalLong;
 
-/** What a controller adds to its response to an Envelope that has an {@link EpochFence}. */
+/** What Towline nodes add to an Envelope that has an {@link EpochFence}, and to its response. */
 public final class EnvelopeSignals {
+  private static final int CORRELATION_ID_POSITION = 4;
+  private static final byte FINAL_REFUSAL = 1;
+  private static final byte CONFLICT_REFUSAL = 2;
+
   private EnvelopeSignals() {}
+
+  /**
+   * Replaces the correlation id inside {@code request} with the low 32 bits of {@code endOffset},
+   * which the broker's metadata had before it confirmed that the client is connected.
+   */
+  public static void writeBrokerOffset(EnvelopeRequest request, long endOffset) {
+    ByteBuffer.wrap(request.requestData()).putInt(CORRELATION_ID_POSITION, (int) endOffset);
+  }
+
+  /**
+   * Returns the offset of {@link #writeBrokerOffset}.
+   *
+   * @param nearbyOffset any offset within 2^31 of the result
+   */
+  public static long readBrokerOffset(int correlationId, long nearbyOffset) {
+    return restoreOffset(correlationId, nearbyOffset);
+  }
 
   /**
    * Replaces the correlation id of {@code responseFrame} with the low 32 bits of {@code endOffset}.
@@ -33,10 +54,9 @@ public final class EnvelopeSignals {
     int requestId =
         RequestHeader.read(new WireReader(ByteBuffer.wrap(request.requestData()))).correlationId();
     int responseId = ByteBuffer.wrap(responseFrame).getInt();
-    int distance = responseId - (int) nearbyOffset;
     return responseId == requestId
         ? OptionalLong.empty()
-        : OptionalLong.of(nearbyOffset + distance);
+        : OptionalLong.of(restoreOffset(responseId, nearbyOffset));
   }
 
   /**
@@ -44,13 +64,39 @@ public final class EnvelopeSignals {
    * a request whose records it has appended, and sends null data. Only for a Towline broker.
    */
   public static EnvelopeResponse createFinalRefusal() {
-    return new EnvelopeResponse(new byte[] {1}, ErrorCode.NOT_CONTROLLER.code());
+    return createRefusal(FINAL_REFUSAL);
   }
 
   /** Returns whether {@code response} is from {@link #createFinalRefusal}. */
   public static boolean isFinalRefusal(Response response) {
+    return isRefusal(response, FINAL_REFUSAL);
+  }
+
+  /**
+   * Returns a NOT_CONTROLLER which states that the request has not executed, because a conflicting
+   * change arrived after its {@link #writeBrokerOffset offset}.
+   */
+  public static EnvelopeResponse createConflictRefusal() {
+    return createRefusal(CONFLICT_REFUSAL);
+  }
+
+  /** Returns whether {@code response} is from {@link #createConflictRefusal}. */
+  public static boolean isConflictRefusal(Response response) {
+    return isRefusal(response, CONFLICT_REFUSAL);
+  }
+
+  private static long restoreOffset(int lowBits, long nearbyOffset) {
+    int distance = lowBits - (int) nearbyOffset;
+    return nearbyOffset + distance;
+  }
+
+  private static EnvelopeResponse createRefusal(byte reason) {
+    return new EnvelopeResponse(new byte[] {reason}, ErrorCode.NOT_CONTROLLER.code());
+  }
+
+  private static boolean isRefusal(Response response, byte reason) {
     return response instanceof EnvelopeResponse envelope
         && envelope.isNotController()
-        && Arrays.equals(envelope.responseData(), createFinalRefusal().responseData());
+        && Arrays.equals(envelope.responseData(), new byte[] {reason});
   }
 }

@@ -16,7 +16,21 @@ public final class EpochFence {
   private static final String PREFIX = "towline-broker-";
   private static final Pattern CLIENT_ID = Pattern.compile(PREFIX + "\\d+-epoch-(\\d{1,10})(/.*)?");
 
+  private static final String ORDERED_SUFFIX = "/ordered";
+
   private EpochFence() {}
+
+  /**
+   * Returns the id of a connection whose Envelopes have {@link EnvelopeSignals#writeBrokerOffset}.
+   */
+  public static String formatOrderedClientId(int brokerId, int epoch) {
+    return formatClientId(brokerId, epoch) + ORDERED_SUFFIX;
+  }
+
+  /** Returns whether {@code clientId} is from {@link #formatOrderedClientId}. */
+  public static boolean isOrdered(@Nullable String clientId) {
+    return clientId != null && clientId.startsWith(PREFIX) && clientId.endsWith(ORDERED_SUFFIX);
+  }
 
   public static String formatClientId(int brokerId, int epoch) {
     return PREFIX + brokerId + "-epoch-" + epoch;

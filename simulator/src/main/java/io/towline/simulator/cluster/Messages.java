@@ -43,10 +43,11 @@ final class Messages {
     return writer.toBuffer();
   }
 
-  static <R extends Response> byte[] encodeResponseFrame(Request<R> request, R response) {
+  static <R extends Response> byte[] encodeResponseFrame(
+      Request<R> request, int correlationId, R response) {
     Api<Request<R>, R> api = Api.forRequest(request);
     var writer = new WireWriter();
-    api.writeResponse(writer, api.maxVersion(), 0, response);
+    api.writeResponse(writer, api.maxVersion(), correlationId, response);
     byte[] frame = new byte[writer.sizeBytes()];
     writer.toBuffer().get(frame);
     return frame;

@@ -235,14 +235,15 @@ final class SimulatedController implements MetadataListener, BrokerChannel {
         requireNonNull(Api.findById(header.apiKey()))
             .requestCodec()
             .read(reader, header.apiVersion());
-    submitForwarded(request, call);
+    submitForwarded(request, header.correlationId(), call);
   }
 
-  private <R extends Response> void submitForwarded(Request<R> request, Call call) {
+  private <R extends Response> void submitForwarded(
+      Request<R> request, int correlationId, Call call) {
     var commitOffset = new AtomicLong(-1);
     Responder<R> responder =
         (response, error) -> {
-          byte[] frame = Messages.encodeResponseFrame(request, response);
+          byte[] frame = Messages.encodeResponseFrame(request, correlationId, response);
           if (commitOffset.get() >= 0) {
             EnvelopeSignals.writeCommitOffset(frame, commitOffset.get());
           }

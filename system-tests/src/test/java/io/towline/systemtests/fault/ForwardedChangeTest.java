@@ -7,12 +7,14 @@ import io.towline.network.Authorizer;
 import io.towline.network.Caller;
 import io.towline.network.Envelopes;
 import io.towline.protocol.Api;
+import io.towline.protocol.ApiKey;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Principal;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
 import io.towline.protocol.WireReader;
 import io.towline.protocol.WireWriter;
+import io.towline.protocol.extension.EpochFence;
 import io.towline.protocol.message.common.EnvelopeRequest;
 import io.towline.protocol.message.topic.CreateTopicsRequest;
 import io.towline.protocol.message.topic.DeleteTopicsRequest;
@@ -34,11 +36,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** The quorum's leader fails while a broker waits for its response to a forwarded change. */
+/** A forwarded change is delayed, or the quorum's leader fails while a broker waits for it. */
 @NeedsCompiler
 class ForwardedChangeTest {
   private static final String TOPIC = "events";
@@ -74,6 +77,48 @@ class ForwardedChangeTest {
         assertThatThrownBy(() -> verifySupersededConnectionIsClosed(leader))
             .hasMessageContaining("Expecting code to raise a throwable");
       }
+    }
+  }
+
+  @Test
+  void abandonedDeletionDoesNotFollowLaterChanges() throws Exception {
+    try (Cluster cluster =
+            new ClusterBuilder(directory)
+                .addControllers(1, Distribution.TOWLINE)
+                .addBrokers(1, Distribution.TOWLINE)
+                .format();
+        var network = new ProxyNetwork(cluster)) {
+      cluster.getNodes().forEach(Node::start);
+      cluster.waitUntilServing();
+      Node broker = cluster.getBrokers().getFirst();
+      Node leader = cluster.findLeader();
+      assertThat(createTopic(broker)).isEqualTo(ErrorCode.NONE);
+      var envelopes =
+          new Impairment(
+              Set.of(new Link(broker, leader)), Optional.empty(), Optional.of(ApiKey.ENVELOPE));
+      network.addImpairment(envelopes);
+      var deletion = new DeleteTopicsRequest(List.of(), List.of(TOPIC), 60_000);
+      try (var client = new WireConnection(broker)) {
+        var frame = new WireWriter();
+        Api.forRequest(deletion).writeRequest(frame, (short) 5, 1, "client", deletion);
+        client.writeFrame(frame.toBuffer());
+        // No response shows that the proxy has the Envelope, or later that it has delivered it.
+        Waits.sleep(Duration.ofMillis(500));
+      }
+      assertThat(deleteTopic(leader).get()).isEqualTo(ErrorCode.NONE);
+      cluster.waitUntil("the second creation", () -> createTopic(leader) == ErrorCode.NONE);
+      network.removeImpairment(envelopes);
+      Waits.sleep(Duration.ofSeconds(1));
+      assertThat(createTopic(leader)).isEqualTo(ErrorCode.TOPIC_ALREADY_EXISTS);
+
+      // This copy, with broker offset 1, arrives without the end of its connection.
+      String clientId =
+          EpochFence.formatOrderedClientId(101, (int) cluster.describeQuorum().leaderEpoch());
+      try (var connection = new WireConnection(leader)) {
+        assertThat(sendEnvelope(connection, clientId, deletion))
+            .isEqualTo(ErrorCode.NOT_CONTROLLER);
+      }
+      assertThat(createTopic(broker)).isEqualTo(ErrorCode.TOPIC_ALREADY_EXISTS);
     }
   }
 
@@ -149,12 +194,14 @@ class ForwardedChangeTest {
     Future<ErrorCode> deletion = deleteTopic(broker);
     // Towline reuses no name before the broker knows of its deletion. A resend then finds no topic.
     boolean isRecreated = leader.getDistribution().isStock();
+    // An earlier creation would conflict with the deletion, whose refusal the proxy would hold.
+    var validation = new CreateTopicsRequest(buildCreation().topics(), 60_000, true);
     cluster.waitUntil(
         "the deletion",
         () ->
             isRecreated
                 ? createTopic(leader) == ErrorCode.NONE
-                : createTopic(leader) != ErrorCode.TOPIC_ALREADY_EXISTS);
+                : sendCreation(leader, validation) != ErrorCode.TOPIC_ALREADY_EXISTS);
     leader.kill();
     network.closeListeners(leader);
     ErrorCode deletionError = deletion.get();
@@ -182,8 +229,12 @@ class ForwardedChangeTest {
   }
 
   private static ErrorCode createTopic(Node node) throws IOException {
+    return sendCreation(node, buildCreation());
+  }
+
+  private static ErrorCode sendCreation(Node node, CreateTopicsRequest request) throws IOException {
     try (var connection = new WireConnection(node)) {
-      return ErrorCode.forCode(connection.send(buildCreation(), 7).topics().getFirst().errorCode());
+      return ErrorCode.forCode(connection.send(request, 7).topics().getFirst().errorCode());
     }
   }
 

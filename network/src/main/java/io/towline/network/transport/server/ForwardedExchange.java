@@ -220,6 +220,11 @@ final class ForwardedExchange<Q extends Request<R>, R extends Response>
   }
 
   @Override
+  public void sendConflictRefusal() {
+    envelope.sendResponse(EnvelopeSignals.createConflictRefusal());
+  }
+
+  @Override
   public void sendEncodedResponse(ByteBuf body) {
     var writer = new WireWriter();
     writeResponse(writer, null);

@@ -192,6 +192,14 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
   }
 
   @Override
+  public CompletableFuture<Boolean> confirmOpen() {
+    var result = new CompletableFuture<Boolean>();
+    // An event loop polls its sockets before it runs a timer that one of its tasks has scheduled.
+    execute(() -> schedule(() -> result.complete(isOpen()), 0));
+    return result;
+  }
+
+  @Override
   public boolean hasReceivedFin() {
     return hasReceivedFin;
   }
