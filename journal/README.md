@@ -50,6 +50,7 @@ time at which it was written. [docs/](../docs) describes today's product.
 - [Bounding the backlog of small changes](decisions/controller/controller-backlog-limit.md)
 - [Pacing bulk writes, and the controller thread](decisions/controller/controller-bulk-pacing.md)
 - [Whom the controller may elect](decisions/controller/controller-elections.md)
+- [The order of abandoned changes](decisions/controller/abandoned-changes.md)
 - [The order of a stock broker's Envelopes](decisions/controller/envelope-order.md)
 - [A forwarded change takes effect at most once](decisions/controller/forwarding-at-most-once.md)
 - [One rule for replacing a live leader](decisions/controller/leader-handover.md)

@@ -47,3 +47,12 @@ The guess that followers would have to decompress every batch was wrong: they ne
 **Still open, as on stock:** a leader without the batch or its checksum confirms other records, unless they are kafkajs's, or franz-go's or kafka-python's with a later timestamp.
 0.3.0 also refused an unrecognized client's later timestamp there, and with it valid retries. Both send the same request to the same state, so no answer is right for both.
 Sarama's records that differ only in headers also equal its retry. Expected to fail: `RetryComparisonTest.confirmsARenewedRetryByItsSequencesWithoutAChecksum`.
+
+## A crash after a deletion
+
+- **Cause:** The checksums of deleted batches went to the write-ahead log with the start state, but recovery ignored that state beside a valid earlier snapshot. So they were lost until the next checkpoint.
+- **Fix:** `ProducerRecovery` adds the start state's checksums. It costs one small read at start-up for a log that lacks any. Test: `RetryComparisonTest.comparesWithADeletedBatchAfterACrashThatFollowsAnEarlierSnapshot`.
+- **Open:** A crash after the deletion is durable and before the disk thread's reads are. Expected to fail: `RetryComparisonTest.comparesWithADeletedBatchAfterACrashBeforeItsRead`.
+  A compaction's checksums still wait for a checkpoint.
+- **Tried:** A prototype advanced the start offset only after those reads. It closed that test's window, and would make `DeletedBatchReader` and its limits needless. Five of 805 other scripted tests failed,
+  four of them in `DeletedBatchConversionTest`, which were not analyzed. It also lacked a guard against a truncation or a replaced log during the reads. It is the next thing to try.

@@ -38,7 +38,7 @@ For a batch of 150 records and 16.6 KB, the checksum took this CPU time in µs. 
 `DeletedBatchReader` keeps a descriptor, so the order of file operations is unchanged. A comparison waits for those reads. A compaction reads the cached batches before its pass.
 A checksum takes 16 bytes, in row -10 of the producer state, which 0.3.0 ignores. The start state carries it to new replicas.
 
-A replica has no checksum if it copied the batch after its compaction, if stock or 0.3.0 deleted the batch, or if it crashed before a checkpoint saved the checksum.
+A replica has no checksum if it copied the batch after its compaction, if stock or 0.3.0 deleted the batch, or if it crashed before the checksum was saved: by a checkpoint after a compaction, and in the write-ahead log after a deletion.
 The same holds beyond 16 deletions that wait for the disk, or 64 segments that are removed before their read.
 
 The comparison now runs only when the classifier asks for it. That removes a lock acquisition and a CRC32C of all records from each append of other clients than Java and librdkafka.
