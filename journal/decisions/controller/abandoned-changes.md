@@ -34,3 +34,4 @@ So a lagging broker's reassignments and config changes of different resources ta
 - A request that only reads and writes of records follow, if its bytes have left the broker's host before the reset. The controller sees neither.
 - An automatic topic creation has no waiting client. After a conflict it is dropped only if that client has disconnected.
 - A stock or 0.4.0 broker sends no offset, and such a controller ignores it. A client that connects to a controller directly sends none either.
+- An authorizer plug-in that stores ACLs elsewhere makes its changes without the controller's handler.

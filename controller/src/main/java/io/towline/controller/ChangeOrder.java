@@ -2,6 +2,7 @@ package io.towline.controller;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.netty.util.AttributeKey;
+import io.towline.network.Connection;
 import io.towline.network.Envelopes;
 import io.towline.network.Exchange;
 import io.towline.protocol.Api;
@@ -31,6 +32,7 @@ final class ChangeOrder {
   static final class Confirmation {
     private long deadlineMs = Long.MIN_VALUE;
     private long timeoutMs = MIN_CONFIRMATION_TIMEOUT_MS;
+    private long admittedRequestIndex = -1;
   }
 
   private final LongSupplier logEndOffset;
@@ -56,13 +58,21 @@ final class ChangeOrder {
         || Envelopes.isReadOnly(request)) {
       return true;
     }
-    return admitChange(
-        request,
+    Connection connection = exchange.connection();
+    Confirmation confirmation = connection.getOrCreateAttribute(CONFIRMATION, Confirmation::new);
+    // An authorizer plug-in can divide a request. Its parts must not conflict with each other.
+    boolean isChecked =
         hasBrokerOffset(exchange)
+            && connection.getRequestIndex() != confirmation.admittedRequestIndex;
+    long brokerOffset =
+        isChecked
             ? EnvelopeSignals.readBrokerOffset(exchange.correlationId(), logEndOffset.getAsLong())
-            : Long.MAX_VALUE,
-        exchange.connection().getOrCreateAttribute(CONFIRMATION, Confirmation::new),
-        MonotonicClock.getMs());
+            : Long.MAX_VALUE;
+    if (!admitChange(request, brokerOffset, confirmation, MonotonicClock.getMs())) {
+      return false;
+    }
+    confirmation.admittedRequestIndex = connection.getRequestIndex();
+    return true;
   }
 
   /** Returns whether the broker has reset the connection, as it does when the client leaves. */

@@ -158,6 +158,11 @@ final class AclRequests<Q extends Request<R>, R extends Response> {
           }
 
           @Override
+          public void sendConflictRefusal() {
+            redirect(exchange::sendConflictRefusal);
+          }
+
+          @Override
           public void closeConnection() {
             redirect(exchange::closeConnection);
           }
