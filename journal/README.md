@@ -55,6 +55,7 @@ time at which it was written. [docs/](../docs) describes today's product.
 - [A forwarded change takes effect at most once](decisions/controller/forwarding-at-most-once.md)
 - [One rule for replacing a live leader](decisions/controller/leader-handover.md)
 - [Comparing logs instead of trusting a disk](decisions/controller/log-comparison.md)
+- [Each replica syncs the epoch in which its log matched](decisions/controller/matched-epoch.md)
 - [The metadata image](decisions/controller/metadata-image.md)
 - [A barrier before a topic's name is reused](decisions/controller/name-reuse-barrier.md)
 - [What proves that a process has stopped, or that metadata is current](decisions/controller/proofs-and-hints.md)
