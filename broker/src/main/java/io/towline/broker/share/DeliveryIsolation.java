@@ -1,104 +1,156 @@
 package io.towline.broker.share;
 
-import io.towline.metadata.Broker;
-import it.unimi.dsi.fastutil.HashCommon;
+import io.towline.broker.share.IsolationLeases.Outcome;
+import io.towline.config.concurrent.Scheduler;
+import io.towline.protocol.extension.IsolationLeaseSignal;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes suspect records that a consumer has abandoned their member's only delivery, so that a crash
- * counts against no other record.
+ * Delivers suspect records that a consumer has abandoned in isolation, so that a crash at one of
+ * them counts against no other.
  *
- * <p>On this broker, the member holds no other lock before or during that delivery. Other brokers'
- * locks are unknown, but a consumer fetches only while it has no records. So brokers take turns by
- * the wall clock, and each makes such a delivery only to a fetch that arrives in its time slot. See
+ * <p>On this broker, the member holds no other lock before or during that delivery. Across brokers,
+ * it requires the member's lease, which one leader has at a time. See
  * journal/decisions/coordinators/isolated-share-deliveries.md.
  */
 final class DeliveryIsolation {
-  private static final long SLOT_MS = 300;
+  /** The longest wait of a fetch whose records are withheld. */
+  static final long RETRY_DELAY_MS = 100;
 
-  /** The unused end of a slot, for the response's latency and the error of the clocks. */
-  private static final long GUARD_MS = 100;
+  private static final long RENEWAL_INTERVAL_MS = IsolationLeaseTable.LEASE_DURATION_MS / 4;
 
-  private static final long MIN_RETRY_DELAY_MS = 50;
-  private static final long MAX_RETRY_DELAY_MS = 150;
+  /** What a fetch does about the records that need isolation. */
+  enum Mode {
+    /** There are none. */
+    ORDINARY,
+    /** It waits for the arbiter's response. */
+    ACQUIRING,
+    /** It may deliver them. */
+    ISOLATING,
+    /** They are withheld, so the member should fetch again soon. */
+    DEFERRED
+  }
 
   /**
    * What a fetch may deliver now.
    *
    * @param partitions in the order of their turns
-   * @param isDeferred whether records are withheld, so that the member should fetch again soon
    */
-  record Selection(List<SharePartition> partitions, boolean allowsIsolation, boolean isDeferred) {}
+  record Selection(List<SharePartition> partitions, Mode mode) {}
 
   private final ShareSession session;
-  private long firstFetchMs = Long.MAX_VALUE;
-  private long fetchMs;
+  private final IsolationLeases leases;
+  private final Scheduler scheduler;
 
-  /** Whether the current fetch has found such records in its slot, which then outlasts a load. */
-  private boolean hasSlot;
+  /** The acquisition that was granted. */
+  private @Nullable IsolationLeaseSignal lease;
 
+  private Runnable renewalCancellation = () -> {};
+  private boolean isRequestInFlight;
+
+  /** Whether the current fetch has requested the lease. */
+  private boolean hasRequested;
+
+  private boolean isRefused;
   private @Nullable SharePartition isolatedPartition;
 
-  DeliveryIsolation(ShareSession session) {
+  DeliveryIsolation(ShareSession session, IsolationLeases leases, Scheduler scheduler) {
     this.session = session;
-  }
-
-  /** The delay varies with {@code sequence}, so that no client's period misses every slot. */
-  static long computeRetryDelayMs(long sequence) {
-    return MIN_RETRY_DELAY_MS
-        + Math.floorMod(HashCommon.mix(sequence), MAX_RETRY_DELAY_MS - MIN_RETRY_DELAY_MS);
-  }
-
-  void recordFetch(long nowMs) {
-    firstFetchMs = Math.min(firstFetchMs, nowMs);
-    fetchMs = nowMs;
-    hasSlot = false;
+    this.leases = leases;
+    this.scheduler = scheduler;
   }
 
   void recordDelivery(SharePartition partition) {
     isolatedPartition = partition;
   }
 
-  Selection selectPartitions(ShareContext context, List<SharePartition> partitions) {
-    if (isolatedPartition != null && isolatedPartition.hasLocksOf(session.memberId)) {
-      return new Selection(List.of(), /* allowsIsolation= */ false, /* isDeferred= */ true);
+  /**
+   * Follows the acknowledgements of each request. The end of a session releases no lease, or other
+   * leaders would deliver to the fetches that a crashed member has left with them.
+   */
+  void handleAcknowledgements() {
+    if (isolatedPartition != null && !isolatedPartition.hasLocksOf(session.memberId)) {
+      isolatedPartition = null;
+      releaseUnusedLease();
     }
-    isolatedPartition = null;
+  }
+
+  void handleFetchEnd() {
+    hasRequested = false;
+    isRefused = false;
+    releaseUnusedLease();
+  }
+
+  Selection selectPartitions(List<SharePartition> partitions) {
+    if (isolatedPartition != null) {
+      return new Selection(List.of(), Mode.DEFERRED);
+    }
     if (partitions.stream().noneMatch(SharePartition::needsIsolation)) {
-      hasSlot = false;
-      return new Selection(partitions, /* allowsIsolation= */ false, /* isDeferred= */ false);
+      releaseUnusedLease();
+      return new Selection(partitions, Mode.ORDINARY);
     }
-    if (session.attached.stream().anyMatch(partition -> partition.hasLocksOf(session.memberId))) {
-      // A member that kept getting other records would never be without a lock.
-      return new Selection(List.of(), /* allowsIsolation= */ false, /* isDeferred= */ true);
+    // A member that kept getting other records would never be without a lock.
+    if (isRefused
+        || session.attached.stream()
+            .anyMatch(partition -> partition.hasLocksOf(session.memberId))) {
+      releaseUnusedLease();
+      return new Selection(List.of(), Mode.DEFERRED);
     }
-    hasSlot = hasSlot || isFetchInSlot(context);
+    if (lease == null && !hasRequested && !isRequestInFlight) {
+      requestLease();
+    }
+    if (hasRequested && isRequestInFlight) {
+      return new Selection(List.of(), Mode.ACQUIRING);
+    }
     var selected = new ArrayList<SharePartition>();
-    if (hasSlot) {
+    if (lease != null) {
       partitions.stream().filter(SharePartition::needsIsolation).forEach(selected::add);
     }
     partitions.stream().filter(partition -> !partition.needsIsolation()).forEach(selected::add);
-    return new Selection(selected, /* allowsIsolation= */ hasSlot, /* isDeferred= */ !hasSlot);
+    return new Selection(selected, lease != null ? Mode.ISOLATING : Mode.DEFERRED);
   }
 
-  private boolean isFetchInSlot(ShareContext context) {
-    int localId = context.replicas.getBroker().getId();
-    List<Integer> brokerIds =
-        context.getImage().getBrokers().stream()
-            .filter(broker -> !broker.isFenced() || broker.id() == localId)
-            .map(Broker::id)
-            .toList();
-    if (brokerIds.size() <= 1) {
-      return true;
+  private void requestLease() {
+    hasRequested = true;
+    isRequestInFlight = true;
+    IsolationLeaseSignal acquisition = leases.createAcquisition(session);
+    leases.sendSignal(
+        acquisition,
+        outcome -> {
+          isRequestInFlight = false;
+          if (outcome == Outcome.GRANTED) {
+            lease = acquisition;
+            scheduleRenewal(acquisition);
+          }
+          if (session.pendingFetch == null) {
+            releaseUnusedLease();
+          } else {
+            isRefused = outcome == Outcome.REFUSED;
+            session.pendingFetch.handleChange();
+          }
+        });
+  }
+
+  private void scheduleRenewal(IsolationLeaseSignal acquisition) {
+    renewalCancellation =
+        scheduler.schedule(
+            () -> {
+              if (isolatedPartition == null || isolatedPartition.hasLocksOf(session.memberId)) {
+                leases.sendSignal(acquisition, _ -> {});
+                scheduleRenewal(acquisition);
+              }
+            },
+            RENEWAL_INTERVAL_MS);
+  }
+
+  private void releaseUnusedLease() {
+    if (lease != null && isolatedPartition == null) {
+      renewalCancellation.run();
+      leases.sendSignal(lease.toRelease(), _ -> {});
+      lease = null;
+      hasRequested = false;
     }
-    long wallClockMs = context.scheduler.getWallClockMs();
-    long elapsedMs = wallClockMs % SLOT_MS;
-    // A new member's first fetches cross those that return whatever has ended its predecessor.
-    return fetchMs - firstFetchMs >= SLOT_MS
-        && brokerIds.get(Math.floorMod(wallClockMs / SLOT_MS, brokerIds.size())) == localId
-        && elapsedMs < SLOT_MS - GUARD_MS
-        && context.scheduler.getNowMs() - fetchMs <= elapsedMs;
   }
 }

@@ -137,9 +137,11 @@ final class InFlightRecords {
     return endOffset - startOffset < MAX_SPAN ? endOffset : -1;
   }
 
-  /** Returns whether the lowest available record must be its member's only delivery. */
+  /** Returns whether the next record that can be acquired must be its member's only delivery. */
   boolean needsIsolation() {
-    return countOffsets(State.AVAILABLE) > 0 && needsIsolation(getFirstAvailableRange());
+    return countOffsets(State.AVAILABLE) > 0
+        && countFreeLocks() > 0
+        && needsIsolation(getFirstAvailableRange());
   }
 
   private boolean needsIsolation(Range range) {

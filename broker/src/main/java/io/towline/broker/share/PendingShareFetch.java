@@ -183,19 +183,21 @@ final class PendingShareFetch {
       return;
     }
     long nowMs = context.scheduler.getNowMs();
-    DeliveryIsolation.Selection selection = session.isolation.selectPartitions(context, partitions);
+    DeliveryIsolation.Selection selection = session.isolation.selectPartitions(partitions);
+    boolean allowsIsolation = selection.mode() == DeliveryIsolation.Mode.ISOLATING;
     long waitEndMs =
         startMs
-            + (selection.isDeferred()
-                ? Math.min(
-                    request.maxWaitMs(), DeliveryIsolation.computeRetryDelayMs(arrivalSequence))
+            + (selection.mode() == DeliveryIsolation.Mode.DEFERRED
+                ? Math.min(request.maxWaitMs(), DeliveryIsolation.RETRY_DELAY_MS)
                 : request.maxWaitMs());
     long preparationEndMs = startMs + Math.max(request.maxWaitMs(), PREPARATION_TIMEOUT_MS);
     boolean hadPins = unpinPartitions();
     var check = new Check();
     selection.partitions().forEach(check::visitPartition);
     List<SharePartition> ready = check.ready;
-    boolean isPreparing = check.awaitsFirst && nowMs < preparationEndMs;
+    boolean isPreparing =
+        (check.awaitsFirst || selection.mode() == DeliveryIsolation.Mode.ACQUIRING)
+            && nowMs < preparationEndMs;
     boolean isGathering = check.awaitsOthers && nowMs < gatherEndMs;
     if (check.isRefused) {
       context.readAheadPool.addWaiter(memoryWaiter);
@@ -208,10 +210,8 @@ final class PendingShareFetch {
     }
     // A redirect also waits for the round trips, or one moved partition would starve the others.
     boolean isOver = !isPreparing && (isRedirected || nowMs >= waitEndMs);
-    if ((isOver
-            || (!isPreparing
-                && (check.isPartial || selection.allowsIsolation() || hasMinBytes(ready))))
-        && (acquireRecords(ready, selection.allowsIsolation(), nowMs) || isOver)) {
+    if ((isOver || (!isPreparing && (check.isPartial || allowsIsolation || hasMinBytes(ready))))
+        && (acquireRecords(ready, allowsIsolation, nowMs) || isOver)) {
       check.unavailable.forEach(partition ->
           results.setFetchError(
               partition.id,
@@ -245,6 +245,7 @@ final class PendingShareFetch {
       context.readAheadPool.removeWaiter(memoryWaiter);
       context.readAheadPool.reclaimMemory();
       session.pendingFetch = null;
+      session.isolation.handleFetchEnd();
       responder.run();
     }
   }

@@ -19,6 +19,7 @@ import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.acl.AclOperation;
 import io.towline.protocol.acl.ResourceType;
+import io.towline.protocol.extension.IsolationLeaseSignal;
 import io.towline.protocol.message.share.AcknowledgedTopic;
 import io.towline.protocol.message.share.ShareAcknowledgeRequest;
 import io.towline.protocol.message.share.ShareAcknowledgeResponse;
@@ -39,6 +40,7 @@ final class ShareFetchHandlers {
       AttributeKey.valueOf(ShareFetchHandlers.class, "sessions");
 
   private final ShareContext context;
+  private final IsolationLeases leases;
   private final ShareSessions sessions;
   private final SharePartitions partitions;
   private final DeadLetterWriter deadLetterWriter;
@@ -54,7 +56,12 @@ final class ShareFetchHandlers {
       Consumer<CreateTopicsRequest.Topic> topicCreator) {
     context =
         new ShareContext(config, scheduler, diskExecutor, plane.getReplicas(), states, resources);
-    sessions = new ShareSessions(context.pool, config.get(ShareSettings.MAX_SESSION_COUNT));
+    leases = new IsolationLeases(context, plane.getPeers());
+    sessions =
+        new ShareSessions(
+            context.pool,
+            config.get(ShareSettings.MAX_SESSION_COUNT),
+            (groupId, memberId) -> new ShareSession(groupId, memberId, leases, scheduler));
     deadLetterWriter = new DeadLetterWriter(context, plane.getPeers(), topicCreator);
     partitions = new SharePartitions(context, deadLetterWriter);
     maxResponseBytes = config.get(ReplicaSettings.FETCH_MAX_BYTES);
@@ -108,7 +115,6 @@ final class ShareFetchHandlers {
       return;
     }
     long arrivalSequence = context.takeSequence();
-    session.isolation.recordFetch(context.scheduler.getNowMs());
     int nextEpoch = session.epoch;
     var results = new PartitionResults(context.replicas, exchange.listenerName());
     Runnable responder =
@@ -177,6 +183,16 @@ final class ShareFetchHandlers {
   private void handleAcknowledge(
       Exchange<ShareAcknowledgeRequest, ShareAcknowledgeResponse> exchange) {
     ShareAcknowledgeRequest request = exchange.request();
+    IsolationLeaseSignal signal = IsolationLeaseSignal.decode(request);
+    if (signal != null) {
+      ErrorCode error =
+          exchange.caller().authorizeCluster(AclOperation.CLUSTER_ACTION)
+              ? leases.applySignal(signal)
+              : ErrorCode.CLUSTER_AUTHORIZATION_FAILED;
+      exchange.sendResponse(
+          new ShareAcknowledgeResponse(0, error.code(), null, 0, List.of(), List.of()));
+      return;
+    }
     ShareSession session;
     try {
       session =
@@ -212,6 +228,9 @@ final class ShareFetchHandlers {
       Runnable continuation) {
     Runnable completion =
         () -> {
+          if (!session.isClosed) {
+            session.isolation.handleAcknowledgements();
+          }
           if (sessionEpoch == ShareFetchRequest.FINAL_EPOCH) {
             sessions.closeSession(session);
           }

@@ -1,6 +1,7 @@
 package io.towline.broker.share;
 
 import io.towline.broker.partition.PartitionId;
+import io.towline.config.concurrent.Scheduler;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
@@ -21,7 +22,7 @@ final class ShareSession {
 
   @Nullable PendingShareFetch pendingFetch;
 
-  final DeliveryIsolation isolation = new DeliveryIsolation(this);
+  final DeliveryIsolation isolation;
 
   /** The epoch of the next request. */
   int epoch;
@@ -32,9 +33,10 @@ final class ShareSession {
   long reservedBytes;
   boolean isClosed;
 
-  ShareSession(String groupId, String memberId) {
+  ShareSession(String groupId, String memberId, IsolationLeases leases, Scheduler scheduler) {
     this.groupId = groupId;
     this.memberId = memberId;
+    isolation = new DeliveryIsolation(this, leases, scheduler);
   }
 
   /** Ends a waiting fetch, whose response the member no longer expects. */

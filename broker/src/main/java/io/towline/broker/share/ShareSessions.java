@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiFunction;
 
 /** The share sessions of a broker. Refusals are {@link ApiException}s. */
 final class ShareSessions {
@@ -24,11 +25,15 @@ final class ShareSessions {
 
   private final MemoryPool pool;
   private final int maxCount;
+  private final BiFunction<String, String, ShareSession> sessionFactory;
   private final Map<Key, ShareSession> sessions = new HashMap<>();
 
-  ShareSessions(MemoryPool pool, int maxCount) {
+  /** {@code sessionFactory} takes a group id and a member id. */
+  ShareSessions(
+      MemoryPool pool, int maxCount, BiFunction<String, String, ShareSession> sessionFactory) {
     this.pool = pool;
     this.maxCount = maxCount;
+    this.sessionFactory = sessionFactory;
   }
 
   /**
@@ -47,7 +52,8 @@ final class ShareSessions {
           "The broker has %s=%d sessions."
               .formatted(ShareSettings.MAX_SESSION_COUNT.name(), maxCount));
     }
-    ShareSession session = sessions.computeIfAbsent(key, _ -> new ShareSession(groupId, memberId));
+    ShareSession session =
+        sessions.computeIfAbsent(key, _ -> sessionFactory.apply(groupId, memberId));
     requireCurrentConnection(session, connectionTimeMs);
     session.connectionTimeMs = connectionTimeMs;
     session.cancelFetch();

@@ -31,6 +31,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A record that ends its consumer, which then loses all records that it holds. */
 class ShareIsolationTest {
@@ -43,12 +44,12 @@ class ShareIsolationTest {
 
   private record RecordId(int partitionIndex, long offset) {}
 
-  private final TieredFixture fixture = new TieredFixture(Map.of());
-  private final SimulatedCluster cluster = fixture.cluster;
+  private TieredFixture fixture = new TieredFixture(Map.of());
   private final Set<RecordId> accepted = new HashSet<>();
   private int[] leaderIds;
   private Uuid topicId;
   private int memberCount;
+  private int fetchCount;
 
   /** One member's share session on one broker. */
   private final class Session {
@@ -63,7 +64,8 @@ class ShareIsolationTest {
       this.brokerId = brokerId;
       sender =
           new SimulatedSender(
-              cluster.connectClient(cluster.getQuorum().getNode(brokerId)), Runnable::run);
+              fixture.cluster.connectClient(fixture.cluster.getQuorum().getNode(brokerId)),
+              Runnable::run);
     }
 
     void fetchIfIdle() {
@@ -82,12 +84,13 @@ class ShareIsolationTest {
                 .setMaxRecords(100)
                 .setTopics(List.of(new AcknowledgedTopic(topicId, partitions)))
                 .build();
+        fetchCount++;
         fetch = sender.send(request, TIMEOUT_MS).thenAccept(this::addRecords);
       }
     }
 
     void waitForFetch() {
-      cluster.runUntil(fetch::isDone, TIMEOUT_MS);
+      fixture.cluster.runUntil(fetch::isDone, TIMEOUT_MS);
       assertThat(fetch).isCompleted();
     }
 
@@ -117,7 +120,7 @@ class ShareIsolationTest {
           sender.send(
               new ShareAcknowledgeRequest(GROUP, memberId, sessionEpoch, false, topics),
               TIMEOUT_MS);
-      cluster.runUntil(response::isDone, TIMEOUT_MS);
+      fixture.cluster.runUntil(response::isDone, TIMEOUT_MS);
       assertThat(response.resultNow().errorCode()).isZero();
     }
 
@@ -154,16 +157,79 @@ class ShareIsolationTest {
     assertThat(accepted).hasSize(leaderIds.length * RECORD_COUNT - 1);
   }
 
+  /** T-520: brokers took turns, so a suspect record waited for every broker of the cluster. */
+  @ParameterizedTest
+  @ValueSource(ints = {4, 24})
+  void redeliversSuspectRecordsWithoutAnEmptyFetchInAClusterOfAnySize(int brokerCount) {
+    fixture.close();
+    fixture = new TieredFixture(Map.of(), brokerCount);
+    createTopic(2);
+    produceRecords(0, 500);
+    abandonRecords(Math.ceilDiv(DELIVERY_LIMIT, 2));
+    produceRecords(0, 1);
+
+    fetchCount = 0;
+    int deliveryCount = 0;
+    List<Session> sessions = openSessions();
+    for (; accepted.size() < 501; deliveryCount++) {
+      assertThat(pollRecords(sessions)).isTrue();
+      sessions.forEach(Session::acceptRecords);
+    }
+
+    assertThat(fetchCount).isEqualTo(deliveryCount);
+  }
+
+  @Test
+  void withholdsOtherLeadersSuspectRecordsUntilASlowMemberAcknowledges() {
+    createTopic(2, 3);
+    produceRecords(0, 1);
+    produceRecords(1, 1);
+    abandonRecords(Math.ceilDiv(DELIVERY_LIMIT, 2));
+    List<Session> sessions = openSessions();
+    assertThat(pollRecords(sessions)).isTrue();
+    List<Session> idleSessions =
+        sessions.stream().filter(session -> session.held.isEmpty()).toList();
+    assertThat(idleSessions).hasSize(1);
+
+    // Two polls outlast a lease without renewals, but not the record's lock.
+    assertThat(pollRecords(idleSessions)).isFalse();
+    assertThat(pollRecords(idleSessions)).isFalse();
+    sessions.forEach(Session::waitForFetch);
+    sessions.forEach(Session::acceptRecords);
+    fetchCount = 0;
+
+    assertThat(pollRecords(idleSessions)).isTrue();
+    assertThat(fetchCount).isLessThanOrEqualTo(2);
+  }
+
+  @Test
+  void deliversNoSuspectRecordAfterAnotherLeaderHasLostTheMember() {
+    createTopic(2, 3);
+    produceRecords(0, 1);
+    produceRecords(1, 1);
+    abandonRecords(Math.ceilDiv(DELIVERY_LIMIT, 2));
+    List<Session> sessions = openSessions();
+    assertThat(pollRecords(sessions)).isTrue();
+    sessions.stream().filter(session -> !session.held.isEmpty()).forEach(Session::close);
+    Session remaining =
+        sessions.stream().filter(session -> session.held.isEmpty()).findAny().orElseThrow();
+
+    remaining.waitForFetch();
+    remaining.fetchIfIdle();
+    remaining.waitForFetch();
+    assertThat(remaining.held).isEmpty();
+
+    // A member that has only lost that session continues once the lease has expired.
+    fixture.scheduler.runFor(TIMEOUT_MS);
+    assertThat(pollRecords(List.of(remaining))).isTrue();
+  }
+
   // Expected to fail: journal/bugs/transactions/T-466-fatal-record-archives-others.md
   @Test
   void keepsARecordWhoseLastAttemptCrossesANewFatalRecordOfAnotherBroker() {
     createTopic(2, 3);
     produceRecords(1, 1);
-    for (int attempt = 1; attempt < DELIVERY_LIMIT; attempt++) {
-      List<Session> sessions = openSessions();
-      assertThat(pollRecords(sessions)).isTrue();
-      sessions.forEach(Session::close);
-    }
+    abandonRecords(DELIVERY_LIMIT - 1);
 
     // The fatal record is produced while the member holds the other one's last attempt.
     assertThat(
@@ -181,6 +247,14 @@ class ShareIsolationTest {
 
     assertThatThrownBy(() -> assertThat(accepted).containsExactly(new RecordId(1, 0)))
         .isInstanceOf(AssertionError.class);
+  }
+
+  private void abandonRecords(int crashCount) {
+    for (int index = 0; index < crashCount; index++) {
+      List<Session> sessions = openSessions();
+      assertThat(pollRecords(sessions)).isTrue();
+      sessions.forEach(Session::close);
+    }
   }
 
   /** Returns false if the member becomes idle before it holds {@link #FATAL_RECORD}. */
@@ -212,7 +286,7 @@ class ShareIsolationTest {
     for (long deadlineMs = fixture.scheduler.getNowMs() + TIMEOUT_MS;
         fixture.scheduler.getNowMs() < deadlineMs; ) {
       sessions.forEach(Session::fetchIfIdle);
-      cluster.runUntil(
+      fixture.cluster.runUntil(
           () -> sessions.stream().anyMatch(session -> session.fetch.isDone()), TIMEOUT_MS);
       if (sessions.stream().anyMatch(session -> !session.held.isEmpty())) {
         return true;
@@ -246,7 +320,7 @@ class ShareIsolationTest {
             GROUP, List.of(new AlterShareGroupOffsetsRequest.Topic(TOPIC, offsets)));
     fixture.waitUntil(() ->
         fixture
-            .callNode(ShareClients.pickGroupCoordinator(cluster, GROUP), reset)
+            .callNode(ShareClients.pickGroupCoordinator(fixture.cluster, GROUP), reset)
             .responses()
             .stream()
             .anyMatch(result ->
@@ -267,7 +341,7 @@ class ShareIsolationTest {
             (short) -1,
             TIMEOUT_MS,
             List.of(new ProduceRequest.Topic("", topicId, List.of(partition))));
-    QuorumNode leader = cluster.getQuorum().getNode(leaderIds[partitionIndex]);
+    QuorumNode leader = fixture.cluster.getQuorum().getNode(leaderIds[partitionIndex]);
     assertThat(
             fixture
                 .callNode(leader, request)

@@ -58,6 +58,10 @@ final class TieredFixture implements AutoCloseable {
 
   /** The partition starts on the brokers 2, 3 and 4. */
   TieredFixture(Map<String, String> overrides) {
+    this(overrides, 4);
+  }
+
+  TieredFixture(Map<String, String> overrides, int brokerCount) {
     var settings = new HashMap<>(TieredWorkload.drawSettings(scheduler));
     settings.put(StorageSettings.SYNC_THREADS.name(), "1");
     settings.put(TieredSettings.TASK_INTERVAL_MS.name(), "200");
@@ -66,7 +70,8 @@ final class TieredFixture implements AutoCloseable {
         new SimulatedCluster(
             scheduler,
             failures,
-            ClusterSpec.create(1).withObservers(Collections.nCopies(4, Implementation.TOWLINE)),
+            ClusterSpec.create(1)
+                .withObservers(Collections.nCopies(brokerCount, Implementation.TOWLINE)),
             MetadataVersion.LATEST,
             settings);
     cluster.addSecondDirectories();
