@@ -13,18 +13,36 @@ A consumer's crash counts against every record that it holds. Leaders on differe
 | A random delay before a last attempt | Not built. The fetch waits at the second leader while the first one responds, so the member still gets both |
 | Only the broker that the member id hashes to makes last attempts | Not built. A sole member that keeps running would never get those of other brokers |
 | The group coordinator assigns only that partition to a member | Not built. It takes a heartbeat interval for each record, and a signal that stock's requests lack |
-| The leader locks the member on all other brokers | Not built. It is the only exact option, but needs a new request between brokers, with deadlock resolution and leases |
-| Brokers take turns by the wall clock, and use only a fetch that arrives in their turn | Chosen |
+| Brokers take turns of 300 ms by the wall clock | Built in 24d99d6c, and replaced. [The wait grew with the cluster](../../bugs/transactions/T-520-suspect-records-wait-for-every-broker.md), and a prefetch or a clock's error broke the isolation |
+| After a failed last attempt, ask the other leaders whether the member held locks there, and count it only if not | Not built. On a busy topic the member usually holds some, so a fatal record's attempts have no bound unless they are blocked as in the next two rows |
+| The leader blocks the member on all other brokers | Not built. It is exact, but a leader does not know the member's other leaders. Each attempt would take a request to every broker, and wait for the slowest |
+| Every session registers with the member's arbiter, which blocks the registered leaders | Not built. It is exact while the arbiter keeps its state, but the first delivery of every session would depend on another broker, also in groups in which nothing fails |
+| An arbiter leases the member to one leader at a time, for suspect records only | Chosen |
 
-The Java consumer stops fetching from all leaders once one has returned records. So the arrival of a fetch shows that the member has nothing to process, apart from a race between `poll` and a response.
-On one broker the rule is exact, since the broker knows the member's locks.
+## The lease
 
-A slot has 300 ms, of which the last 100 ms are unused. Outside it, a fetch gets the other partitions' records, or an empty response after 50 to 150 ms.
-A response at the slot's start would make a client with a long round trip miss every slot. A session's first 300 ms get no slot, because a restarted consumer first gets whatever ended it.
+The arbiter is the unfenced Towline broker with the highest hash of group, member and broker id. The group's coordinator would do too, but it can be a stock broker, and would get all of the group's requests.
+A leader requests the lease once for each fetch, while the member holds no lock there. It releases the lease at the acknowledgement, or when the fetch ends without such a record.
 
-Only abandoned records wait: those whose lock has expired or ended with its session, and those of a loaded state. Otherwise an application that releases 1% of its records until their limit would stall at each.
+- The arbiter keeps no queue. A refused fetch returns empty after 100 ms, and the consumer's next fetch asks again. A leader thus waits for nothing while it has the lease, so there is no deadlock.
+- The end of a session releases nothing. Otherwise the next leader would deliver to the fetch that the crashed member has left there.
+- A lease expires 10 s after its last renewal. That timeout only follows a failure, and compares no clocks of different brokers.
+- While the arbiter does not answer, the member gets no suspect record, but gets those partitions that have none. The arbiter's fence moves its members to other brokers.
+- An arbiter of release 0.4.0 answers with an error of the share session, which counts as a grant. During a rolling upgrade, the isolation thus holds only within each broker.
+
+Only abandoned records need the lease: those whose lock has expired or ended with its session, and those of a loaded state. Otherwise an application that releases 1% of its records until their limit would stall at each.
+
+The lease does not exclude other brokers' ordinary deliveries. With one fatal record that is enough: it gains a count at each crash, so it is a suspect by the time that those crashes have brought another record to its last attempt.
+A record that has failed for other reasons can still meet a new fatal record, which stays open in T-466.
 
 ## Numbers
 
 With four fatal records on one of two brokers, release 0.4.0 archived 1 to 6 good records in each of three runs. With one fatal record and three brokers, it archived others in 3 of 12 topics.
-With turns, no run of either case archived another record, and the consumer of the first case crashed 8 times. The lengths of the slot and its unused end were not varied.
+With turns, and with the lease, none of three runs of either case archived another record.
+
+In the simulator, a consumer crashed three times with 500 records, and the next one got them in 10 deliveries:
+
+| Design | Fetches with 4 brokers | With 24 brokers |
+|---|---|---|
+| Turns | 52 | 396 |
+| Lease | 10 | 10 |

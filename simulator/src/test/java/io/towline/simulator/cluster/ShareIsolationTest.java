@@ -224,6 +224,26 @@ class ShareIsolationTest {
     assertThat(pollRecords(List.of(remaining))).isTrue();
   }
 
+  @Test
+  void deliversSuspectRecordsAfterTheLossOfAnArbiter() {
+    int recordCount = 16;
+    createTopic(2);
+    for (int index = 0; index < recordCount; index++) {
+      produceRecords(0, 1);
+    }
+    abandonRecords(Math.ceilDiv(DELIVERY_LIMIT, 2));
+    fixture.cluster.getQuorum().getNode(5).losePower();
+
+    // Each record goes to a new member, and about a quarter of them hash to the lost broker.
+    for (int index = 0; index < recordCount; index++) {
+      List<Session> sessions = openSessions();
+      fixture.waitUntil(() -> pollRecords(sessions));
+      sessions.forEach(Session::acceptRecords);
+    }
+
+    assertThat(accepted).hasSize(recordCount);
+  }
+
   // Expected to fail: journal/bugs/transactions/T-466-fatal-record-archives-others.md
   @Test
   void keepsARecordWhoseLastAttemptCrossesANewFatalRecordOfAnotherBroker() {

@@ -3,10 +3,15 @@ package io.towline.systemtests.share;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.extension.IsolationLeaseSignal;
 import io.towline.testkit.ChildProcess;
 import io.towline.testkit.Cluster;
 import io.towline.testkit.Distribution;
 import io.towline.testkit.Security;
+import io.towline.testkit.Waits;
+import io.towline.testkit.WireConnection;
+import io.towline.testkit.WireCredentials;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -76,6 +81,11 @@ class ShareConsumerTest {
       allowReads(cluster, ResourceType.GROUP, AclOperation.READ);
       assertRefused(jobs, TopicAuthorizationException.class);
       allowReads(cluster, ResourceType.TOPIC, AclOperation.READ);
+      assertThat(requestLease(cluster, Security.APPLICATION_USER, 1))
+          .isEqualTo(ErrorCode.CLUSTER_AUTHORIZATION_FAILED);
+      assertThat(requestLease(cluster, Security.NODE_USER, 2)).isEqualTo(ErrorCode.NONE);
+      assertThat(requestLease(cluster, Security.NODE_USER, 1))
+          .isEqualTo(IsolationLeaseSignal.REFUSAL);
 
       assertThat(consumeAll(jobs, Map.of(0, "8+0")))
           .containsExactlyInAnyOrder(
@@ -186,6 +196,18 @@ class ShareConsumerTest {
                 return errorType.isInstance(e);
               }
             });
+  }
+
+  private static ErrorCode requestLease(Cluster cluster, String user, int leaderId)
+      throws IOException {
+    var signal = new IsolationLeaseSignal("jobs", "member", /* isRelease= */ false, leaderId, 1);
+    try (var connection =
+        new WireConnection(
+            cluster.getBrokers().getFirst().getSocketAddress(),
+            Waits.TIMEOUT,
+            WireCredentials.load(cluster.buildSecurityProperties(user)))) {
+      return ErrorCode.forCode(connection.send(signal.encode(), 2).errorCode());
+    }
   }
 
   private static void allowReads(Cluster cluster, ResourceType type, AclOperation operation)
