@@ -60,6 +60,7 @@ time at which it was written. [docs/](../docs) describes today's product.
 - [A barrier before a topic's name is reused](decisions/controller/name-reuse-barrier.md)
 - [What proves that a process has stopped, or that metadata is current](decisions/controller/proofs-and-hints.md)
 - [Telling overload from a faulty machine](decisions/controller/overload-and-suspicion.md)
+- [Values that a stock release lacks](decisions/controller/values-that-stock-lacks.md)
 - [A registered peer version](decisions/controller/peer-version.md)
 - [Elections as a pure function](decisions/controller/pure-elections.md)
 - [Ordering a broker's registrations](decisions/controller/registration-order.md)
