@@ -145,7 +145,7 @@ public final class RaftCore extends AbstractReplica {
       leadership.storeSoleVoterCommit(leader);
     }
     if (replica.getRole() instanceof Leader leader) {
-      effects.publishMajorityContact(leader.getMajorityContactMs(Long.MAX_VALUE, -1));
+      effects.publishMajorityContact(leader.getMajorityContactMonotonicMs());
     }
     QuorumView view = replica.getView();
     // The view goes first, so that a listener that acts on a commit finds it there.

@@ -127,6 +127,19 @@ class RaftDriverTest {
     assertThat(returned).allMatch(node -> node.getSnapshotChunkCount() > 0);
   }
 
+  /** The core's timers count from the start of the process, unlike the caller's clock. */
+  @Test
+  void measuresTheMajoritysSilenceFromItsLastFetch() throws IOException {
+    quorum.startControllers();
+    quorum.commitValues("first");
+    long startMs = MonotonicClock.getMs();
+    quorum.commitValues("second");
+
+    long silenceMs = quorum.waitForLeader().driver.getMajoritySilenceMs();
+
+    assertThat(silenceMs).isBetween(0L, MonotonicClock.getMs() - startMs);
+  }
+
   @Test
   void retentionKeepsTheSnapshotThatAVoterIsDownloading() throws IOException {
     quorum.overrides.put("metadata.max.retention.bytes", "-1");

@@ -287,7 +287,11 @@ public final class FetchServer {
     VoterProgress voter = findVerifiedVoter(key);
     if (voter != null) {
       long nowMs = context.clock().getNowMs();
-      voter.recordContact(key, nowMs, nowMs + context.config().timeouts().fetchMs() / 2);
+      voter.recordContact(
+          key,
+          nowMs,
+          context.clock().getMonotonicMs(),
+          nowMs + context.config().timeouts().fetchMs() / 2);
     }
     return voter;
   }

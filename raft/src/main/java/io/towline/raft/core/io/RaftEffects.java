@@ -25,8 +25,8 @@ public interface RaftEffects {
   void publishView(QuorumView view);
 
   /**
-   * Reports, in each poll of a leader, the time since which a majority has fetched from it. That is
-   * {@link Long#MAX_VALUE} for a sole voter.
+   * Reports, in each poll of a leader, the monotonic time since which a majority has fetched from
+   * it. That is {@link Long#MAX_VALUE} for a sole voter.
    */
   default void publishMajorityContact(long contactMs) {}
 

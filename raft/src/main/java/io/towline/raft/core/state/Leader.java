@@ -112,6 +112,11 @@ public final class Leader implements Role {
     return getMajorityValue(nowMs, VoterProgress::getLastContactMs, uncountedId);
   }
 
+  /** Returns the host's monotonic time since which a majority has fetched. */
+  public long getMajorityContactMonotonicMs() {
+    return getMajorityValue(Long.MAX_VALUE, VoterProgress::getLastContactMonotonicMs);
+  }
+
   /** Begins to confirm that this node still leads, and returns the number of that round. */
   public long beginConfirmationRound() {
     return ++confirmationRound;

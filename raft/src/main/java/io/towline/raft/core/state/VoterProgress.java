@@ -10,6 +10,10 @@ public final class VoterProgress {
   private ReplicaProgress progress;
   private long matchOffset = -1;
   private long lastContactMs;
+
+  /** Unlike {@link #lastContactMs}, on the host's clock, which also runs during a pause. */
+  private long lastContactMonotonicMs = Long.MIN_VALUE / 2;
+
   private long nextAnnouncementMs;
   private long nextFetchDueMs = Long.MAX_VALUE;
   private long lastLateFetchMs = -Long.MAX_VALUE;
@@ -42,6 +46,10 @@ public final class VoterProgress {
 
   public long getLastContactMs() {
     return lastContactMs;
+  }
+
+  long getLastContactMonotonicMs() {
+    return lastContactMonotonicMs;
   }
 
   public boolean hasFetched() {
@@ -82,7 +90,9 @@ public final class VoterProgress {
     }
   }
 
-  public void recordContact(ReplicaKey senderKey, long nowMs, long nextAnnouncementMs) {
+  public void recordContact(
+      ReplicaKey senderKey, long nowMs, long monotonicMs, long nextAnnouncementMs) {
+    lastContactMonotonicMs = monotonicMs;
     this.senderKey = senderKey;
     lastContactMs = nowMs;
     this.nextAnnouncementMs = nextAnnouncementMs;
