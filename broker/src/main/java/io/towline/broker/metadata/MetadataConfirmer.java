@@ -3,6 +3,7 @@ package io.towline.broker.metadata;
 import io.towline.broker.lifecycle.WatchedImage;
 import io.towline.config.concurrent.Scheduler;
 import io.towline.metadata.Broker;
+import io.towline.node.CommitBarrier;
 import io.towline.node.ControllerChannel;
 import io.towline.node.PeerCapabilities;
 import io.towline.protocol.extension.PeerVersion;

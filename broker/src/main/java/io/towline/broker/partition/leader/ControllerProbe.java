@@ -1,12 +1,12 @@
 package io.towline.broker.partition.leader;
 
-import io.towline.broker.metadata.CommitBarrier;
 import io.towline.broker.partition.LocalBroker;
 import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.leader.LeadershipClaim.CheckResult;
 import io.towline.metadata.BrokerIds;
 import io.towline.metadata.Partition;
 import io.towline.network.Futures;
+import io.towline.node.CommitBarrier;
 import io.towline.node.ControllerChannel;
 import io.towline.node.PeerCapabilities;
 import io.towline.protocol.ControllerResponse;

@@ -1,6 +1,5 @@
-package io.towline.broker.metadata;
+package io.towline.node;
 
-import io.towline.node.ControllerChannel;
 import io.towline.protocol.ControllerResponse;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.cluster.AllocateProducerIdsRequest;
