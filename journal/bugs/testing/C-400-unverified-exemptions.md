@@ -11,7 +11,7 @@
 | Every exemption | A count without a cause | It names a `StockBug` |
 | `AdminOperations.applyChange` | Any duplicate error, which hid a change that ran twice | Only after a timeout or a closed connection, or beside a stock node |
 | The upgrade tests | A skip without the previous release, also in CI | `Prerequisites` fails them with `CI=true`, and `.ci/run` completes a shallow clone |
-| The tests of ten known bugs | A skip if the bug did not show | They fail. The eight scripts showed their bugs in 24 of 24 runs on an overloaded machine |
+| The tests of ten known bugs | A skip if the bug did not show | They fail. The eight scripts showed their bugs in 24 of 24 runs on an overloaded machine. Q-13 had always been skipped, because the build moved the witnesses that its script deletes |
 | `GroupFeatureUpgradeTest` | It had lost the refusal of a new, empty broker | Restored |
 
 - **Kept:** a stock leader's first end offset of an epoch may be low by any distance. The reply names its broker, and a follower's high watermark has no lower bound after a restart.

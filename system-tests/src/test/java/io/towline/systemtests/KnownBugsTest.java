@@ -75,6 +75,8 @@ class KnownBugsTest {
                 "CLIENT_PYTHON", ClientProgram.PYTHON.toString(),
                 "NODE_PATH", ClientProgram.INSTALL_DIRECTORY.resolve("node_modules").toString(),
                 "BASE_PORT", Integer.toString(NEXT_BASE_PORT.getAndAdd(PORTS_PER_CASE))));
+    // The scripts model a reboot by deleting the witnesses from their default directory.
+    command.environment().remove("TOWLINE_TEST_MEMORY_DIR");
     return command;
   }
 }
