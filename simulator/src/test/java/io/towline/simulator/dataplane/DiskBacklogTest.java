@@ -1,6 +1,7 @@
 package io.towline.simulator.dataplane;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.broker.client.ClientProfile;
 import io.towline.protocol.ErrorCode;
@@ -51,6 +52,20 @@ class DiskBacklogTest {
     leader.isDiskStalled = false;
     assertThat(cluster.awaitResponse(delayed).responses().getFirst().partitionResponses())
         .allMatch(partition -> partition.errorCode() == ErrorCode.NONE.code());
+  }
+
+  // Expected to fail: journal/bugs/transactions/T-404-kafkajs-retries-refused-decompression.md
+  @Test
+  void storesASendOfKafkajsOnceTheDiskHasRecovered() {
+    leader.client = ClientProfile.KAFKAJS;
+    var result = produceToBoth("value", 12);
+    leader.isDiskStalled = false;
+    ProduceResponse response = cluster.awaitResponse(result);
+
+    assertThatThrownBy(() ->
+            assertThat(response.responses().getFirst().partitionResponses())
+                .allMatch(partition -> partition.errorCode() == ErrorCode.NONE.code()))
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test
