@@ -8,6 +8,8 @@ import io.towline.config.resource.ResourceBudget;
 import io.towline.network.sasl.CredentialStore;
 import io.towline.network.transport.memory.ConnectionSlots;
 import io.towline.protocol.Uuid;
+import io.towline.protocol.message.admin.DescribeConfigsRequest;
+import io.towline.protocol.message.admin.DescribeConfigsResponse;
 import io.towline.protocol.message.client.MetadataRequest;
 import io.towline.protocol.message.client.MetadataRequestBuilder;
 import io.towline.protocol.message.client.MetadataResponseBuilder;
@@ -67,6 +69,31 @@ final class TrafficClassTest {
         while (pool.getUsedBytes() > 0) {
           Thread.sleep(1);
         }
+      }
+    }
+  }
+
+  /** N-541: the entries that all topics share were counted once for each topic. */
+  @Test
+  void sendsSharedConfigEntriesWhoseEncodingFitsInTheLimit() throws Exception {
+    var entry =
+        new DescribeConfigsResponse.Entry(
+            "name", "1", false, (byte) 5, false, List.of(), (byte) 0, null);
+    var result =
+        new DescribeConfigsResponse.Result(
+            (short) 0, "", (byte) 2, "topic", Collections.nCopies(30, entry));
+    try (var node = new TestNode(Map.of())) {
+      var exchanges = node.collectExchanges(DescribeConfigsRequest.class);
+      node.start();
+      node.network.resources().getPool(MemoryOwner.CLIENT_TRAFFIC).setLimitBytes(2_000_000);
+      try (var client = new RawClient(node.port)) {
+        client.write(RawClient.encode(new DescribeConfigsRequest(List.of(), false, false), 4, 0));
+
+        exchanges
+            .take()
+            .sendResponse(new DescribeConfigsResponse(0, Collections.nCopies(1_000, result)));
+
+        assertThat(client.isClosedByServer()).isFalse();
       }
     }
   }

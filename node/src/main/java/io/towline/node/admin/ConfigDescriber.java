@@ -98,8 +98,7 @@ final class ConfigDescriber {
       validateResource(resource, image);
       List<Entry> entries = describer.apply(resource, keys);
       if (!keys.isEmpty()) {
-        entries = new ArrayList<>(entries);
-        entries.removeIf(entry -> !keys.contains(entry.name()));
+        entries = entries.stream().filter(entry -> keys.contains(entry.name())).toList();
       }
       return new Result(ErrorCode.NONE.code(), "", resource.type(), resource.name(), entries);
     } catch (ApiException e) {

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class DirectExchange<Q extends Request<R>, R extends Response> extends ReceivedRequest<Q, R> {
   /** The handlers of these reserve for their responses before they build them. */
   private static final Set<ApiKey> SELF_RESERVING_APIS =
-      EnumSet.of(ApiKey.PRODUCE, ApiKey.METADATA, ApiKey.ENVELOPE);
+      EnumSet.of(ApiKey.PRODUCE, ApiKey.METADATA, ApiKey.DESCRIBE_CONFIGS, ApiKey.ENVELOPE);
 
   private final ServerConnection connection;
   private final ConnectionMemory.Reservation memory;
