@@ -28,7 +28,9 @@ import org.slf4j.LoggerFactory;
  */
 final class ReadAheadBuffer {
   private static final Logger LOG = LoggerFactory.getLogger(ReadAheadBuffer.class);
-  private static final int READ_BYTES = 512 << 10;
+  private static final int MAX_READ_BYTES = 512 << 10;
+  private static final int MIN_READ_BYTES = 16 << 10;
+  private static final int EVICTION_DIVISOR = 8;
   private static final long RETRY_DELAY_MS = 500;
 
   /** The heap use of an {@link Entry} without the bytes of its batch. */
@@ -70,13 +72,15 @@ final class ReadAheadBuffer {
     final long offset;
     final ReadBounds bounds;
     final boolean readsCommitted;
+    final int maxBytes;
     final int reservedBytes;
     int allocatedBytes;
 
-    Read(long offset, ReadBounds bounds, boolean readsCommitted, int reservedBytes) {
+    Read(long offset, ReadBounds bounds, boolean readsCommitted, int maxBytes, int reservedBytes) {
       this.offset = offset;
       this.bounds = bounds;
       this.readsCommitted = readsCommitted;
+      this.maxBytes = maxBytes;
       this.reservedBytes = reservedBytes;
     }
 
@@ -102,8 +106,14 @@ final class ReadAheadBuffer {
   private final ReadAheadPool.Reservation reservation;
   private Chunk chunk = EMPTY;
 
-  /** What the next read reserves, which is more after a batch above {@link #READ_BYTES}. */
-  private int readBytes = READ_BYTES;
+  /**
+   * The size of the next read. It shrinks at an eviction, and doubles once a whole read is
+   * delivered, so that the reads of all partitions with a backlog fit in the pool.
+   */
+  private int readBytes = MAX_READ_BYTES;
+
+  /** The size of the latest read's first batch if that exceeded the read's size, or 0. */
+  private int oversizedBytes;
 
   /** When the first read after the last successful one began, or 0. */
   private long readSequence;
@@ -116,7 +126,7 @@ final class ReadAheadBuffer {
     this.context = context;
     this.replica = replica;
     this.readListener = readListener;
-    reservation = context.readAheadPool.createReservation(this::dropChunk);
+    reservation = context.readAheadPool.createReservation(this::evictChunk);
   }
 
   ReadAheadPool.Reservation getReservation() {
@@ -134,7 +144,8 @@ final class ReadAheadBuffer {
       return State.LOADED;
     }
     dropChunk();
-    var read = new Read(offset, bounds, readsCommitted, readBytes);
+    var read =
+        new Read(offset, bounds, readsCommitted, readBytes, Math.max(readBytes, oversizedBytes));
     boolean isRemote = offset < replica.getLog().getStartOffset();
     Chunk cached = isRemote ? null : readChunk(read, /* mayBlock= */ false);
     if (cached != null) {
@@ -145,7 +156,7 @@ final class ReadAheadBuffer {
       readSequence = 0;
       return State.LOADED;
     }
-    if (!reservation.tryStartRead(readBytes)) {
+    if (!reservation.tryStartRead(read.reservedBytes)) {
       return State.REFUSED;
     }
     isReading = true;
@@ -186,7 +197,8 @@ final class ReadAheadBuffer {
 
   /** Frees the batches if all are below {@code offset}. */
   void releaseBefore(long offset) {
-    if (offset >= getEndOffset()) {
+    if (!chunk.entries.isEmpty() && offset >= getEndOffset()) {
+      readBytes = Math.min(MAX_READ_BYTES, 2 * readBytes);
       dropChunk();
     }
   }
@@ -203,12 +215,17 @@ final class ReadAheadBuffer {
     }
     return remoteLogs
         .loadRange(
-            replica.getLog(), read.offset, read.bounds.maxOffset(), READ_BYTES, read.readsCommitted)
+            replica.getLog(),
+            read.offset,
+            read.bounds.maxOffset(),
+            read.maxBytes,
+            read.readsCommitted)
         .thenApplyAsync(
             range -> {
               try {
                 var records =
-                    new Records.Memory(range.copyBatches(READ_BYTES, true, read::allocateBuffer));
+                    new Records.Memory(
+                        range.copyBatches(read.maxBytes, true, read::allocateBuffer));
                 remoteLogs.getFetchThrottle().recordBytes(records.sizeBytes());
                 return read.createChunk(records, read.readsCommitted ? range.getAborted() : null);
               } catch (IOException e) {
@@ -237,10 +254,10 @@ final class ReadAheadBuffer {
     reservation.completeRead(chunk.sizeBytes);
     Throwable cause = failure == null ? null : Futures.unwrapFailure(failure);
     if (cause instanceof OversizedBatchException oversized) {
-      readBytes = oversized.sizeBytes;
+      oversizedBytes = oversized.sizeBytes;
       endRead();
     } else if (hasBatches) {
-      readBytes = Math.max(READ_BYTES, read.allocatedBytes);
+      oversizedBytes = read.allocatedBytes > read.maxBytes ? read.allocatedBytes : 0;
       readSequence = 0;
       endRead();
     } else {
@@ -256,6 +273,11 @@ final class ReadAheadBuffer {
     if (!isClosed) {
       readListener.run();
     }
+  }
+
+  private void evictChunk() {
+    readBytes = Math.max(MIN_READ_BYTES, readBytes / EVICTION_DIVISOR);
+    dropChunk();
   }
 
   private void dropChunk() {
@@ -278,14 +300,14 @@ final class ReadAheadBuffer {
     try {
       AbortedTransactions aborted =
           read.readsCommitted ? log.getStateProvider().getTransactionOutcomes().aborted() : null;
-      Records records = log.readCached(read.offset, maxOffset, READ_BYTES, true);
+      Records records = log.readCached(read.offset, maxOffset, read.maxBytes, true);
       if (records == null && mayBlock) {
         try (var verified =
             VerifiedRead.open(
                 log,
                 read.offset,
                 maxOffset,
-                READ_BYTES,
+                read.maxBytes,
                 /* minOneBatch= */ true,
                 /* usesPageCache= */ true,
                 read::allocateBuffer)) {

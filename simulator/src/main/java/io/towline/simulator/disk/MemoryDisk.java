@@ -68,6 +68,9 @@ public final class MemoryDisk implements Disk {
   private long writtenBytes;
 
   @GuardedBy("this")
+  private long readBytes;
+
+  @GuardedBy("this")
   private Runnable accessListener = () -> {};
 
   /** Sets what runs on the caller's thread at each use of a path or an open file. */
@@ -148,6 +151,10 @@ public final class MemoryDisk implements Disk {
 
   public synchronized long getWrittenBytes() {
     return writtenBytes;
+  }
+
+  public synchronized long getReadBytes() {
+    return readBytes;
   }
 
   @Override
@@ -366,6 +373,7 @@ public final class MemoryDisk implements Disk {
         if (position + target.remaining() > getSize()) {
           throw new EOFException("%s ends at position=%d".formatted(path, getSize()));
         }
+        readBytes += target.remaining();
         file.read(target, (int) position);
       }
     }

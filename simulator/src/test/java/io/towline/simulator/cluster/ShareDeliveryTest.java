@@ -16,6 +16,7 @@ import io.towline.protocol.message.share.ShareFetchRequestBuilder;
 import io.towline.protocol.message.share.ShareFetchResponse;
 import io.towline.protocol.message.topic.CreateTopicsRequest;
 import io.towline.protocol.record.RecordBatch;
+import io.towline.simulator.quorum.QuorumNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -123,6 +124,41 @@ class ShareDeliveryTest {
           .containsExactlyInAnyOrderElementsOf(
               LongStream.range(0, (long) batchCount * PARTITION_COUNT).boxed().toList());
       assertThat(readAhead.getUsedBytes()).isZero();
+    }
+  }
+
+  /** T-543: each small fetch read 512 KiB, which were evicted before the partition's next turn. */
+  @Test
+  void shrinksTheReadsOfABacklogThatExceedsTheReadAheadMemory() {
+    int batchBytes = 15_000;
+    int recordCount = 40 * PARTITION_COUNT;
+    try (var fixture = new TieredFixture(Map.of())) {
+      Uuid topicId = createWideTopic(fixture);
+      for (int value = 0; value < recordCount; value++) {
+        fixture.produceRecord(
+            new PartitionId(topicId, value % PARTITION_COUNT), value, 0, batchBytes);
+      }
+      QuorumNode leader = fixture.cluster.getQuorum().getNode(fixture.getPartition().leader());
+      fixture.restartBrokers();
+      requireNonNull(fixture.cluster.findBroker(leader.getId()))
+          .getResources()
+          .getPool(MemoryOwner.SHARE_READ_AHEAD)
+          .setLimitBytes(2_000_000);
+      long initialBytes = leader.getMachine().getDisk().getReadBytes();
+
+      var values = new ArrayList<Long>();
+      for (int epoch = 0; values.size() < recordCount && epoch < 2 * recordCount; epoch++) {
+        ShareFetchRequest request =
+            new ShareFetchRequestBuilder(
+                    createFetch("member", topicId, epoch == 0 ? PARTITION_COUNT : 0, 1))
+                .setShareSessionEpoch(epoch)
+                .build();
+        values.addAll(listValues(fixture.callNode(leader, request)));
+      }
+
+      assertThat(values).hasSize(recordCount).doesNotHaveDuplicates();
+      assertThat(leader.getMachine().getDisk().getReadBytes() - initialBytes)
+          .isBetween((long) recordCount * batchBytes / 2, 5L * recordCount * batchBytes);
     }
   }
 
