@@ -23,7 +23,7 @@ final class DeadLetterBatch {
   private final ShareKey key;
   private final PartitionReplica replica;
   private final boolean copiesRecords;
-  private final int targetBytes;
+  private final long reservedBytes;
   private final int maxBytes;
   private final long timestamp;
   private final RecordBatchBuilder builder = new RecordBatchBuilder();
@@ -32,42 +32,50 @@ final class DeadLetterBatch {
   private @Nullable RecordCursor cursor;
 
   private long previousOffset = Long.MAX_VALUE;
+  private long largestLetterBytes;
 
-  /**
-   * Only a single letter exceeds {@code targetBytes}, and one above {@code maxBytes} has no copy.
-   */
+  /** The batch stays within {@code reservedBytes}. A letter above {@code maxBytes} has no copy. */
   DeadLetterBatch(
       ShareKey key,
       PartitionReplica replica,
       boolean copiesRecords,
-      int targetBytes,
+      long reservedBytes,
       int maxBytes,
       long timestamp) {
     this.key = key;
     this.replica = replica;
     this.copiesRecords = copiesRecords;
-    this.targetBytes = targetBytes;
+    this.reservedBytes = reservedBytes;
     this.maxBytes = maxBytes;
     this.timestamp = timestamp;
   }
 
-  /** Adds the first offsets of {@code letters}, and returns their count, which is positive. */
+  /**
+   * Adds the first offsets of {@code letters}, and returns their count, which is 0 if the first
+   * does not fit.
+   */
   int addLetters(List<DeadLetter> letters) throws IOException {
     for (DeadLetter letter : letters) {
       for (long offset = letter.firstOffset(); offset <= letter.lastOffset(); offset++) {
         Map<String, String> headers = createHeaders(letter, offset);
         RecordCursor original = copiesRecords ? findOriginal(offset) : null;
-        long sizeBytes =
-            (long) builder.sizeBytes()
-                + RecordBatchBuilder.MAX_RECORD_OVERHEAD_BYTES
-                + RecordBatchBuilder.measureHeaders(headers)
-                + (original == null
-                    ? 0
-                    : Math.max(0, original.keySize()) + Math.max(0, original.valueSize()));
-        if (sizeBytes > targetBytes && builder.recordCount() > 0) {
+        long letterBytes =
+            (long) RecordBatchBuilder.MAX_RECORD_OVERHEAD_BYTES
+                + RecordBatchBuilder.measureHeaders(headers);
+        long copyBytes =
+            original == null
+                ? 0
+                : (long) Math.max(0, original.keySize()) + Math.max(0, original.valueSize());
+        if (RecordBatch.HEADER_BYTES + letterBytes + copyBytes > maxBytes) {
+          original = null;
+        } else {
+          letterBytes += copyBytes;
+        }
+        largestLetterBytes = Math.max(largestLetterBytes, RecordBatch.HEADER_BYTES + letterBytes);
+        if (Math.max(RecordBatch.HEADER_BYTES, builder.sizeBytes()) + letterBytes > reservedBytes) {
           return builder.recordCount();
         }
-        if (original == null || sizeBytes > maxBytes) {
+        if (original == null) {
           builder.append(timestamp, null, null, headers);
         } else {
           builder.append(timestamp, original.key(), original.value(), headers);
@@ -75,6 +83,11 @@ final class DeadLetterBatch {
       }
     }
     return builder.recordCount();
+  }
+
+  /** Returns the size of a batch that has only the largest letter that was added or did not fit. */
+  long getLargestLetterBytes() {
+    return largestLetterBytes;
   }
 
   ByteBuffer build() {

@@ -2,7 +2,6 @@ package io.towline.broker.share;
 
 import io.towline.broker.partition.PartitionReplica;
 import io.towline.coordinator.record.ShareKey;
-import io.towline.coordinator.shard.GroupMemory;
 import io.towline.metadata.Topic;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
@@ -26,11 +25,7 @@ final class DeadLetterQueue {
   private static final long RETRY_DELAY_MS = 500;
   private static final int MAX_BATCH_BYTES = 256 << 10;
 
-  /** A letter without a copy and without the names of its group and topic. */
-  private static final int LETTER_BYTES = 256;
-
-  /** The batches of all share partitions wait for each other above this part of their pool. */
-  private static final int POOL_SHARE_DIVISOR = 8;
+  private static final int INITIAL_LETTER_BYTES = 1_024;
 
   private final ShareContext context;
   private final DeadLetterWriter writer;
@@ -39,6 +34,13 @@ final class DeadLetterQueue {
   private final Supplier<SharePolicy> policies;
   private final Consumer<DeadLetter> completionHandler;
   private final Deque<DeadLetter> letters = new ArrayDeque<>();
+
+  /** What the next batch reserves for each letter. It follows the sizes in the previous batch. */
+  private long letterBytes = INITIAL_LETTER_BYTES;
+
+  /** The size of the first letter if it did not fit in the previous reservation, or 0. */
+  private long requiredBytes;
+
   private boolean isWriting;
   private boolean isClosed;
 
@@ -87,69 +89,65 @@ final class DeadLetterQueue {
     }
     List<DeadLetter> waiting = List.copyOf(letters);
     int maxBytes = writer.getMaxBatchBytes(topic);
+    long letterCount =
+        waiting.stream().mapToLong(letter -> letter.lastOffset() - letter.firstOffset() + 1).sum();
     long sizeBytes =
-        policy.copiesDeadLetters() ? maxBytes : Math.min(MAX_BATCH_BYTES, estimateBytes(waiting));
-    context.deadLetterBatches.submit(
+        Math.max(
+            requiredBytes,
+            Math.min(Math.min(MAX_BATCH_BYTES, maxBytes), letterCount * letterBytes));
+    requiredBytes = 0;
+    writer.reserveBatch(
+        topic,
+        key.partition(),
         sizeBytes,
-        context.pool.getLimitBytes() / POOL_SHARE_DIVISOR,
-        admissionEnd ->
-            context.scheduler.execute(() -> {
-              context.pool.forceReserve(sizeBytes);
-              writeBatch(
-                  topic,
-                  waiting,
+        release -> {
+          if (isClosed) {
+            release.run();
+            return;
+          }
+          var builder =
+              new DeadLetterBatch(
+                  key,
+                  replica,
                   policy.copiesDeadLetters(),
+                  sizeBytes,
                   maxBytes,
-                  () -> {
-                    context.pool.release(sizeBytes);
-                    admissionEnd.run();
-                  });
-            }));
-  }
-
-  private long estimateBytes(List<DeadLetter> waiting) {
-    return waiting.stream()
-            .mapToLong(letter -> letter.lastOffset() - letter.firstOffset() + 1)
-            .sum()
-        * (LETTER_BYTES + GroupMemory.estimateBytes(key.groupId(), replica.getTopic()));
+                  context.scheduler.getWallClockMs());
+          context.diskExecutor.execute(() -> writeBatch(topic, waiting, builder, release));
+        });
   }
 
   /** {@code release} runs once, when the batch is no longer in memory. */
   private void writeBatch(
-      Topic topic,
-      List<DeadLetter> waiting,
-      boolean copiesRecords,
-      int maxBytes,
-      Runnable release) {
-    if (isClosed) {
-      release.run();
-      return;
-    }
-    var builder =
-        new DeadLetterBatch(
-            key,
-            replica,
-            copiesRecords,
-            Math.min(MAX_BATCH_BYTES, maxBytes),
-            maxBytes,
-            context.scheduler.getWallClockMs());
-    context.diskExecutor.execute(() -> {
-      try {
-        int count = builder.addLetters(waiting);
-        writer.appendBatch(
-            topic,
-            key.partition(),
-            builder.build(),
-            error -> {
-              release.run();
-              context.scheduler.execute(() -> handleAppend(count, error));
-            });
-      } catch (IOException | ApiException e) {
+      Topic topic, List<DeadLetter> waiting, DeadLetterBatch builder, Runnable release) {
+    try {
+      int count = builder.addLetters(waiting);
+      long largestBytes = builder.getLargestLetterBytes();
+      if (count == 0) {
         release.run();
-        LOG.warn("Cannot read the dead letters of {}: {}", replica, e.toString());
-        context.scheduler.schedule(this::writeNext, RETRY_DELAY_MS);
+        context.scheduler.execute(() -> {
+          letterBytes = largestBytes;
+          requiredBytes = largestBytes;
+          writeNext();
+        });
+        return;
       }
-    });
+      writer.appendBatch(
+          topic,
+          key.partition(),
+          builder.build(),
+          error -> {
+            release.run();
+            context.scheduler.execute(() -> {
+              letterBytes = largestBytes;
+              handleAppend(count, error);
+            });
+          });
+    } catch (IOException | ApiException e) {
+      release.run();
+      LOG.warn("Cannot read the dead letters of {}: {}", replica, e.toString());
+      context.scheduler.schedule(this::writeNext, RETRY_DELAY_MS);
+    }
   }
 
   private void handleAppend(int count, ErrorCode error) {

@@ -2,6 +2,7 @@ package io.towline.broker.share;
 
 import static java.util.Objects.requireNonNull;
 
+import io.towline.broker.admin.LargeResponseQueue;
 import io.towline.broker.partition.PartitionId;
 import io.towline.broker.peer.LeaderCalls;
 import io.towline.broker.peer.PeerClient;
@@ -22,7 +23,9 @@ import io.towline.protocol.message.data.ProduceResponse;
 import io.towline.protocol.message.topic.CreateTopicsRequest;
 import io.towline.protocol.message.topic.CreateTopicsRequest.ConfigEntry;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,12 +33,18 @@ import org.jspecify.annotations.Nullable;
 final class DeadLetterWriter {
   private static final int TIMEOUT_MS = 10_000;
 
+  /** The batches for all brokers together take this part of their pool. */
+  private static final int POOL_SHARE_DIVISOR = 8;
+
   private record Append(Topic topic, int index, ByteBuffer batch) {}
 
   private final ShareContext context;
   private final Consumer<CreateTopicsRequest.Topic> topicCreator;
   private final PeerClient<Append, ProduceResponse> client;
   private final LeaderCalls calls;
+
+  /** By the id of the receiving broker, so that a stalled one delays only its own batches. */
+  private final Map<Integer, LargeResponseQueue> batchQueues = new HashMap<>();
 
   DeadLetterWriter(
       ShareContext context, Peers peers, Consumer<CreateTopicsRequest.Topic> topicCreator) {
@@ -97,9 +106,31 @@ final class DeadLetterWriter {
         context.getImage(), topic.name(), TopicConfigs.MAX_MESSAGE_BYTES);
   }
 
+  /**
+   * Calls {@code task} on the scheduler once {@code sizeBytes} are reserved. Its argument releases
+   * them, on any thread.
+   */
+  void reserveBatch(Topic topic, int sourceIndex, long sizeBytes, Consumer<Runnable> task) {
+    int leaderId = topic.requirePartition(getPartitionIndex(topic, sourceIndex)).leader();
+    int brokerCount = Math.max(1, context.getImage().cluster().brokers().size());
+    batchQueues
+        .computeIfAbsent(leaderId, _ -> new LargeResponseQueue())
+        .submit(
+            sizeBytes,
+            context.pool.getLimitBytes() / POOL_SHARE_DIVISOR / brokerCount,
+            admissionEnd ->
+                context.scheduler.execute(() -> {
+                  context.pool.forceReserve(sizeBytes);
+                  task.accept(() -> {
+                    context.pool.release(sizeBytes);
+                    admissionEnd.run();
+                  });
+                }));
+  }
+
   /** Calls back on any thread. */
   void appendBatch(Topic topic, int sourceIndex, ByteBuffer batch, Consumer<ErrorCode> callback) {
-    int index = sourceIndex % topic.partitionCount();
+    int index = getPartitionIndex(topic, sourceIndex);
     int leaderId = topic.requirePartition(index).leader();
     if (leaderId < 0) {
       callback.accept(ErrorCode.LEADER_NOT_AVAILABLE);
@@ -120,6 +151,10 @@ final class DeadLetterWriter {
                     .map(result -> ErrorCode.forCode(result.errorCode()))
                     .findFirst()
                     .orElse(ErrorCode.REQUEST_TIMED_OUT)));
+  }
+
+  private static int getPartitionIndex(Topic topic, int sourceIndex) {
+    return sourceIndex % topic.partitionCount();
   }
 
   private static ProduceRequest createRequest(Append append) {

@@ -1,6 +1,5 @@
 package io.towline.broker.share;
 
-import io.towline.broker.admin.LargeResponseQueue;
 import io.towline.broker.partition.Replicas;
 import io.towline.broker.sharestate.ShareStateAccess;
 import io.towline.config.Config;
@@ -20,7 +19,6 @@ final class ShareContext {
   final ShareStateAccess states;
   final MemoryPool pool;
   final ReadAheadPool readAheadPool;
-  final LargeResponseQueue deadLetterBatches = new LargeResponseQueue();
   final EffectiveConfigs configs;
   final FormerLogs formerLogs;
   private long sequence;
