@@ -77,7 +77,7 @@ class ShareStateTest {
   }
 
   @Test
-  void ignoresARepeatedInitializationButNotAReset() {
+  void keepsTheStateUntilAResetIsRepeatedOnItsConnection() {
     assertThat(write(3, 0, new StateBatch(1, 1, StateBatch.ACKNOWLEDGED, (short) 1))).isCompleted();
 
     assertRefusedOnce(initialize(KEY, 3, 0, "abandoned"));

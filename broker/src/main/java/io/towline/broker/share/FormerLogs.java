@@ -7,9 +7,12 @@ import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Partition;
 import io.towline.storage.EpochCache;
 import io.towline.storage.log.PartitionLog;
+import java.util.Collections;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 
 /**
  * Detects a share partition's position in records that an unclean election or a lost disk has
@@ -18,8 +21,8 @@ import java.util.concurrent.ConcurrentHashMap;
 final class FormerLogs {
   private final int brokerId;
 
-  /** The latest unclean election of each local replica's partition, since this broker's start. */
-  private final Map<PartitionId, Integer> uncleanEpochs = new ConcurrentHashMap<>();
+  /** The unclean elections of each local replica's partition, since this broker's start. */
+  private final Map<PartitionId, NavigableSet<Integer>> uncleanEpochs = new ConcurrentHashMap<>();
 
   /** Belongs to the caller of {@link #handleMetadata}. */
   private MetadataImage previousImage = MetadataImage.EMPTY;
@@ -40,7 +43,9 @@ final class FormerLogs {
               } else if (current.leaderRecoveryState() == Partition.RECOVERING
                   && current.hasLeader()
                   && (previous == null || previous.leader() != current.leader())) {
-                uncleanEpochs.put(id, current.leaderEpoch());
+                uncleanEpochs
+                    .computeIfAbsent(id, _ -> new ConcurrentSkipListSet<>())
+                    .add(current.leaderEpoch());
               }
             });
     previousImage = image;
@@ -49,25 +54,28 @@ final class FormerLogs {
   /**
    * Returns the offset below which a stored state is still valid, if it describes lost records.
    *
-   * <p>The log's epochs alone prove no loss: a leader keeps {@code storedEpoch} while it continues
-   * in later epochs, and a stock share coordinator stores 0 at a reset.
+   * <p>A loss needs evidence: an offset beyond the log's end, or beyond the start of an unclean
+   * epoch after {@code storedEpoch}. The log's epochs alone are none, since a stock leader keeps
+   * {@code storedEpoch} while it continues in later epochs. The valid records end with {@code
+   * storedEpoch}, since this broker may have missed an earlier election.
    *
    * @param endOffset the offset after the last one that the state describes
-   * @param storedEpoch the epoch in which a leader last loaded the state, or -1
+   * @param storedEpoch the leader epoch of the state's latest read or reset, or -1 if unknown
    */
-  OptionalLong findValidEndOffset(
-      PartitionReplica replica, int leaderEpoch, long endOffset, int storedEpoch) {
+  OptionalLong findValidEndOffset(PartitionReplica replica, long endOffset, int storedEpoch) {
     PartitionLog log = replica.getLog();
-    int uncleanEpoch = uncleanEpochs.getOrDefault(replica.getId(), EpochCache.NO_EPOCH);
-    boolean precedesElection = storedEpoch >= 0 && storedEpoch < uncleanEpoch;
-    if (endOffset
-        <= (precedesElection ? findEpochEnd(log, uncleanEpoch - 1) : log.getEndOffset())) {
-      return OptionalLong.empty();
+    Integer uncleanEpoch =
+        uncleanEpochs
+            .getOrDefault(replica.getId(), Collections.emptyNavigableSet())
+            .higher(storedEpoch);
+    long logEndOffset = log.getEndOffset();
+    long electionOffset = uncleanEpoch == null ? logEndOffset : findEpochEnd(log, uncleanEpoch - 1);
+    if (storedEpoch < 0) {
+      return endOffset > logEndOffset ? OptionalLong.of(electionOffset) : OptionalLong.empty();
     }
-    return OptionalLong.of(
-        storedEpoch >= 0 && storedEpoch < leaderEpoch
-            ? findEpochEnd(log, storedEpoch)
-            : log.getLogStartOffset());
+    return endOffset > electionOffset
+        ? OptionalLong.of(findEpochEnd(log, storedEpoch))
+        : OptionalLong.empty();
   }
 
   private static long findEpochEnd(PartitionLog log, int epoch) {

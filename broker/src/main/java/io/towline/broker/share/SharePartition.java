@@ -279,6 +279,11 @@ final class SharePartition implements StateSync.Listener, ReplicaWatcher {
   }
 
   @Override
+  public int getLeaderEpoch() {
+    return leaderEpoch;
+  }
+
+  @Override
   public void handleChange(Change change) {
     if (change != Change.APPENDED && isChangeQueued.compareAndSet(false, true)) {
       context.scheduler.execute(this::checkLeadership);

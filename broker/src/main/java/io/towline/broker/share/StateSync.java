@@ -6,6 +6,7 @@ import io.towline.broker.partition.PartitionReplica;
 import io.towline.config.concurrent.Backoff;
 import io.towline.coordinator.record.ShareKey;
 import io.towline.coordinator.sharestate.StateBatches;
+import io.towline.coordinator.sharestate.StoredLeaderEpochs;
 import io.towline.network.Futures;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.share.StateBatch;
@@ -36,7 +37,7 @@ final class StateSync {
 
   private static final int MIN_RETRY_DELAY_MS = 20;
   private static final int MAX_RETRY_DELAY_MS = 500;
-  private static final int UNKNOWN_EPOCH = -1;
+  private static final int UNKNOWN_EPOCH = StoredLeaderEpochs.UNKNOWN;
 
   /** The share partition. */
   interface Listener {
@@ -47,16 +48,21 @@ final class StateSync {
     void handleRound(List<DeadLetter> letters);
 
     void handleFencing();
+
+    /**
+     * Returns the latest epoch in which this broker has led without interruption since the load.
+     */
+    int getLeaderEpoch();
   }
 
   private final ShareContext context;
   private final ShareKey key;
   private final PartitionReplica replica;
-  private final int leaderEpoch;
   private final Listener listener;
   private final List<DeadLetter> unstoredLetters = new ArrayList<>();
   private List<StateBatch> unstoredChanges = List.of();
   private @Nullable InFlightRecords records;
+  private int leaderEpoch;
   private int stateEpoch;
   private long storedStartOffset;
   private long requestedSequence;
@@ -123,7 +129,7 @@ final class StateSync {
       int lostStateEpoch, long startOffset, List<StateBatch> batches, int storedEpoch) {
     long endOffset = batches.isEmpty() ? startOffset : batches.getLast().lastOffset() + 1;
     OptionalLong validEndOffset =
-        context.formerLogs.findValidEndOffset(replica, leaderEpoch, endOffset, storedEpoch);
+        context.formerLogs.findValidEndOffset(replica, endOffset, storedEpoch);
     validEndOffset.ifPresent(
         offset -> restartState(lostStateEpoch, endOffset, Math.min(startOffset, offset)));
     return validEndOffset.isPresent();
@@ -200,6 +206,13 @@ final class StateSync {
     if (isClosed) {
       return;
     }
+    // A write in doubt may have moved the start offset, so it is repeated first.
+    int currentEpoch = listener.getLeaderEpoch();
+    if (currentEpoch > leaderEpoch && !isFailing()) {
+      leaderEpoch = currentEpoch;
+      storeLeaderEpoch();
+      return;
+    }
     InFlightRecords current = requireNonNull(records);
     latestRoundTimeMs = context.scheduler.getNowMs();
     long sequence = context.takeSequence();
@@ -208,16 +221,7 @@ final class StateSync {
         StateBatches.mergeBatches(unstoredChanges, current.takeChanges(), startOffset);
     unstoredLetters.addAll(current.takeDeadLetters());
     if (unstoredChanges.isEmpty() && startOffset == storedStartOffset) {
-      awaitResult(
-          context.states.readState(key, leaderEpoch),
-          this::runRound,
-          state -> {
-            if (state.stateEpoch() == stateEpoch && state.startOffset() == startOffset) {
-              completeRound(sequence, startOffset);
-            } else {
-              listener.handleFencing();
-            }
-          });
+      verifyStoredState(this::runRound, () -> completeRound(sequence, startOffset));
     } else {
       var change =
           new WriteShareGroupStateRequest.Partition(
@@ -232,6 +236,24 @@ final class StateSync {
           this::runRound,
           _ -> completeRound(sequence, startOffset));
     }
+  }
+
+  /** Only a read stores the epoch, from whose end a successor restarts after an unseen loss. */
+  private void storeLeaderEpoch() {
+    verifyStoredState(this::storeLeaderEpoch, this::runRound);
+  }
+
+  private void verifyStoredState(Runnable retry, Runnable successHandler) {
+    awaitResult(
+        context.states.readState(key, leaderEpoch),
+        retry,
+        state -> {
+          if (state.stateEpoch() == stateEpoch && state.startOffset() == storedStartOffset) {
+            successHandler.run();
+          } else {
+            listener.handleFencing();
+          }
+        });
   }
 
   private void completeRound(long sequence, long startOffset) {

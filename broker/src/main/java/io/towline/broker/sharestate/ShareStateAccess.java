@@ -14,7 +14,10 @@ import java.util.concurrent.CompletableFuture;
 public interface ShareStateAccess {
   CompletableFuture<ReadShareGroupStateResponse.Partition> readState(ShareKey key, int leaderEpoch);
 
-  /** Unlike {@link #readState}, it returns the previous leader's epoch and fences no leader. */
+  /**
+   * Unlike {@link #readState}, it fences no leader, and returns the leader epoch of the state's
+   * latest read or reset, or -1 if that is unknown.
+   */
   CompletableFuture<ReadShareGroupStateSummaryResponse.Partition> inspectState(ShareKey key);
 
   /** Replaces the state of {@code stateEpoch}. A coordinator may require a second attempt. */

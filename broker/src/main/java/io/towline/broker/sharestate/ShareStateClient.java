@@ -11,20 +11,24 @@ import io.towline.coordinator.record.ShareKey;
 import io.towline.coordinator.shard.Coordinator;
 import io.towline.coordinator.share.ShareStateStore;
 import io.towline.coordinator.sharestate.ShareCoordinator;
+import io.towline.coordinator.sharestate.StoredLeaderEpochs;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Topic;
 import io.towline.network.ApiRegistry;
 import io.towline.network.VersionRange;
+import io.towline.node.PeerCapabilities;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
+import io.towline.protocol.extension.PeerVersion;
 import io.towline.protocol.message.share.DeleteShareGroupStateRequest;
 import io.towline.protocol.message.share.InitializeShareGroupStateRequest;
 import io.towline.protocol.message.share.ReadShareGroupStateRequest;
 import io.towline.protocol.message.share.ReadShareGroupStateResponse;
 import io.towline.protocol.message.share.ReadShareGroupStateSummaryRequest;
 import io.towline.protocol.message.share.ReadShareGroupStateSummaryResponse;
+import io.towline.protocol.message.share.ReadShareGroupStateSummaryResponseBuilder;
 import io.towline.protocol.message.share.StateMessages;
 import io.towline.protocol.message.share.StateOutcome;
 import io.towline.protocol.message.share.WriteShareGroupStateRequest;
@@ -133,8 +137,29 @@ public final class ShareStateClient implements ShareStateStore, ShareStateAccess
   @Override
   public CompletableFuture<ReadShareGroupStateSummaryResponse.Partition> inspectState(
       ShareKey key) {
-    return summaries.sendOnce(
-        key, new ReadShareGroupStateSummaryRequest.Partition(key.partition(), 0));
+    return summaries
+        .sendOnce(key, new ReadShareGroupStateSummaryRequest.Partition(key.partition(), 0))
+        .thenApply(summary ->
+            new ReadShareGroupStateSummaryResponseBuilder.Partition(summary)
+                .setLeaderEpoch(
+                    StoredLeaderEpochs.decodeEpoch(summary.leaderEpoch(), hasStockCoordinator(key)))
+                .build());
+  }
+
+  private boolean hasStockCoordinator(ShareKey key) {
+    MetadataImage image = thread.images().get();
+    Topic topic = image.getTopic(ShareCoordinator.TOPIC);
+    if (topic == null) {
+      return false;
+    }
+    int leaderId = topic.requirePartition(getStateIndex(key, topic)).leader();
+    return leaderId >= 0
+        && PeerCapabilities.getBrokerVersion(image.cluster(), leaderId)
+            == PeerVersion.STOCK_OR_UNKNOWN;
+  }
+
+  private static int getStateIndex(ShareKey key, Topic stateTopic) {
+    return Coordinator.getPartitionIndex(key.toCoordinatorKey(), stateTopic.partitionCount());
   }
 
   @Override
@@ -218,8 +243,7 @@ public final class ShareStateClient implements ShareStateStore, ShareStateAccess
       if (topic == null) {
         return completedFuture(findResult(key, null));
       }
-      int stateIndex =
-          Coordinator.getPartitionIndex(key.toCoordinatorKey(), topic.partitionCount());
+      int stateIndex = getStateIndex(key, topic);
       int leaderId = topic.requirePartition(stateIndex).leader();
       if (leaderId == brokerId) {
         return api.runLocally(coordinator, key, entry, this);

@@ -14,6 +14,7 @@ import io.towline.coordinator.shard.ShardContext;
 import io.towline.coordinator.shard.ShardHost;
 import io.towline.coordinator.shard.Timers;
 import io.towline.metadata.MetadataView;
+import io.towline.metadata.Partition;
 import io.towline.metadata.Topic;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
@@ -42,9 +43,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ShareStateShard implements Shard {
   public static final long UNKNOWN_OFFSET = -1;
-
-  /** The leader epoch of a state that no leader has read since its initialization. */
-  public static final int UNREAD_LEADER_EPOCH = -1;
 
   private static final int ENTRY_BYTES = 256;
   private static final int BATCH_BYTES = 48;
@@ -98,7 +96,7 @@ public final class ShareStateShard implements Shard {
     ApiException.requireValidRequest(
         request.stateEpoch() >= 0, "The state epoch cannot be a negative number.");
     ShardContext.checkLengths(key.groupId());
-    requirePartition(key);
+    Partition partition = requirePartition(key);
     Entry entry = entries.get(key);
     if (entry == null) {
       context.getMemory().reserve(0, estimateEntryBytes(key, 0));
@@ -117,7 +115,10 @@ public final class ShareStateShard implements Shard {
             new ShareSnapshotValue(
                 entry == null ? 0 : entry.state.snapshotEpoch() + 1,
                 request.stateEpoch(),
-                UNREAD_LEADER_EPOCH,
+                StoredLeaderEpochs.encodeUnread(
+                    request.startOffset() == UNKNOWN_OFFSET
+                        ? StoredLeaderEpochs.UNKNOWN
+                        : partition.leaderEpoch()),
                 request.startOffset(),
                 request.startOffset() == UNKNOWN_OFFSET ? -1 : 0,
                 nowMs,
@@ -161,7 +162,7 @@ public final class ShareStateShard implements Shard {
     Entry entry = requireEntry(key, request.leaderEpoch(), "Write");
     ShareSnapshotValue state = entry.state;
     // A leader that has not read this state writes that of a former group or reset.
-    if (request.stateEpoch() != state.stateEpoch() || state.leaderEpoch() == UNREAD_LEADER_EPOCH) {
+    if (request.stateEpoch() != state.stateEpoch() || state.leaderEpoch() < 0) {
       throw new ApiException(ErrorCode.FENCED_STATE_EPOCH);
     }
     if (!sender.equals(entry.orderedSender)) {
@@ -320,13 +321,14 @@ public final class ShareStateShard implements Shard {
     return entry;
   }
 
-  private void requirePartition(ShareKey key) {
+  private Partition requirePartition(ShareKey key) {
     ApiException.requireValidRequest(
         key.partition() >= 0, "The partition id cannot be a negative number.");
     Topic topic = context.getMetadata().getTopic(key.topicId());
     if (topic == null || key.partition() >= topic.partitionCount()) {
       throw new ApiException(ErrorCode.UNKNOWN_TOPIC_OR_PARTITION);
     }
+    return topic.requirePartition(key.partition());
   }
 
   private static long estimateEntryBytes(ShareKey key, int batchCount) {

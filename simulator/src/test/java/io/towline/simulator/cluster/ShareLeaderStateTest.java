@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.broker.partition.PartitionId;
+import io.towline.config.resource.MemoryOwner;
+import io.towline.config.resource.MemoryPool;
 import io.towline.coordinator.record.ShareKey;
 import io.towline.coordinator.shard.Coordinator;
 import io.towline.coordinator.sharestate.ShareCoordinator;
@@ -23,12 +25,14 @@ import io.towline.protocol.message.share.ShareAcknowledgeRequest;
 import io.towline.protocol.message.share.ShareFetchRequest;
 import io.towline.protocol.message.share.ShareFetchRequestBuilder;
 import io.towline.protocol.message.share.ShareFetchResponse;
+import io.towline.protocol.message.topic.AlterPartitionReassignmentsRequest;
 import io.towline.protocol.message.topic.CreateTopicsRequest;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordBatchBuilder;
 import io.towline.simulator.quorum.QuorumNode;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -114,12 +118,109 @@ class ShareLeaderStateTest {
     produceValues(3, 3);
     resetGroup(GROUP, 6);
     assertThat(fetchValues(connectLeader(), createFetch(GROUP, "first", 0))).isEmpty();
+    electFollower();
+    produceValues(100, newRecordCount);
+  }
+
+  /** The follower is down, and outside the ISR when it returns. */
+  private void electFollower() {
     fixture.scheduler.runFor(10_000);
     cluster.getQuorum().getNode(FIRST_LEADER_ID).kill();
-    follower.start();
+    cluster.getQuorum().getNode(FOLLOWER_ID).start();
     fixture.waitUntil(() -> getPartition().leader() == FOLLOWER_ID);
     cluster.getQuorum().getNode(FIRST_LEADER_ID).start();
-    produceValues(100, newRecordCount);
+  }
+
+  /** T-540: the state kept the epoch from before the reassignment. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repeatsNoRecordOfALeaderThatContinuedInALaterEpoch(boolean restartsBrokers) {
+    reassignPartition(FIRST_LEADER_ID, FOLLOWER_ID, 4);
+    resetGroup(GROUP, 3);
+    assertThat(fetchValues(connectLeader(), createFetch(GROUP, "idle", 0))).isEmpty();
+    int loadEpoch = getPartition().leaderEpoch();
+    reassignPartition(FIRST_LEADER_ID, FOLLOWER_ID);
+    assertThat(getPartition().leaderEpoch()).isEqualTo(loadEpoch + 1);
+    produceValues(3, 3);
+    fixture.scheduler.runFor(1_000);
+    cluster.getQuorum().getNode(FOLLOWER_ID).kill();
+    produceValues(6, 3);
+    for (long offset = 3; offset < 9; ) {
+      offset = acceptRecords(offset);
+    }
+    electFollower();
+    produceValues(100, 1);
+    if (restartsBrokers) {
+      fixture.scheduler.runFor(10_000);
+      fixture.restartBrokers();
+    }
+
+    assertThat(waitForValues("second")).containsExactly(100L);
+  }
+
+  /** T-540: no leader has read the state between the reset and the election. */
+  @Test
+  void deliversTheRecordsBelowAResetThatPrecedesAnUncleanElection() {
+    fixture.scheduler.runFor(1_000);
+    cluster.getQuorum().getNode(FOLLOWER_ID).kill();
+    produceValues(3, 2);
+    resetGroup(GROUP, 5);
+    electFollower();
+    produceValues(100, 3);
+
+    assertThat(waitForValues("first")).containsExactly(100L, 101L, 102L);
+  }
+
+  @Test
+  void keepsAResetThatFollowsAnUncleanElection() {
+    replaceConsumedRecords(5);
+    fixture.scheduler.runFor(1_000);
+
+    resetGroup(GROUP, 7);
+
+    assertThat(waitForValues("second")).containsExactly(104L);
+  }
+
+  /** T-540: the group restarted at the earliest offset. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void startsAtTheLogEndAfterAResetBeyondIt(boolean followsElection) {
+    if (followsElection) {
+      replaceConsumedRecords(2);
+      fixture.scheduler.runFor(1_000);
+    }
+    resetGroup(GROUP, 50);
+    for (int attempt = 0; attempt < 3; attempt++) {
+      assertThat(fetchValues(connectLeader(), createFetch(GROUP, "second", 0))).isEmpty();
+    }
+
+    produceValues(200, 1);
+
+    assertThat(waitForValues("second")).containsExactly(200L);
+  }
+
+  private void reassignPartition(int... brokerIds) {
+    var topic =
+        new AlterPartitionReassignmentsRequest.Topic(
+            TOPIC, List.of(new AlterPartitionReassignmentsRequest.Partition(0, brokerIds)));
+    fixture.callController(new AlterPartitionReassignmentsRequest(0, true, List.of(topic)));
+    fixture.waitUntil(() -> Arrays.equals(getPartition().replicas(), brokerIds));
+    fixture.scheduler.runFor(1_000);
+  }
+
+  /** Accepts one response, whose values equal their offsets, and returns the next offset. */
+  private long acceptRecords(long firstOffset) {
+    long lastOffset = waitForValues("first").getLast();
+    var acceptance =
+        new AcknowledgementBatch(firstOffset, lastOffset, new byte[] {AcknowledgementBatch.ACCEPT});
+    var topic =
+        new AcknowledgedTopic(
+            id.topicId(), List.of(new AcknowledgedTopic.Partition(0, List.of(acceptance))));
+    var response =
+        call(
+            connectLeader(), new ShareAcknowledgeRequest(GROUP, "first", 1, false, List.of(topic)));
+    assertThat(response.responses().getFirst().partitions().getFirst().errorCode()).isZero();
+    return lastOffset + 1;
   }
 
   @Test
@@ -225,48 +326,10 @@ class ShareLeaderStateTest {
     int silentId = 4;
     int successorId = 5;
     int groupCount = 10;
-    var topic =
-        new CreateTopicsRequest.Topic(
-            "dlq.queue",
-            -1,
-            (short) -1,
-            List.of(
-                new CreateTopicsRequest.Assignment(
-                    0, new int[] {silentId, successorId, FOLLOWER_ID})),
-            List.of(
-                new CreateTopicsRequest.ConfigEntry(
-                    "errors.deadletterqueue.group.enable", "true")));
-    var letterId =
-        new PartitionId(
-            fixture
-                .callController(new CreateTopicsRequest(List.of(topic), 0, false))
-                .topics()
-                .getFirst()
-                .topicId(),
-            0);
-    cluster
-        .getQuorum()
-        .getNetwork()
-        .block(message ->
-            message.destinationId() == silentId && message.body() instanceof ProduceRequest);
-    var rejection = new AcknowledgementBatch(2, 2, new byte[] {AcknowledgementBatch.REJECT});
-    var topics =
-        List.of(
-            new AcknowledgedTopic(
-                id.topicId(), List.of(new AcknowledgedTopic.Partition(0, List.of(rejection)))));
+    PartitionId letterId = createLetterTopic("dlq.queue", silentId, successorId, FOLLOWER_ID);
+    blockAppends(silentId);
     for (int number = 0; number < groupCount; number++) {
-      String groupId = "group-" + number;
-      cluster
-          .getControllers()
-          .forEach(controller ->
-              controller.setConfigs(
-                  ConfigResource.GROUP,
-                  groupId,
-                  Map.of("errors.deadletterqueue.topic.name", topic.name())));
-      resetGroup(groupId, 2);
-      fixture.waitUntil(
-          () -> !fetchValues(connectLeader(), createFetch(groupId, "member", 0)).isEmpty());
-      call(connectLeader(), new ShareAcknowledgeRequest(groupId, "member", 1, false, topics));
+      rejectRecord("group-" + number, "dlq.queue");
     }
     cluster.getQuorum().getNetwork().partition(Set.of(silentId));
     fixture.waitUntil(() ->
@@ -278,6 +341,80 @@ class ShareLeaderStateTest {
 
     assertThat(requireNonNull(cluster.findReplica(successorId, letterId)).getLog().getEndOffset())
         .isEqualTo(groupCount);
+  }
+
+  /** T-542: a batch reserved its topic's max.message.bytes, in one queue for all brokers. */
+  @Test
+  void delaysOnlyTheDeadLettersOfAStalledBrokerAndReservesTheirSize() {
+    int stalledId = 4;
+    int healthyId = 5;
+    createLetterTopic("dlq.stalled", stalledId);
+    PartitionId healthy = createLetterTopic("dlq.healthy", healthyId);
+    MemoryPool pool =
+        requireNonNull(cluster.findBroker(FIRST_LEADER_ID))
+            .getResources()
+            .getPool(MemoryOwner.GROUP_STATE);
+    pool.setLimitBytes(200_000);
+    blockAppends(stalledId);
+    for (int number = 0; number < 26; number++) {
+      rejectRecord("group-" + number, "dlq.stalled");
+    }
+    assertThat(pool.getUsedBytes()).isLessThan(pool.getLimitBytes());
+
+    rejectRecord(GROUP, "dlq.healthy");
+    fixture.scheduler.runFor(500);
+
+    assertThat(requireNonNull(cluster.findReplica(healthyId, healthy)).getLog().getEndOffset())
+        .isOne();
+  }
+
+  private PartitionId createLetterTopic(String name, int... brokerIds) {
+    var topic =
+        new CreateTopicsRequest.Topic(
+            name,
+            -1,
+            (short) -1,
+            List.of(new CreateTopicsRequest.Assignment(0, brokerIds)),
+            List.of(
+                new CreateTopicsRequest.ConfigEntry("errors.deadletterqueue.group.enable", "true"),
+                new CreateTopicsRequest.ConfigEntry("max.message.bytes", "100000000")));
+    return new PartitionId(
+        fixture
+            .callController(new CreateTopicsRequest(List.of(topic), 0, false))
+            .topics()
+            .getFirst()
+            .topicId(),
+        0);
+  }
+
+  private void blockAppends(int brokerId) {
+    cluster
+        .getQuorum()
+        .getNetwork()
+        .block(message ->
+            message.destinationId() == brokerId && message.body() instanceof ProduceRequest);
+  }
+
+  private void rejectRecord(String groupId, String letterTopic) {
+    var rejection = new AcknowledgementBatch(2, 2, new byte[] {AcknowledgementBatch.REJECT});
+    var topic =
+        new AcknowledgedTopic(
+            id.topicId(), List.of(new AcknowledgedTopic.Partition(0, List.of(rejection))));
+    cluster
+        .getControllers()
+        .forEach(controller ->
+            controller.setConfigs(
+                ConfigResource.GROUP,
+                groupId,
+                Map.of(
+                    "errors.deadletterqueue.topic.name",
+                    letterTopic,
+                    "errors.deadletterqueue.copy.record.enable",
+                    "true")));
+    resetGroup(groupId, 2);
+    fixture.waitUntil(
+        () -> !fetchValues(connectLeader(), createFetch(groupId, "member", 0)).isEmpty());
+    call(connectLeader(), new ShareAcknowledgeRequest(groupId, "member", 1, false, List.of(topic)));
   }
 
   private Partition getPartition() {

@@ -38,7 +38,7 @@ class PlantedGroupStateBugTest {
                     "io.towline.coordinator.share.ShareGroup",
                     "context.getHost().getLogEndOffset() % INITIAL_EPOCH_MODULUS",
                     "0"),
-                new Mutation(SHARD, " || state.leaderEpoch() == UNREAD_LEADER_EPOCH", "")),
+                new Mutation(SHARD, " || state.leaderEpoch() < 0", "")),
             new PlantedBug(
                 "admit a delayed streams heartbeat",
                 "(Two owners|Evicted member): STREAMS",
