@@ -6,3 +6,5 @@
 - **Fix:** a change reserves its memory first, and has at most 500 calls in flight (`ShareCalls`). Heartbeats start changes of at most 4 MiB on a broker, so that groups complete in turn and the calls leave memory for the state.
 - **Cost:** a member of a new group can wait for other groups' initializations. One round trip for each 500 partitions.
 - **Test:** `ShareGroupTest.boundsTheCallsOfManyNewGroupsAndInitializesThemAll`.
+- **Regression, before any release:** a run's reservation stayed until the next measurement, so 60 deletions within a second filled the pool and the others were refused. `budgets/freed-share-state-blocks-groups` showed it.
+  A run now releases its reservation as it ends (`ShareGroupTest.releasesTheMemoryOfItsCallsBeforeTheNextMeasurement`).

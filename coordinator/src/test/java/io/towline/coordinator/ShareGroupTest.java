@@ -223,6 +223,16 @@ class ShareGroupTest {
         .isCompletedWithValue(RequestOrder.Decision.ADMIT);
   }
 
+  @Test
+  void releasesTheMemoryOfItsCallsBeforeTheNextMeasurement() {
+    var _ = reset();
+    long runningBytes = harness.pool.getUsedBytes();
+
+    completeCalls();
+
+    assertThat(harness.pool.getUsedBytes()).isLessThan(runningBytes);
+  }
+
   private CompletableFuture<?> reset() {
     return harness.runDeferred(shard ->
         shard.getShareGroups().alterOffsets(GROUP, Map.of(new ShareKey(GROUP, TOPIC_ID, 0), 5L)));

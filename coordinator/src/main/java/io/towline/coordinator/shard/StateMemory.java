@@ -11,7 +11,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Bounds the estimated heap use of one coordinator's state on a broker. Growth is added up between
- * measurements. No path that frees state reports its size, since a measurement follows every
+ * measurements. No path that frees stored state reports its size, since a measurement follows every
  * change.
  */
 public final class StateMemory {
@@ -64,6 +64,13 @@ public final class StateMemory {
   /** Accounts for {@code addedBytes} that an existing member or producer needs, or throws. */
   public void reserveGrowth(long addedBytes) {
     addBytes(addedBytes, true);
+  }
+
+  /** Returns a short-lived reservation, of which many can end between two measurements. */
+  public void release(long sizeBytes) {
+    long releasedBytes = Math.min(sizeBytes, reservedBytes);
+    pool.release(releasedBytes);
+    reservedBytes -= releasedBytes;
   }
 
   /**

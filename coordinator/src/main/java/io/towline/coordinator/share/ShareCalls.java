@@ -98,6 +98,7 @@ final class ShareCalls {
                   key,
                   new StateOutcome(
                       key.partition(), ErrorCode.COORDINATOR_NOT_AVAILABLE.code(), null)));
+          context.getMemory().release(reservedBytes);
           reservedBytes = 0;
           budget.release(this);
           outcomeHandler.accept(outcomes);
