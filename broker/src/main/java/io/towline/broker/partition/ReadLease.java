@@ -3,6 +3,7 @@ package io.towline.broker.partition;
 import io.towline.metadata.BrokerIds;
 import io.towline.metadata.Partition;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * Keeps a deposed leader from serving records that its successor has deleted. A leader serves
@@ -21,7 +22,10 @@ final class ReadLease {
   private int leaderEpoch;
   private int[] replicaIds = BrokerIds.NONE;
   private long confirmationMs = NEVER_MS;
-  private long electionMs = NEVER_MS;
+
+  /** The latest time at which a former leader may have begun a confirmation that gave a lease. */
+  private long formerConfirmationMs = NEVER_MS;
+
   private long replicaRemovalMs = NEVER_MS;
 
   ReadLease(LocalBroker broker) {
@@ -32,7 +36,7 @@ final class ReadLease {
     if (state.leaderEpoch() != leaderEpoch) {
       leaderEpoch = state.leaderEpoch();
       confirmationMs = NEVER_MS;
-      electionMs = broker.getScheduler().getNowMs();
+      formerConfirmationMs = broker.getScheduler().getNowMs();
     }
     if (!Arrays.equals(replicaIds, state.replicas())) {
       if (!Arrays.stream(replicaIds).allMatch(id -> BrokerIds.contains(state.replicas(), id))) {
@@ -47,6 +51,28 @@ final class ReadLease {
     confirmationMs = Math.max(confirmationMs, startMs);
   }
 
+  /**
+   * Renews the lease although the quorum and one follower have not responded, since one failure
+   * must not stop reads. Under a {@code minIsrSize} of 2 or more, that follower completes no
+   * deletion alone. Under 1 it can, so its failure must also explain the quorum's.
+   */
+  void recordPartialConfirmation(long startMs, List<Integer> supporterIds, int minIsrSize) {
+    int[] missingIds =
+        Arrays.stream(replicaIds)
+            .filter(id -> id != broker.getId() && !supporterIds.contains(id))
+            .toArray();
+    if (missingIds.length == 1 && (minIsrSize > 1 || mayBeRequiredVoter(missingIds[0]))) {
+      recordConfirmation(startMs);
+    }
+  }
+
+  void recordFirstFetch() {
+    // Epoch 0 has no former leader.
+    if (leaderEpoch > 0) {
+      formerConfirmationMs = broker.getScheduler().getNowMs();
+    }
+  }
+
   boolean isValidIn(int epoch) {
     return epoch == leaderEpoch && isWithinDuration(confirmationMs);
   }
@@ -57,7 +83,15 @@ final class ReadLease {
    * @param isFollowedByAll whether every assigned replica has followed the deletion
    */
   boolean mayHaveFormerHolder(boolean isFollowedByAll) {
-    return isWithinDuration(electionMs) && (!isFollowedByAll || isWithinDuration(replicaRemovalMs));
+    return isWithinDuration(formerConfirmationMs)
+        && (!isFollowedByAll || isWithinDuration(replicaRemovalMs));
+  }
+
+  /** Whether the quorum may have no majority without {@code nodeId}. */
+  private boolean mayBeRequiredVoter(int nodeId) {
+    var controllers = broker.getImage().cluster().controllers();
+    // Controllers do not register below metadata.version 3.7.
+    return controllers.size() == 0 || (controllers.size() <= 2 && controllers.get(nodeId) != null);
   }
 
   private boolean isWithinDuration(long startMs) {

@@ -9,6 +9,7 @@ import io.towline.broker.partition.leader.LeaderRole;
 import io.towline.broker.partition.leader.LeadershipClaim;
 import io.towline.broker.partition.leader.LeadershipConfirmer;
 import io.towline.protocol.message.cluster.AlterPartitionResponse;
+import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +46,12 @@ public final class ReplicaLeadership implements LeaderEffects {
     return readLease;
   }
 
-  /** Whether this replica may serve records as the leader of {@code epoch} without a new proof. */
+  @Override
+  public void recordFirstFetch() {
+    readLease.recordFirstFetch();
+  }
+
+  @Override
   public boolean hasReadLease(int epoch) {
     synchronized (replica) {
       return readLease.isValidIn(epoch);
@@ -155,6 +161,18 @@ public final class ReplicaLeadership implements LeaderEffects {
         if (result == LeadershipClaim.CheckResult.SUPPORTED) {
           readLease.recordConfirmation(startMs);
         }
+      }
+    }
+  }
+
+  /**
+   * Applies a confirmation that began at {@code startMs}, and to which only {@code supporterIds}
+   * have responded. It may suffice for the read lease.
+   */
+  public void recordPartialConfirmation(int epoch, long startMs, List<Integer> supporterIds) {
+    synchronized (replica) {
+      if (replica.isLeaderIn(epoch)) {
+        readLease.recordPartialConfirmation(startMs, supporterIds, state.getMinIsrSize());
       }
     }
   }

@@ -1,16 +1,23 @@
 package io.towline.simulator.dataplane;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.broker.manager.ReplicaAdmin;
 import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Uuid;
 import io.towline.protocol.message.data.DeleteRecordsRequest;
 import io.towline.protocol.message.fetch.FetchRequest;
+import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.metadata.BrokerRegistrationChangeRecord;
 import io.towline.protocol.metadata.BrokerRegistrationChangeRecordBuilder;
+import io.towline.protocol.metadata.PartitionChangeRecordBuilder;
+import io.towline.protocol.metadata.RegisterControllerRecord;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -34,31 +41,20 @@ class ReadLeaseTest {
       assertThat(cluster.fetchAsConsumer(1, 0).errorCode()).isZero();
     }
     formerLeader.isIsolated = true;
-    formerLeader.isMetadataDelayed = true;
     var election = cluster.buildChange().setLeader(2).setIsr(new int[] {2, 3});
     if (isReassigned) {
       election
           .setReplicas(new int[] {2, 3})
           .setDirectories(cluster.getPartition().directories().subList(1, 3));
     }
-    cluster.applyRecord(election.build());
-    cluster.applyRecord(
-        new BrokerRegistrationChangeRecordBuilder()
-            .setBrokerId(1)
-            .setBrokerEpoch(1)
-            .setFenced(BrokerRegistrationChangeRecord.FENCE)
-            .build());
+    deposeLeader(election);
     cluster.runFor(ScriptedCluster.EXCHANGE_MS);
     CompletableFuture<ErrorCode> deletion = deleteFirstRecord();
     // Only the successor has followers that confirm it.
     cluster.controller.isUnreachable = true;
     assertThat(runUntilDone(deletion)).isEqualTo(ErrorCode.NONE);
 
-    FetchRequest request =
-        Batches.buildFetch(cluster.getTopicId(), Batches.createPosition(0, 0)).build();
-    var response = runUntilDone(formerLeader.fetch(request, ScriptedBroker.CALLER));
-
-    assertThat(response.responses().getFirst().partitions().getFirst().errorCode())
+    assertThat(fetchFromFormerLeader().errorCode())
         .isEqualTo(ErrorCode.NOT_LEADER_OR_FOLLOWER.code());
   }
 
@@ -77,6 +73,109 @@ class ReadLeaseTest {
     cluster.runFor(TIMEOUT_MS);
 
     assertThat(cluster.fetchAsConsumer(1, 0).errorCode()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "2, 2, true",
+    "2, 7 8 9, true",
+    "1, 2, true",
+    "1, 2 3, true",
+    "1, , true",
+    "1, 9, false",
+    "1, 1 2 3, false"
+  })
+  void leaderServesRecordsWithoutTheQuorumAndOneFollower(
+      String minIsr, @Nullable String controllerIds, boolean isServed) {
+    cluster.setTopicConfig("min.insync.replicas", minIsr);
+    if (controllerIds != null) {
+      Arrays.stream(controllerIds.split(" ")).forEach(this::registerController);
+    }
+    cluster.getBroker(2).isIsolated = true;
+    cluster.controller.isUnreachable = true;
+    formerLeader.getPlane().getReplicas().getBroker().getLease().invalidate();
+
+    for (int count = 0; count < 500; count++) {
+      cluster.runFor(10);
+      FetchResponse.Partition response = fetchFromFormerLeader();
+      assertThat(ErrorCode.forCode(response.errorCode()))
+          .isEqualTo(isServed ? ErrorCode.NONE : ErrorCode.NOT_LEADER_OR_FOLLOWER);
+      if (isServed) {
+        assertThat(Batches.readValues(response)).containsExactly("deleted", "retained");
+      }
+    }
+    // A successor may have further records.
+    assertThat(cluster.fetchAsConsumer(1, 2).errorCode())
+        .isEqualTo(ErrorCode.NOT_LEADER_OR_FOLLOWER.code());
+  }
+
+  @Test
+  void deletionOutwaitsTheLeaseThatALaggingFollowerHasRenewed() {
+    ScriptedBroker follower = cluster.getBroker(3);
+    follower.isMetadataDelayed = true;
+    deposeLeader(cluster.buildChange().setLeader(2).setIsr(new int[] {2, 3}));
+    cluster.controller.isUnreachable = true;
+    cluster.runFor(TIMEOUT_MS / 2);
+    assertThat(fetchFromFormerLeader().errorCode()).isZero();
+
+    follower.isMetadataDelayed = false;
+    cluster.publishImage();
+    assertThat(runUntilDone(deleteFirstRecord())).isEqualTo(ErrorCode.NONE);
+
+    assertThat(fetchFromFormerLeader().errorCode())
+        .isEqualTo(ErrorCode.NOT_LEADER_OR_FOLLOWER.code());
+  }
+
+  /** Expected to fail: journal/bugs/replication/R-580-one-failure-stops-reads.md. */
+  @Test
+  void formerLeaderWithAFollowerServesNoDeletedRecordAfterTheMinimumIsrIsLowered() {
+    cluster.getBroker(3).isMetadataDelayed = true;
+    deposeLeader(cluster.buildChange().setLeader(2).setIsr(new int[] {2}));
+    fenceBroker(3);
+    cluster.setTopicConfig("min.insync.replicas", "1");
+    CompletableFuture<ErrorCode> deletion = deleteFirstRecord();
+    cluster.runFor(TIMEOUT_MS / 2);
+    assertThat(deletion).isCompletedWithValue(ErrorCode.NONE);
+    cluster.controller.isUnreachable = true;
+
+    short errorCode = fetchFromFormerLeader().errorCode();
+
+    assertThatThrownBy(() -> assertThat(errorCode).isNotZero()).isInstanceOf(AssertionError.class);
+  }
+
+  private void registerController(String id) {
+    cluster.applyRecord(
+        new RegisterControllerRecord(Integer.parseInt(id), Uuid.ZERO, false, List.of(), List.of()));
+  }
+
+  private void deposeLeader(PartitionChangeRecordBuilder election) {
+    formerLeader.isMetadataDelayed = true;
+    cluster.applyRecord(election.build());
+    fenceBroker(1);
+  }
+
+  private void fenceBroker(int brokerId) {
+    cluster.applyRecord(
+        new BrokerRegistrationChangeRecordBuilder()
+            .setBrokerId(brokerId)
+            .setBrokerEpoch(
+                cluster
+                    .getBroker(2)
+                    .getPlane()
+                    .getReplicas()
+                    .getBroker()
+                    .getImage()
+                    .getBroker(brokerId)
+                    .epoch())
+            .setFenced(BrokerRegistrationChangeRecord.FENCE)
+            .build());
+  }
+
+  private FetchResponse.Partition fetchFromFormerLeader() {
+    FetchRequest request =
+        Batches.buildFetch(cluster.getTopicId(), Batches.createPosition(0, 0)).build();
+    var response = runUntilDone(formerLeader.fetch(request, ScriptedBroker.CALLER));
+    return response.responses().getFirst().partitions().getFirst();
   }
 
   private CompletableFuture<ErrorCode> deleteFirstRecord() {

@@ -12,4 +12,12 @@ public interface LeaderEffects {
 
   /** Throws a retriable error while the producer state is being loaded from other replicas. */
   void requireProducerState();
+
+  /** Whether this replica may serve records as the leader of {@code epoch} without a new proof. */
+  boolean hasReadLease(int epoch);
+
+  /**
+   * Notes a follower's first fetch in this epoch, until which it may have followed a predecessor.
+   */
+  void recordFirstFetch();
 }

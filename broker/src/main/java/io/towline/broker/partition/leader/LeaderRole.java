@@ -157,8 +157,8 @@ public final class LeaderRole {
   /** See {@link ReplicaReads#startConsumerRead}. */
   public ReadBounds startConsumerRead(FetchRequest.Partition position, boolean readsCommitted) {
     leadership.hasServedConsumer = true;
-    if (leadership.isUnconfirmed) {
-      // A successor may have further records, or have deleted these.
+    if (leadership.isUnconfirmed && !effects.hasReadLease(leaderEpoch)) {
+      // A successor may have deleted these records.
       return ReadBounds.ofError(ErrorCode.NOT_LEADER_OR_FOLLOWER);
     }
     ReadBounds bounds =
@@ -167,6 +167,10 @@ public final class LeaderRole {
             .applyIsolation(readsCommitted);
     if (position.fetchOffset() < bounds.maxOffset()) {
       return bounds;
+    }
+    if (leadership.isUnconfirmed) {
+      // A successor may have further records.
+      return ReadBounds.ofError(ErrorCode.NOT_LEADER_OR_FOLLOWER);
     }
     // A predecessor may have acknowledged records above the high watermark.
     return bounds.isRefusal() || isHighWatermarkCurrent()
@@ -184,6 +188,9 @@ public final class LeaderRole {
       return false;
     }
     long nowMs = broker.getScheduler().getNowMs();
+    if (follower.endOffset == FollowerProgress.UNKNOWN) {
+      effects.recordFirstFetch();
+    }
     follower.setBrokerEpoch(brokerEpoch);
     follower.startOffset = position.logStartOffset();
     follower.highWatermark = knownHighWatermark;

@@ -34,6 +34,9 @@ public final class LeadershipConfirmer {
   /** How long a follower may take before the controller is asked, which costs a metadata commit. */
   private static final long FOLLOWER_TIMEOUT_MS = 100;
 
+  /** How long the controller has to refute a claim, before fewer followers renew the read lease. */
+  private static final long PARTIAL_CONFIRMATION_DELAY_MS = TIMEOUT_MS / 2;
+
   private static final long CHECK_INTERVAL_MS = 20;
 
   /**
@@ -72,6 +75,9 @@ public final class LeadershipConfirmer {
 
     final Set<Integer> missingFollowerIds;
     boolean usesController;
+
+    /** The size of {@link #missingFollowerIds} at the last partial confirmation. */
+    int reportedMissingCount;
 
     Query(Call call, LeadershipClaim claim, long startMs) {
       this.call = call;
@@ -211,6 +217,21 @@ public final class LeadershipConfirmer {
     query.call.countDown();
   }
 
+  private static void reportPartialConfirmation(Query query) {
+    if (query.reportedMissingCount != query.missingFollowerIds.size()) {
+      query.reportedMissingCount = query.missingFollowerIds.size();
+      LeadershipClaim claim = query.claim;
+      List<Integer> supporterIds =
+          claim.successorIds().stream()
+              .filter(id -> !query.missingFollowerIds.contains(id))
+              .toList();
+      claim
+          .replica()
+          .getLeadership()
+          .recordPartialConfirmation(claim.leaderEpoch(), query.startMs, supporterIds);
+    }
+  }
+
   private void checkPendingQueries() {
     long nowMs = scheduler.getNowMs();
     for (Query query : List.copyOf(pending)) {
@@ -219,6 +240,9 @@ public final class LeadershipConfirmer {
         finishQuery(query, CheckResult.UNKNOWN);
       } else if (nowMs - query.startMs >= FOLLOWER_TIMEOUT_MS) {
         askController(query);
+        if (nowMs - query.startMs >= PARTIAL_CONFIRMATION_DELAY_MS) {
+          reportPartialConfirmation(query);
+        }
       }
     }
     if (!pending.isEmpty()) {
