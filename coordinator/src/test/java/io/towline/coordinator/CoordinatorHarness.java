@@ -408,7 +408,7 @@ final class CoordinatorHarness implements CoordinatorEnvironment, CoordinatorLog
       }
 
       @Override
-      public long getExpiryTimeMs(long retentionMs) {
+      public long getExpiryTimeMs(long retentionMs, long timestampMs) {
         return getEarliestTimeMs() - (nowMs - stepTimeMs <= retentionMs ? stepMs : 0);
       }
     };

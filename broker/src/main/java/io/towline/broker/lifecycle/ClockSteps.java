@@ -7,12 +7,14 @@ import java.util.List;
 
 /**
  * The forward steps of the local wall clock, found by comparing it with the monotonic one. A step
- * ages no data that was written before it, so it counts only once all such data has expired without
- * it. Thread-safe.
+ * may be wrong, so it ages only data whose timestamp is from the stepped clock. Thread-safe.
  */
 final class ClockSteps {
   /** A smaller increase of the offset continues the current period. */
   private static final long MIN_STEP_MS = 1_000;
+
+  /** A producer's clock may be this far ahead, or by the retention period if that is less. */
+  private static final long MAX_SKEW_MS = 3_600_000;
 
   private static final int MAX_PERIOD_COUNT = 64;
 
@@ -30,11 +32,17 @@ final class ClockSteps {
     readClocks();
   }
 
-  /** Returns the wall clock without the forward steps of the last {@code retentionMs}. */
-  synchronized long getTimeMs(long retentionMs) {
+  /**
+   * Returns the wall clock by which data with {@code timestampMs} ages. It omits the forward steps
+   * of the last {@code retentionMs}, and those without which that timestamp is not in the future.
+   */
+  synchronized long getTimeMs(long retentionMs, long timestampMs) {
     long nowMs = readClocks();
+    long skewMs = Math.clamp(retentionMs, 0, MAX_SKEW_MS);
     int index = 0;
-    while (index < periods.size() - 1 && nowMs - periods.get(index).endMs() > retentionMs) {
+    while (index < periods.size() - 1
+        && nowMs - periods.get(index).endMs() > retentionMs
+        && timestampMs > nowMs + periods.get(index).offsetMs() + skewMs) {
       index++;
     }
     return nowMs + periods.get(index).offsetMs();

@@ -64,8 +64,8 @@ public final class ClusterClocks implements RemoteClocks, MetadataListener {
   }
 
   @Override
-  public long getExpiryTimeMs(long retentionMs) {
-    return Math.min(getEarliestTimeMs(), localSteps.getTimeMs(retentionMs));
+  public long getExpiryTimeMs(long retentionMs, long timestampMs) {
+    return Math.min(getEarliestTimeMs(), localSteps.getTimeMs(retentionMs, timestampMs));
   }
 
   /** Returns 0, by which nothing expires, until a required peer has responded. */

@@ -7,6 +7,7 @@ import io.towline.storage.log.LogPolicy;
 import io.towline.storage.log.PartitionLog;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -68,8 +69,9 @@ public final class ReplicaCleanupGuard implements CleanupGuard {
   }
 
   @Override
-  public long getExpiryTimeMs(long wallClockMs, long retentionMs) {
-    return Math.min(wallClockMs, broker.getRemoteClocks().getExpiryTimeMs(retentionMs));
+  public LongUnaryOperator createExpiryClock(long wallClockMs, long retentionMs) {
+    return timestampMs ->
+        Math.min(wallClockMs, broker.getRemoteClocks().getExpiryTimeMs(retentionMs, timestampMs));
   }
 
   @Override

@@ -132,12 +132,12 @@ final class TieredRetention {
         || log.getOrigin() == LogOrigin.MISSING_SEGMENTS) {
       return completedFuture(null);
     }
-    long nowMs =
-        guard.getExpiryTimeMs(broker.getScheduler().getWallClockMs(), policy.localRetentionMs());
+    var expiryClock =
+        guard.createExpiryClock(broker.getScheduler().getWallClockMs(), policy.localRetentionMs());
     return AsyncLoop.submitCall(
             () ->
                 Retention.findExpiredEnd(
-                    log, policy.localRetentionMs(), policy.localRetentionBytes(), nowMs),
+                    log, policy.localRetentionMs(), policy.localRetentionBytes(), expiryClock),
             diskExecutor)
         .thenCompose(expiredOffset -> {
           synchronized (log) {
@@ -235,8 +235,8 @@ final class TieredRetention {
                   / (segment.endOffset() - segment.baseOffset()));
     }
     long remainingBytes = Arrays.stream(sizes).sum() + Retention.countCommittedBytes(log);
-    long nowMs =
-        guard.getExpiryTimeMs(broker.getScheduler().getWallClockMs(), policy.retentionMs());
+    var expiryClock =
+        guard.createExpiryClock(broker.getScheduler().getWallClockMs(), policy.retentionMs());
     for (int index = 0; index < sizes.length; index++) {
       // Part of such a segment was counted with the local bytes.
       remainingBytes -=
@@ -245,10 +245,11 @@ final class TieredRetention {
               spans.get(index).endOffset() > Retention.getFirstBaseOffset(log)
                   ? spans.get(index).segment().sizeBytes()
                   : 0);
+      long timestampMs = spans.get(index).segment().maxTimestamp();
       if (!Retention.isExpired(
           policy.retentionMs(),
           policy.retentionBytes(),
-          nowMs - spans.get(index).segment().maxTimestamp(),
+          expiryClock.applyAsLong(timestampMs) - timestampMs,
           remainingBytes)) {
         break;
       }

@@ -8,9 +8,11 @@ public interface RemoteClocks {
   /**
    * Returns the time by which state expires that is kept for {@code retentionMs}. It is at most
    * {@link #getEarliestTimeMs}, and omits this host's forward steps within that period, since all
-   * known clocks may be the same one.
+   * known clocks may be the same one. It omits earlier steps too if {@code timestampMs} lacks them.
+   *
+   * @param timestampMs a producer's timestamp, or {@link Long#MAX_VALUE} if brokers set the times
    */
-  default long getExpiryTimeMs(long retentionMs) {
+  default long getExpiryTimeMs(long retentionMs, long timestampMs) {
     return getEarliestTimeMs();
   }
 

@@ -106,7 +106,8 @@ public final class ShardContext {
   /** Like {@link #getExpiryClockMs()}, but without the forward steps within {@code retentionMs}. */
   public long getExpiryClockMs(long retentionMs) {
     return Math.min(
-        environment.getWallClockMs(), environment.getRemoteClocks().getExpiryTimeMs(retentionMs));
+        environment.getWallClockMs(),
+        environment.getRemoteClocks().getExpiryTimeMs(retentionMs, Long.MAX_VALUE));
   }
 
   public ShardHost getHost() {

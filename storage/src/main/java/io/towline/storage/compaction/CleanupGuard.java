@@ -3,6 +3,7 @@ package io.towline.storage.compaction;
 import io.towline.storage.log.LogPolicy;
 import io.towline.storage.log.PartitionLog;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongUnaryOperator;
 
 /** Decides whether retention and compaction may remove records. No method blocks. Thread-safe. */
 public interface CleanupGuard {
@@ -25,10 +26,11 @@ public interface CleanupGuard {
   CompletableFuture<Boolean> confirmPolicies();
 
   /**
-   * Returns the time by which records expire that are kept for {@code retentionMs}. It is at most
-   * {@code wallClockMs}.
+   * Returns the time by which records expire that are kept for {@code retentionMs}, as a function
+   * of their timestamp, or of {@link Long#MAX_VALUE} if brokers set the times. It is at most {@code
+   * wallClockMs}.
    */
-  long getExpiryTimeMs(long wallClockMs, long retentionMs);
+  LongUnaryOperator createExpiryClock(long wallClockMs, long retentionMs);
 
   /**
    * Deletes the records below {@code startOffset}, now or later, unless {@code policy} proves to be
@@ -54,8 +56,8 @@ public interface CleanupGuard {
     }
 
     @Override
-    public long getExpiryTimeMs(long wallClockMs, long retentionMs) {
-      return wallClockMs;
+    public LongUnaryOperator createExpiryClock(long wallClockMs, long retentionMs) {
+      return _ -> wallClockMs;
     }
 
     @Override

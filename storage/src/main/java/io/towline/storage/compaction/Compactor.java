@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,7 +45,11 @@ public final class Compactor {
   private final long truncationCount;
 
   private final long nowMs;
+  private final LongUnaryOperator expiryClock;
+
+  /** The expiry time for the periods that a pass has started. */
   private final long expiryTimeMs;
+
   private final long bufferBytes;
   private final BooleanSupplier isCanceled;
 
@@ -53,18 +58,19 @@ public final class Compactor {
   private double dirtyRatio;
   private boolean hasMalformedBatch;
 
-  /** Periods start at {@code nowMs}. Those that protect records end by {@code expiryTimeMs}. */
+  /** Periods start at {@code nowMs}. Those that protect records end by {@code expiryClock}. */
   public Compactor(
       PartitionLog log,
       Disk disk,
       long nowMs,
-      long expiryTimeMs,
+      LongUnaryOperator expiryClock,
       long bufferBytes,
       BooleanSupplier isCanceled) {
     this.log = log;
     this.disk = disk;
     this.nowMs = nowMs;
-    this.expiryTimeMs = expiryTimeMs;
+    this.expiryClock = expiryClock;
+    expiryTimeMs = expiryClock.applyAsLong(Long.MAX_VALUE);
     this.bufferBytes = bufferBytes;
     this.isCanceled = isCanceled;
     policy = log.getPolicy();
@@ -150,7 +156,7 @@ public final class Compactor {
   }
 
   private boolean selectSegments(long maxEndOffset) throws IOException {
-    var ages = new SegmentAges(expiryTimeMs);
+    var ages = new SegmentAges(expiryClock);
     if (policy.minCompactionLagMs() > 0) {
       ages.readFileTimes(log);
     }

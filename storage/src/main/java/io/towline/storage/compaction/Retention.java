@@ -4,6 +4,7 @@ import io.towline.storage.log.LogPolicy;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.segment.Segment;
 import java.io.IOException;
+import java.util.function.LongUnaryOperator;
 
 /**
  * Applies a log's time and size limits, which remove whole segments below the last stable offset.
@@ -23,7 +24,12 @@ public final class Retention {
         || !guard.allowsCleanup(log)) {
       return false;
     }
-    long startOffset = findExpiredEnd(log, policy.retentionMs(), policy.retentionBytes(), nowMs);
+    long startOffset =
+        findExpiredEnd(
+            log,
+            policy.retentionMs(),
+            policy.retentionBytes(),
+            guard.createExpiryClock(nowMs, policy.retentionMs()));
     // Local retention may have created a remote prefix meanwhile.
     if (startOffset <= log.getStartOffset() || log.getLogStartOffset() < log.getStartOffset()) {
       return false;
@@ -36,10 +42,11 @@ public final class Retention {
    * Returns the end of the local segments that exceed either limit, or else the local start offset.
    */
   public static long findExpiredEnd(
-      PartitionLog log, long retentionMs, long retentionBytes, long nowMs) throws IOException {
-    var ages = new SegmentAges(nowMs);
+      PartitionLog log, long retentionMs, long retentionBytes, LongUnaryOperator expiryClock)
+      throws IOException {
+    var ages = new SegmentAges(expiryClock);
     if (retentionMs >= 0) {
-      rollIfExpired(log, nowMs);
+      rollIfExpired(log, expiryClock.applyAsLong(Long.MAX_VALUE));
       ages.readFileTimes(log);
     }
     long lastStableOffset = log.getStateProvider().getTransactionOutcomes().lastStableOffset();

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.LongUnaryOperator;
 
 /** The time since each segment's greatest timestamp or, without one, since its last write. */
 final class SegmentAges {
@@ -13,10 +14,10 @@ final class SegmentAges {
   private record FileTime(long endOffset, long timeMs) {}
 
   private final Map<Segment, FileTime> fileTimes = new HashMap<>();
-  private final long nowMs;
+  private final LongUnaryOperator expiryClock;
 
-  SegmentAges(long nowMs) {
-    this.nowMs = nowMs;
+  SegmentAges(LongUnaryOperator expiryClock) {
+    this.expiryClock = expiryClock;
   }
 
   /** Reads the times of the segments without timestamps, outside the monitor of {@code log}. */
@@ -39,9 +40,13 @@ final class SegmentAges {
   /** Returns 0 for a segment without timestamps that has changed since {@link #readFileTimes}. */
   long getAgeMs(Segment segment) {
     if (segment.getMaxTimestamp() >= 0) {
-      return nowMs - segment.getMaxTimestamp();
+      return getAgeMs(segment.getMaxTimestamp());
     }
     FileTime time = fileTimes.get(segment);
-    return time != null && time.endOffset == segment.getEndOffset() ? nowMs - time.timeMs : 0;
+    return time != null && time.endOffset == segment.getEndOffset() ? getAgeMs(time.timeMs) : 0;
+  }
+
+  private long getAgeMs(long timestampMs) {
+    return expiryClock.applyAsLong(timestampMs) - timestampMs;
   }
 }

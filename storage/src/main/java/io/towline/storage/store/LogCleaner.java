@@ -64,8 +64,7 @@ final class LogCleaner {
   /** Deletes the segments that each log's time and size limits no longer cover. */
   void applyRetention(long nowMs) throws IOException {
     for (PartitionLog log : registry.getLogs()) {
-      long expiryTimeMs = cleanupGuard.getExpiryTimeMs(nowMs, log.getPolicy().retentionMs());
-      if (Retention.apply(log, expiryTimeMs, cleanupGuard)) {
+      if (Retention.apply(log, nowMs, cleanupGuard)) {
         log.flushSegments();
       }
     }
@@ -100,7 +99,7 @@ final class LogCleaner {
                 log,
                 disk,
                 nowMs,
-                cleanupGuard.getExpiryTimeMs(
+                cleanupGuard.createExpiryClock(
                     nowMs,
                     Math.max(
                         log.getPolicy().deleteRetentionMs(), log.getPolicy().minCompactionLagMs())),

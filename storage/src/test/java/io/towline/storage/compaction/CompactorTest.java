@@ -33,6 +33,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -85,7 +86,7 @@ class CompactorTest {
         });
 
     assertThat(
-            new Compactor(log, LocalDisk.INSTANCE, 0, 0, 1 << 20, () -> false)
+            new Compactor(log, LocalDisk.INSTANCE, 0, _ -> 0, 1 << 20, () -> false)
                 .compact(new PolicyConfirmation(List.of(log), guard, () -> {})))
         .isFalse();
     assertThat(log.getStartOffset()).isEqualTo(2);
@@ -477,8 +478,8 @@ class CompactorTest {
     }
 
     @Override
-    public long getExpiryTimeMs(long wallClockMs, long retentionMs) {
-      return wallClockMs;
+    public LongUnaryOperator createExpiryClock(long wallClockMs, long retentionMs) {
+      return _ -> wallClockMs;
     }
 
     @Override
