@@ -193,6 +193,7 @@ public final class ControllerServer implements AutoCloseable {
     publisher.addListener(new RollbackObserver(raft::supersedeDirectory));
     if (exitDetector != null) {
       publisher.addListener(exitDetector);
+      raft.addFinListener(exitDetector::handleQuorumFin);
     }
     publisher.addListener(
         new ControllerRegistrar(

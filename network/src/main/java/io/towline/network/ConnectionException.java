@@ -27,20 +27,33 @@ public final class ConnectionException extends IOException {
 
   private final Reason reason;
   private final boolean isUnsent;
+  private final boolean hasReceivedFin;
 
   public ConnectionException(Reason reason, String message) {
-    this(reason, message, false);
+    this(reason, message, false, false);
   }
 
-  private ConnectionException(Reason reason, @Nullable String message, boolean isUnsent) {
+  private ConnectionException(
+      Reason reason, @Nullable String message, boolean isUnsent, boolean hasReceivedFin) {
     super(message);
     this.reason = reason;
     this.isUnsent = isUnsent;
+    this.hasReceivedFin = hasReceivedFin;
+  }
+
+  /** Returns the {@link Reason#RESET} of a connection that the peer has ended with a FIN. */
+  public static ConnectionException createForFin(String message) {
+    return new ConnectionException(Reason.RESET, message, false, true);
+  }
+
+  /** See {@link Connection#hasReceivedFin}. */
+  public boolean hasReceivedFin() {
+    return hasReceivedFin;
   }
 
   /** Returns this failure for a request of which no byte was written. */
   public ConnectionException toUnsent() {
-    return new ConnectionException(reason, getMessage(), true);
+    return new ConnectionException(reason, getMessage(), true, hasReceivedFin);
   }
 
   /** Returns whether the peer cannot have received the request. False means that it may have. */

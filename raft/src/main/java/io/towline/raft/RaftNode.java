@@ -7,6 +7,7 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 
 /**
  * One voter or observer of the metadata log. Every method is thread-safe and, unless stated, does
@@ -27,6 +28,12 @@ public interface RaftNode extends ReplicatedLog, RelayedLog, AutoCloseable {
 
   /** Runs {@code listener}, which must not block, whenever the leader or its address changes. */
   void addLeaderListener(Runnable listener);
+
+  /**
+   * Calls {@code listener} with the id of a node whose host has ended the connection of a Fetch
+   * with a FIN, as at the exit of its process. It must not block.
+   */
+  void addFinListener(IntConsumer listener);
 
   RaftStatus getStatus();
 

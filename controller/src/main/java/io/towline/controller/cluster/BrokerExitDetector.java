@@ -34,7 +34,9 @@ import org.slf4j.LoggerFactory;
  * lease, unless a new process has asked to register that address.
  *
  * <p>A firewall that rejects packets looks the same, which costs only a fencing. The exit is proven
- * only if the broker's host also ended this term's heartbeat connection with a FIN.
+ * only if the broker's host also ended this term's heartbeat connection with a FIN. A broker in the
+ * quorum leader's process has none to a standby, so the FIN on the standby's Fetch connection
+ * counts.
  *
  * <p>Standbys learn which listeners accept too, so that a new leader can tell a broker that died
  * during the failover. Thread-safe.
@@ -92,6 +94,9 @@ public final class BrokerExitDetector implements MetadataListener {
   /** Delays double up to this. A stock broker opens its listeners only after it is unfenced. */
   private static final long MAX_RETRY_DELAY_MS = 10_240;
 
+  /** A process that still accepts connections after retries up to this delay has not exited. */
+  private static final long MAX_FIN_RETRY_DELAY_MS = 320;
+
   /** One broker incarnation. */
   private final class Watch {
     private final Broker broker;
@@ -101,6 +106,10 @@ public final class BrokerExitDetector implements MetadataListener {
     private volatile int connectionEpoch = -1;
 
     private volatile boolean hasExited;
+
+    /** Whether the listeners refused directly after {@link #handleQuorumFin}. */
+    private volatile boolean hasExitedAsVoter;
+
     private final Set<RegisteredEndpoint> acceptingEndpoints = new CopyOnWriteArraySet<>();
 
     Watch(Broker broker) {
@@ -141,6 +150,31 @@ public final class BrokerExitDetector implements MetadataListener {
       if (!isLeader || !isCurrent() || isConnected()) {
         return;
       }
+      var _ =
+          probeForRefusals(endpoints)
+              .thenAccept(isRefused -> {
+                if (isRefused) {
+                  reportExit();
+                } else {
+                  retry.run();
+                }
+              });
+    }
+
+    void checkVoterExit(long retryDelayMs) {
+      var _ =
+          probeForRefusals(acceptingEndpoints)
+              .thenAccept(isRefused -> {
+                if (isRefused) {
+                  hasExitedAsVoter = true;
+                } else if (retryDelayMs <= MAX_FIN_RETRY_DELAY_MS) {
+                  scheduleRetry(retryDelayMs, this::checkVoterExit);
+                }
+              });
+    }
+
+    /** Returns whether all {@code endpoints} refuse connections. */
+    private CompletableFuture<Boolean> probeForRefusals(Set<RegisteredEndpoint> endpoints) {
       CompletableFuture<Boolean> allRefuse = CompletableFuture.completedFuture(true);
       for (RegisteredEndpoint endpoint : endpoints) {
         allRefuse =
@@ -148,14 +182,7 @@ public final class BrokerExitDetector implements MetadataListener {
                 probeEndpoint(endpoint).handle((_, error) -> isRefusal(error)),
                 Boolean::logicalAnd);
       }
-      var _ =
-          allRefuse.thenAccept(isRefused -> {
-            if (isRefused) {
-              reportExit();
-            } else {
-              retry.run();
-            }
-          });
+      return allRefuse;
     }
 
     /**
@@ -164,9 +191,8 @@ public final class BrokerExitDetector implements MetadataListener {
      */
     private boolean isExitProven() {
       Connection latest = connection;
-      return latest != null
-          && latest.hasReceivedFin()
-          && connectionEpoch == leaderEpoch
+      boolean hasFin = latest != null && latest.hasReceivedFin() && connectionEpoch == leaderEpoch;
+      return (hasFin || hasExitedAsVoter)
           && PeerCapabilities.getBrokerVersion(broker).isAtLeast(PeerVersion.RELEASE_0_4);
     }
 
@@ -285,6 +311,14 @@ public final class BrokerExitDetector implements MetadataListener {
     }
   }
 
+  /** Notes that the quorum's leader {@code voterId} has ended a Fetch connection with a FIN. */
+  public void handleQuorumFin(int voterId) {
+    Watch watch = watches.get(voterId);
+    if (watch != null && !watch.acceptingEndpoints.isEmpty()) {
+      watch.checkVoterExit(FIRST_RETRY_DELAY_MS);
+    }
+  }
+
   /** Notes the connection on which a broker has sent an accepted heartbeat. */
   public void handleHeartbeat(int brokerId, long brokerEpoch, Connection connection) {
     Watch watch = watches.get(brokerId);
@@ -294,6 +328,7 @@ public final class BrokerExitDetector implements MetadataListener {
     heartbeatCount.incrementAndGet();
     boolean isNewConnection = !connection.equals(watch.connection);
     watch.connection = connection;
+    watch.hasExitedAsVoter = false;
     watch.connectionEpoch = leaderEpoch;
     if (isNewConnection) {
       connection.addCloseListener(() -> watch.checkExit(FIRST_RETRY_DELAY_MS));

@@ -348,6 +348,23 @@ class BrokerExitDetectorTest {
   }
 
   @Test
+  void provesTheExitOfABrokerInTheFormerLeadersProcess() {
+    detector.handleUpdate(new MetadataUpdate(TOWLINE_IMAGE, 0, true));
+    // Node 2 keeps running after its FIN, and is behind a firewall later.
+    detector.handleQuorumFin(2);
+    runAllRetries();
+    detector.handleQuorumFin(1);
+    probeFailure = ConnectionException.Reason.REFUSED;
+    runAllRetries();
+
+    detector.handleLeaderChange(NODE_ID, 2, TOWLINE_IMAGE);
+    runAllRetries();
+
+    assertThat(exitedIds).containsExactly(1, 2, 3);
+    assertThat(provenIds).containsExactly(1);
+  }
+
+  @Test
   void provesNoExitOfAStockBroker() {
     sendHeartbeat();
     probeFailure = ConnectionException.Reason.REFUSED;

@@ -9,6 +9,10 @@ import io.towline.protocol.ApiKey;
 import io.towline.protocol.message.client.DescribeClusterRequestBuilder;
 import io.towline.protocol.message.data.ProduceRequest;
 import io.towline.protocol.message.data.ProduceRequestBuilder;
+import java.io.DataInputStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.util.ArrayList;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -67,6 +71,22 @@ final class ClientCloseTest {
       }
 
       assertThat(hasReceivedFin.get()).isEqualTo(!isReset);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void senderDistinguishesAFinFromAReset(boolean isReset) throws Exception {
+    try (var node = new TestNode(Map.of());
+        var server = new ServerSocket(node.port, 1, InetAddress.getLoopbackAddress())) {
+      var response = node.createSender().send(ACKNOWLEDGED, TestNode.TIMEOUT_MS);
+      try (Socket socket = server.accept()) {
+        var input = new DataInputStream(socket.getInputStream());
+        input.skipNBytes(input.readInt());
+        socket.setSoLinger(isReset, 0);
+      }
+
+      assertThat(TestNode.getFailure(response).hasReceivedFin()).isEqualTo(!isReset);
     }
   }
 

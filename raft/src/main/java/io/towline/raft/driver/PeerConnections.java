@@ -17,9 +17,12 @@ import io.towline.raft.MonotonicClock;
 import io.towline.raft.RaftEndpoint;
 import io.towline.raft.core.io.OutboundRequest;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 
 /** The outbound connections of a replica, which live on its {@link RaftThread}. */
@@ -48,6 +51,7 @@ final class PeerConnections {
 
   private final Function<RaftEndpoint, Client> clients;
   private final RaftThread raftThread;
+  private final List<IntConsumer> finListeners = new CopyOnWriteArrayList<>();
   private final Map<Key, Peer> peers = new HashMap<>();
 
   /** {@code clients} returns the client with the security of an endpoint's listener. */
@@ -65,6 +69,12 @@ final class PeerConnections {
               if (error == null && isFromOtherNode(outbound, response)) {
                 reconnect(peer, outbound.endpoint());
               }
+              if (outbound.lane() == OutboundRequest.Lane.FETCH
+                  && error instanceof ConnectionException failure
+                  && failure.hasReceivedFin()
+                  && !failure.isUnsent()) {
+                finListeners.forEach(listener -> listener.accept(outbound.nodeId()));
+              }
               raftThread.submit(replica -> {
                 if (error == null) {
                   replica.handleResponse(outbound, response);
@@ -73,6 +83,11 @@ final class PeerConnections {
                 }
               });
             });
+  }
+
+  /** Any thread may call it. */
+  void addFinListener(IntConsumer listener) {
+    finListeners.add(listener);
   }
 
   boolean isReceivingFetchResponse(int nodeId, RaftEndpoint endpoint, int maxAgeMs) {

@@ -70,6 +70,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link RaftNode} of a process: the consensus core with its threads, sockets and files. */
@@ -282,6 +283,11 @@ public final class RaftDriver implements RaftNode {
             raftConfig.findLeaderEndpoint(
                 current.leaderId(), current.leaderEndpoints(), current.voterHistory()))
         .map(endpoint -> InetSocketAddress.createUnresolved(endpoint.host(), endpoint.port()));
+  }
+
+  @Override
+  public void addFinListener(IntConsumer listener) {
+    peers.addFinListener(listener);
   }
 
   @Override

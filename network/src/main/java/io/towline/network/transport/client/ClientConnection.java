@@ -9,6 +9,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.handler.ssl.SslHandshakeTimeoutException;
@@ -68,6 +69,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private boolean isReady;
   private boolean hasBeenReady;
   private boolean hasFailed;
+  private boolean hasReceivedFin;
   private boolean isBatching;
   private boolean isFrameIncomplete;
   private long lastReadNanos;
@@ -182,7 +184,11 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   }
 
   void fail(Reason reason, String problem) {
-    fail(new ConnectionException(reason, "Connection to %s:%d: %s".formatted(host, port, problem)));
+    fail(new ConnectionException(reason, formatProblem(problem)));
+  }
+
+  private String formatProblem(String problem) {
+    return "Connection to %s:%d: %s".formatted(host, port, problem);
   }
 
   String getHost() {
@@ -239,13 +245,22 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    fail(Reason.RESET, "closed by the peer");
+    String message = formatProblem("closed by the peer");
+    fail(
+        hasReceivedFin
+            ? ConnectionException.createForFin(message)
+            : new ConnectionException(Reason.RESET, message));
   }
 
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof SslHandshakeCompletionEvent completion && !completion.isSuccess()) {
       exceptionCaught(context, completion.cause());
+    } else if (event instanceof ChannelInputShutdownEvent) {
+      // After a reset, exceptionCaught has already failed the connection.
+      hasReceivedFin = true;
+      // Bypasses the TLS handler, which would wait for the write of its close_notify.
+      var _ = context.pipeline().firstContext().close();
     }
   }
 
@@ -273,6 +288,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void start(EpollSocketChannel socket) {
+    // Otherwise a FIN and a failed write would close the channel alike.
+    socket.config().setAllowHalfClosure(true);
     TlsContext tls = client.tls();
     channel = socket;
     output = new FrameWriter(socket, tls != null);
