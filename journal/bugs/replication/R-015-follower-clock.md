@@ -22,7 +22,7 @@ now continues its predecessor's clock while it leads the quorum (`deletesNothing
 [reads a peer's clock](../../decisions/storage/second-clock.md), and compaction's minimum lag and tombstone retention use the same time.
 Tests: `SharedClockTest`, `ClusterClocksTest` and `RetentionTest.compactsNothingWithinTheMinimumLagByAFastClock`.
 
-**A step at run time** needs no second clock, since the monotonic clock shows it. `ClockSteps` omits it for the retention period of the data in question, which delays expiry by at most that period.
+**A step at run time** needs no second clock, since the monotonic clock shows it. `ClockSteps` omits it for the retention period of the data in question, and for good for [records whose timestamps lack it](../storage/D-582-step-expires-later-records.md).
 Tests: `ClockStepsTest`, and `SharedClockTest` with a step of all clocks.
 
 **No fix exists** for a clock that is already fast when the broker starts, if no other host runs a Towline node that reports its clock. No request that a broker may send returns a stock node's time, and stored timestamps cannot tell a fast clock

@@ -13,7 +13,7 @@ A hint may speed up a failover. Each irreversible action asks one place for its 
 
 | Action | Place | Proof |
 |---|---|---|
-| Reuse a name without a broker | `BrokerSessions.hasStopped` | The broker has applied its resignations, or its host sent a FIN and its listeners refuse |
+| Reuse a name without a broker | `BrokerSessions.hasStopped` | The broker has applied its resignations, or its host sent a FIN and its listeners refuse. In the quorum leader's process, that is the FIN on a standby's Fetch connection ([R-581](../../bugs/replication/R-581-killed-voter-blocks-name.md)) |
 | Delete by a setting, or for an unknown topic | `MetadataConfirmer` | A read index from a controller that has confirmed its leadership, or has committed a record since the call |
 | Resend a change without the epoch fence | `OutcomeCheck` | `NOT_CONTROLLER`, or the peer ended the copy's connection, refuses new ones and is deposed |
 
@@ -36,8 +36,8 @@ condition, at seeds 3, 5, 5, 18 and 68. The fault harness has no such fault, sin
 
 ## Limits
 
-- A host sends a reset in place of the FIN if the killed process had unread bytes. The exit is then unproven, like that of a stock broker or one during a controller failover.
-- One proxy that carries a broker's heartbeats and all its listeners looks like the broker when it exits.
+- A host sends a reset in place of the FIN if the killed process had unread bytes. The exit is then unproven, like that of a stock broker or of another node's broker during a controller failover.
+- One proxy that carries a broker's heartbeats and all its listeners looks like the broker when it exits. So does one that carries all listeners of the active controller's node.
 - A resend assumes that a running controller does not hold a received copy through both its deposition and its reelection, behind a firewall that forges a reset.
 - A new process with a broker's id counts for that broker, as an unregistration does. If a whole ISR is replaced while it runs, what it acknowledges is lost with or without a re-creation,
   since its processes can never rejoin. No barrier can prevent that.

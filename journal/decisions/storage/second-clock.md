@@ -23,4 +23,8 @@ ListTransactions. It therefore includes the peer's clock only under the conditio
 **Steps.** Expiry also omits the local clock's forward steps within the retention period of the data in question. Omitting a step for good would stop retention on a host that
 boots with a slow clock, and one fixed period would either be shorter than some retention or fill the disks of short ones. It applies even if a peer agrees, since that may be the same machine.
 
+That alone only postponed the loss of records from producers with right clocks ([D-582](../../bugs/storage/D-582-step-expires-later-records.md)). So a segment ages by a stepped clock only if its greatest timestamp is
+ahead of the earlier clock by over 1 hour, or the retention period if that is less. That margin covers a producer that is slightly ahead. One decision for a whole log would fail, since a marker has the broker's
+time. A file's modification time would do too, but costs a `stat` for each segment, and compaction changes it. Neither was built.
+
 **Limits.** A sample from a third process on the same machine, under another host name, adds nothing for that minute. Stock and 0.3.0 report no clock.
