@@ -17,6 +17,7 @@ Only the chosen options were built.
 | Eviction before the delivery | Plain LRU: concurrent fetches evict each other's reads without end | A fetch pins its batches while it waits for a read or a round trip. One that is refused memory delivers what it has |
 | A batch above 512 KiB | Reserving the topic's `max.message.bytes`: a stored batch can be larger | The read ends before it allocates, and is repeated with that size |
 | A batch above the pool | Waiting until it fits, which is never | A reservation is granted while pinned batches and reads are below the limit, so the pool is exceeded by one read at most |
+| More partitions with a backlog than the pool holds reads | A fixed size, which read [33 bytes for each delivered one](../../bugs/transactions/T-543-share-read-amplification.md) | A partition's reads shrink after an eviction: 2.8 bytes |
 | A stalled disk | | Reads take half of the pool at most. Batches in the log's cache can use the rest |
 
 The objects of a read's batches, 112 bytes each, count only after the read. With batches of 70 bytes, that is 1.6 times the reservation.
