@@ -124,6 +124,22 @@ class GroupReadTest {
               .containsExactlyInAnyOrderElementsOf(ids);
         }
       }
+
+      cluster.getNode(101).terminate();
+      cluster.getNode(101).start();
+      cluster.waitUntilServing();
+      electCoordinator(cluster, TransactionCoordinator.TOPIC, List.of(101, 102, 103));
+      try (Admin lister =
+          Admin.create(Map.of("bootstrap.servers", cluster.getBootstrapServers()))) {
+        List<String> listedIds =
+            lister.listTransactions().all().get().stream()
+                .map(TransactionListing::transactionalId)
+                .toList();
+        assertThat(listedIds).hasSameElementsAs(ids);
+        // Expected to fail after a restart: journal/bugs/transactions/T-022-inexact-listings.md
+        assertThatThrownBy(() -> assertThat(listedIds).doesNotHaveDuplicates())
+            .isInstanceOf(AssertionError.class);
+      }
     }
   }
 
@@ -256,14 +272,14 @@ class GroupReadTest {
   void listsGroupsThatMoveTwiceDuringAListingAndEndOnAReturnedBroker() throws Exception {
     try (Cluster cluster = describeCluster().start()) {
       List<String> ids = createGroups(cluster);
-      electCoordinator(cluster, List.of(101, 102, 103));
+      electCoordinator(cluster, GroupCoordinator.TOPIC, List.of(101, 102, 103));
       cluster.getNode(103).terminate();
       cluster.getNode(103).start();
       cluster.waitUntilServing();
 
       // The client has asked brokers 102 and 103 before these moves.
-      electCoordinator(cluster, List.of(102, 101, 103));
-      electCoordinator(cluster, List.of(103, 101, 102));
+      electCoordinator(cluster, GroupCoordinator.TOPIC, List.of(102, 101, 103));
+      electCoordinator(cluster, GroupCoordinator.TOPIC, List.of(103, 101, 102));
 
       assertThat(listIdsOf(cluster, GroupCoordinator.TOPIC, 101)).containsAll(ids);
     }
@@ -420,17 +436,16 @@ class GroupReadTest {
     cluster.getNode(103).pause();
     cluster.waitUntil("the fencing of broker 103", () -> countBrokers(cluster) == 2);
     cluster.getNode(103).resume();
-    electCoordinator(cluster, List.of(103, 101, 102));
+    electCoordinator(cluster, GroupCoordinator.TOPIC, List.of(103, 101, 102));
   }
 
-  /** Makes the first of {@code replicaIds} the coordinator of every group. */
-  private static void electCoordinator(Cluster cluster, List<Integer> replicaIds) {
+  /** Makes the first of {@code replicaIds} the leader of every partition of {@code topic}. */
+  private static void electCoordinator(Cluster cluster, String topic, List<Integer> replicaIds) {
     cluster.waitUntil(
         "the coordinator " + replicaIds.getFirst(),
         () -> {
-          moveCoordinators(cluster.getAdmin(), GroupCoordinator.TOPIC, _ -> replicaIds);
-          return AdminOperations.describePartitions(cluster.getAdmin(), GroupCoordinator.TOPIC)
-              .stream()
+          moveCoordinators(cluster.getAdmin(), topic, _ -> replicaIds);
+          return AdminOperations.describePartitions(cluster.getAdmin(), topic).stream()
               .allMatch(partition -> partition.leader().id() == replicaIds.getFirst());
         });
     cluster.waitUntilBrokersCaughtUp();
