@@ -1,6 +1,7 @@
 package io.towline.controller.partition;
 
 import io.towline.controller.election.Election;
+import io.towline.controller.election.LeaderRanking;
 import io.towline.controller.election.MoveCause;
 import io.towline.controller.election.PartitionEvent;
 import io.towline.controller.operation.ChangeSet;
@@ -151,7 +152,7 @@ public final class ElectLeadersHandler
         return;
       }
       // A log comparison or a return may have elected a leader during the wait.
-      if ((isRetry && isSatisfied(entry.partition(), election))
+      if ((isRetry && isSatisfied(image, entry, election))
           || tryElectLeader(changes, entry, election)) {
         addResult(target, ErrorCode.NONE, null);
       } else if (!isRetry || changes.getMonotonicMs() < deadlineMs) {
@@ -167,7 +168,7 @@ public final class ElectLeadersHandler
 
   /** Returns false if the leader has yet to hand over. */
   private boolean tryElectLeader(ChangeSet changes, PartitionEntry entry, Election election) {
-    if (isSatisfied(entry.partition(), election)) {
+    if (isSatisfied(changes.getImage(), entry, election)) {
       throw new ApiException(ErrorCode.ELECTION_NOT_NEEDED);
     }
     PartitionWriter.Outcome outcome =
@@ -186,8 +187,14 @@ public final class ElectLeadersHandler
     return true;
   }
 
-  private static boolean isSatisfied(Partition partition, Election election) {
-    return election == Election.PREFERRED ? partition.hasPreferredLeader() : partition.hasLeader();
+  /** A Towline transaction coordinator is preferred to a stock one, in any order of replicas. */
+  private static boolean isSatisfied(MetadataView image, PartitionEntry entry, Election election) {
+    Partition partition = entry.partition();
+    return partition.hasLeader()
+        && (election != Election.PREFERRED
+            || partition.hasPreferredLeader()
+            || (LeaderRanking.isStockCoordinator(image, entry.topic(), partition.replicas()[0])
+                && !LeaderRanking.isStockCoordinator(image, entry.topic(), partition.leader())));
   }
 
   /** Selects the partitions that need an election; the others are left out of the response. */
@@ -198,9 +205,11 @@ public final class ElectLeadersHandler
             election == Election.PREFERRED
                 ? PartitionCondition.NOT_ON_PREFERRED_LEADER
                 : PartitionCondition.LEADERLESS)) {
-      indexesByTopic
-          .computeIfAbsent(entry.topic().name(), _ -> new IntArrayList())
-          .add(entry.index());
+      if (!isSatisfied(image, entry, election)) {
+        indexesByTopic
+            .computeIfAbsent(entry.topic().name(), _ -> new IntArrayList())
+            .add(entry.index());
+      }
     }
     return indexesByTopic.entrySet().stream()
         .map(topic -> new ElectLeadersRequest.Topic(topic.getKey(), topic.getValue().toIntArray()))

@@ -8,6 +8,7 @@ import io.towline.protocol.ErrorCode;
 import io.towline.protocol.extension.BrokerCondition;
 import io.towline.protocol.extension.FullDirectories;
 import io.towline.protocol.extension.IncarnationIds;
+import io.towline.protocol.message.topic.ElectLeadersRequest;
 import java.util.Set;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -45,7 +46,9 @@ class CoordinatorRankingTest {
   void creationAndPreferredElectionsSkipAStockBroker() {
     createTopics(1, 2, 3);
     assertThat(controller.electLeader(0, TRANSACTION_STATE))
-        .isEqualTo(ErrorCode.PREFERRED_LEADER_NOT_AVAILABLE);
+        .isEqualTo(ErrorCode.ELECTION_NOT_NEEDED);
+    assertThat(controller.call(new ElectLeadersRequest((byte) 0, null, 0)).replicaElectionResults())
+        .isEmpty();
     controller.runFor(310_000, ALL_IDS);
     assertLeaders(2);
   }
