@@ -58,11 +58,13 @@ final class IncompleteLogs {
   }
 
   /**
-   * RECOVERING marks an unclean election. A stock controller also sets it when it elects the last
-   * leader by itself, as any controller does for a sole replica.
+   * RECOVERING marks an unclean election, or an {@code acks=1} backlog if replicas are eligible. A
+   * stock controller also sets it when it elects the last leader by itself, as any controller does
+   * for a sole replica.
    */
   private static boolean isElectedByOperator(Partition state, MetadataImage image) {
     return state.leaderRecoveryState() == Partition.RECOVERING
+        && state.elr().length == 0
         && state.replicas().length - state.addingReplicas().length > 1
         && image.metadataVersion().supportsControllerRegistration()
         && PeerCapabilities.areAllControllersAtLeast(image.cluster(), PeerVersion.RELEASE_0_3);

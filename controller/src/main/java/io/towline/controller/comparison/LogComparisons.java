@@ -206,7 +206,7 @@ public final class LogComparisons {
             elections.getCompleteReplicas(changes.getImage(), key, partition),
             elections.findLastCommitEpoch(changes.getImage(), key, partition));
     if (leader != Partition.NO_LEADER
-        && !elections.awaitsBacklog(changes.getImage(), key, partition)) {
+        && !elections.awaitsBacklog(changes.getImage(), key, partition, leader)) {
       elections.electComparedReplica(changes, key, leader);
       removeComparison(key);
       return;

@@ -34,8 +34,9 @@ public interface ElectionInputs {
   int findLatestLog(MetadataView image, PartitionEntry entry);
 
   /**
-   * Returns whether the clients of {@code leader} allow an optional move. A Towline broker's first
-   * heartbeat of the term tells that, and until then the result is AWAITS_HANDOVER.
+   * Returns whether the clients of {@code leader} allow an optional move. A
+   * Towline broker's first heartbeat of the term tells that, and until then the result is
+   * AWAITS_HANDOVER.
    */
   LeaderRelease getOptionalRelease(Broker leader);
 
@@ -44,6 +45,11 @@ public interface ElectionInputs {
 
   /** Returns whether {@code brokerId} has sent a heartbeat in this controller's term. */
   boolean hasSentHeartbeat(int brokerId);
+
+  /**
+   * Returns whether {@code candidateId} may lead without the records of {@code backlogBrokerId}.
+   */
+  boolean hasBacklogWaitTimedOut(MetadataView image, int backlogBrokerId, int candidateId);
 
   UnlistedReplicas getUnlistedReplicas(PartitionEntry entry);
 

@@ -142,31 +142,46 @@ final class Eligibility {
 
   /**
    * Whether the leader has failed in this controller's term. One that has sent no heartbeat in it
-   * may have shut down while the quorum was down, so its marked backlog is awaited.
+   * may have shut down while the quorum was down, so its marked backlog is awaited until {@link
+   * ElectionInputs#hasBacklogWaitTimedOut}.
    */
   boolean isBacklogAbandoned() {
     return hasLeaderFailed() && inputs.hasSentHeartbeat(current.leader());
   }
 
+  /**
+   * The mark stays while the ISR, or its last member, has records that an electable replica lacks.
+   */
   void updateBacklogMark(int backlogBrokerId, int leader, boolean hasBacklog) {
     if (backlogBrokerId == NO_BROKER || next.leaderSource == LeaderSource.UNCLEAN) {
       return;
     }
     int[] electableIds = ReplicaLists.union(getPreviousMembers(), unlisted.brokerIds());
     if (Arrays.stream(electableIds).allMatch(id -> id == backlogBrokerId || current.isInIsr(id))) {
-      // No lagging replica is electable, so RECOVERING is unnecessary or from an unclean election.
+      // No lagging replica is electable. With one member, RECOVERING may be from an unclean
+      // election.
+      if (current.isr().length > 1) {
+        next.recoveryState = Partition.RECOVERED;
+      }
       return;
     }
     boolean isRetained =
         leader == backlogBrokerId
+            || current.isInIsr(leader)
             || (leader == Partition.NO_LEADER
                 && BrokerIds.contains(next.elr, backlogBrokerId)
                 && !isBacklogAbandoned());
     if (!isRetained) {
       next.recoveryState = Partition.RECOVERED;
-    } else if (hasBacklog) {
+    } else if (hasBacklog || (next.elr.length > 0 && acceptsBacklogMark(leader))) {
       next.recoveryState = Partition.RECOVERING;
     }
+  }
+
+  /** A stock leader would repeat the mark in proposals that are then invalid. */
+  private boolean acceptsBacklogMark(int leader) {
+    Broker broker = image.getBroker(leader);
+    return broker != null && PeerCapabilities.supportsHandoverRequests(broker);
   }
 
   /**

@@ -51,7 +51,12 @@ final class LeaderChoice {
     if (next.isr.length == 0
         && BrokerIds.contains(next.elr, backlogBrokerId)
         && !allowsAnyReplica(election)) {
-      candidates = new int[] {backlogBrokerId};
+      candidates =
+          ReplicaLists.filter(
+              candidates,
+              id ->
+                  id == backlogBrokerId
+                      || inputs.hasBacklogWaitTimedOut(image, backlogBrokerId, id));
     }
     if (Arrays.stream(candidates).anyMatch(inputs::isUnresponsive) && !allowsAnyReplica(election)) {
       candidates =

@@ -31,8 +31,8 @@ public record UnlistedReplicas(int[] brokerIds, int[] eligibleIds) {
 
   /**
    * Returns the last ISR member if it has {@code acks=1} records that the eligible replicas lack,
-   * or -1. Requires the ELR feature. The mark is the recovery state RECOVERING, which the leader's
-   * next AlterPartition resets.
+   * or -1. Requires the ELR feature. The mark is the recovery state RECOVERING, which ends once the
+   * ISR has its minimum size.
    *
    * <p>The other replicas stay in the ELR, and wait for that broker while it is eligible. Without
    * them, a stock controller would elect it even with an empty disk.

@@ -32,6 +32,7 @@ public final class ElectionRules implements ElectionInputs {
   private final UnverifiedReplicas unverifiedReplicas = new UnverifiedReplicas();
   private final LastIsrEpochs departures = new LastIsrEpochs();
   private final FullLeaders fullLeaders = new FullLeaders(this);
+  private final BacklogWaits backlogWaits = new BacklogWaits();
   private final LeaderHandovers handovers = new LeaderHandovers();
   private final Set<Integer> unresponsiveBrokerIds = new HashSet<>();
   private final Set<Integer> deferredLeaderIds = new HashSet<>();
@@ -102,7 +103,16 @@ public final class ElectionRules implements ElectionInputs {
 
   @Override
   public boolean hasSentHeartbeat(int brokerId) {
-    return handovers.hasReport(brokerId);
+    return backlogWaits.hasSentHeartbeat(brokerId);
+  }
+
+  @Override
+  public boolean hasBacklogWaitTimedOut(MetadataView image, int backlogBrokerId, int candidateId) {
+    return backlogWaits.hasTimedOut(image, backlogBrokerId, candidateId);
+  }
+
+  BacklogWaits getBacklogWaits() {
+    return backlogWaits;
   }
 
   public LeaderHandovers getHandovers() {

@@ -187,6 +187,7 @@ public final class LeaderElections {
       idleHandoverTask.submit();
     }
     boolean isDeferred = rules.getDeferredLeaderIds().remove(broker.id());
+    isDeferred |= rules.getBacklogWaits().recordHeartbeat(broker.id(), changes.getMonotonicMs());
     if ((rules.getUnresponsiveBrokerIds().remove(broker.id()) || isDeferred)
         && !broker.isFenced()) {
       electAfterUnfencing(changes, broker.id());
@@ -231,11 +232,14 @@ public final class LeaderElections {
         .getCompleteReplicas(partition, image.features().isElrEnabled());
   }
 
-  /** Returns whether a leaderless partition waits for a broker with an {@code acks=1} backlog. */
-  public boolean awaitsBacklog(MetadataView image, PartitionKey key, Partition partition) {
+  /** Returns whether {@code candidateId} must wait for a broker with an {@code acks=1} backlog. */
+  public boolean awaitsBacklog(
+      MetadataView image, PartitionKey key, Partition partition, int candidateId) {
+    int backlogBrokerId =
+        rules.getUnverifiedReplicas().getReplicas(key, partition).findBacklogBroker(partition);
     return image.features().isElrEnabled()
-        && rules.getUnverifiedReplicas().getReplicas(key, partition).findBacklogBroker(partition)
-            != Partition.NO_LEADER;
+        && backlogBrokerId != Partition.NO_LEADER
+        && !rules.hasBacklogWaitTimedOut(image, backlogBrokerId, candidateId);
   }
 
   /** Returns an upper bound of the last leader epoch in which {@code brokerId} was in the ISR. */
@@ -263,6 +267,7 @@ public final class LeaderElections {
    */
   public void activate(MetadataView image) {
     rules.getHandovers().activate(image);
+    rules.getBacklogWaits().activate(image);
     for (PartitionEntry entry : image.getPartitions(PartitionCondition.LEADERLESS)) {
       if (entry.partition().lastKnownElr().length < 2) {
         continue;

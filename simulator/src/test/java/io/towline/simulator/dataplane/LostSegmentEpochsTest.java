@@ -6,10 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.metadata.DirectoryIds;
 import io.towline.metadata.Partition;
+import io.towline.node.PeerCapabilities;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Records;
+import io.towline.protocol.extension.IncarnationIds;
 import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.message.fetch.FetchResponseBuilder;
+import io.towline.protocol.metadata.RegisterControllerRecord;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.EpochCache;
 import io.towline.storage.log.PartitionLog;
@@ -17,6 +20,7 @@ import io.towline.storage.recovery.Checkpoint;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -119,6 +123,31 @@ class LostSegmentEpochsTest {
     cluster.electLeader(2, 2);
     cluster.writeAndCommit("accepted");
     assertThat(second.readLog()).containsExactly("committed", "later", "accepted");
+  }
+
+  @Test
+  void backlogMarkAcceptsNoLoss() throws IOException {
+    cluster.applyRecord(
+        new RegisterControllerRecord(
+            9,
+            IncarnationIds.generateWithLeases(new SplittableRandom(1)),
+            false,
+            List.of(),
+            PeerCapabilities.listControllerFeatures(600)));
+    loseSegmentOfDivergedOffset(1);
+    cluster.electLeader(-1, 2);
+    cluster.start(2);
+
+    cluster.applyRecord(
+        cluster
+            .buildChange()
+            .setLeader(2)
+            .setLeaderRecoveryState(Partition.RECOVERING)
+            .setEligibleLeaderReplicas(new int[] {1})
+            .build());
+
+    assertThat(cluster.awaitError(second.produce(1, Batches.createBatch("refused"))))
+        .isEqualTo(ErrorCode.NOT_LEADER_OR_FOLLOWER);
   }
 
   @Test

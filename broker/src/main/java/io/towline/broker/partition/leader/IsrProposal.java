@@ -8,7 +8,7 @@ import java.util.List;
  *
  * @param isUrgent false only for the expansion of an ISR that already has the minimum size
  * @param marksBacklog whether the leader asks for the mark that the replicas outside the ISR lack
- *     {@code acks=1} records. Any other proposal removes that mark
+ *     {@code acks=1} records.
  */
 public record IsrProposal(
     int leaderEpoch,
