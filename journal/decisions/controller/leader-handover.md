@@ -28,7 +28,7 @@ make one more map lookup. The fleet benchmark was not repeated.
 - An election waits for one commit, one heartbeat and the next poll, about 0.1 to 0.3 s. A rack's return at 1,000 brokers adds two records and two direct heartbeats for each of the other brokers.
 - `acks=1` has the latency of replication on the whole broker during its handover, and for 2 s more. If a stock or 0.4.0 controller takes over just then, that lasts until the broker restarts or a current controller leads.
 - One partition whose ISR member stalls delays all of that broker's elections until the member leaves the ISR. An operator's election fails after 10 s, also for a leader that is cut off and not suspected.
-- Leaderships stay unbalanced while kafkajs or transactional kafka-python uses their brokers.
+- A topic stays unbalanced while kafkajs or transactional kafka-python uses it. The first version [held all topics](../../bugs/replication/R-603-kafkajs-prevents-returns.md) of such a broker.
 
 ## Which moves are optional
 

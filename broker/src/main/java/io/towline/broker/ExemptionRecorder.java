@@ -8,6 +8,7 @@ import static io.towline.protocol.acl.ResourceType.TRANSACTIONAL_ID;
 
 import io.towline.broker.client.ClientRecognition;
 import io.towline.broker.partition.LocalBroker;
+import io.towline.metadata.TopicNames;
 import io.towline.network.ApiRegistry;
 import io.towline.network.Caller;
 import io.towline.network.Exchange;
@@ -21,8 +22,10 @@ import io.towline.protocol.message.transaction.AddOffsetsToTxnRequest;
 import io.towline.protocol.message.transaction.AddPartitionsToTxnRequest;
 import io.towline.protocol.message.transaction.EndTxnRequest;
 import io.towline.protocol.message.transaction.TxnOffsetCommitRequest;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +36,9 @@ import org.jspecify.annotations.Nullable;
 final class ExemptionRecorder implements ApiRegistry {
   /** The latest InitProducerId of kafkajs and kafka-python. Sarama sends the next one. */
   private static final int MAX_INIT_VERSION = 1;
+
+  private static final List<String> COORDINATOR_TOPICS =
+      List.of(TopicNames.TRANSACTION_STATE, TopicNames.CONSUMER_OFFSETS);
 
   private final ApiRegistry registry;
   private final LocalBroker broker;
@@ -49,7 +55,10 @@ final class ExemptionRecorder implements ApiRegistry {
         requestType,
         exchange -> {
           if (needsExemption(exchange)) {
-            broker.getLease().renewExemption(broker.getScheduler().getNowMs());
+            broker
+                .getLease()
+                .renewExemption(
+                    listAffectedTopics(exchange.request()), broker.getScheduler().getNowMs());
           }
           handler.accept(exchange);
         });
@@ -57,6 +66,20 @@ final class ExemptionRecorder implements ApiRegistry {
 
   static boolean needsExemption(Exchange<?, ?> exchange) {
     return failsAtLeadershipMove(exchange) && isAuthorized(exchange);
+  }
+
+  /** Returns the topics in which a change of the leader can harm the sender of {@code request}. */
+  private static List<String> listAffectedTopics(Request<?> request) {
+    return switch (request) {
+      case ProduceRequest produce ->
+          produce.topicData().stream().map(ProduceRequest.Topic::name).toList();
+      case AddPartitionsToTxnRequest addition ->
+          Stream.concat(
+                  COORDINATOR_TOPICS.stream(),
+                  addition.v3AndBelowTopics().stream().map(AddPartitionsToTxnRequest.Topic::name))
+              .toList();
+      default -> COORDINATOR_TOPICS;
+    };
   }
 
   /** The handler logs a denial. */

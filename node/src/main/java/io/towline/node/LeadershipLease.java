@@ -25,6 +25,7 @@ public final class LeadershipLease {
   private static final long EXEMPTION_DURATION_MS = 600_000;
 
   private final AtomicLong gapCount = new AtomicLong();
+  private final TopicExemptions topicExemptions = new TopicExemptions();
   private volatile long exemptionEndMs = Long.MIN_VALUE;
   private volatile long sessionTimeoutMs = PeerCapabilities.DEFAULT_SESSION_TIMEOUT_MS;
   private volatile boolean isAnyBrokerExempt;
@@ -81,8 +82,12 @@ public final class LeadershipLease {
     condition = next;
   }
 
-  /** Asks the controller not to suspect this broker for {@value #EXEMPTION_DURATION_MS} ms. */
-  public void renewExemption(long nowMs) {
+  /**
+   * Asks the controller not to suspect this broker, and to make no optional move in {@code
+   * topicNames}, for {@value #EXEMPTION_DURATION_MS} ms.
+   */
+  public void renewExemption(List<String> topicNames, long nowMs) {
+    topicExemptions.renewExemptions(topicNames, nowMs + EXEMPTION_DURATION_MS);
     exemptionEndMs = nowMs + EXEMPTION_DURATION_MS;
   }
 
@@ -103,7 +108,8 @@ public final class LeadershipLease {
   /** Returns {@code offlineDirectoryIds} with the {@link SuspicionExemption} to report, if any. */
   public List<Uuid> appendExemption(List<Uuid> offlineDirectoryIds, long nowMs) {
     if (isExempt(nowMs)) {
-      return SuspicionExemption.SENDER.appendTo(offlineDirectoryIds);
+      return SuspicionExemption.SENDER.appendTo(
+          topicExemptions.getExemptTopics(nowMs).appendTo(offlineDirectoryIds));
     }
     return isAnyBrokerExempt
         ? SuspicionExemption.ANY_BROKER.appendTo(offlineDirectoryIds)

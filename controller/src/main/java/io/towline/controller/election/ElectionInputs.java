@@ -34,11 +34,11 @@ public interface ElectionInputs {
   int findLatestLog(MetadataView image, PartitionEntry entry);
 
   /**
-   * Returns whether the clients of {@code leader} allow an optional move. A
+   * Returns whether the clients of {@code leader} allow an optional move in {@code topic}. A
    * Towline broker's first heartbeat of the term tells that, and until then the result is
    * AWAITS_HANDOVER.
    */
-  LeaderRelease getOptionalRelease(Broker leader);
+  LeaderRelease getOptionalRelease(Broker leader, Topic topic);
 
   /** Returns whether {@code brokerId} has approved the handover request that {@code image} has. */
   boolean hasApprovedHandover(MetadataView image, int brokerId);

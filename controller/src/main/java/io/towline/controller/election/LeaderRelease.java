@@ -21,7 +21,7 @@ public enum LeaderRelease {
   /** A successor may lack records that the leader has acknowledged with {@code acks=1}. */
   AWAITS_HANDOVER,
 
-  /** The leader serves a client that can lose records in any change of the leader. */
+  /** The leader serves a client that can lose records in any change of this topic's leaders. */
   EXEMPT;
 
   /**
@@ -37,7 +37,7 @@ public enum LeaderRelease {
       return ALLOWED;
     }
     Broker leader = requireNonNull(next.image.getBroker(leaderId));
-    LeaderRelease optionalRelease = next.inputs.getOptionalRelease(leader);
+    LeaderRelease optionalRelease = next.inputs.getOptionalRelease(leader, next.entry.topic());
     if (optionalRelease != ALLOWED
         && (isRemoval ? isOptionalRemoval(next) : cause == MoveCause.OPTIONAL)) {
       return optionalRelease;

@@ -92,8 +92,8 @@ public final class ElectionRules implements ElectionInputs {
   }
 
   @Override
-  public LeaderRelease getOptionalRelease(Broker leader) {
-    return handovers.getOptionalRelease(leader);
+  public LeaderRelease getOptionalRelease(Broker leader, Topic topic) {
+    return handovers.getOptionalRelease(leader, topic);
   }
 
   @Override

@@ -4,8 +4,10 @@ import io.towline.controller.election.LeaderRelease;
 import io.towline.controller.operation.ChangeSet;
 import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataView;
+import io.towline.metadata.Topic;
 import io.towline.metadata.config.HandoverRequests;
 import io.towline.node.PeerCapabilities;
+import io.towline.protocol.extension.ExemptTopics;
 import io.towline.protocol.extension.HandoverApproval;
 import io.towline.protocol.extension.IncarnationIds;
 import io.towline.protocol.extension.SuspicionExemption;
@@ -25,7 +27,7 @@ public final class LeaderHandovers {
    */
   private static final long IDLE_TIMEOUT_MS = 2_000;
 
-  private record Report(boolean isExempt, HandoverApproval approval) {}
+  private record Report(boolean isExempt, ExemptTopics exemptTopics, HandoverApproval approval) {}
 
   private final Int2ObjectMap<Report> reports = new Int2ObjectOpenHashMap<>();
 
@@ -53,18 +55,17 @@ public final class LeaderHandovers {
         request.brokerId(),
         new Report(
             SuspicionExemption.SENDER.isReportedIn(request.offlineLogDirs()),
+            ExemptTopics.findIn(request.offlineLogDirs()),
             HandoverApproval.findIn(request.offlineLogDirs())));
   }
 
-  boolean hasReport(int brokerId) {
-    return reports.containsKey(brokerId);
-  }
-
-  LeaderRelease getOptionalRelease(Broker broker) {
-    if (!hasReport(broker.id()) && IncarnationIds.isFromTowline(broker.incarnationId())) {
+  LeaderRelease getOptionalRelease(Broker broker, Topic topic) {
+    if (!reports.containsKey(broker.id()) && IncarnationIds.isFromTowline(broker.incarnationId())) {
       return LeaderRelease.AWAITS_HANDOVER;
     }
-    return isExempt(broker.id()) ? LeaderRelease.EXEMPT : LeaderRelease.ALLOWED;
+    return isExempt(broker.id()) && reports.get(broker.id()).exemptTopics().mayContain(topic.name())
+        ? LeaderRelease.EXEMPT
+        : LeaderRelease.ALLOWED;
   }
 
   boolean hasApproved(MetadataView image, int brokerId) {

@@ -16,7 +16,7 @@ import io.towline.protocol.message.data.ProduceRequest;
 import io.towline.protocol.message.data.ProduceResponse;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.topic.AlterPartitionReassignmentsRequest;
-import io.towline.protocol.message.transaction.EndTxnRequest;
+import io.towline.protocol.message.transaction.AddPartitionsToTxnRequest;
 import io.towline.protocol.record.RecordBatchBuilder;
 import io.towline.simulator.engine.Connection;
 import io.towline.simulator.engine.Scheduler;
@@ -33,6 +33,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -100,6 +101,20 @@ class PlannedOperationsTest {
     }
   }
 
+  @Test
+  void leadershipsReturnFromBrokersThatAreExemptForAnotherTopic() {
+    try (var failures = new UncaughtFailures()) {
+      startCluster(0, failures);
+      cluster.getBrokerNodes().forEach(node -> sendKafkajsRequest(cluster, node, "other"));
+      runFor(1_000);
+
+      restartLeader();
+      runFor(3_000L * ELECTION_INTERVAL_SECONDS);
+
+      assertThat(isSettled()).isTrue();
+    }
+  }
+
   private void startCluster(long seed, UncaughtFailures failures) {
     scheduler = new Scheduler(seed);
     minIsrSize = seed < 6 ? 2 : 3;
@@ -162,13 +177,21 @@ class PlannedOperationsTest {
     scheduler.scheduleMs(PRODUCE_INTERVAL_MS, () -> produceRecords(tracker));
   }
 
-  /** EndTxn in version 1 without a handshake makes a broker exempt. */
   static void sendKafkajsRequest(SimulatedCluster cluster, QuorumNode node) {
+    sendKafkajsRequest(cluster, node, SimulatedCluster.DATA_TOPIC_NAME);
+  }
+
+  /** AddPartitionsToTxn in version 1 without a handshake makes a broker exempt. */
+  private static void sendKafkajsRequest(
+      SimulatedCluster cluster, QuorumNode node, String topicName) {
+    var topic = new AddPartitionsToTxnRequest.Topic(topicName, new int[] {0});
     Connection connection = cluster.connectClient(node);
     connection.setVersionLimit(_ -> 1);
-    var _ =
-        new SimulatedSender(connection, Runnable::run)
-            .send(new EndTxnRequest("id", 0, (short) 0, true), SimulatedCluster.CLIENT_TIMEOUT_MS);
+    connection.send(
+        new AddPartitionsToTxnRequest(List.of(), "id", 0, (short) 0, List.of(topic)),
+        SimulatedCluster.CLIENT_TIMEOUT_MS,
+        _ -> {},
+        _ -> {});
   }
 
   private void restartLeader() {
