@@ -54,6 +54,7 @@ time at which it was written. [docs/](../docs) describes today's product.
 - [The order of a stock broker's Envelopes](decisions/controller/envelope-order.md)
 - [A forwarded change takes effect at most once](decisions/controller/forwarding-at-most-once.md)
 - [One rule for replacing a live leader](decisions/controller/leader-handover.md)
+- [How long a partition waits for its `acks=1` backlog](decisions/controller/backlog-wait.md)
 - [Comparing logs instead of trusting a disk](decisions/controller/log-comparison.md)
 - [Each replica syncs the epoch in which its log matched](decisions/controller/matched-epoch.md)
 - [The metadata image](decisions/controller/metadata-image.md)
@@ -185,6 +186,7 @@ time at which it was written. [docs/](../docs) describes today's product.
 - [Contradictions between the documents of 0.2.0](checks/contradictions.md)
 - [Independent test of compaction, cold reads, full directories and the balancer's handover](checks/data-0.4.0.md)
 - [Independent test of listings, regained partitions and stock-only features](checks/groups-0.4.0.md)
+- [Independent test of handovers, backlog marks, leases and exit proofs](checks/handovers-and-proofs.md)
 - [Known failures and their tests](checks/known-failures.md)
 - [Independent test of the last fixes and changed tests of 0.4.0](checks/last-fixes-0.4.0.md)
 - [Leads about producers, limits and security](checks/leads-clients.md)
