@@ -206,6 +206,7 @@ time at which it was written. [docs/](../docs) describes today's product.
 - [Independent test of the relay tree, idle polls and zone failures](checks/relays-0.4.0.md)
 - [Stored formats and input checks of release 0.4.0](checks/release-0.4.0.md)
 - [Independent test of share groups and streams groups](checks/share-and-streams-0.4.0.md)
+- [Independent test of the fixes of memory and of share groups' state](checks/share-state-and-memory-fixes.md)
 - [Independent test of the data path](checks/storage-0.4.0.md)
 - [Independent test of swaps and rollbacks](checks/swap-0.4.0.md)
 - [Independent check of tiered storage](checks/tiered-0.4.0.md)
