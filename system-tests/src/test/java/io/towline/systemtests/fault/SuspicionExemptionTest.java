@@ -47,8 +47,12 @@ class SuspicionExemptionTest {
         lookalike.send(
             new InitProducerIdRequest("orders", 60_000, -1, (short) -1), SARAMA_INIT_VERSION);
         kafkajs.send(createKafkajsRequest(), KAFKAJS_PRODUCE_VERSION);
+        var offsets =
+            new TxnOffsetCommitRequest.Topic(
+                "events", Uuid.ZERO, List.of(new TxnOffsetCommitRequest.Partition(0, 1, -1, null)));
         kafkaPython.send(
-            new TxnOffsetCommitRequest("billing", "billing", 1, (short) 0, -1, "", null, List.of()),
+            new TxnOffsetCommitRequest(
+                "billing", "billing", 1, (short) 0, -1, "", null, List.of(offsets)),
             KAFKA_PYTHON_COMMIT_VERSION);
         Thread.sleep(PAUSE_MS);
       }
