@@ -8,3 +8,4 @@
   - `OAuthEndpoint` uses the JDK's `HttpClient`, which refuses a host name with an underscore.
   - Once a node's Kerberos ticket has expired, connections that start during the renewal fail with "Failed to find any Kerberos tgt" (`KerberosSubject.getSubject`). Stock was not compared.
 - **Left to try:** group the references by path, close the connection for those errors, use `HttpURLConnection`, and wait for the renewal. No fix has been attempted.
+- **Expected to fail:** `KnownProviderBugsTest`, `KnownKerberosBugsTest` and `KnownSaslBugsTest.acceptsAHostNameWithAnUnderscore`.

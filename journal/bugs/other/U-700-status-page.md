@@ -9,3 +9,4 @@
   - A refresh loses one click in eight, the focus and the selection.
 - **Cause:** in that order: the page shows the balancer's mean over 120 s (`LoadSampler.Rate`); only the active controller has a `ClusterLoad`; `ActivityCollector` merges what it could read; `PartitionHealth` does not prefer users' topics; and `status.html` rebuilds every element.
 - **Left to try:** use the brokers' own rates, give every node the leader's verdict, mark partial lists, sort internal topics last, and replace only changed elements. No fix has been attempted.
+- **Expected to fail:** `BalanceCommandTest.ranksAStoppedPartitionBelowAnActiveOne` and `HealthTrackerTest.listsAUserTopicAmongEquallyUnhealthyInternalPartitions`.

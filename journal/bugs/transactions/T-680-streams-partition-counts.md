@@ -7,3 +7,4 @@
   - For a join of two rekeyed streams, `ResolvedTopology` uses only the fixed counts of that copartition group. Stock uses any in the topology.
   - For the same join it derives the counts from the sources again. Stock uses those of the existing topics.
 - **Left to try:** accept an existing repartition topic's count wherever copartitioning holds, and derive the changelogs from it. Follow stock's order and rules for missing topics, and compare both on random topologies. No fix has been attempted.
+- **Expected to fail:** three tests of `KnownStreamsTopologyBugsTest`, one for each rule.

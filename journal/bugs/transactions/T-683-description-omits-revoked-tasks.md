@@ -4,3 +4,4 @@
 - **Symptom:** two of four running tasks are described under no member, as on stock 4.4.0.
 - **Cause:** `StreamsMember.describe` lists only the assigned tasks.
 - **Left to try:** add the tasks that await revocation. No fix has been attempted.
+- **Expected to fail:** `StreamsGroupTest.describesTheTasksThatAwaitRevocation`.

@@ -4,3 +4,4 @@
 - **Symptom:** the copy has the record's key and value, but not its headers, such as a schema id, as on stock 4.4.0. By reading, a letter above `max.message.bytes` also loses its key and value without a log line.
 - **Cause:** `DeadLetterBatch.addLetters` appends only its own headers, and `RecordCursor` exposes no others.
 - **Left to try:** copy the original's headers, and count them in the letter's size. No fix has been attempted.
+- **Expected to fail:** `ShareLeaderStateTest.copiesTheHeadersOfARejectedRecord`.

@@ -5,6 +5,7 @@ import static io.towline.coordinator.CoordinatorHarness.PARTITION_COUNT;
 import static io.towline.coordinator.CoordinatorHarness.TOPIC;
 import static io.towline.coordinator.CoordinatorHarness.getError;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.coordinator.shard.RequestOrder;
 import io.towline.coordinator.streams.StreamsGroups;
@@ -62,6 +63,7 @@ class StreamsGroupTest {
   private final class Member {
     final String id;
     final String processId;
+    String instanceId;
     int epoch;
     TaskAssignment running = new TaskAssignment(List.of(), List.of(), List.of());
 
@@ -74,6 +76,7 @@ class StreamsGroupTest {
       return new StreamsGroupHeartbeatRequestBuilder()
           .setGroupId(GROUP)
           .setMemberId(id)
+          .setInstanceId(instanceId)
           .setMemberEpoch(epoch)
           .setProcessId(processId)
           .setRebalanceTimeoutMs(10_000)
@@ -298,6 +301,55 @@ class StreamsGroupTest {
         .isCompletedWithValue(RequestOrder.Decision.REFUSE);
     assertThat(harness.run(shard -> shard.getStreamsGroups().checkHeartbeatOrder(join, current)))
         .isCompletedWithValue(RequestOrder.Decision.ADMIT);
+  }
+
+  // Expected to fail: journal/bugs/transactions/T-681-static-restart-duplicates-task.md
+  @Test
+  void runsNoTaskTwiceInAStaticInstanceThatRestartsWithAnotherProcessId() {
+    createInternalTopics();
+    List<Member> former = List.of(joinStatically("a", "former"), joinStatically("b", "former"));
+    converge(former);
+    for (Member member : former) {
+      assertThat(send(member.createRequest().setMemberEpoch(-2))).isCompleted();
+    }
+
+    Member first = joinStatically("a", "next");
+    first.sendHeartbeat(/* losesResponse= */ false);
+    Member second = joinStatically("b", "next");
+
+    List<String> activeTasks = listNames(second.running.activeTasks()).toList();
+    assertThat(activeTasks).isNotEmpty();
+    List<String> standbyTasks = listNames(first.running.standbyTasks()).toList();
+    assertThatThrownBy(() -> assertThat(standbyTasks).noneMatch(activeTasks::contains))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  // Expected to fail: journal/bugs/transactions/T-683-description-omits-revoked-tasks.md
+  @Test
+  void describesTheTasksThatAwaitRevocation() {
+    createInternalTopics();
+    var first = new Member("first", "one");
+    converge(List.of(first));
+    new Member("second", "two").sendHeartbeat(/* losesResponse= */ false);
+    first.sendHeartbeat(/* losesResponse= */ true);
+    assertThat(listNames(first.running.activeTasks())).hasSize(2 * PARTITION_COUNT);
+
+    long describedCount =
+        describeGroup().members().stream()
+            .flatMap(member -> listNames(member.assignment().activeTasks()))
+            .count();
+
+    assertThatThrownBy(() -> assertThat(describedCount).isEqualTo(2L * PARTITION_COUNT))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("but was: %dL", PARTITION_COUNT);
+  }
+
+  private Member joinStatically(String instanceId, String processId) {
+    var member = new Member(processId + "-" + instanceId, processId);
+    member.instanceId = instanceId;
+    member.sendHeartbeat(/* losesResponse= */ false);
+    assertThat(member.epoch).isPositive();
+    return member;
   }
 
   private void converge(List<Member> members) {

@@ -26,6 +26,7 @@ import io.towline.protocol.metadata.PartitionChangeRecordBuilder;
 import io.towline.protocol.metadata.RemoveTopicRecord;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -455,6 +456,23 @@ class TransactionCoordinatorTest implements ClusterAccess {
     assertThat(getError(runOperation(shard -> shard.initProducer("other", TIMEOUT_MS, null))))
         .isEqualTo(ErrorCode.COORDINATOR_NOT_AVAILABLE);
     assertThat(addPartition(producer)).isCompleted();
+  }
+
+  // Expected to fail: journal/bugs/transactions/T-686-flink-fills-transactional-ids.md
+  @Test
+  void admitsANewIdForEachCheckpointOfADay() {
+    pool.setLimitBytes(pool.getUsedBytes() + 10_000);
+    var errors = new ArrayList<ErrorCode>();
+    for (int checkpoint = 0; checkpoint < 100; checkpoint++) {
+      String id = "sink-0-" + checkpoint;
+      errors.add(getError(runOperation(shard -> shard.initProducer(id, TIMEOUT_MS, null))));
+      harness.advance(864_000);
+    }
+    assertThat(errors).startsWith(ErrorCode.NONE, ErrorCode.NONE);
+
+    assertThatThrownBy(() -> assertThat(errors).containsOnly(ErrorCode.NONE))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("COORDINATOR_NOT_AVAILABLE");
   }
 
   @Override

@@ -4,6 +4,7 @@ import static io.towline.controller.balance.BalancedCluster.MIB;
 import static io.towline.controller.balance.BalancedCluster.MINUTE_MS;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.metadata.Broker;
 import io.towline.metadata.ConfigResource;
@@ -235,6 +236,30 @@ class BalanceCommandTest {
     assertThat(busiest.index()).isEqualTo(5);
     assertThat(cluster.getStatus().brokers().get(busiest.leaderId()).usage().leaderByteRate())
         .isEqualTo(MIB);
+  }
+
+  // Expected to fail: journal/bugs/other/U-700-status-page.md
+  @Test
+  void ranksAStoppedPartitionBelowAnActiveOne() {
+    cluster.byteRates = entry -> entry.index() == 5 ? 10 * MIB : entry.index() == 4 ? MIB : 0;
+    cluster.getStatus();
+    cluster.runFor(MINUTE_MS);
+    assertThat(findBusiestPartitionIndex()).isEqualTo(5);
+
+    cluster.byteRates = entry -> entry.index() == 4 ? MIB : 0;
+    cluster.runFor(MINUTE_MS);
+    int busiestIndex = findBusiestPartitionIndex();
+
+    assertThatThrownBy(() -> assertThat(busiestIndex).isEqualTo(4))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("but was: 5");
+  }
+
+  private int findBusiestPartitionIndex() {
+    return BalanceRequests.decodeReport(cluster.sendQuery(new Query.Busiest()), Hotspots.class)
+        .partitions()
+        .getFirst()
+        .index();
   }
 
   // journal/bugs/other/U-426-operator-commands-need-cluster-action.md

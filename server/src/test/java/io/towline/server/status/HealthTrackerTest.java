@@ -1,6 +1,7 @@
 package io.towline.server.status;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.metadata.ConfigResource;
 import io.towline.metadata.MetadataImage;
@@ -76,6 +77,30 @@ class HealthTrackerTest {
     assertThat(health.underMinIsrCount()).isEqualTo(29);
     assertThat(health.examples()).hasSize(PartitionHealth.MAX_EXAMPLE_COUNT);
     assertThat(health.examples().getFirst().problem()).isEqualTo(Problem.OFFLINE);
+  }
+
+  // Expected to fail: journal/bugs/other/U-700-status-page.md
+  @Test
+  void listsAUserTopicAmongEquallyUnhealthyInternalPartitions() {
+    builder.replay(createChange(7).setIsr(new int[] {1, 3}).build());
+    var offsetsId = new Uuid(8, 8);
+    builder.replay(new TopicRecord("__consumer_offsets", offsetsId));
+    for (int index = 0; index < 50; index++) {
+      builder.replay(
+          new PartitionRecordBuilder()
+              .setTopicId(offsetsId)
+              .setPartitionId(index)
+              .setReplicas(new int[] {1, 2, 3})
+              .setIsr(new int[] {1, 3})
+              .setLeader(1)
+              .build());
+    }
+    PartitionHealth health = computeHealth();
+    assertThat(health.underReplicatedCount()).isEqualTo(51);
+
+    assertThatThrownBy(
+            () -> assertThat(health.examples()).map(UnhealthyPartition::topic).contains("orders"))
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test

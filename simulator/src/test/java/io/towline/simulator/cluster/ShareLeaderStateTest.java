@@ -1,5 +1,6 @@
 package io.towline.simulator.cluster;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -30,6 +31,7 @@ import io.towline.protocol.message.topic.CreateTopicsRequest;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordBatchBuilder;
 import io.towline.simulator.quorum.QuorumNode;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -49,6 +51,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ShareLeaderStateTest {
   private static final String TOPIC = "queue";
   private static final String GROUP = "group";
+  private static final String HEADER_NAME = "schema-id";
   private static final int FIRST_LEADER_ID = 2;
   private static final int FOLLOWER_ID = 3;
   private static final int TIMEOUT_MS = 60_000;
@@ -368,6 +371,46 @@ class ShareLeaderStateTest {
         .isOne();
   }
 
+  // Expected to fail: journal/bugs/transactions/T-684-dead-letter-lacks-headers.md
+  @Test
+  void copiesTheHeadersOfARejectedRecord() throws IOException {
+    PartitionId letterId = createLetterTopic("dlq.letters", FIRST_LEADER_ID);
+    assertThat(readFirstBatch(id)).contains(HEADER_NAME);
+
+    rejectRecord(GROUP, "dlq.letters");
+    fixture.scheduler.runFor(2_000);
+
+    String letter = readFirstBatch(letterId);
+    assertThat(letter).contains("__dlq.errors.offset");
+    assertThatThrownBy(() -> assertThat(letter).contains(HEADER_NAME))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  // Expected to fail: journal/bugs/transactions/T-685-retried-acknowledgement.md
+  @Test
+  void acceptsTheRetryOfAnAcknowledgementThatTookEffect() {
+    resetGroup(GROUP, 2);
+    assertThat(acceptRecords(2)).isEqualTo(3);
+    var acceptance = new AcknowledgementBatch(2, 2, new byte[] {AcknowledgementBatch.ACCEPT});
+    var topic =
+        new AcknowledgedTopic(
+            id.topicId(), List.of(new AcknowledgedTopic.Partition(0, List.of(acceptance))));
+
+    var response =
+        call(
+            connectLeader(), new ShareAcknowledgeRequest(GROUP, "first", 2, false, List.of(topic)));
+    short errorCode = response.responses().getFirst().partitions().getFirst().errorCode();
+
+    assertThatThrownBy(() -> assertThat(errorCode).isEqualTo(ErrorCode.NONE.code()))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("but was: %d", ErrorCode.INVALID_RECORD_STATE.code());
+  }
+
+  private String readFirstBatch(PartitionId partitionId) throws IOException {
+    var log = requireNonNull(cluster.findReplica(FIRST_LEADER_ID, partitionId)).getLog();
+    return ISO_8859_1.decode(log.read(0, Long.MAX_VALUE, 1, true)).toString();
+  }
+
   private PartitionId createLetterTopic(String name, int... brokerIds) {
     var topic =
         new CreateTopicsRequest.Topic(
@@ -436,7 +479,8 @@ class ShareLeaderStateTest {
               .append(
                   DataClients.RECORD_TIMESTAMP_MS,
                   ByteBuffer.allocate(0),
-                  ByteBuffer.allocate(Long.BYTES).putLong(0, value))
+                  ByteBuffer.allocate(Long.BYTES).putLong(0, value),
+                  Map.of(HEADER_NAME, "17"))
               .build(0, -1);
       var topic =
           new ProduceRequest.Topic(
