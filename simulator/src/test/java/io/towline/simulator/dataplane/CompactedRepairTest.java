@@ -9,6 +9,7 @@ import io.towline.protocol.metadata.ConfigRecord;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordBatchBuilder;
 import io.towline.protocol.record.RecordCursor;
+import io.towline.simulator.disk.MemoryDisk;
 import io.towline.storage.batch.AbortedTransactions;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.recovery.RemoteCopy;
@@ -18,6 +19,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -28,8 +30,11 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Damages a compacted, transactional log while its replicas expire tombstones and markers at
@@ -76,6 +81,155 @@ class CompactedRepairTest {
         assertThat(readTable(id)).as("broker %d, step %d", id, step).isEqualTo(expectedTable);
       }
     }
+  }
+
+  /** A move resets {@code cleanOffset}, which proves that no value depends on the lost batch. */
+  @ParameterizedTest
+  @CsvSource({"true, false", "true, true", "false, false"})
+  void keepsTheValuesOfASegmentThatThePeerHasLost(boolean isIdentifiable, boolean isMoved)
+      throws IOException {
+    writeCompactedTable();
+    if (isMoved) {
+      moveLog(1);
+    }
+    damageBatch(1, 14, isIdentifiable);
+    attemptRepair(1, omitBatches(createCopy(2), 2, 8));
+
+    assertThat(readTable(1)).isEqualTo(expectedTable);
+  }
+
+  @Test
+  void refusesAPeerThatLacksMoreKeysThanItsGapCanHaveDeleted() throws IOException {
+    writeCompactedTable();
+    moveLog(1);
+    damageBatch(1, 14, /* isIdentifiable= */ false);
+    attemptRepair(1, omitBatches(createCopy(2), 2, 8));
+    assertThat(isReadable(1)).isFalse();
+
+    attemptRepair(1, createCopy(3));
+    assertThat(readTable(1)).isEqualTo(expectedTable);
+  }
+
+  /** The first peer's gap could have held the tombstone of the one key that it lacks. */
+  @Test
+  void prefersAPeerThatHasEveryLastValue() throws IOException {
+    writeCompactedTable();
+    moveLog(1);
+    damageBatch(1, 14, /* isIdentifiable= */ false);
+    attemptRepair(1, omitBatches(createCopy(2), 2, 4), createCopy(3));
+
+    assertThat(readTable(1)).isEqualTo(expectedTable);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void keepsTheValuesThatThePeerHasCompactedForDiscardedRecords(boolean isIdentifiable)
+      throws IOException {
+    writeCompactedTable();
+    cluster.getBroker(2).isIsolated = true;
+    cluster.electLeader(1, 1, 3);
+    cluster.writeAndCommit(createBatchBuilder("key1", "discarded").build(0, -1));
+    compactLog(1);
+    cluster.getBroker(2).isIsolated = false;
+    cluster.electLeader(2, 2);
+    cluster.runFor(3 * ScriptedCluster.MAX_LAG_MS);
+    assertThat(readTable(1)).doesNotContainKey("key1");
+    damageBatch(2, 14, isIdentifiable);
+    attemptRepair(2, createCopy(1));
+
+    assertThat(readTable(2)).isEqualTo(expectedTable);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void repairsReplicasThatHaveDifferentDamage(boolean isIdentifiable) throws IOException {
+    writeCompactedTable();
+    damageBatch(1, 4, isIdentifiable);
+    damageBatch(2, 14, isIdentifiable);
+    for (int round = 0; round < 2; round++) {
+      attemptRepair(1, createCopy(2));
+      attemptRepair(2, createCopy(1));
+    }
+
+    assertThat(readTable(1)).isEqualTo(expectedTable);
+    assertThat(readTable(2)).isEqualTo(expectedTable);
+  }
+
+  /** The peer removes another early value before each of its first reads. */
+  @ParameterizedTest
+  @CsvSource({"true, false", "false, false", "false, true"})
+  void completesWhileThePeerCompactsOtherBatches(boolean isIdentifiable, boolean isMoved)
+      throws IOException {
+    writeCompactedTable();
+    if (isMoved) {
+      moveLog(3);
+    }
+    damageBatch(3, 14, isIdentifiable);
+    var keyIndexes = new ArrayDeque<>(List.of(6, 5, 4, 3, 2, 1, 0));
+    attemptRepair(
+        3,
+        offset -> {
+          if (!keyIndexes.isEmpty()) {
+            writeValue("key" + keyIndexes.removeFirst(), "updated");
+            compactLog(2);
+          }
+          return getLog(2).read(offset, Long.MAX_VALUE, 0, true);
+        });
+
+    assertThat(readTable(3)).isEqualTo(expectedTable);
+  }
+
+  /** Batch N starts at offset 2 * N, and has lost its second record on every replica. */
+  private void writeCompactedTable() throws IOException {
+    for (int index = 0; index < 10; index++) {
+      writeValue("key" + index, "value");
+    }
+    for (int brokerId = 1; brokerId <= 3; brokerId++) {
+      compactLog(brokerId);
+    }
+  }
+
+  private void writeValue(String key, String value) {
+    cluster.writeAndCommit(createBatchBuilder(key, value).build(0, -1));
+    cluster.runFor(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
+    expectedTable.put(key, value);
+    expectedTable.put("counter", value);
+  }
+
+  private static RecordBatchBuilder createBatchBuilder(String key, String value) {
+    return new RecordBatchBuilder()
+        .append(Batches.TIMESTAMP, UTF_8.encode(key), UTF_8.encode(value))
+        .append(Batches.TIMESTAMP, UTF_8.encode("counter"), UTF_8.encode(value));
+  }
+
+  /** Flips a bit of the batch's last record, and unless it is identifiable, one of its checksum. */
+  private void damageBatch(int brokerId, long offset, boolean isIdentifiable) throws IOException {
+    PartitionLog log = getLog(brokerId);
+    log.flushSegments();
+    log.shrinkCache(0);
+    Segment segment = log.getSegments().find(offset);
+    long position = log.read(segment.getBaseOffset(), offset, 1 << 20, true).remaining();
+    long endPosition = position + log.read(offset, Long.MAX_VALUE, 0, true).remaining();
+    MemoryDisk disk = cluster.getBroker(brokerId).disk;
+    disk.flipBit(segment.getPath(), 8 * (endPosition - 2));
+    if (!isIdentifiable) {
+      disk.flipBit(segment.getPath(), 8 * (position + RecordBatch.CHECKSUM_INDEX));
+    }
+    assertThat(isReadable(brokerId)).isFalse();
+  }
+
+  private void attemptRepair(int brokerId, RemoteCopy... copies) throws IOException {
+    getStore(brokerId).setCopyFinder(_ -> List.of(copies));
+    getStore(brokerId).repairSegments();
+  }
+
+  private RemoteCopy createCopy(int brokerId) {
+    return offset -> getLog(brokerId).read(offset, Long.MAX_VALUE, 0, true);
+  }
+
+  /** Stock leaves no filler for a lost segment. {@code copy} must return one batch per read. */
+  private static RemoteCopy omitBatches(RemoteCopy copy, long startOffset, long endOffset) {
+    return offset -> copy.read(offset >= startOffset && offset < endOffset ? endOffset : offset);
   }
 
   private void writeRecords() {

@@ -7,7 +7,7 @@ import java.security.SecureRandom;
  * Computes SipHash-2-4 with 128 bits of output. Producers choose the record keys and a collision
  * removes a record, so the function depends on a secret that never leaves this object.
  */
-final class KeyHasher {
+public final class KeyHasher {
   private static final SecureRandom SECRETS = new SecureRandom();
   private static final int COMPRESSION_ROUND_COUNT = 2;
   private static final int FINALIZATION_ROUND_COUNT = 4;
@@ -21,7 +21,7 @@ final class KeyHasher {
   private long high;
   private long low;
 
-  KeyHasher() {
+  public KeyHasher() {
     this(SECRETS.nextLong(), SECRETS.nextLong());
   }
 
@@ -31,7 +31,7 @@ final class KeyHasher {
   }
 
   /** Hashes the remainder of {@code key}, which must be big-endian, without changing it. */
-  void hashKey(ByteBuffer key) {
+  public void hashKey(ByteBuffer key) {
     v0 = firstSecret ^ 0x736f6d6570736575L;
     v1 = secondSecret ^ 0x646f72616e646f6dL ^ 0xee;
     v2 = firstSecret ^ 0x6c7967656e657261L;
@@ -53,11 +53,11 @@ final class KeyHasher {
     high = v0 ^ v1 ^ v2 ^ v3;
   }
 
-  long getHigh() {
+  public long getHigh() {
     return high;
   }
 
-  long getLow() {
+  public long getLow() {
     return low;
   }
 

@@ -2,6 +2,7 @@ package io.towline.storage.recovery;
 
 import io.towline.protocol.MalformedInputException;
 import io.towline.protocol.record.RecordBatch;
+import io.towline.storage.batch.FillerBatches;
 import io.towline.storage.log.PartitionLog;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.io.IOException;
@@ -30,14 +31,28 @@ final class CopyCursor {
     return batches.getFirst();
   }
 
+  /** The same, but a filler ends the range if the batch extends beyond {@code endOffset}. */
+  RecordBatch findBatch(long offset, long endOffset) throws UnusableCopyException {
+    RecordBatch batch = findBatch(offset);
+    if (batch.endOffset() <= endOffset) {
+      return batch;
+    }
+    int epoch = log.getEpochs().getEpochAt(endOffset - 1);
+    return RecordBatch.wrap(
+        FillerBatches.replacesLostRecords(batch)
+            ? FillerBatches.createMissingBatch(
+                endOffset - 1, epoch, /* mayHaveMarkers= */ !FillerBatches.replacesNoMarkers(batch))
+            : FillerBatches.createCompactedBatch(endOffset - 1, epoch));
+  }
+
   /**
-   * Returns a hash of the batches from {@code offset} to the first that reaches {@code endOffset}.
-   * Compaction only removes, so a range with the same hash at two times was the same in between.
+   * Returns a hash of the batches from {@code offset} to {@code endOffset}. Compaction only
+   * removes, so a range with the same hash at two times was the same in between.
    */
-  long hashRange(long offset, long endOffset) throws UnusableCopyException {
+  private long hashRange(long offset, long endOffset) throws UnusableCopyException {
     long hash = 0;
     while (offset < endOffset) {
-      RecordBatch batch = findBatch(offset);
+      RecordBatch batch = findBatch(offset, endOffset);
       hash = addToHash(hash, batch);
       offset = batch.endOffset();
     }

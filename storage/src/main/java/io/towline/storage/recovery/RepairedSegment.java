@@ -1,13 +1,9 @@
 package io.towline.storage.recovery;
 
 import io.towline.protocol.record.RecordBatch;
-import io.towline.protocol.record.RecordCursor;
 import io.towline.storage.EpochCache;
-import io.towline.storage.batch.EmptyBatches;
 import io.towline.storage.batch.FillerBatches;
-import io.towline.storage.compaction.RecordFilter;
 import io.towline.storage.log.PartitionLog;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -24,14 +20,14 @@ final class RepairedSegment {
 
   /** How the batches of the two replicas are combined. */
   enum Mode {
-    /** The copy must have every damaged offset. Its batches are taken as they are. */
+    /** The copy's batches are taken as they are. The caller proves that they are the lost ones. */
     EXACT,
 
     /** The copy must not have compacted a damaged offset. {@link CopiedRangeFilter} applies. */
     FILTERED,
 
-    /** {@link CopiedRangeFilter} applies, and valid batches lose the values that the copy lacks. */
-    INTERSECTED
+    /** {@link CopiedRangeFilter} applies, and the caller has found the {@link RemovedRecords}. */
+    COMPACTED
   }
 
   private final PartitionLog log;
@@ -43,10 +39,12 @@ final class RepairedSegment {
   private final CopyCursor copied;
   private final ArrayDeque<RecordBatch> output = new ArrayDeque<>();
 
+  private @Nullable RemovedRecords removed;
+  private boolean isOutputCopied;
   private long readOffset;
   private long outputEndOffset;
-  private long outputBytes;
   private long compactedEndOffset = -1;
+  private boolean hasCopiedBatch;
   private boolean hasCopiedFiller;
   private boolean isCopyCompacted;
 
@@ -68,8 +66,17 @@ final class RepairedSegment {
     outputEndOffset = baseOffset;
   }
 
-  long getOutputBytes() {
-    return outputBytes;
+  void setRemovedRecords(RemovedRecords removed) {
+    this.removed = removed;
+  }
+
+  /** Whether the batch that was read last is not one of the segment's valid ones. */
+  boolean isOutputCopied() {
+    return isOutputCopied;
+  }
+
+  boolean hasCopiedBatch() {
+    return hasCopiedBatch;
   }
 
   /** Whether the copy has supplied the filler of records that it has lost too. */
@@ -77,7 +84,7 @@ final class RepairedSegment {
     return hasCopiedFiller;
   }
 
-  /** Whether a read has failed because only {@link Mode#INTERSECTED} can use the copy. */
+  /** Whether a read has failed because only {@link Mode#COMPACTED} can use the copy. */
   boolean isCopyCompacted() {
     return isCopyCompacted;
   }
@@ -90,8 +97,9 @@ final class RepairedSegment {
       }
       readOffset = Math.max(readOffset, log.getStartOffset());
       RecordBatch batch = readOffset < endOffset ? stored.findBatch(readOffset) : null;
+      isOutputCopied = batch == null;
       if (batch != null) {
-        addBatch(mode == Mode.INTERSECTED ? intersectBatch(batch) : batch);
+        addBatch(removed == null ? batch : removed.filterBatch(batch));
         readOffset = batch.endOffset();
       } else if (readOffset < endOffset) {
         copyRange(Math.min(stored.getUnreadableEndOffset(), endOffset));
@@ -103,48 +111,9 @@ final class RepairedSegment {
     return output.isEmpty() ? null : output.removeFirst().toBuffer();
   }
 
-  /**
-   * Returns what remains of the valid {@code batch}. Markers and the tombstones outside of
-   * transactions stay in any case: no other batch depends on their removal, and a reader may need
-   * them.
-   */
-  private @Nullable RecordBatch intersectBatch(RecordBatch batch) throws UnusableCopyException {
-    if (batch.isControl() || FillerBatches.isFiller(batch)) {
-      return batch;
-    }
-    RecordBatch other = copied.findBatch(Math.max(readOffset, batch.baseOffset()));
-    if (FillerBatches.replacesLostRecords(other)) {
-      return batch;
-    }
-    boolean isInCopy = other.baseOffset() == batch.baseOffset() && !FillerBatches.isFiller(other);
-    if (batch.isTransactional() && !isInCopy) {
-      // Its marker may be in the damaged range, and gone from the copy.
-      return null;
-    }
-    if (batch.recordCount() == 0) {
-      return batch;
-    }
-    var offsets = new LongOpenHashSet();
-    if (isInCopy) {
-      for (RecordCursor record = other.openCursor(); record.next(); ) {
-        offsets.add(record.offset());
-      }
-    }
-    RecordBatch kept =
-        RecordFilter.retainRecords(
-            batch,
-            record ->
-                offsets.contains(record.offset())
-                    || (record.valueSize() < 0 && !batch.isTransactional()));
-    if (kept != null || batch.producerId() < 0) {
-      return kept;
-    }
-    // The header accounts for its producer's sequences.
-    return isInCopy && other.recordCount() == 0 ? other : EmptyBatches.createCompactedHeader(batch);
-  }
-
   /** Adds the copy's batches from {@code readOffset} on, at most up to {@code rangeEndOffset}. */
   private void copyRange(long rangeEndOffset) throws UnusableCopyException {
+    hasCopiedBatch = true;
     long startOffset = readOffset;
     var range = new ArrayList<RecordBatch>();
     long hash = 0;
@@ -153,30 +122,28 @@ final class RepairedSegment {
     while (readOffset < rangeEndOffset
         && sizeBytes < MAX_RANGE_BYTES
         && recordCount < MAX_RANGE_RECORD_COUNT) {
-      RecordBatch batch = copied.findBatch(readOffset);
+      RecordBatch batch = copied.findBatch(readOffset, rangeEndOffset);
       checkGap(batch);
       hash = CopyCursor.addToHash(hash, batch);
       sizeBytes += batch.sizeBytes();
       recordCount += batch.recordCount();
-      if (batch.endOffset() <= endOffset) {
-        range.add(batch);
-      } else if (FillerBatches.replacesLostRecords(batch)) {
-        range.add(
-            RecordBatch.wrap(
-                FillerBatches.createMissingBatch(
-                    endOffset - 1,
-                    log.getEpochs().getEpochAt(endOffset - 1),
-                    /* mayHaveMarkers= */ !FillerBatches.replacesNoMarkers(batch))));
-      }
+      range.add(batch);
       readOffset = batch.endOffset();
     }
     List<RecordBatch> kept = range;
-    if (mode != Mode.EXACT && !range.isEmpty()) {
+    if (mode != Mode.EXACT) {
       if (compactedEndOffset < 0) {
         compactedEndOffset =
             new DamagedLogCursor(log).findCompactedEndOffset(startOffset, isCanceled);
       }
-      kept = new CopiedRangeFilter(log, copy, range).filterBatches(compactedEndOffset);
+      kept =
+          new CopiedRangeFilter(log, copy, range)
+              .filterBatches(compactedEndOffset).stream()
+                  // Only an epoch's start and the segment's end need such a filler, and get a new
+                  // one.
+                  .filter(batch ->
+                      !FillerBatches.isFiller(batch) || FillerBatches.replacesLostRecords(batch))
+                  .toList();
       // While the copy has the range unchanged, it has every successor and marker that it needs.
       new CopyCursor(log, copy).requireHash(startOffset, readOffset, hash);
     }
@@ -186,7 +153,7 @@ final class RepairedSegment {
   private void checkGap(RecordBatch batch) throws UnusableCopyException {
     boolean isLost = FillerBatches.replacesLostRecords(batch);
     hasCopiedFiller |= isLost;
-    isCopyCompacted = mode != Mode.INTERSECTED && FillerBatches.hasCompactionGap(readOffset, batch);
+    isCopyCompacted = mode == Mode.FILTERED && FillerBatches.hasCompactionGap(readOffset, batch);
     if (isCopyCompacted || (isLost && mode == Mode.EXACT)) {
       throw new UnusableCopyException("it lacks records after offset=" + readOffset);
     }
@@ -211,7 +178,6 @@ final class RepairedSegment {
   private void appendOutput(RecordBatch batch) {
     output.add(batch);
     outputEndOffset = batch.endOffset();
-    outputBytes += batch.sizeBytes();
   }
 
   private RecordBatch createCompactedFiller(long offset) {

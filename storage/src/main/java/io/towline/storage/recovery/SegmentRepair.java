@@ -3,10 +3,9 @@ package io.towline.storage.recovery;
 import io.towline.protocol.MalformedInputException;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.UnreadableLogException;
-import io.towline.storage.batch.Boundary;
 import io.towline.storage.batch.FillerBatches;
 import io.towline.storage.disk.Disk;
-import io.towline.storage.log.Log;
+import io.towline.storage.log.BatchCursor;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.log.SegmentRewrite;
 import io.towline.storage.recovery.RepairedSegment.Mode;
@@ -16,6 +15,7 @@ import io.towline.storage.space.SpaceUse;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Replicas compact independently, so a mix of two logs could hold a deleted value from one and
  * lack its tombstone because of the other. Unless the copied batches provably are the lost ones,
- * the result therefore lacks what <em>either</em> replica has compacted. See
+ * {@link CopiedRangeFilter} and {@link RemovedRecords} therefore remove such values. See
  * journal/decisions/storage/segment-repair.md.
  */
 final class SegmentRepair {
@@ -82,18 +82,18 @@ final class SegmentRepair {
 
   private boolean repairFromAny(List<RemoteCopy> copies) throws IOException {
     var problems = new ArrayList<String>();
-    for (Candidate candidate : findCandidates(copies, problems)) {
+    List<Candidate> candidates = findCandidates(copies, problems);
+    if (!candidates.isEmpty()) {
       // The result depends on what the log has compacted, so no pass may run.
       if (!log.getRewriteLock().tryLock()) {
         return false;
       }
       try {
-        if (repairFrom(offset -> readUnlessCanceled(candidate.copy, offset))) {
-          LOG.info("Repaired {} from {}", segment.getPath(), candidate.copy);
+        RemoteCopy source = sealSegment() ? repairFromBest(candidates, problems) : null;
+        if (source != null) {
+          LOG.info("Repaired {} from {}", segment.getPath(), source);
           return true;
         }
-      } catch (UnusableCopyException | MalformedInputException e) {
-        problems.add(candidate.copy + ": " + e.getMessage());
       } finally {
         log.getRewriteLock().unlock();
       }
@@ -109,7 +109,9 @@ final class SegmentRepair {
     return false;
   }
 
-  /** Returns the replicas that still have the damaged batch first, and those that lost it last. */
+  /**
+   * Returns first the replicas that have most of the damaged batch, and last those that lost it.
+   */
   private List<Candidate> findCandidates(List<RemoteCopy> copies, List<String> problems) {
     var candidates = new ArrayList<Candidate>();
     for (RemoteCopy copy : copies) {
@@ -123,11 +125,13 @@ final class SegmentRepair {
         Comparator.comparing(
             Candidate::batch,
             Comparator.comparing(FillerBatches::replacesLostRecords)
-                .thenComparing(batch -> FillerBatches.hasCompactionGap(damagedOffset, batch))));
+                .thenComparing(batch -> FillerBatches.hasCompactionGap(damagedOffset, batch))
+                .thenComparingLong(RecordBatch::baseOffset)
+                .thenComparingInt(batch -> -batch.recordCount())));
     return candidates;
   }
 
-  private boolean repairFrom(RemoteCopy copy) throws IOException {
+  private boolean sealSegment() throws IOException {
     synchronized (log) {
       if (log.getSegments().find(damagedOffset) != segment) {
         return false;
@@ -138,90 +142,132 @@ final class SegmentRepair {
     }
     // This moves the recovery point past the segment, so no replay starts inside it.
     log.flushSegments();
-    if (!log.getPolicy().compacts() && restoreExactly(copy)) {
-      return true;
+    return true;
+  }
+
+  /** Returns the replica from which the segment was repaired, or null. */
+  private @Nullable RemoteCopy repairFromBest(List<Candidate> candidates, List<String> problems)
+      throws IOException {
+    for (Candidate candidate : candidates) {
+      if (restoreExactly(wrapCopy(candidate))) {
+        return candidate.copy;
+      }
     }
     if (log.getStateProvider().isCopyRunning()) {
       // The leader may have compacted successors that this log has yet to pass.
-      throw new UnusableCopyException("this replica must first complete its copy of the log");
+      problems.add("this replica must first complete its copy of the log");
+      return null;
     }
-    RepairedSegment content = createContent(segment, copy, Mode.FILTERED);
-    try {
-      return createRewrite(segment)
-          .replaceSegments(() -> readNextBatch(segment, content, () -> {}));
-    } catch (UnusableCopyException e) {
-      if (!content.isCopyCompacted()) {
-        throw e;
+    record Fallback(Candidate candidate, RemovedRecords removed) {}
+
+    var fallbacks = new ArrayList<Fallback>();
+    boolean hasComparedAll = true;
+    for (Candidate candidate : candidates) {
+      RemoteCopy copy = wrapCopy(candidate);
+      try {
+        if (restoreFiltered(copy)) {
+          return candidate.copy;
+        }
+        RemovedRecords removed =
+            RemovedRecords.findRecords(log, copy, getEndOffset(segment), this::isCanceled);
+        if (removed.hasCopyLostRecords()) {
+          problems.add(candidate.copy + ": it has lost records that this replica has");
+        } else if (removed.getUnexplainedKeyCount() > 0) {
+          fallbacks.add(new Fallback(candidate, removed));
+        } else {
+          return importCompaction(copy, removed) ? candidate.copy : null;
+        }
+      } catch (UnusableCopyException | MalformedInputException e) {
+        problems.add(candidate.copy + ": " + e.getMessage());
+        hasComparedAll = false;
       }
     }
-    return intersectPrefix(copy);
+    if (fallbacks.isEmpty() || !hasComparedAll) {
+      return null;
+    }
+    Fallback best =
+        Collections.min(
+            fallbacks,
+            Comparator.comparingLong(fallback -> fallback.removed.getUnexplainedKeyCount()));
+    try {
+      return importCompaction(wrapCopy(best.candidate), best.removed) ? best.candidate.copy : null;
+    } catch (UnusableCopyException | MalformedInputException e) {
+      problems.add(best.candidate.copy + ": " + e.getMessage());
+      return null;
+    }
   }
 
-  /**
-   * Batches without a gap are the lost ones if they fill the lost bytes. This spares a log that was
-   * never compacted the search for its gaps.
-   */
+  /** Restores the lost bytes, if {@code copy} provably has them. This reads no other segment. */
   private boolean restoreExactly(RemoteCopy copy) throws IOException {
-    RepairedSegment content = createContent(segment, copy, Mode.EXACT);
     try {
-      long expectedBytes = countRetainedBytes();
-      OutputCheck check =
-          () -> {
-            if (content.getOutputBytes() != expectedBytes) {
-              throw new UnusableCopyException("its batches differ in size from the lost ones");
-            }
-          };
-      return createRewrite(segment).replaceSegments(() -> readNextBatch(segment, content, check));
+      var content = new ExactSegment(disk, log, segment, createContent(segment, copy, Mode.EXACT));
+      return createRewrite(segment).replaceSegments(content);
     } catch (UnusableCopyException | UnreadableLogException _) {
       return false;
     }
   }
 
-  /** Returns the size of the segment's batches from the one that holds the start offset. */
-  private long countRetainedBytes() throws IOException {
-    long startOffset = log.getStartOffset();
-    if (startOffset > segment.getBaseOffset()) {
-      log.prepareTruncation(startOffset);
+  /** Returns false if {@code copy} has compacted a damaged offset. */
+  private boolean restoreFiltered(RemoteCopy copy) throws IOException {
+    RepairedSegment content = createContent(segment, copy, Mode.FILTERED);
+    OutputCheck check =
+        () -> {
+          if (content.hasCopiedFiller()) {
+            // The old file may have the only copy of the records that the filler replaces.
+            saveSegment(new QuarantineWriter(disk, log.getDirectory()), segment);
+          }
+        };
+    try {
+      if (createRewrite(segment).replaceSegments(() -> readNextBatch(content, check))) {
+        return true;
+      }
+    } catch (UnusableCopyException e) {
+      if (content.isCopyCompacted()) {
+        return false;
+      }
+      throw e;
     }
-    synchronized (log) {
-      Boundary start =
-          startOffset > segment.getBaseOffset() ? segment.findBatchStart(startOffset) : null;
-      return segment.getSizeBytes() - (start == null ? 0L : start.position());
-    }
+    throw new UnusableCopyException("the rewrite was postponed");
   }
 
   /**
-   * The copy may have removed a tombstone or a marker that was in the damaged range, so the log
-   * must first lose what depended on it. Like a compaction, this proceeds from the oldest segment,
-   * and leaves a valid log after a crash at any point.
+   * Like a compaction, this proceeds from the oldest segment, and leaves a valid log after a crash
+   * at any point. Each file is saved in a stray first, in case the copy has lost records.
    */
-  private boolean intersectPrefix(RemoteCopy copy) throws IOException {
-    record Step(Segment segment, long startOffset, long endOffset, long hash) {}
-
+  private boolean importCompaction(RemoteCopy copy, RemovedRecords removed) throws IOException {
     List<Segment> segments;
     synchronized (log) {
       segments = log.getSegments().copySegments();
     }
-    // The hashes prove that all segments are compared with one state of the copy.
-    var steps = new ArrayList<Step>();
-    var hashed = new CopyCursor(log, copy);
-    for (Segment earlier : segments.subList(0, segments.indexOf(segment) + 1)) {
-      long startOffset = Math.max(earlier.getBaseOffset(), log.getStartOffset());
-      long endOffset = getEndOffset(earlier);
-      steps.add(
-          new Step(earlier, startOffset, endOffset, hashed.hashRange(startOffset, endOffset)));
-    }
-    log.setImportingCompaction(true);
-    for (Step step : steps) {
-      RepairedSegment content = createContent(step.segment, copy, Mode.INTERSECTED);
+    var quarantine = new QuarantineWriter(disk, log.getDirectory());
+    for (Segment replaced : segments.subList(0, segments.indexOf(segment) + 1)) {
+      if (replaced != segment
+          && !removed.affectsRange(replaced.getBaseOffset(), getEndOffset(replaced))) {
+        continue;
+      }
+      RepairedSegment content = createContent(replaced, copy, Mode.COMPACTED);
+      content.setRemovedRecords(removed);
       OutputCheck check =
-          () -> new CopyCursor(log, copy).requireHash(step.startOffset, step.endOffset, step.hash);
-      if (!createRewrite(step.segment)
-          .importCompaction(() -> readNextBatch(step.segment, content, check))) {
+          () -> {
+            if (content.hasCopiedBatch()) {
+              removed.requireUnchangedRanges();
+            }
+            saveSegment(quarantine, replaced);
+            log.setImportingCompaction(true);
+          };
+      if (!createRewrite(replaced).importCompaction(() -> readNextBatch(content, check))) {
         return false;
       }
     }
     return true;
+  }
+
+  private void saveSegment(QuarantineWriter quarantine, Segment replaced) throws IOException {
+    FreeSpace space = log.getSpace();
+    if (space != null && !space.tryAllocate(SpaceUse.INTERNAL, getSizeBytes(replaced))) {
+      throw new UnusableCopyException("a stray of " + replaced.getPath() + " does not fit");
+    }
+    quarantine.saveDamagedFile(replaced.getPath());
   }
 
   private RepairedSegment createContent(Segment replaced, RemoteCopy copy, Mode mode) {
@@ -233,24 +279,23 @@ final class SegmentRepair {
     return new SegmentRewrite(log, List.of(replaced), truncationCount);
   }
 
-  private @Nullable ByteBuffer readNextBatch(
-      Segment replaced, RepairedSegment content, OutputCheck check) throws IOException {
+  private static @Nullable ByteBuffer readNextBatch(RepairedSegment content, OutputCheck check)
+      throws IOException {
     ByteBuffer batch = content.readNextBatch();
     if (batch == null) {
       check.checkOutput();
-      if (content.hasCopiedFiller()) {
-        // The old file may have the only copy of the records that the filler replaces.
-        new QuarantineWriter(disk, log.getDirectory()).saveDamagedFile(replaced.getPath());
-      }
     }
     return batch;
   }
 
-  private ByteBuffer readUnlessCanceled(RemoteCopy copy, long offset) throws IOException {
-    if (isCanceled()) {
-      throw new IOException("the repair was canceled");
-    }
-    return copy.read(offset);
+  /** Returns a copy whose reads fail once the repair is canceled. */
+  private RemoteCopy wrapCopy(Candidate candidate) {
+    return offset -> {
+      if (isCanceled()) {
+        throw new IOException("the repair was canceled");
+      }
+      return candidate.copy.read(offset);
+    };
   }
 
   private boolean isCanceled() {
@@ -263,10 +308,7 @@ final class SegmentRepair {
 
   private boolean hasSpace() throws IOException {
     FreeSpace space = log.getSpace();
-    int sizeBytes;
-    synchronized (log) {
-      sizeBytes = segment.getSizeBytes();
-    }
+    int sizeBytes = getSizeBytes(segment);
     boolean hasSpace = space == null || space.hasSpace(SpaceUse.INTERNAL, sizeBytes);
     if (!hasSpace && !hasLoggedFailure) {
       LOG.error("Cannot repair {} until {} more bytes fit", segment.getPath(), sizeBytes);
@@ -282,10 +324,22 @@ final class SegmentRepair {
       }
     }
     try {
-      log.read(damagedOffset, Long.MAX_VALUE, Log.SCAN_BYTES, true);
+      // The failed read may have extended far beyond its first offset.
+      var batches =
+          new BatchCursor(
+              log, Math.max(damagedOffset, log.getStartOffset()), getEndOffset(segment));
+      for (ByteBuffer batch = batches.next(); batch != null && !isStopping.getAsBoolean(); ) {
+        batch = batches.next();
+      }
       return false;
     } catch (IOException _) {
       return true;
+    }
+  }
+
+  private int getSizeBytes(Segment stored) {
+    synchronized (log) {
+      return stored.getSizeBytes();
     }
   }
 

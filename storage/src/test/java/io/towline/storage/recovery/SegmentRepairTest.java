@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -124,8 +125,10 @@ class SegmentRepairTest {
     peer.setHighWatermark(peer.getEndOffset());
     peer.setPolicy(COMPACTING);
     peerStore.compact(0);
-    reopenWithDamage(100 * batchBytes + 500);
-    assertReadFails(200);
+    var expected = new ArrayList<>(TestLogs.readRecords(log));
+    expected.subList(598, 600).clear();
+    reopenWithDamage(299 * batchBytes + 500);
+    assertReadFails(598);
     store.setCopyFinder(_ -> List.of(createCopy(peer)));
     store.repairSegments();
 
@@ -133,7 +136,7 @@ class SegmentRepairTest {
     store = TestLogs.openStore(root, 1 << 20);
     assertThat(store.getDamage()).isEmpty();
     assertThat(TestLogs.readRecords(store.getLogs().getFirst()))
-        .containsExactly("600:a=new", "601:b=new");
+        .containsExactlyElementsOf(expected);
   }
 
   @ParameterizedTest
@@ -248,7 +251,9 @@ class SegmentRepairTest {
     assertThatThrownBy(() ->
             log.forEachBatch(0, _ -> assertThatNoException().isThrownBy(store::repairSegments)))
         .hasMessageContaining("was repaired during the read");
-    assertThat(TestLogs.readRecords(log)).isEqualTo(TestLogs.readRecords(peer));
+    var expected = new ArrayList<>(written);
+    expected.subList(580, 582).clear();
+    assertThat(TestLogs.readRecords(log)).isEqualTo(expected);
   }
 
   @Test
