@@ -13,8 +13,8 @@ import io.towline.metadata.Partition;
 import io.towline.metadata.PartitionEntry;
 import io.towline.metadata.Topic;
 import io.towline.protocol.Uuid;
-import io.towline.storage.CorruptLogException;
 import io.towline.storage.EpochCache;
+import io.towline.storage.UnreadableLogException;
 import io.towline.storage.log.LogOrigin;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.recovery.Parallel;
@@ -361,7 +361,7 @@ public final class LogDirectories {
           log ->
               logs.put(
                   log.getDirectory(), ReplicaLog.recover(store, log, wallClockMs, producerPool)));
-    } catch (CorruptLogException e) {
+    } catch (UnreadableLogException e) {
       store.failForRepair(e);
       return false;
     } catch (IOException e) {

@@ -59,7 +59,12 @@ record DivergenceChecks(int senderId, boolean isStockFollower) {
     ReplicaReads reads = requireNonNull(plan.replica()).getReads();
     int epoch = plan.bounds().leaderEpoch();
     long offset = plan.position().fetchOffset();
-    return reads.isCopyOutdated(senderId, epoch, offset)
-        || (isStockFollower && reads.requiresNewCopy(senderId, epoch, offset, records));
+    if (reads.isCopyOutdated(senderId, epoch, offset)) {
+      return true;
+    }
+    if (!isStockFollower && requireNonNull(plan.replica()).getLog().getPolicy().compacts()) {
+      reads.requireReadableLog(senderId, epoch, offset, records);
+    }
+    return isStockFollower && reads.requiresNewCopy(senderId, epoch, offset, records);
   }
 }

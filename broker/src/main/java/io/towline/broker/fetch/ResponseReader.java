@@ -15,7 +15,7 @@ import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.record.Compression;
 import io.towline.protocol.record.RecordBatch;
-import io.towline.storage.CorruptLogException;
+import io.towline.storage.UnreadableLogException;
 import io.towline.storage.batch.AbortedTransactions;
 import io.towline.storage.batch.Batches;
 import io.towline.storage.batch.EmptyBatches;
@@ -175,7 +175,7 @@ public final class ResponseReader {
               plan.replica(),
               plan.position().fetchOffset(),
               e.toString());
-          if (e instanceof CorruptLogException corruption) {
+          if (e instanceof UnreadableLogException corruption && corruption.getIndexFile() != null) {
             requireNonNull(plan.replica())
                 .getReads()
                 .handleCorruption(plan.position().fetchOffset(), corruption);

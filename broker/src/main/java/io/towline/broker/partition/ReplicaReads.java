@@ -11,8 +11,8 @@ import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Records;
 import io.towline.protocol.extension.ReservedValues;
 import io.towline.protocol.message.fetch.FetchRequest;
-import io.towline.storage.CorruptLogException;
 import io.towline.storage.EpochCache;
+import io.towline.storage.UnreadableLogException;
 import io.towline.storage.log.PartitionLog;
 import java.util.Optional;
 
@@ -82,6 +82,20 @@ public final class ReplicaReads {
           .requireLeadership(epoch)
           .getStockFollowerCopies()
           .requiresNewCopy(followerId, fetchOffset, records);
+    }
+  }
+
+  /**
+   * Throws if {@code records} would make Towline broker {@code followerId} discard its log, until
+   * this log has proved readable below {@code fetchOffset}. That follower may have the only valid
+   * copy of a batch, and its new copy could not pass the damage.
+   */
+  public void requireReadableLog(int followerId, int epoch, long fetchOffset, Records records) {
+    synchronized (replica) {
+      replica
+          .requireLeadership(epoch)
+          .getStockFollowerCopies()
+          .requireReadableLog(followerId, fetchOffset, records);
     }
   }
 
@@ -178,7 +192,7 @@ public final class ReplicaReads {
    * committed records from another replica, but no other may have an uncommitted one. The directory
    * then goes offline, so that an in-sync follower takes over without that record.
    */
-  public void handleCorruption(long offset, CorruptLogException corruption) {
+  public void handleCorruption(long offset, UnreadableLogException corruption) {
     Partition partition =
         broker.getImage().getPartition(state.getId().topicId(), state.getId().index());
     if (replica.isLeader()

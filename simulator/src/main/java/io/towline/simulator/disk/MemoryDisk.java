@@ -126,6 +126,11 @@ public final class MemoryDisk implements Disk {
     getFile(path).flipBit(bitIndex);
   }
 
+  /** Makes reads of the sector at {@code position} fail, until it is written. */
+  public synchronized void markUnreadable(Path path, int position) throws IOException {
+    getFile(path).markUnreadable(position);
+  }
+
   public synchronized Backup createBackup(Path directory) throws IOException {
     return new Backup(directory, getDirectory(directory).copy());
   }

@@ -1,5 +1,6 @@
 package io.towline.simulator.disk;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -29,6 +30,9 @@ final class MemoryFile implements MemoryNode {
   private final Content durable = new Content();
   private final BitSet dirtySectors = new BitSet();
 
+  /** A read of such a sector fails until it is written. */
+  private final BitSet unreadableSectors = new BitSet();
+
   /** The smallest size since the last sync. */
   private int truncatedSize;
 
@@ -37,7 +41,15 @@ final class MemoryFile implements MemoryNode {
     return cached.size;
   }
 
-  void read(ByteBuffer target, int position) {
+  void markUnreadable(int position) {
+    unreadableSectors.set(position / SECTOR_BYTES);
+  }
+
+  void read(ByteBuffer target, int position) throws IOException {
+    int sector = unreadableSectors.nextSetBit(position / SECTOR_BYTES);
+    if (sector >= 0 && sector * SECTOR_BYTES < position + target.remaining()) {
+      throw new IOException("Input/output error");
+    }
     target.put(cached.bytes, position, target.remaining());
   }
 
@@ -46,6 +58,7 @@ final class MemoryFile implements MemoryNode {
       int end = position + source.remaining();
       cached.resize(Math.max(cached.size, end));
       source.get(source.position(), cached.bytes, position, source.remaining());
+      unreadableSectors.clear(position / SECTOR_BYTES, Math.ceilDiv(end, SECTOR_BYTES));
       dirtySectors.set(position / SECTOR_BYTES, Math.ceilDiv(end, SECTOR_BYTES));
     }
   }

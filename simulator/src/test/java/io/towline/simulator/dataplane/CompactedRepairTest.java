@@ -2,6 +2,7 @@ package io.towline.simulator.dataplane;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.metadata.ConfigResource;
 import io.towline.protocol.ErrorCode;
@@ -13,6 +14,7 @@ import io.towline.simulator.disk.MemoryDisk;
 import io.towline.storage.batch.AbortedTransactions;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.recovery.RemoteCopy;
+import io.towline.storage.segment.DirectoryNames;
 import io.towline.storage.segment.Segment;
 import io.towline.storage.store.LogStore;
 import java.io.IOException;
@@ -179,6 +181,48 @@ class CompactedRepairTest {
     assertThat(readTable(3)).isEqualTo(expectedTable);
   }
 
+  /** The peer may also have removed that key after a tombstone in the lost batch. */
+  @Test
+  void savesAStrayBeforeItRemovesAValueThatTheOnlyPeerLacks() throws IOException {
+    writeCompactedTable();
+    moveLog(1);
+    damageBatch(1, 14, /* isIdentifiable= */ false);
+    Path segmentPath = getLog(1).getSegments().find(2).getPath();
+    MemoryDisk disk = cluster.getBroker(1).disk;
+    byte[] expectedBytes = disk.readAll(segmentPath);
+    attemptRepair(1, omitBatches(createCopy(2), 2, 4));
+    Path stray =
+        disk.list(getStore(1).getDirectory()).stream()
+            .filter(DirectoryNames::isStray)
+            .findFirst()
+            .orElseThrow();
+    assertThat(disk.readAll(stray.resolve(segmentPath.getFileName()))).isEqualTo(expectedBytes);
+    Map<String, String> table = readTable(1);
+
+    // Expected to fail: journal/bugs/storage/D-560-repair-imports-lost-records.md
+    assertThatThrownBy(() -> assertThat(table).isEqualTo(expectedTable))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  /** No read has found the damage when the follower returns. */
+  @Test
+  void repairsFromAReturningFollowerBeforeThatDiscardsItsLog() throws IOException {
+    writeCompactedTable();
+    cluster.getBroker(2).isIsolated = true;
+    cluster.electLeader(1, 1, 3);
+    writeValue("later", "first");
+    writeValue("later", "second");
+    compactLog(1);
+    flipBits(1, 4, /* isIdentifiable= */ true);
+    cluster.getBroker(2).isIsolated = false;
+    cluster.runFor(3 * ScriptedCluster.MAX_LAG_MS);
+    attemptRepair(1, createCopy(2));
+    cluster.runFor(3 * ScriptedCluster.MAX_LAG_MS);
+
+    assertThat(readTable(1)).isEqualTo(expectedTable);
+    assertThat(readTable(2)).isEqualTo(expectedTable);
+  }
+
   /** Batch N starts at offset 2 * N, and has lost its second record on every replica. */
   private void writeCompactedTable() throws IOException {
     for (int index = 0; index < 10; index++) {
@@ -202,8 +246,13 @@ class CompactedRepairTest {
         .append(Batches.TIMESTAMP, UTF_8.encode("counter"), UTF_8.encode(value));
   }
 
-  /** Flips a bit of the batch's last record, and unless it is identifiable, one of its checksum. */
   private void damageBatch(int brokerId, long offset, boolean isIdentifiable) throws IOException {
+    flipBits(brokerId, offset, isIdentifiable);
+    assertThat(isReadable(brokerId)).isFalse();
+  }
+
+  /** Flips a bit of the batch's last record, and unless it is identifiable, one of its checksum. */
+  private void flipBits(int brokerId, long offset, boolean isIdentifiable) throws IOException {
     PartitionLog log = getLog(brokerId);
     log.flushSegments();
     log.shrinkCache(0);
@@ -215,7 +264,6 @@ class CompactedRepairTest {
     if (!isIdentifiable) {
       disk.flipBit(segment.getPath(), 8 * (position + RecordBatch.CHECKSUM_INDEX));
     }
-    assertThat(isReadable(brokerId)).isFalse();
   }
 
   private void attemptRepair(int brokerId, RemoteCopy... copies) throws IOException {

@@ -414,9 +414,13 @@ class TombstoneReplicationTest {
     writeBatch("later=2");
     expireTombstones(2);
     third.isIsolated = false;
-    cluster.runFor(2 * ScriptedCluster.MAX_LAG_MS);
+    // The leader refuses the first fetch while it verifies its log, and the throttle delays the
+    // next.
+    for (int step = 0; step < 1_000 && listStrays().size() < 2; step++) {
+      cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+    }
 
-    assertThat(readKeys(3)).doesNotContain("second");
+    assertThat(readKeys(3)).containsExactly("first", "other");
     assertThat(listStrays()).hasSize(2);
   }
 

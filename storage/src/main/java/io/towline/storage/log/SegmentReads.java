@@ -7,10 +7,13 @@ import io.towline.storage.batch.Boundary;
 import io.towline.storage.cache.FileCache;
 import io.towline.storage.disk.DiskFile;
 import io.towline.storage.segment.GapRange;
+import io.towline.storage.segment.IndexFile;
 import io.towline.storage.segment.Segment;
 import io.towline.storage.segment.SegmentScanner;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
+import java.nio.file.FileSystemException;
 import java.util.List;
 import java.util.function.IntFunction;
 
@@ -137,7 +140,12 @@ final class SegmentReads {
         failure instanceof UnreadableLogException unreadable
             ? unreadable
             : new UnreadableLogException(
-                "Cannot read %s: %s".formatted(plan.segment.getPath(), failure), failure);
+                "Cannot read %s: %s".formatted(plan.segment.getPath(), failure),
+                failure,
+                // A failed open, as at the limit of descriptors, shows no damage in the file.
+                failure instanceof FileSystemException || failure instanceof ClosedChannelException
+                    ? null
+                    : plan.segment.getSibling(IndexFile.SUFFIX));
     log.onReadFailure(plan.segment, offset, reported);
     return reported;
   }

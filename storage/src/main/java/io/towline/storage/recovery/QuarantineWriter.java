@@ -5,6 +5,7 @@ import io.towline.storage.cache.FileCache;
 import io.towline.storage.disk.DamagedFiles;
 import io.towline.storage.disk.Disk;
 import io.towline.storage.disk.DiskFile;
+import io.towline.storage.disk.ZeroFillingFile;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.segment.DirectoryNames;
 import io.towline.storage.segment.Segment;
@@ -86,7 +87,7 @@ public final class QuarantineWriter {
 
   /** Saves the bytes of {@code path} from {@code startPosition} on, if there are any. */
   void copyFile(Path path, long startPosition, String name) throws IOException {
-    try (DiskFile input = disk.openForRead(path)) {
+    try (DiskFile input = new ZeroFillingFile(disk.openForRead(path))) {
       long sizeBytes = input.getSize();
       if (sizeBytes <= startPosition) {
         return;

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * The file is never synced: if it is lost or torn, the segment is scanned.
  */
 public final class IndexFile {
-  static final String SUFFIX = ".towline-index";
+  public static final String SUFFIX = ".towline-index";
 
   /** Scanning fewer bytes than this costs about as much as reading an index file. */
   public static final int MIN_UNINDEXED_BYTES = 128 << 10;

@@ -5,6 +5,7 @@ import io.towline.storage.batch.Batches;
 import io.towline.storage.batch.Boundary;
 import io.towline.storage.disk.Disk;
 import io.towline.storage.disk.DiskFile;
+import io.towline.storage.disk.ZeroFillingFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -199,7 +200,12 @@ public final class LogLoader {
       for (EpochCache.Entry entry : indexed.epochs().entries()) {
         assignEpoch(segment, entry.epoch(), entry.startOffset());
       }
-      scanBatches(segment, file, indexed.listExpectedRanges(), isLast && !isPartitionLog);
+      // In a partition log, an unreadable sector is damage like an invalid one.
+      scanBatches(
+          segment,
+          isPartitionLog ? new ZeroFillingFile(file) : file,
+          indexed.listExpectedRanges(),
+          isLast && !isPartitionLog);
       segment.gaps.closeRange();
       if (segment.sizeBytes < segment.indexedBytes) {
         // The index file covers damage, so it is obsolete.

@@ -1,7 +1,7 @@
 package io.towline.storage.store;
 
 import io.towline.protocol.Uuid;
-import io.towline.storage.CorruptLogException;
+import io.towline.storage.UnreadableLogException;
 import io.towline.storage.cache.FileCache;
 import io.towline.storage.compaction.CleanupGuard;
 import io.towline.storage.disk.Disk;
@@ -251,7 +251,7 @@ public final class LogStore implements Closeable {
    * remove. The next recovery then scans that segment, reports the damage, and cuts the log there
    * so that the rest is fetched again.
    */
-  public void failForRepair(CorruptLogException corruption) {
+  public void failForRepair(UnreadableLogException corruption) {
     try {
       if (corruption.getIndexFile() != null) {
         IndexFile.requestScan(files.getDisk(), corruption.getIndexFile());

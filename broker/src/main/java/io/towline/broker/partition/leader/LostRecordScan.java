@@ -12,7 +12,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Searches a leader's log, on a disk thread, for the filler of lost records that a stock follower
- * may have. Stock keeps no stray when it discards its log.
+ * may have. Stock keeps no stray when it discards its log. For any follower, it fails at damage,
+ * and so queues a repair for which that follower may have the only copy.
  */
 final class LostRecordScan {
   private static final Logger LOG = LoggerFactory.getLogger(LostRecordScan.class);
@@ -22,6 +23,7 @@ final class LostRecordScan {
 
   private final PartitionLog log;
   private final int followerId;
+  private final boolean isStockFollower;
   private final long startOffset;
   private final long fetchOffset;
   private final Executor diskExecutor;
@@ -31,9 +33,15 @@ final class LostRecordScan {
   private volatile boolean hasFailed;
 
   LostRecordScan(
-      PartitionLog log, int followerId, long startOffset, long fetchOffset, Executor diskExecutor) {
+      PartitionLog log,
+      int followerId,
+      boolean isStockFollower,
+      long startOffset,
+      long fetchOffset,
+      Executor diskExecutor) {
     this.log = log;
     this.followerId = followerId;
+    this.isStockFollower = isStockFollower;
     this.fetchOffset = fetchOffset;
     this.diskExecutor = diskExecutor;
     this.startOffset = startOffset;
@@ -70,7 +78,7 @@ final class LostRecordScan {
           return;
         }
         RecordBatch batch = RecordBatch.wrap(bytes);
-        if (FillerBatches.replacesLostRecords(batch)) {
+        if (isStockFollower && FillerBatches.replacesLostRecords(batch)) {
           LOG.error(
               "Stock broker {} must copy {} again, but may have the only copy of records up to offset {}, and cannot replicate it. Stop that broker, move its directory of the partition out of log.dirs, and start it",
               followerId,

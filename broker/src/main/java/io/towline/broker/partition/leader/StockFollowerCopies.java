@@ -68,22 +68,33 @@ public record StockFollowerCopies(
       return true;
     }
     requireNoLostMarkers(followerId, fetchOffset, records);
-    if (follower == null) {
+    if (follower == null || !hasForbiddenGap(follower, fetchOffset, records)) {
       return false;
     }
-    long offset = fetchOffset;
+    requireNoLostRecords(follower, getLog().getStartOffset(), fetchOffset);
+    LOG.info(
+        "Stock broker {} must copy {} again: records after offset {} are compacted, and may have included tombstones",
+        followerId,
+        replica,
+        fetchOffset);
+    return true;
+  }
+
+  /** See {@link ReplicaReads#requireReadableLog}. */
+  public void requireReadableLog(int followerId, long fetchOffset, Records records) {
+    FollowerProgress follower = findUnelectableFollower(followerId);
+    if (follower != null && hasForbiddenGap(follower, fetchOffset, records)) {
+      requireNoLostRecords(follower, getLog().getStartOffset(), fetchOffset);
+    }
+  }
+
+  private boolean hasForbiddenGap(FollowerProgress follower, long offset, Records records) {
     for (ByteBuffer bytes : Batches.listBuffers(records)) {
       for (RecordBatch batch : RecordBatch.split(bytes)) {
         // Without compaction, the tombstones in a filler's gap have no effect.
         if (FillerBatches.hasGap(offset, batch)
             && (getLog().getPolicy().compacts() || !FillerBatches.isFiller(batch))
             && !follower.copy.allowsGap(offset, leaderEpoch, getLog().getHighWatermark())) {
-          requireNoLostRecords(follower, getLog().getStartOffset(), fetchOffset);
-          LOG.info(
-              "Stock broker {} must copy {} again: records after offset {} are compacted, and may have included tombstones",
-              followerId,
-              replica,
-              offset);
           return true;
         }
         offset = batch.endOffset();
@@ -160,7 +171,12 @@ public record StockFollowerCopies(
     if (scan == null || !scan.isValidFor(getLog(), startOffset, fetchOffset)) {
       scan =
           new LostRecordScan(
-              getLog(), follower.brokerId, startOffset, fetchOffset, broker.getDiskExecutor());
+              getLog(),
+              follower.brokerId,
+              broker.isStockBroker(follower.brokerId),
+              startOffset,
+              fetchOffset,
+              broker.getDiskExecutor());
       follower.lostRecordScan = scan;
       scan.start();
     }
