@@ -30,7 +30,7 @@ after the copy's end. In-sync and eligible replicas hold everything below the hi
 
 ## Repairs
 
-A [repair](../storage/segment-repair.md#compacted-logs) keeps only what both replicas have kept. If it takes a peer's gaps, the leader restarts running copies.
+A [repair](../storage/segment-repair.md#compacted-logs) removes the values whose tombstones it may have lost. If it takes a peer's gaps, the leader restarts running copies.
 
 ## Empty batches
 

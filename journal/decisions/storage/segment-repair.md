@@ -31,22 +31,33 @@ batch by its marker. Two valid logs need not give a valid one when ranges of the
 | Choose a direction by `cleanOffset`: filter the copied range, or take the peer's whole prefix | Built in 0.2.0 to 0.4.0. Six cases broke it ([D-300](../../bugs/storage/D-300-repair-mixes-compactions.md), [D-301](../../bugs/storage/D-301-repair-during-copy.md)), and 10 of 40 seeds of `CompactedRepairTest` |
 | Take only the bytes that were lost, and otherwise discard the log and fetch it as a follower | Not built. It needs the same change of roles as a truncation, and two replicas with different damage would wait for each other |
 | The same, but replace all segments by the peer's in place | Not built. Oldest first, a crash leaves the peer's value without the tombstone that the local log has expired. Newest first, it leaves the reverse. So it needs an atomic swap of many files, a new stored format, twice the space, and a durable replacement of the aborted ranges |
-| Keep only what both replicas have kept | Chosen. It passed 400 seeds |
+| Keep only what both replicas have kept | Built, and passed 400 seeds. It assumed that the peer's log is valid, which it is not after a lost segment or an unclean election ([D-560](../../bugs/storage/D-560-repair-imports-lost-records.md)). It also needed the peer's whole log to be readable and unchanged ([D-561](../../bugs/storage/D-561-repair-never-ends.md)) |
+| Never remove an intact value | Not built. If the lost batch had a tombstone that every peer has expired, the key returns, or the log stays unreadable for good |
+| Restore the lost bytes, and otherwise remove only what a lost tombstone or marker can explain | Chosen. It passes the same 400 seeds |
 
-The intersection of two valid logs is valid: if both have a value, both have its successor. It only removes, oldest first, so it is a compaction, and
-a crash leaves a valid log. The local aborted ranges stay sufficient. There are three modes, and an attempt takes the first that applies.
+An attempt tries the first mode on every peer, and then the others.
 
 | Mode | Condition | Result |
 |---|---|---|
-| Exact | The topic is not compacted, and the copied batches have no gap and the size of the lost ones | The lost bytes. No other segment is read |
+| Exact | The copied batches fill the lost bytes. In a compacted topic, each also agrees with the damaged file in two of base offset, checksum and content | The lost bytes. No other segment is read |
 | Filtered | The peer has every record of the damaged range | That range, without each record whose key has a later one in a batch that the local log has compacted, and without transactions whose markers it has removed |
-| Intersected | The peer has compacted the range | The same, after all earlier batches have lost the values and transactional batches that the peer lacks |
+| Compacted | The peer has gaps in the range | The same, after the removals below. Every replaced file is saved as a stray |
 
-- Only the unreadable offsets are copied, so a flipped bit beside a tombstone does not remove that tombstone. Valid markers, and valid tombstones outside
-  transactions, always stay.
+A gap matters only if it held the marker of an intact batch, or the last record of a key that has an intact value.
+
+- Below the local `cleanOffset` no such value exists, so the peer's earlier batches are not read unless it lacks a transaction that was open at the gap.
+- Otherwise they are compared. A value that the peer lacks is *explained* if the local log has a later committed record of its key. If all are, none is removed.
+- Each unexplained key needs one missing offset for its tombstone. A peer with more has lost records, and is refused.
+- With fewer, nothing tells a deletion from a loss. Once every peer that has the offset is compared, the one with the fewest supplies the range, and the values are removed.
+  The served log then lacks what a new copy from that peer would lack, and the stray keeps the rest.
+
+Removal proceeds from the oldest segment, so it is a compaction, and a crash leaves a valid log. The local aborted ranges stay sufficient.
+
+- Only the unreadable offsets are copied, so a flipped bit beside a tombstone does not remove that tombstone. Valid markers always stay, and so do valid
+  tombstones unless their transaction has lost its marker.
 - The local gaps show what the log has compacted. A filler of lost records is no such gap, on either replica.
-- The peer keeps compacting. Each copied range is therefore read again after the reads that depend on it, and an intersection compares hashes of all
-  segments from before its first rewrite. A difference ends the attempt.
+- The peer keeps compacting. Each copied range is therefore read again after the reads that depend on it, and a difference ends the attempt. Its other
+  batches may change: a value that it removes meanwhile has a successor in the local log or in a copied range.
 - A follower that is copying the log cannot know which later records its leader has removed, so it repairs only exactly until its copy ends.
 
 ## Two reads that hid damage

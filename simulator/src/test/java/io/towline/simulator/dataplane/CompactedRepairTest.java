@@ -157,6 +157,22 @@ class CompactedRepairTest {
     assertThat(readTable(2)).isEqualTo(expectedTable);
   }
 
+  // Expected to fail: journal/bugs/storage/D-561-repair-never-ends.md
+  @Test
+  void repairsReplicasThatNeedEachOthersLostBatches() throws IOException {
+    writeCompactedTable();
+    moveLog(2);
+    damageBatch(1, 4, /* isIdentifiable= */ false);
+    damageBatch(2, 14, /* isIdentifiable= */ false);
+    for (int round = 0; round < 2; round++) {
+      attemptRepair(1, createCopy(2));
+      attemptRepair(2, createCopy(1));
+    }
+    boolean isRepaired = isReadable(1);
+
+    assertThatThrownBy(() -> assertThat(isRepaired).isTrue()).isInstanceOf(AssertionError.class);
+  }
+
   /** The peer removes another early value before each of its first reads. */
   @ParameterizedTest
   @CsvSource({"true, false", "false, false", "false, true"})

@@ -89,7 +89,11 @@ final class SegmentRepair {
         return false;
       }
       try {
-        RemoteCopy source = sealSegment() ? repairFromBest(candidates, problems) : null;
+        if (!sealSegment()) {
+          // A pass that had read the segment before its damage has replaced it.
+          return true;
+        }
+        RemoteCopy source = repairFromBest(candidates, problems);
         if (source != null) {
           LOG.info("Repaired {} from {}", segment.getPath(), source);
           return true;
