@@ -117,8 +117,12 @@ public final class BrokerServer implements Closeable {
             : null;
     directories = LocalDirectories.openAll(config, identities, network.resources());
     server = network.createServer(Role.BROKER, authorizer);
-    // A plug-in may need this listener, and an unfenced broker, to prepare the other listeners.
-    authorizerStartup = authorizer.getStartup(network.listeners().getOutboundName(Role.BROKER));
+    // A plug-in may need any one listener, and an unfenced broker, to prepare the other listeners.
+    authorizerStartup =
+        CompletableFuture.anyOf(
+            network.listeners().getBound(Role.BROKER).stream()
+                .map(endpoint -> authorizer.getStartup(endpoint.listenerName()))
+                .toArray(CompletableFuture<?>[]::new));
     Function<String, EventLoop> eventLoops = name -> network.createEventLoops(name, 1).next();
     EventLoop heartbeatLoop = eventLoops.apply("broker-heartbeat");
     heartbeatLoop.execute(MetadataPriority::applyToCurrentThread);

@@ -6,6 +6,7 @@ import io.towline.testkit.Cluster;
 import io.towline.testkit.ClusterBuilder;
 import io.towline.testkit.Distribution;
 import io.towline.testkit.Node;
+import io.towline.testkit.PortBlock;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.locks.LockSupport;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeClusterOptions;
 import org.apache.kafka.common.Endpoint;
 import org.apache.kafka.metadata.authorizer.StandardAuthorizer;
@@ -38,6 +40,63 @@ class SlowAuthorizerStartTest {
               LockSupport.parkNanos(Duration.ofMillis(50).toNanos());
             }
           }));
+    }
+  }
+
+  /** Its inter-broker listener is ready once it has listed the topics through the other one. */
+  public static final class SelfReadingAuthorizer extends StandardAuthorizer {
+    @Override
+    public Map<Endpoint, ? extends CompletionStage<Void>> start(AuthorizerServerInfo server) {
+      Endpoint early =
+          server.endpoints().stream()
+              .filter(endpoint -> endpoint.listener().equals("EARLY"))
+              .findAny()
+              .orElseThrow();
+      return Map.of(
+          early,
+          CompletableFuture.completedFuture(null),
+          server.interBrokerEndpoint(),
+          CompletableFuture.runAsync(
+              () -> {
+                try (Admin admin =
+                    Admin.create(Map.of("bootstrap.servers", early.host() + ":" + early.port()))) {
+                  admin.listTopics().names().toCompletionStage().toCompletableFuture().join();
+                }
+              },
+              // Unlike the common pool, a new thread inherits the plug-in's context class loader.
+              task -> Thread.ofPlatform().daemon().start(task)));
+    }
+  }
+
+  // journal/bugs/network/N-622-authorizer-reads-own-broker.md
+  @Test
+  void brokerStartsIfItsAuthorizerReadsThroughAnEarlyListener(@TempDir Path directory)
+      throws Exception {
+    try (PortBlock ports = PortBlock.reserve();
+        Cluster cluster =
+            new ClusterBuilder(directory)
+                .addControllers(1, Distribution.TOWLINE)
+                .addBrokers(1, Distribution.TOWLINE)
+                .start()) {
+      Node broker = cluster.getBrokers().getFirst();
+      Path classPath = Distribution.getOutputDirectory("system-tests").resolve("test-classes");
+      String listeners =
+          "BROKER://%s,EARLY://%s:%d"
+              .formatted(broker.getAddress(), PortBlock.HOST, ports.getPort(0));
+      broker.terminate();
+      broker.setProperty("listeners", listeners);
+      broker.setProperty("advertised.listeners", listeners);
+      broker.setProperty(
+          "listener.security.protocol.map",
+          "CONTROLLER:PLAINTEXT,BROKER:PLAINTEXT,EARLY:PLAINTEXT");
+      broker.setProperty("authorizer.class.name", SelfReadingAuthorizer.class.getName());
+      broker.setProperty("super.users", "User:ANONYMOUS");
+      broker.setCommandEditor(
+          command -> command.environment().put("CLASSPATH", classPath.toString()));
+
+      broker.start();
+
+      cluster.waitUntil("an unfenced broker", () -> !isFenced(cluster, broker));
     }
   }
 
