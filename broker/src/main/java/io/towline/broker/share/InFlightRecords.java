@@ -148,9 +148,13 @@ final class InFlightRecords {
     return range.wasAbandoned && isSuspect(range);
   }
 
-  /** A record that has failed repeatedly may crash its consumer, so ever fewer share its fate. */
+  /**
+   * A record that was abandoned or released repeatedly may crash its consumer, so ever fewer share
+   * its fate.
+   */
   private boolean isSuspect(Range range) {
-    return range.deliveryCount >= Math.ceilDiv(policies.get().deliveryLimit(), 2);
+    return (range.wasAbandoned || range.deliveryCount > 1)
+        && range.deliveryCount >= Math.ceilDiv(policies.get().deliveryLimit(), 2);
   }
 
   private Range getFirstAvailableRange() {

@@ -128,6 +128,32 @@ class InFlightRecordsTest {
     assertThat(acceptedOffsets).hasSize(15).doesNotContain(5L);
   }
 
+  /** T-621: with a limit of 2, each released record took a fetch of its own. */
+  @Test
+  void redeliversRecordsTogetherAfterOneRelease() {
+    policy =
+        new SharePolicy(LOCK_DURATION_MS, 2, MAX_LOCK_COUNT, false, true, "earliest", "", false);
+    acquire("member", 0, 15, 500, false);
+    acknowledge("member", 0, 15, RELEASE);
+
+    assertThat(acquire("member", 0, 15, 500, false)).containsExactly(createRange(0, 15, 2));
+  }
+
+  // Expected to fail: journal/bugs/transactions/T-621-slow-redelivery-at-limit-two.md
+  @Test
+  void redeliversAbandonedRecordsTogetherAtALimitOfTwo() {
+    policy =
+        new SharePolicy(LOCK_DURATION_MS, 2, MAX_LOCK_COUNT, false, true, "earliest", "", false);
+    acquire("first", 0, 15, 500, true);
+    records.releaseLocksOf("first");
+
+    List<AcquiredRecords> acquired = acquire("second", 0, 15, 500, true);
+
+    assertThat(acquired).isNotEmpty();
+    assertThatThrownBy(() -> assertThat(acquired).containsExactly(createRange(0, 15, 2)))
+        .isInstanceOf(AssertionError.class);
+  }
+
   @Test
   void completesARejectedRecordOnlyAfterItsDeadLetter() {
     policy = createPolicy(true, "dlq.jobs");
