@@ -4,7 +4,7 @@
 - **Symptom:** with partitions on two or three brokers, up to 6 records that no application had seen were archived with the fatal ones. It happened once with one broker too.
 - **Cause:** a suspect record was alone only in one response. The Java consumer fetches from all leaders at once, and sometimes fetches again before it has processed a response.
 - **Fix:** a suspect record that a consumer has abandoned is its member's only lock on the broker, and its leader needs [the member's lease](../../decisions/coordinators/isolated-share-deliveries.md), which one broker has at a time.
-- **Cost:** each such delivery takes a round trip to the member's arbiter, and one more request afterwards. While another leader has the lease, the member gets nothing from this broker and fetches about ten times a second.
+- **Cost:** each such delivery takes a round trip to the member's arbiter, and one more request afterwards. While another leader has the lease, the member gets only ordinary partitions from this broker and fetches about ten times a second.
   That lasts up to 10 s after the other leader or its session is lost. If the arbiter fails, the member gets no suspect record until that broker is fenced.
 - **Test:** `ShareIsolationTest.archivesOnlyTheFatalRecord`.
 - **Open:** the lease does not stop other brokers' ordinary deliveries. A last attempt still fails with a fatal record of another broker that is no suspect yet. With a limit above 3, the record must already have failed an isolated attempt.

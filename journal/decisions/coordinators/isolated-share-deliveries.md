@@ -24,7 +24,8 @@ A consumer's crash counts against every record that it holds. Leaders on differe
 The arbiter is the unfenced Towline broker with the highest hash of group, member and broker id. The group's coordinator would do too, but it can be a stock broker, and would get all of the group's requests.
 A leader requests the lease once for each fetch, while the member holds no lock there. It releases the lease at the acknowledgement, or when the fetch ends without such a record.
 
-- The arbiter keeps no queue. A refused fetch returns empty after 100 ms, and the consumer's next fetch asks again. A leader thus waits for nothing while it has the lease, so there is no deadlock.
+- A fetch isolates only in the turn of a partition with suspect records. Giving those partitions priority [starved the others](../../bugs/transactions/T-620-suspect-records-starve-partitions.md).
+- The arbiter keeps no queue. A refused fetch delivers the other partitions or returns empty after 100 ms, and the consumer's next fetch asks again. A leader thus waits for nothing while it has the lease, so there is no deadlock.
 - The end of a session releases nothing. Otherwise the next leader would deliver to the fetch that the crashed member has left there.
 - A lease expires 10 s after its last renewal. That timeout only follows a failure, and compares no clocks of different brokers.
 - While the arbiter does not answer, the member gets no suspect record, but gets those partitions that have none. The arbiter's fence moves its members to other brokers.

@@ -1,10 +1,10 @@
 package io.towline.broker.share;
 
-import io.towline.broker.share.IsolationLeases.Outcome;
 import io.towline.config.concurrent.Scheduler;
 import io.towline.protocol.extension.IsolationLeaseSignal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +23,7 @@ final class DeliveryIsolation {
 
   /** What a fetch does about the records that need isolation. */
   enum Mode {
-    /** There are none. */
+    /** There are none, or another partition has the turn. */
     ORDINARY,
     /** It waits for the arbiter's response. */
     ACQUIRING,
@@ -53,7 +53,6 @@ final class DeliveryIsolation {
   /** Whether the current fetch has requested the lease. */
   private boolean hasRequested;
 
-  private boolean isRefused;
   private @Nullable SharePartition isolatedPartition;
 
   DeliveryIsolation(ShareSession session, IsolationLeases leases, Scheduler scheduler) {
@@ -79,11 +78,12 @@ final class DeliveryIsolation {
 
   void handleFetchEnd() {
     hasRequested = false;
-    isRefused = false;
     releaseUnusedLease();
   }
 
-  Selection selectPartitions(List<SharePartition> partitions) {
+  /** The first of {@code partitions} that has records decides whether the fetch isolates. */
+  Selection selectPartitions(
+      List<SharePartition> partitions, Predicate<SharePartition> hasRecords) {
     if (isolatedPartition != null) {
       return new Selection(List.of(), Mode.DEFERRED);
     }
@@ -91,10 +91,16 @@ final class DeliveryIsolation {
       releaseUnusedLease();
       return new Selection(partitions, Mode.ORDINARY);
     }
+    List<SharePartition> ordinary =
+        partitions.stream().filter(partition -> !partition.needsIsolation()).toList();
+    if (partitions.stream()
+        .takeWhile(partition -> !partition.needsIsolation())
+        .anyMatch(hasRecords)) {
+      releaseUnusedLease();
+      return new Selection(ordinary, Mode.ORDINARY);
+    }
     // A member that kept getting other records would never be without a lock.
-    if (isRefused
-        || session.attached.stream()
-            .anyMatch(partition -> partition.hasLocksOf(session.memberId))) {
+    if (session.attached.stream().anyMatch(partition -> partition.hasLocksOf(session.memberId))) {
       releaseUnusedLease();
       return new Selection(List.of(), Mode.DEFERRED);
     }
@@ -108,7 +114,7 @@ final class DeliveryIsolation {
     if (lease != null) {
       partitions.stream().filter(SharePartition::needsIsolation).forEach(selected::add);
     }
-    partitions.stream().filter(partition -> !partition.needsIsolation()).forEach(selected::add);
+    selected.addAll(ordinary);
     return new Selection(selected, lease != null ? Mode.ISOLATING : Mode.DEFERRED);
   }
 
@@ -118,16 +124,15 @@ final class DeliveryIsolation {
     IsolationLeaseSignal acquisition = leases.createAcquisition(session);
     leases.sendSignal(
         acquisition,
-        outcome -> {
+        isGranted -> {
           isRequestInFlight = false;
-          if (outcome == Outcome.GRANTED) {
+          if (isGranted) {
             lease = acquisition;
             scheduleRenewal(acquisition);
           }
           if (session.pendingFetch == null) {
             releaseUnusedLease();
           } else {
-            isRefused = outcome == Outcome.REFUSED;
             session.pendingFetch.handleChange();
           }
         });

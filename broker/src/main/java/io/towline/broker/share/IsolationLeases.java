@@ -18,14 +18,6 @@ import java.util.function.Consumer;
 final class IsolationLeases {
   private static final int TIMEOUT_MS = 5_000;
 
-  /** The result of an acquisition. */
-  enum Outcome {
-    GRANTED,
-    /** Another leader has the lease. */
-    REFUSED,
-    UNANSWERED
-  }
-
   private final ShareContext context;
   private final IsolationLeaseTable table = new IsolationLeaseTable();
   private final PeerClient<IsolationLeaseSignal, ShareAcknowledgeResponse> client;
@@ -53,10 +45,10 @@ final class IsolationLeases {
         context.takeSequence());
   }
 
-  /** Calls back in a later task of the context's scheduler. */
-  void sendSignal(IsolationLeaseSignal signal, Consumer<Outcome> callback) {
+  /** Calls back with whether the lease is granted, in a later task of the context's scheduler. */
+  void sendSignal(IsolationLeaseSignal signal, Consumer<Boolean> callback) {
     Consumer<ErrorCode> errorHandler =
-        error -> context.scheduler.execute(() -> callback.accept(toOutcome(error)));
+        error -> context.scheduler.execute(() -> callback.accept(isGranted(error)));
     int arbiterId = selectArbiterId(signal);
     if (arbiterId == getLocalId()) {
       errorHandler.accept(applySignal(signal));
@@ -79,11 +71,8 @@ final class IsolationLeases {
   }
 
   /** An arbiter of release 0.4.0 has no leases and returns other errors, which must not block. */
-  private static Outcome toOutcome(ErrorCode error) {
-    if (error == IsolationLeaseSignal.REFUSAL) {
-      return Outcome.REFUSED;
-    }
-    return error == ErrorCode.REQUEST_TIMED_OUT ? Outcome.UNANSWERED : Outcome.GRANTED;
+  private static boolean isGranted(ErrorCode error) {
+    return error != IsolationLeaseSignal.REFUSAL && error != ErrorCode.REQUEST_TIMED_OUT;
   }
 
   /** With rendezvous hashing, a broker's fence or return moves only that broker's members. */

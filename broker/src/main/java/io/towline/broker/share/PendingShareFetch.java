@@ -111,6 +111,10 @@ final class PendingShareFetch {
   private long gatherEndMs = Long.MAX_VALUE;
   private boolean isCheckQueued;
   private boolean isRedirected;
+
+  /** False while isolation withholds its records, so that the next request has the same turn. */
+  private boolean endsTurn;
+
   private boolean isDone;
 
   PendingShareFetch(
@@ -149,10 +153,6 @@ final class PendingShareFetch {
         recordError(id, e);
       }
     }
-    if (!session.partitionIds.isEmpty()) {
-      // Each request starts at the next partition, so that a busy one starves no other.
-      session.partitionIds.addLast(session.partitionIds.getFirst());
-    }
     session.pendingFetch = this;
     tryComplete();
     if (!isDone) {
@@ -183,7 +183,9 @@ final class PendingShareFetch {
       return;
     }
     long nowMs = context.scheduler.getNowMs();
-    DeliveryIsolation.Selection selection = session.isolation.selectPartitions(partitions);
+    DeliveryIsolation.Selection selection =
+        session.isolation.selectPartitions(partitions, this::hasRecords);
+    endsTurn = selection.mode() == DeliveryIsolation.Mode.ORDINARY;
     boolean allowsIsolation = selection.mode() == DeliveryIsolation.Mode.ISOLATING;
     long waitEndMs =
         startMs
@@ -244,6 +246,10 @@ final class PendingShareFetch {
       unpinPartitions();
       context.readAheadPool.removeWaiter(memoryWaiter);
       context.readAheadPool.reclaimMemory();
+      if (endsTurn && !session.partitionIds.isEmpty()) {
+        // The next request starts at the next partition, so that a busy one starves no other.
+        session.partitionIds.addLast(session.partitionIds.getFirst());
+      }
       session.pendingFetch = null;
       session.isolation.handleFetchEnd();
       responder.run();
@@ -270,6 +276,13 @@ final class PendingShareFetch {
       recordError(partition.id, e);
       return SharePartition.Readiness.EMPTY;
     }
+  }
+
+  private boolean hasRecords(SharePartition partition) {
+    return switch (preparePartition(partition)) {
+      case READY, PREPARING -> true;
+      case EMPTY, UNAVAILABLE -> false;
+    };
   }
 
   private boolean hasMinBytes(List<SharePartition> ready) {
@@ -299,6 +312,7 @@ final class PendingShareFetch {
         SharePartition.Delivery delivery = partition.acquireRecords(acquisition);
         if (!delivery.acquired().isEmpty()) {
           results.setDelivery(partition.id, delivery);
+          endsTurn = true;
           if (acquisition.isIsolated()) {
             session.isolation.recordDelivery(partition);
           }

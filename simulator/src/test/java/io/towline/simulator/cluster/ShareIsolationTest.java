@@ -179,6 +179,52 @@ class ShareIsolationTest {
     assertThat(fetchCount).isEqualTo(deliveryCount);
   }
 
+  /** T-620: partitions with suspect records took every turn. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void givesEachPartitionATurnBesideSuspectRecords(boolean prefetches) {
+    createTopic(2, 2, 2, 2);
+    produceRecords(0, RECORD_COUNT);
+    produceRecords(2, RECORD_COUNT);
+    abandonRecords(Math.ceilDiv(DELIVERY_LIMIT, 2));
+    // Each of these batches fills a response.
+    for (int index = 0; index < RECORD_COUNT; index++) {
+      produceRecords(1, 100);
+      produceRecords(3, 100);
+    }
+
+    List<Session> sessions = openSessions();
+    Session session = sessions.getFirst();
+    var deliveredIndexes = new ArrayList<Integer>();
+    for (int index = 0; index < 2 * leaderIds.length; index++) {
+      assertThat(pollRecords(sessions)).isTrue();
+      if (prefetches) {
+        session.fetchIfIdle();
+        session.waitForFetch();
+      }
+      session.held.stream().map(RecordId::partitionIndex).distinct().forEach(deliveredIndexes::add);
+      session.acceptRecords();
+    }
+
+    assertThat(deliveredIndexes).containsExactly(0, 1, 2, 3, 0, 1, 2, 3);
+  }
+
+  /** T-620: a refused lease withheld the partitions that need none. */
+  @Test
+  void deliversOrdinaryRecordsWhileAnotherLeaderHasTheLease() {
+    createTopic(2, 3, 3);
+    produceRecords(0, 1);
+    produceRecords(1, 1);
+    abandonRecords(Math.ceilDiv(DELIVERY_LIMIT, 2));
+    produceRecords(2, 1);
+    List<Session> sessions = openSessions();
+    assertThat(pollRecords(List.of(sessions.getFirst()))).isTrue();
+
+    assertThat(pollRecords(List.of(sessions.getLast()))).isTrue();
+
+    assertThat(sessions.getLast().held).containsExactly(new RecordId(2, 0));
+  }
+
   @Test
   void withholdsOtherLeadersSuspectRecordsUntilASlowMemberAcknowledges() {
     createTopic(2, 3);
