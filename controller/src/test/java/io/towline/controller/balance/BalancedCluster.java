@@ -193,7 +193,7 @@ final class BalancedCluster {
     }
   }
 
-  private DescribeLogDirsResponse describeLogDirs(Broker broker) {
+  DescribeLogDirsResponse describeLogDirs(Broker broker) {
     var topics = new ArrayList<DescribeLogDirsResponse.Topic>();
     long usedBytes = 0;
     for (PartitionEntry entry : controller.getImage().getPartitionsOfBroker(broker.id())) {
