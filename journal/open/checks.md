@@ -42,6 +42,15 @@ The `leads-*.md` files have the verdicts on the other suspicions, and [changed-t
 - [T-684](../bugs/transactions/T-684-dead-letter-lacks-headers.md): the missing log line for an oversized dead letter.
 - A broker that reaches only its relay answered no admin request for 38 s ([check](../checks/relays-0.4.0.md)).
 
+## Outages at the limits without a test
+
+- [Q-643](../bugs/quorum/Q-643-zone-loss-at-scale.md): a zone's loss and return at 1,008 brokers, the stall at 300, and leaderships that overload moves. None was traced.
+- [R-642](../bugs/replication/R-642-balance-commands-time-out.md): the balancer's commands time out at 1.2 million partitions.
+- [R-660](../bugs/replication/R-660-uneven-leaders-after-failover.md): uneven leader traffic after a failover during a rebalance, which was not traced.
+- [D-652](../bugs/storage/D-652-no-free-inodes.md): a volume without free inodes. The simulated disk has no such limit.
+- [D-661](../bugs/storage/D-661-one-directory-delays-others.md): a stalled or full directory delays the others.
+- [R-653](../bugs/replication/R-653-balancer-sums-directories.md) has no test for two directories on one volume, and [R-649](../bugs/replication/R-649-stalled-follower-is-not-timed.md) none for the records that a new leader inherits.
+
 ## Known only by reading
 
 T-685, T-686 and the first three items of N-696 have unit or simulator tests, but were never run with a real client or provider.
