@@ -32,7 +32,8 @@ final class ChangeOrder {
   static final class Confirmation {
     private long deadlineMs = Long.MIN_VALUE;
     private long timeoutMs = MIN_CONFIRMATION_TIMEOUT_MS;
-    private long admittedRequestIndex = -1;
+    private long decidedRequestIndex = -1;
+    private boolean isAdmitted;
   }
 
   private final LongSupplier logEndOffset;
@@ -60,19 +61,19 @@ final class ChangeOrder {
     }
     Connection connection = exchange.connection();
     Confirmation confirmation = connection.getOrCreateAttribute(CONFIRMATION, Confirmation::new);
-    // An authorizer plug-in can divide a request. Its parts must not conflict with each other.
-    boolean isChecked =
-        hasBrokerOffset(exchange)
-            && connection.getRequestIndex() != confirmation.admittedRequestIndex;
-    long brokerOffset =
-        isChecked
-            ? EnvelopeSignals.readBrokerOffset(exchange.correlationId(), logEndOffset.getAsLong())
-            : Long.MAX_VALUE;
-    if (!admitChange(request, brokerOffset, confirmation, MonotonicClock.getMs())) {
+    // An authorizer plug-in can divide a request. The decision on its first part holds for all.
+    boolean isLaterPart = connection.getRequestIndex() == confirmation.decidedRequestIndex;
+    if (isLaterPart && !confirmation.isAdmitted) {
       return false;
     }
-    confirmation.admittedRequestIndex = connection.getRequestIndex();
-    return true;
+    long brokerOffset =
+        hasBrokerOffset(exchange) && !isLaterPart
+            ? EnvelopeSignals.readBrokerOffset(exchange.correlationId(), logEndOffset.getAsLong())
+            : Long.MAX_VALUE;
+    confirmation.decidedRequestIndex = connection.getRequestIndex();
+    confirmation.isAdmitted =
+        admitChange(request, brokerOffset, confirmation, MonotonicClock.getMs());
+    return confirmation.isAdmitted;
   }
 
   /** Returns whether the broker has reset the connection, as it does when the client leaves. */

@@ -3,16 +3,25 @@ package io.towline.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.util.DefaultAttributeMap;
 import io.towline.controller.ChangeOrder.Confirmation;
+import io.towline.network.Connection;
+import io.towline.network.Exchange;
 import io.towline.protocol.Request;
 import io.towline.protocol.Uuid;
+import io.towline.protocol.extension.EpochFence;
 import io.towline.protocol.message.admin.AlterClientQuotasRequest;
 import io.towline.protocol.message.admin.IncrementalAlterConfigsRequest;
 import io.towline.protocol.message.topic.AlterPartitionReassignmentsRequest;
 import io.towline.protocol.message.topic.AlterPartitionReassignmentsRequestBuilder;
 import io.towline.protocol.message.topic.CreateTopicsRequest;
 import io.towline.protocol.message.topic.DeleteTopicsRequest;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -69,6 +78,34 @@ class ChangeOrderTest {
     assertThat(order.admitChange(change, 1, confirmation, 3 * timeoutMs)).isFalse();
   }
 
+  @Test
+  void appliesTheDecisionOnAFirstPartToAllPartsOfTheRequest() {
+    var requestIndex = new AtomicLong();
+    var attributes = new DefaultAttributeMap();
+    Connection connection =
+        createStub(
+            Connection.class,
+            Map.of("attributes", () -> attributes, "getRequestIndex", requestIndex::get));
+    Exchange<?, ?> part =
+        createStub(
+            Exchange.class,
+            Map.of(
+                "request", () -> QUOTA_CHANGE,
+                "connection", () -> connection,
+                "isForwarded", () -> true,
+                "peerClientId", () -> EpochFence.formatOrderedClientId(1, 1),
+                "correlationId", () -> (int) LOG_END_OFFSET));
+    assertThat(admitChange(QUOTA_CHANGE, Long.MAX_VALUE)).isTrue();
+
+    assertThat(List.of(order.admitRequest(part), order.admitRequest(part))).containsOnly(false);
+    requestIndex.incrementAndGet();
+    // The deadline doubles after each refusal, so a slow machine needs only a further resend.
+    while (!order.admitRequest(part)) {
+      assertThat(requestIndex.incrementAndGet()).isLessThan(10);
+    }
+    assertThat(order.admitRequest(part)).isTrue();
+  }
+
   // Expected to fail: journal/bugs/quorum/Q-480-abandoned-change.md
   @Test
   void refusesAResendThatALaterChangeHasPassedWithinTheConfirmationTimeout() {
@@ -92,6 +129,17 @@ class ChangeOrderTest {
 
   private boolean admitChange(Request<?> change, long brokerOffset) {
     return order.admitChange(change, brokerOffset, new Confirmation(), 0);
+  }
+
+  private static <T> T createStub(Class<T> type, Map<String, Supplier<?>> results) {
+    return type.cast(
+        Proxy.newProxyInstance(
+            type.getClassLoader(),
+            new Class<?>[] {type},
+            (proxy, method, arguments) ->
+                results.containsKey(method.getName())
+                    ? results.get(method.getName()).get()
+                    : InvocationHandler.invokeDefault(proxy, method, arguments)));
   }
 
   private static Request<?> buildCreation(String name) {
