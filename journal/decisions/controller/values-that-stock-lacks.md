@@ -15,6 +15,7 @@ A refusal while such a node is registered does not suffice. The value can be sto
 | Treat the snapshot as damaged, and repair it from the peers | Not built, for the same reasons |
 | **Restore the value when a snapshot is loaded** | Chosen. No controller accepts UNKNOWN, and the supported releases lack one config resource type and one ACL operation, so the original is certain. `UnknownValuesTest` fails once `StockRelease` lists a second one |
 
+It was wrong to restore a config from every snapshot: only 3.9 applies a later deletion to it ([M-721](../../bugs/migration/M-721-upgrade-restores-deleted-config.md)).
 A wrong guess was that 4.0.2 also drops the keys that it does not know. Of the three releases only 4.4.0 has that filter, and it drops only keys that Kafka has removed, which Towline ignores.
 `StockSnapshotTest` passes each type of state, each topic and group key with a default, and each combination of ACL values through a snapshot of each release.
 

@@ -36,6 +36,8 @@ import java.util.Set;
  * one builder should serve a whole batch. After an exception it must be discarded.
  */
 public final class MetadataImageBuilder extends MetadataView {
+  private boolean hasMigrationState;
+
   MetadataImageBuilder(MetadataImage base) {
     super(base.topicTable.copy());
     copyComponents(base);
@@ -45,6 +47,11 @@ public final class MetadataImageBuilder extends MetadataView {
   /** Returns the current state, in constant time. The builder remains usable. */
   public MetadataImage build() {
     return new MetadataImage(this, endOffset);
+  }
+
+  /** Returns whether this builder has replayed a {@link ZkMigrationStateRecord}. */
+  public boolean hasMigrationState() {
+    return hasMigrationState;
   }
 
   /** Sets the offset of the next record. */
@@ -94,7 +101,8 @@ public final class MetadataImageBuilder extends MetadataView {
     switch (metadataRecord) {
       case PartitionChangeRecord record -> topicTable.replay(record);
       case PartitionRecord record -> topicTable.replay(record);
-      case NoOpRecord _, ZkMigrationStateRecord _ -> {}
+      case NoOpRecord _ -> {}
+      case ZkMigrationStateRecord _ -> hasMigrationState = true;
       case ConfigRecord record -> configs = configs.replay(record);
       case TopicRecord record -> {
         topicTable.replay(record);

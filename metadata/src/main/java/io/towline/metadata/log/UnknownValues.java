@@ -1,11 +1,13 @@
 package io.towline.metadata.log;
 
 import io.towline.metadata.ConfigResource;
-import io.towline.metadata.MetadataView;
+import io.towline.metadata.MetadataImageBuilder;
+import io.towline.metadata.feature.MetadataVersion;
 import io.towline.protocol.acl.AclOperation;
 import io.towline.protocol.metadata.AccessControlEntryRecord;
 import io.towline.protocol.metadata.ConfigRecord;
 import io.towline.protocol.metadata.MetadataRecord;
+import io.towline.protocol.metadata.NoOpRecord;
 
 /**
  * Restores the values that the snapshot of an older stock release has replaced with UNKNOWN. No
@@ -18,8 +20,11 @@ final class UnknownValues {
   private UnknownValues() {}
 
   /** Returns the original of {@code record}, which follows {@code loaded} in a snapshot. */
-  static MetadataRecord restoreRecord(MetadataRecord record, MetadataView loaded) {
+  static MetadataRecord restoreRecord(MetadataRecord record, MetadataImageBuilder loaded) {
     return switch (record) {
+      case ConfigRecord config
+          when config.resourceType() == UNKNOWN_CODE && !mayBeFromKafka39(loaded) ->
+          new NoOpRecord();
       case ConfigRecord config when config.resourceType() == UNKNOWN_CODE -> {
         // A snapshot of release 0.4.0 can also have a later value under the right type.
         var group = new ConfigResource(ConfigResource.GROUP, config.resourceName());
@@ -39,5 +44,14 @@ final class UnknownValues {
               acl.permissionType());
       default -> record;
     };
+  }
+
+  /**
+   * Only Kafka 3.9 applies a group's later changes to its UNKNOWN configs. Any other writer has
+   * only copied them, so they may have been deleted. From {@code metadata.version} 3.4, each
+   * snapshot of 3.9 has the state of the ZooKeeper migration before its configs.
+   */
+  private static boolean mayBeFromKafka39(MetadataImageBuilder loaded) {
+    return loaded.hasMigrationState() || loaded.metadataVersion() == MetadataVersion.V3_3_IV3;
   }
 }

@@ -1,6 +1,7 @@
 package io.towline.metadata.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.metadata.Acl;
 import io.towline.metadata.ConfigResource;
@@ -14,24 +15,46 @@ import io.towline.protocol.acl.AclOperation;
 import io.towline.protocol.metadata.ConfigRecord;
 import io.towline.protocol.metadata.MetadataRecord;
 import io.towline.protocol.metadata.RemoveAccessControlEntryRecord;
+import io.towline.protocol.metadata.ZkMigrationStateRecord;
 import java.util.Arrays;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class UnknownValuesTest {
   private static final byte UNKNOWN = 0;
+  private static final ConfigResource GROUP = new ConfigResource(ConfigResource.GROUP, "readers");
+  private static final ConfigRecord UNKNOWN_CONFIG =
+      new ConfigRecord(UNKNOWN, "readers", "lost", "1");
 
   @Test
-  void restoresAGroupConfigUnlessTheSnapshotHasALaterValue() {
+  void restoresAGroupConfigOfKafka39UnlessTheSnapshotHasALaterValue() {
     MetadataImage image =
         loadSnapshot(
-            new ConfigRecord(UNKNOWN, "readers", "lost", "1"),
-            new ConfigRecord(UNKNOWN, "readers", "changed", "2"),
-            new ConfigRecord(ConfigResource.GROUP, "readers", "changed", "3"));
+            new ZkMigrationStateRecord((byte) 0),
+            UNKNOWN_CONFIG,
+            new ConfigRecord(ConfigResource.GROUP, "readers", "changed", "3"),
+            new ConfigRecord(UNKNOWN, "readers", "changed", "2"));
 
     assertThat(image.configs().byResource()).hasSize(1);
-    assertThat(image.configs().get(new ConfigResource(ConfigResource.GROUP, "readers")))
-        .isEqualTo(Map.of("lost", "1", "changed", "3"));
+    assertThat(image.configs().get(GROUP)).isEqualTo(Map.of("lost", "1", "changed", "3"));
+  }
+
+  @Test
+  void dropsAGroupConfigThatAnotherReleaseHasOnlyCopied() {
+    assertThat(loadSnapshot(UNKNOWN_CONFIG).configs().byResource()).isEmpty();
+  }
+
+  // Expected to fail: journal/bugs/migration/M-721-upgrade-restores-deleted-config.md
+  @Test
+  void copiedGroupConfigMatchesTheLog() {
+    // A log with the config's deletion and one without it lead to the same snapshot.
+    Map<String, String> undeleted = loadSnapshot(UNKNOWN_CONFIG).configs().get(GROUP);
+    Map<String, String> deleted =
+        loadSnapshot(MetadataVersion.V3_3_IV3, UNKNOWN_CONFIG).configs().get(GROUP);
+
+    assertThatThrownBy(() -> assertThat(undeleted).containsKey("lost"))
+        .isInstanceOf(AssertionError.class);
+    assertThatThrownBy(() -> assertThat(deleted).isEmpty()).isInstanceOf(AssertionError.class);
   }
 
   @Test
@@ -70,12 +93,17 @@ class UnknownValuesTest {
   }
 
   private static MetadataImage loadSnapshot(MetadataRecord... records) {
-    MetadataImage stored =
-        TestRecords.replay(TestRecords.createImage(MetadataVersion.V3_9_IV0), records);
-    MetadataImageBuilder builder = MetadataImage.EMPTY.toBuilder();
-    new SnapshotBatches(stored, 0)
-        .forEachRemaining(
-            batch -> BatchReplay.replaySnapshotBatches(builder, batch, stored.endOffset()));
+    return loadSnapshot(MetadataVersion.V3_9_IV0, records);
+  }
+
+  /** Each record is a chunk of its own. */
+  private static MetadataImage loadSnapshot(MetadataVersion version, MetadataRecord... records) {
+    MetadataImageBuilder builder = TestRecords.createImage(version).toBuilder();
+    var batch = new MetadataBatchBuilder();
+    for (MetadataRecord record : records) {
+      batch.append(record, MetadataVersion.V3_9_IV0, 0);
+      BatchReplay.replaySnapshotBatches(builder, batch.build(), 100);
+    }
     return builder.build();
   }
 }
