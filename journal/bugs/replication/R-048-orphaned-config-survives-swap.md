@@ -12,7 +12,7 @@
   A voter cannot discard its log. `preflight` and the first start of a combined node compare its configs with the quorum's at the same offset, so that a later deletion is no difference,
   and refuse a key that can lose records. Other keys are ignored, because stock releases drop those that they no longer know.
   Test: `OrphanedConfigSwapTest.refusesAVoterWithAnOrphanedConfigUntilItIsDeleted`.
-- **Third fix:** A controller without the broker role makes that comparison too, at its first start after stock. It refuses only a key of its snapshot, and only if the quorum still has the log up to the same offset.
+- **Third fix:** A controller without the broker role makes that comparison too, at its first start after stock. It refuses only if the quorum still has the log up to the end of [their common prefix](../migration/M-722-swap-refuses-uncommitted-tail.md).
   An uncommitted record or a later deletion could otherwise refuse a healthy voter. That start can wait for one failed request to the quorum. Test: `OrphanedConfigSwapTest.refusesAControllerWithAnOrphanedConfigUntilItIsDeleted`.
 - **Open:** Nothing differs if the leader's snapshot has the config too, as a sole voter's does. It then equals one that an operator has set. A voter that starts without a quorum cannot wait
   for one, so only `preflight` checks it. Expected to fail: the test of R-43.

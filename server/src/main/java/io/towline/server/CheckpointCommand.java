@@ -50,6 +50,13 @@ import picocli.CommandLine.Parameters;
     },
     footer = {"", "Example:", "  towline checkpoint /etc/kafka/broker.properties"})
 public final class CheckpointCommand implements Callable<Integer> {
+  private interface Step {
+    void run() throws IOException;
+  }
+
+  private static final String REWRITE_WARNING =
+      "Stock's search by timestamp may miss records, or its cleaner may fail, because segments were not rewritten";
+
   @Parameters(paramLabel = "FILE", description = "The stopped node's properties file.")
   private Path configFile;
 
@@ -66,12 +73,11 @@ public final class CheckpointCommand implements Callable<Integer> {
     var check = new RollbackCheck(parseRelease());
     var failures = new ArrayList<String>();
     try (var directories = new NodeDirectories(config)) {
-      try {
-        check.checkMetadata(config);
-      } catch (IOException | RuntimeException e) {
-        // Damaged metadata must not prevent a rollback.
-        System.err.println("The feature levels and ACLs were not checked: " + e);
-      }
+      runOptionalStep(
+          "The feature levels and ACLs were not checked", () -> check.checkMetadata(config));
+      runOptionalStep(
+          "The feature levels that this controller has yet to fetch were not checked",
+          () -> check.checkQuorumLog(config));
       Map<Path, MetaProperties> identities =
           config.get(NodeSettings.PROCESS_ROLES).contains(NodeSettings.Role.BROKER)
               ? directories.getLogIdentities()
@@ -90,17 +96,13 @@ public final class CheckpointCommand implements Callable<Integer> {
                 () -> new DeletedProducers(System.currentTimeMillis()),
                 (path, error) -> failures.add(path + ": " + Failures.describeFailure(error)));
         removeDuplicateLogs(stores);
-        try {
-          rewriteSegments(config, stores.values());
-        } catch (IOException | RuntimeException e) {
-          // A full disk or damaged metadata must not prevent a rollback.
-          System.err.println(
-              "Stock's search by timestamp may miss records, or its cleaner may fail, because segments were not rewritten: "
-                  + e);
-        }
+        runOptionalStep(REWRITE_WARNING, () -> rewriteSegments(config, stores.values()));
         for (LogStore store : stores.values()) {
           for (PartitionLog log : store.getLogs()) {
-            check.checkLog(log);
+            runOptionalStep(
+                "%s-%d was not checked for the records of share groups"
+                    .formatted(log.getTopic(), log.getPartition()),
+                () -> check.checkLog(log));
           }
           LogStores.releaseStore(store, store.getCleanShutdownEpoch().orElse(-1));
           DirectoryHandover.listIncompleteLogs(store.getLogs())
@@ -117,6 +119,15 @@ public final class CheckpointCommand implements Callable<Integer> {
     System.out.println(
         "Stock Kafka or Towline can start on " + NodeSettings.getLogDirectories(config));
     return 0;
+  }
+
+  /** Damage or a full disk must prevent neither a rollback nor the steps for other logs. */
+  private static void runOptionalStep(String warning, Step step) {
+    try {
+      step.run();
+    } catch (IOException | RuntimeException e) {
+      System.err.println(warning + ": " + e);
+    }
   }
 
   private @Nullable StockRelease parseRelease() {
@@ -137,14 +148,17 @@ public final class CheckpointCommand implements Callable<Integer> {
       if (DirectoryHandover.listIncompleteLogs(store.getLogs()).isEmpty()) {
         for (PartitionLog log : store.getLogs()) {
           if (log.getTopic().equals(TopicNames.CONSUMER_OFFSETS)) {
-            MissingSequences.rewriteSegments(log);
+            runOptionalStep(REWRITE_WARNING, () -> MissingSequences.rewriteSegments(log));
           }
           Topic topic = image.getTopic(log.getTopicId());
           if (topic != null) {
-            RollbackMerge.mergeSegments(
-                LocalDisk.INSTANCE,
-                log,
-                TopicPolicy.computeIndexableBytes(configs, image, topic.name()));
+            runOptionalStep(
+                REWRITE_WARNING,
+                () ->
+                    RollbackMerge.mergeSegments(
+                        LocalDisk.INSTANCE,
+                        log,
+                        TopicPolicy.computeIndexableBytes(configs, image, topic.name())));
           }
         }
       }

@@ -19,15 +19,32 @@ import java.util.Objects;
 
 /** Reads the committed metadata log of a running quorum, starting with its latest snapshot. */
 public final class RemoteLogReader {
+  /** The leader's log lacks the position that the reader has reached. */
+  public static final class DivergenceException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    DivergenceException(LogPosition position) {
+      super(
+          "The leader's log lacks committed position %s; the cluster was replaced or lost records"
+              .formatted(position));
+    }
+  }
+
   private static final int MAX_WAIT_MS = 100;
 
   private final QuorumClient quorum;
   private final RaftListener listener;
-  private LogPosition position = new LogPosition(0, 0);
+  private LogPosition position;
 
   public RemoteLogReader(QuorumClient quorum, RaftListener listener) {
+    this(quorum, listener, LogPosition.ORIGIN);
+  }
+
+  /** Continues after {@code position}, as a replica whose log ends there would. */
+  public RemoteLogReader(QuorumClient quorum, RaftListener listener, LogPosition position) {
     this.quorum = quorum;
     this.listener = listener;
+    this.position = position;
   }
 
   /**
@@ -55,9 +72,7 @@ public final class RemoteLogReader {
     var partition = response.responses().getFirst().partitions().getFirst();
     RequestException.requireSuccess("Fetch", partition.errorCode());
     if (partition.divergingEpoch().epoch() >= 0) {
-      throw new IOException(
-          "The leader's log lacks committed position %s; the cluster was replaced or lost records"
-              .formatted(position));
+      throw new DivergenceException(position);
     }
     if (partition.snapshotId().endOffset() >= 0) {
       fetchSnapshot(leader, partition.snapshotId());

@@ -55,8 +55,8 @@ public final class ConversionCheck {
    */
   public static @Nullable Broker requireAdmission(Config config, String clusterId)
       throws IOException {
-    MetadataImage stored =
-        new StoredMetadata(NodeSettings.getMetadataDirectory(config)).replayUntilDamage();
+    var directory = new StoredMetadata(NodeSettings.getMetadataDirectory(config));
+    MetadataImage stored = directory.replayUntilDamage();
     MetadataImage checked = stored;
     try {
       checkImage(config, stored);
@@ -70,7 +70,9 @@ public final class ConversionCheck {
       requireNoFailure(
           config,
           findControllerFailures(
-              config, clusterId, quorum -> OrphanedConfigs.findControllerFailures(stored, quorum)));
+              config,
+              clusterId,
+              quorum -> OrphanedConfigs.findControllerFailures(directory, quorum)));
     } else {
       discardOrphanedConfigs(config, clusterId, stored);
     }
@@ -140,7 +142,7 @@ public final class ConversionCheck {
   /** A voter cannot wait for the quorum, which may need its vote. */
   private static List<String> findControllerFailures(
       Config config, String clusterId, Comparison comparison) {
-    if (QuorumOptions.getControllerAddresses(config).size() < MIN_REDUNDANT_VOTER_COUNT) {
+    if (!hasRedundantVoters(config)) {
       return List.of();
     }
     try (QuorumClient quorum = openQuorum(config, clusterId)) {
@@ -222,6 +224,10 @@ public final class ConversionCheck {
       LOG.warn("Checked only this broker's copy of the metadata: {}", e.getMessage());
       return Optional.empty();
     }
+  }
+
+  static boolean hasRedundantVoters(Config config) {
+    return QuorumOptions.getControllerAddresses(config).size() >= MIN_REDUNDANT_VOTER_COUNT;
   }
 
   static QuorumClient openQuorum(Config config, @Nullable String clusterId) {

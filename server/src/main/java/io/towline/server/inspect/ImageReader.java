@@ -11,29 +11,45 @@ import io.towline.server.client.QuorumClient;
 import io.towline.server.client.RemoteLogReader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Replays whole snapshots and log batches into an image, for a tool. */
 public final class ImageReader implements RaftListener {
   private MetadataImageBuilder builder = MetadataImage.EMPTY.toBuilder();
-  private long maxEndOffset = Long.MAX_VALUE;
+  private Predicate<LogPosition> batchFilter = _ -> true;
+  private Consumer<Features> featureListener = _ -> {};
+  private LogPosition position = LogPosition.ORIGIN;
 
   /** Returns the committed metadata of a running quorum. */
   public static MetadataImage readRemote(QuorumClient quorum) throws IOException {
-    return readRemote(quorum, Long.MAX_VALUE);
+    return readRemotePrefix(quorum, _ -> true).getImage();
   }
 
   /**
-   * Like {@link #readRemote(QuorumClient)}, but stops at {@code maxEndOffset} or a later snapshot.
+   * Reads the quorum's snapshot, if its log requires one, and the batches whose end {@code
+   * isInPrefix} accepts.
    */
-  static MetadataImage readRemote(QuorumClient quorum, long maxEndOffset) throws IOException {
+  static ImageReader readRemotePrefix(QuorumClient quorum, Predicate<LogPosition> isInPrefix)
+      throws IOException {
     var reader = new ImageReader();
-    reader.maxEndOffset = maxEndOffset;
+    reader.batchFilter = isInPrefix;
     new RemoteLogReader(quorum, reader).readToHighWatermark();
-    return reader.getImage();
+    return reader;
   }
 
-  Features getFeatures() {
-    return builder.features();
+  /** Returns the end of the last snapshot or batch that was replayed. */
+  LogPosition getPosition() {
+    return position;
+  }
+
+  /**
+   * {@code listener} gets the current feature levels, and those after each later snapshot chunk or
+   * batch.
+   */
+  void setFeatureListener(Consumer<Features> listener) {
+    featureListener = listener;
+    listener.accept(builder.features());
   }
 
   MetadataImage getImage() {
@@ -42,9 +58,14 @@ public final class ImageReader implements RaftListener {
 
   @Override
   public void handleCommit(ByteBuffer batches, long highWatermark) {
-    RecordBatch.split(batches).stream()
-        .filter(batch -> batch.endOffset() <= maxEndOffset)
-        .forEach(batch -> BatchReplay.replayLogBatch(builder, batch));
+    for (RecordBatch batch : RecordBatch.split(batches)) {
+      var end = new LogPosition(batch.endOffset(), batch.leaderEpoch());
+      if (batchFilter.test(end)) {
+        BatchReplay.replayLogBatch(builder, batch);
+        position = end;
+        featureListener.accept(builder.features());
+      }
+    }
   }
 
   @Override
@@ -54,6 +75,8 @@ public final class ImageReader implements RaftListener {
       builder = MetadataImage.EMPTY.toBuilder();
     }
     BatchReplay.replaySnapshotBatches(builder, batches, snapshotId.endOffset());
+    position = snapshotId;
+    featureListener.accept(builder.features());
   }
 
   @Override

@@ -3,11 +3,13 @@ package io.towline.server.inspect;
 import io.towline.metadata.ConfigResource;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Topic;
+import io.towline.raft.LogPosition;
 import io.towline.server.client.QuorumClient;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Finds the topic configs that a node's copy of the metadata has and the quorum lacks. A stock
@@ -54,39 +56,33 @@ final class OrphanedConfigs {
   }
 
   /** Describes what an operator must remove from a controller, which cannot discard its log. */
-  static List<String> findControllerFailures(MetadataImage stored, QuorumClient quorum)
+  static List<String> findControllerFailures(StoredMetadata directory, QuorumClient quorum)
       throws IOException {
-    if (listTopics(stored).isEmpty()) {
-      return List.of();
-    }
-    return describeKeys(
-        findKeys(stored, ImageReader.readRemote(quorum, stored.endOffset())), stored);
+    return compareCommonPrefix(directory, quorum, /* acceptsLaterState= */ true);
   }
 
   /**
-   * Like {@link #findControllerFailures} for a stopped voter. A key is no proof if it comes from
-   * the log, whose end may be uncommitted, or if the quorum has only a later state.
+   * Like {@link #findControllerFailures}, but finds nothing if the quorum has only a later state.
    */
   static List<String> findProvenFailures(StoredMetadata directory, QuorumClient quorum)
       throws IOException {
-    MetadataImage snapshot = directory.loadSnapshot();
-    if (listTopics(snapshot).isEmpty()) {
+    return compareCommonPrefix(directory, quorum, /* acceptsLaterState= */ false);
+  }
+
+  /** The end of the stored log may be uncommitted, and the quorum may have other records there. */
+  private static List<String> compareCommonPrefix(
+      StoredMetadata directory, QuorumClient quorum, boolean acceptsLaterState) throws IOException {
+    // Only a snapshot has orphans.
+    if (listTopics(directory.loadSnapshot()).isEmpty()) {
       return List.of();
     }
-    MetadataImage stored = directory.replayUntilDamage();
-    MetadataImage current = ImageReader.readRemote(quorum, stored.endOffset());
-    if (current.endOffset() != stored.endOffset()) {
+    Predicate<LogPosition> isStored = directory.readHistory();
+    ImageReader remote = ImageReader.readRemotePrefix(quorum, isStored);
+    if (!acceptsLaterState && !isStored.test(remote.getPosition())) {
       return List.of();
     }
-    return describeKeys(
-        findKeys(stored, current).stream()
-            .filter(key ->
-                snapshot
-                    .configs()
-                    .get(ConfigResource.ofTopic(key.topicName()))
-                    .containsKey(key.key()))
-            .toList(),
-        stored);
+    MetadataImage stored = directory.replayUntilOffset(remote.getPosition().endOffset());
+    return describeKeys(findKeys(stored, remote.getImage()), stored);
   }
 
   private static List<String> describeKeys(List<TopicKey> keys, MetadataImage stored) {

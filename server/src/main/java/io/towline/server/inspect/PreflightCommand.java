@@ -247,7 +247,8 @@ public final class PreflightCommand implements Callable<Integer> {
 
   private void checkTopicConfigs(Config config) throws IOException {
     try (QuorumClient quorum = ConversionCheck.openQuorum(config, clusterId)) {
-      OrphanedConfigs.findControllerFailures(image, quorum).forEach(findings::reportFailure);
+      var stored = new StoredMetadata(NodeSettings.getMetadataDirectory(config));
+      OrphanedConfigs.findControllerFailures(stored, quorum).forEach(findings::reportFailure);
     }
   }
 

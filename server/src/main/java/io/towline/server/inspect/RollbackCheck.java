@@ -10,6 +10,7 @@ import io.towline.metadata.feature.Feature;
 import io.towline.metadata.feature.StockRelease;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordCursor;
+import io.towline.server.client.QuorumClient;
 import io.towline.server.exit.CommandException;
 import io.towline.storage.log.BatchCursor;
 import io.towline.storage.log.PartitionLog;
@@ -18,6 +19,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Finds what a stock release cannot load from a stopped node's directories. */
@@ -39,12 +41,34 @@ public final class RollbackCheck {
     if (!isReleaseNamed) {
       releases = StockRelease.listSupporting(image.metadataVersion());
     }
+    checkImage(image, releases.getFirst());
+    if (needsLevelCheck(config)) {
+      checkReplayedLevels(stored.listReplayedFeatures());
+    }
+  }
+
+  /**
+   * Checks the records that a controller has yet to fetch. Call it after {@link #checkMetadata}.
+   */
+  public void checkQuorumLog(Config config) throws IOException {
+    if (needsLevelCheck(config) && ConversionCheck.hasRedundantVoters(config)) {
+      try (QuorumClient quorum = ConversionCheck.openQuorum(config, null)) {
+        var stored = new StoredMetadata(NodeSettings.getMetadataDirectory(config));
+        checkReplayedLevels(stored.listFetchedFeatures(quorum));
+      }
+    }
+  }
+
+  private boolean needsLevelCheck(Config config) {
+    return failures.isEmpty()
+        && releases.getFirst() != StockRelease.V4_4
+        && config.get(NodeSettings.PROCESS_ROLES).contains(NodeSettings.Role.CONTROLLER);
+  }
+
+  private void checkReplayedLevels(Set<Features> states) {
     StockRelease oldest = releases.getFirst();
-    checkImage(image, oldest);
-    if (failures.isEmpty()
-        && config.get(NodeSettings.PROCESS_ROLES).contains(NodeSettings.Role.CONTROLLER)
-        && stored.listReplayedFeatures().stream()
-            .anyMatch(features -> !listUnsupportedFeatures(features, oldest).isEmpty())) {
+    if (states.stream()
+        .anyMatch(features -> !listUnsupportedFeatures(features, oldest).isEmpty())) {
       failures.add(
           "Kafka %s would exit at a former feature level in the metadata log. Run Towline until it has caught up and logs a snapshot"
               .formatted(oldest));

@@ -16,6 +16,8 @@ import io.towline.raft.LogPosition;
 import io.towline.raft.core.model.LogView;
 import io.towline.raft.disk.MetadataPaths;
 import io.towline.raft.disk.SnapshotReader;
+import io.towline.server.client.QuorumClient;
+import io.towline.server.client.RemoteLogReader;
 import io.towline.server.exit.CommandException;
 import io.towline.server.status.Json;
 import io.towline.storage.disk.LocalDisk;
@@ -23,6 +25,7 @@ import io.towline.storage.log.Log;
 import io.towline.storage.log.LogConfig;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -31,6 +34,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -63,12 +67,36 @@ public final class StoredMetadata {
 
   /** Replays the latest snapshot and the log after it, as start-up would. */
   public MetadataImage replayAll() throws IOException {
-    return replayLatest(StoredMetadata::requireIntact, _ -> {});
+    return replayLatest(StoredMetadata::requireIntact, Long.MAX_VALUE, _ -> {}).getImage();
   }
 
   /** Like {@link #replayAll}, but stops at a damaged batch, which a power loss can leave. */
   public MetadataImage replayUntilDamage() throws IOException {
-    return replayLatest(_ -> {}, _ -> {});
+    return replayUntilOffset(Long.MAX_VALUE);
+  }
+
+  /** Like {@link #replayUntilDamage}, but replays no batch that ends after {@code maxEndOffset}. */
+  MetadataImage replayUntilOffset(long maxEndOffset) throws IOException {
+    return replayLatest(_ -> {}, maxEndOffset, _ -> {}).getImage();
+  }
+
+  /** Returns a test of whether a committed position is in this directory's history. */
+  Predicate<LogPosition> readHistory() throws IOException {
+    long snapshotEndOffset = getStartPosition().endOffset();
+    var epochEndOffsets = new HashMap<Integer, Long>();
+    if (LocalDisk.INSTANCE.isDirectory(directory)) {
+      try (Log log = openLog()) {
+        log.forEachBatch(
+            log.getStartOffset(),
+            bytes -> {
+              RecordBatch batch = RecordBatch.wrap(bytes);
+              epochEndOffsets.put(batch.leaderEpoch(), batch.endOffset());
+            });
+      }
+    }
+    return position ->
+        position.endOffset() <= snapshotEndOffset
+            || position.endOffset() <= epochEndOffsets.getOrDefault(position.epoch(), -1L);
   }
 
   /** Returns the epoch of the last record. The directory must exist. */
@@ -86,34 +114,51 @@ public final class StoredMetadata {
 
   /** Returns the state of the latest snapshot. */
   MetadataImage loadSnapshot() throws IOException {
-    if (snapshots.isEmpty()) {
-      return MetadataImage.EMPTY;
-    }
-    try (Log log = openLog()) {
-      return replay(log, snapshots.getLast(), snapshots.getLast().endOffset());
-    }
+    return replayUntilOffset(0);
   }
 
   /** Returns the feature levels that start-up passes through. */
   Set<Features> listReplayedFeatures() throws IOException {
     var states = new HashSet<Features>();
-    replayLatest(_ -> {}, states::add);
+    replayLatest(_ -> {}, Long.MAX_VALUE, states::add);
     return states;
   }
 
-  private MetadataImage replayLatest(Consumer<Log> logCheck, Consumer<Features> listener)
+  /**
+   * Like {@link #listReplayedFeatures}, and continues with what the node would fetch from {@code
+   * quorum}.
+   */
+  Set<Features> listFetchedFeatures(QuorumClient quorum) throws IOException {
+    try {
+      return listFetchedFeatures(quorum, Long.MAX_VALUE);
+    } catch (RemoteLogReader.DivergenceException e) {
+      // The end of the log is uncommitted, but a snapshot never is.
+      return listFetchedFeatures(quorum, 0);
+    }
+  }
+
+  private Set<Features> listFetchedFeatures(QuorumClient quorum, long maxStoredOffset)
       throws IOException {
+    var states = new HashSet<Features>();
+    ImageReader reader = replayLatest(_ -> {}, maxStoredOffset, states::add);
+    new RemoteLogReader(quorum, reader, reader.getPosition()).readToHighWatermark();
+    return states;
+  }
+
+  private ImageReader replayLatest(
+      Consumer<Log> logCheck, long maxEndOffset, Consumer<Features> listener) throws IOException {
     if (!LocalDisk.INSTANCE.isDirectory(directory)) {
-      return MetadataImage.EMPTY;
+      return new ImageReader();
     }
     try (Log log = openLog()) {
       logCheck.accept(log);
-      return replay(
-          log,
-          snapshots.isEmpty() ? MetadataPaths.BOOTSTRAP_ID : snapshots.getLast(),
-          log.getEndOffset(),
-          listener);
+      return replayIntoReader(
+          log, getStartPosition(), Math.min(maxEndOffset, log.getEndOffset()), listener);
     }
+  }
+
+  private LogPosition getStartPosition() {
+    return snapshots.isEmpty() ? MetadataPaths.BOOTSTRAP_ID : snapshots.getLast();
   }
 
   /** Replays {@code intactLog}, the part of a possibly damaged directory that start-up keeps. */
@@ -178,11 +223,11 @@ public final class StoredMetadata {
   }
 
   private MetadataImage replay(Log log, LogPosition start, long endOffset) throws IOException {
-    return replay(log, start, endOffset, _ -> {});
+    return replayIntoReader(log, start, endOffset, _ -> {}).getImage();
   }
 
   /** {@code listener} gets the feature levels after the snapshot and after each batch. */
-  private MetadataImage replay(
+  private ImageReader replayIntoReader(
       Log log, LogPosition start, long endOffset, Consumer<Features> listener) throws IOException {
     var reader = new ImageReader();
     if (snapshots.contains(start)) {
@@ -192,18 +237,17 @@ public final class StoredMetadata {
           batch ->
               reader.handleSnapshotChunk(start, batch.toBuffer(), batch.baseOffset() == 0, false));
     }
-    listener.accept(reader.getFeatures());
+    reader.setFeatureListener(listener);
     if (start.endOffset() < endOffset) {
       log.forEachBatch(
           Math.max(start.endOffset(), log.getStartOffset()),
           batch -> {
             if (RecordBatch.wrap(batch).endOffset() <= endOffset) {
               reader.handleCommit(batch, endOffset);
-              listener.accept(reader.getFeatures());
             }
           });
     }
-    return reader.getImage();
+    return reader;
   }
 
   private static Set<RecordValue> listRecords(MetadataImage image) {

@@ -2,12 +2,14 @@ package io.towline.systemtests.swap;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.towline.protocol.record.RecordBatch;
 import io.towline.testkit.AdminOperations;
 import io.towline.testkit.ChildProcess;
 import io.towline.testkit.Cluster;
 import io.towline.testkit.ClusterBuilder;
 import io.towline.testkit.Distribution;
 import io.towline.testkit.Node;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -18,6 +20,7 @@ import org.apache.kafka.clients.admin.FeatureUpdate;
 import org.apache.kafka.clients.admin.FeatureUpdate.UpgradeType;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.UpdateFeaturesOptions;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -71,6 +74,74 @@ class FeatureRollbackTest {
       runCheckpoint(controller).requireSuccess();
       controller.start(Distribution.STOCK_4_0);
       cluster.createTopics(new NewTopic("later", 1, (short) 1));
+    }
+  }
+
+  @Test
+  void refusesAControllerThatWouldFetchAFormerLevel(@TempDir Path directory) throws Exception {
+    try (Cluster cluster =
+        new ClusterBuilder(directory)
+            .addControllers(3, Distribution.STOCK_4_0)
+            .addBrokers(1, Distribution.TOWLINE)
+            .format()) {
+      cluster.getControllers().forEach(node -> node.start(Distribution.TOWLINE));
+      cluster.getBrokers().getFirst().start();
+      cluster.waitUntilServing();
+      cluster.waitUntilCaughtUp();
+      Node controller = cluster.getNode(3);
+      controller.terminate();
+      setShareVersion(cluster, 1, UpgradeType.UPGRADE);
+      setShareVersion(cluster, 0, UpgradeType.SAFE_DOWNGRADE);
+
+      ChildProcess.Result refusal = runCheckpoint(controller);
+      assertThat(refusal.exitStatus()).isNotZero();
+      assertThat(refusal.output()).contains("a former feature level");
+
+      controller.start();
+      cluster.waitUntilCaughtUp();
+      cluster.waitForLogText(controller, "Wrote snapshot");
+      controller.terminate();
+      runCheckpoint(controller).requireSuccess();
+      controller.start(Distribution.STOCK_4_0);
+      cluster.waitUntilCaughtUp();
+    }
+  }
+
+  @Test
+  void damagedOffsetsDoNotPreventARollback(@TempDir Path directory) throws Exception {
+    try (Cluster cluster =
+        new ClusterBuilder(directory)
+            .addControllers(1, Distribution.STOCK_4_0)
+            .addBrokers(1, Distribution.TOWLINE)
+            .setProperty("offsets.topic.num.partitions", "1")
+            .setProperty("offsets.topic.replication.factor", "1")
+            .setProperty("offsets.topic.segment.bytes", "1048576")
+            .setProperty("log.cleaner.min.compaction.lag.ms", "3600000")
+            .start()) {
+      cluster.createTopics(new NewTopic("events", 1, (short) 1));
+      var offsets =
+          Map.of(new TopicPartition("events", 0), new OffsetAndMetadata(0, "m".repeat(4_000)));
+      for (int index = 0; index < 300; index++) {
+        AdminOperations.applyChange(
+            () -> cluster.getAdmin().alterConsumerGroupOffsets("readers", offsets).all());
+      }
+      Node broker = cluster.getBrokers().getFirst();
+      broker.terminate();
+      Path segment =
+          broker.getDataDirectory().resolve("__consumer_offsets-0/00000000000000000000.log");
+      byte[] content = Files.readAllBytes(segment);
+      int position =
+          RecordBatch.split(ByteBuffer.wrap(content)).stream()
+              .limit(100)
+              .mapToInt(RecordBatch::sizeBytes)
+              .sum();
+      content[position + RecordBatch.HEADER_BYTES] ^= 1;
+      Files.write(segment, content);
+
+      ChildProcess.Result result = runCheckpoint(broker);
+
+      result.requireSuccess();
+      assertThat(result.output()).contains("__consumer_offsets-0 was not checked");
     }
   }
 

@@ -2,14 +2,22 @@ package io.towline.systemtests.swap;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.towline.metadata.feature.MetadataVersion;
+import io.towline.metadata.log.MetadataBatchBuilder;
+import io.towline.protocol.metadata.NoOpRecord;
+import io.towline.protocol.record.RecordBatch;
+import io.towline.testkit.AdminOperations;
 import io.towline.testkit.Cluster;
 import io.towline.testkit.ClusterBuilder;
 import io.towline.testkit.Distribution;
 import io.towline.testkit.Node;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
@@ -163,6 +171,60 @@ class OrphanedConfigSwapTest {
 
       Config config = admin.describeConfigs(List.of(resource)).all().get().get(resource);
       assertThat(config.get("retention.ms").value()).isEqualTo("604800000");
+    }
+  }
+
+  @Test
+  void admitsAControllerWhoseUncommittedTailSpansADeletion(@TempDir Path directory)
+      throws Exception {
+    try (Cluster cluster =
+        new ClusterBuilder(directory)
+            .addControllers(3, Distribution.STOCK_4_4)
+            .addBrokers(1, Distribution.TOWLINE)
+            .format()) {
+      Node node = cluster.getNode(1);
+      node.setProperty("metadata.log.max.record.bytes.between.snapshots", "1");
+      cluster.getNodes().forEach(Node::start);
+      cluster.waitUntilServing();
+      cluster.createTopics(
+          new NewTopic("events", 1, (short) 1).configs(Map.of("retention.ms", RETENTION_MS)));
+      cluster.waitUntil(
+          "a snapshot with the config",
+          () -> !node.listMetadataFiles(".checkpoint").isEmpty() && hasTopicInSnapshot(node));
+      cluster.waitUntilCaughtUp();
+      cluster.getControllers().forEach(Node::kill);
+      int tailRecordCount = 40;
+      appendNoOps(node.listMetadataFiles(".log").getLast(), tailRecordCount);
+      cluster.getNode(2).start();
+      cluster.getNode(3).start();
+      var resource = new ConfigResource(ConfigResource.Type.TOPIC, "events");
+      var deletion =
+          new AlterConfigOp(new ConfigEntry("retention.ms", null), AlterConfigOp.OpType.DELETE);
+      AdminOperations.applyChange(() ->
+          cluster.getAdmin().incrementalAlterConfigs(Map.of(resource, List.of(deletion))).all());
+      for (int index = 1; index <= tailRecordCount; index++) {
+        AdminOperations.setConfig(cluster.getAdmin(), resource, "flush.ms", String.valueOf(index));
+      }
+
+      node.start(Distribution.TOWLINE);
+
+      cluster.waitForLogText(node, "Started");
+      cluster.waitUntilCaughtUp();
+    }
+  }
+
+  /** Appends what a leader without followers would, in the epoch of the last batch. */
+  private static void appendNoOps(Path segment, int recordCount) throws IOException {
+    RecordBatch last = RecordBatch.split(ByteBuffer.wrap(Files.readAllBytes(segment))).getLast();
+    var builder = new MetadataBatchBuilder();
+    try (FileChannel channel = FileChannel.open(segment, StandardOpenOption.APPEND)) {
+      for (int index = 0; index < recordCount; index++) {
+        builder.append(new NoOpRecord(), MetadataVersion.MINIMUM, 0);
+        RecordBatch batch = RecordBatch.wrap(builder.build());
+        batch.setBaseOffset(last.endOffset() + index);
+        batch.setLeaderEpoch(last.leaderEpoch());
+        channel.write(batch.toBuffer());
+      }
     }
   }
 
