@@ -32,6 +32,8 @@ The `leads-*.md` files have the verdicts on the other suspicions, and [changed-t
 - A KIP-848 consumer reported a revocation 6 s after another's assignment, 6 times in 270. That was not traced.
 - A follower below its stock leader's start offset never joins the ISR if brokers lack `Describe` on the topic, as on stock. `preflight` does not warn, and the log hides the denial.
 - By reading, a late InitializeShareGroupState after a deletion leaves state that fences a stock coordinator which creates that group again.
+- Just after its restart beside stock replicas, a Towline broker answered four retries of older batches of a deleted range with OUT_OF_ORDER_SEQUENCE_NUMBER ([check](../checks/order-and-rollback-fixes.md)).
+  That is probably the limit of a described producer state. It was neither confirmed nor compared with 0.4.0.
 - The fault harness has no Java client before 3.9, and no transactions beside stock brokers.
 
 ## Bugs of the status page, the tools and the relays without a test
