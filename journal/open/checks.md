@@ -34,6 +34,7 @@ The `leads-*.md` files have the verdicts on the other suspicions, and [changed-t
 - By reading, a late InitializeShareGroupState after a deletion leaves state that fences a stock coordinator which creates that group again.
 - Just after its restart beside stock replicas, a Towline broker answered four retries of older batches of a deleted range with OUT_OF_ORDER_SEQUENCE_NUMBER ([check](../checks/order-and-rollback-fixes.md)).
   That is probably the limit of a described producer state. It was neither confirmed nor compared with 0.4.0.
+- While a broker without replicas was paused, a Java admin client got TOPIC_ALREADY_EXISTS within a second of that topic's acknowledged deletion, in 1 of 5 runs under heavy load. That was not traced.
 - The fault harness has no Java client before 3.9, and no transactions beside stock brokers.
 
 ## Bugs of the status page, the tools and the relays without a test

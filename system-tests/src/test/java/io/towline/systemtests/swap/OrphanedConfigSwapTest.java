@@ -111,7 +111,9 @@ class OrphanedConfigSwapTest {
       node.terminate();
       node.setProperty("metadata.log.max.record.bytes.between.snapshots", "1");
       node.start();
-      cluster.waitUntil("a snapshot", () -> !node.listMetadataFiles(".checkpoint").isEmpty());
+      cluster.waitUntil(
+          "a snapshot after the one of formatting",
+          () -> Node.parseOffset(node.listMetadataFiles(".checkpoint").getLast()) > 0);
       cluster.waitUntilCaughtUp();
       node.swap(Distribution.TOWLINE);
       assertThat(node.waitForExit()).contains("for topic events", "create that topic");
