@@ -144,7 +144,10 @@ final class RemovedRecords {
             addCopiedBatch(offset, batch);
             if (FillerBatches.hasCompactionGap(offset, batch)) {
               gapEndOffset = Math.min(batch.endOffset(), endOffset);
-              if (batch.baseOffset() > offset || FillerBatches.isFiller(batch)) {
+              // Stock keeps an expired marker as a control batch without a record.
+              if (batch.baseOffset() > offset
+                  || FillerBatches.isFiller(batch)
+                  || batch.isControl()) {
                 findUnmarkedTransactions(open);
               }
             }

@@ -172,6 +172,47 @@ class SegmentRepairTest {
         .containsExactly("1:first", "3:second");
   }
 
+  /** Stock keeps an idle producer's last marker as a control batch without a record. */
+  @Test
+  void removesAnAbortedBatchWhoseDamagedMarkerThePeerHasEmptied() throws IOException {
+    log.restartAt(0);
+    peer.restartAt(0);
+    TestLogs.append(log, 0, "a=committed");
+    TestLogs.append(
+        log,
+        new RecordBatchBuilder().setTransactional(true).setProducer(7, (short) 0, 0),
+        0,
+        "a=aborted");
+    TestLogs.append(log, 0, "b=1");
+    RecordBatch marker = new TransactionMarker(false, 0).buildBatch(7, (short) 0, 0);
+    marker.setBaseOffset(3);
+    marker.setLeaderEpoch(log.getEpochs().getLastEpoch());
+    log.append(marker.toBuffer());
+    int markerEndPosition =
+        TestLogs.readBatches(log).stream().mapToInt(RecordBatch::sizeBytes).sum();
+    TestLogs.append(log, 0, "c=" + "v".repeat(200_000));
+    for (RecordBatch batch : TestLogs.readBatches(log)) {
+      if (batch.isControl()) {
+        peer.append(EmptyBatches.removeRecords(batch, 0));
+      } else if (!batch.isTransactional()) {
+        peer.append(batch.toBuffer());
+      }
+    }
+    log.roll();
+    log.setHighWatermark(5);
+    reopenWithDamage(markerEndPosition - 2);
+    log.setPolicy(COMPACTING);
+    assertReadFails(3);
+    store.setCopyFinder(_ -> List.of(createCopy(peer)));
+
+    store.repairSegments();
+
+    assertThat(TestLogs.readRecords(log)).hasSize(3).startsWith("0:a=committed", "2:b=1");
+    // Even an empty batch would open the transaction on a replica that copies this log.
+    assertThat(TestLogs.readBatches(log))
+        .noneMatch(batch -> batch.isTransactional() && !batch.isControl());
+  }
+
   @Test
   void restoresNoBatchOfAnAbortedTransactionWhoseMarkerIsGone() throws IOException {
     var aborted = new AbortedTransactions();
