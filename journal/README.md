@@ -161,6 +161,7 @@ time at which it was written. [docs/](../docs) describes today's product.
 
 ## Measurements
 
+- [What the fixes of losses and wrong answers cost](measurements/cost-of-loss-fixes.md)
 - [1,020 real brokers](measurements/1000-brokers.md)
 - [The baseline, and how it was measured](measurements/baseline.md)
 - [Measurements up to 51e5617](measurements/earlier-measurements.md)
@@ -209,6 +210,8 @@ time at which it was written. [docs/](../docs) describes today's product.
 - [Independent test of share groups and streams groups](checks/share-and-streams-0.4.0.md)
 - [Independent test of the fixes of groups, listings and access control](checks/share-isolation-and-access-fixes.md)
 - [Independent test of the fixes of memory and of share groups' state](checks/share-state-and-memory-fixes.md)
+- [Independent test of the fixes of request order and rollbacks](checks/order-and-rollback-fixes.md)
+- [Independent test of the corrections to the first fixes](checks/second-fixes.md)
 - [Independent test of the data path](checks/storage-0.4.0.md)
 - [Independent test of swaps and rollbacks](checks/swap-0.4.0.md)
 - [Independent check of tiered storage](checks/tiered-0.4.0.md)

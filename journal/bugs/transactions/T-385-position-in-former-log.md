@@ -10,3 +10,5 @@
   The log's epochs cannot decide that. Take a state with leader epoch 5 at offset 100, and a log whose epoch 6 starts at 50. Either epoch 6 lost 50 records, or one leader continued from epoch 5 to 6, as stock and 0.4.0 do without storing the new epoch.
   The second is plain use, in which a restart at 50 repeats confirmed records. A stock share coordinator's reset, which stores the epoch 0, is ambiguous in the same way. A fix needs the elections in durable storage, for which stock's records have no field.
   Expected to fail: `ShareLeaderStateTest.deliversTheRecordsThatReplaceLostOnesAfterARestart`.
+- **Also open:** after two alternating unclean elections, the returned first leader delivered only the last 50 of its 100 records, as in 0.4.0. By reading, `FormerLogs.findValidEndOffset` ignores that the log lacks the stored epoch.
+  No fix was attempted, and that case has no test of its own.

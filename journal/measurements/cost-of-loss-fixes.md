@@ -1,0 +1,19 @@
+# What the fixes of losses and wrong answers cost
+
+Release 0.4.0 (b64af27d) and 3f6f1356 alternated three times on one machine with 32 cores. The host was overloaded during the first pair, so that pair is listed separately.
+Later corrections, such as exemptions by topic, were not timed. Times are in milliseconds.
+
+The main job had 3 controllers, 18 brokers, 36 topics and three rebalances of 3,000 moves under producers. No acknowledged record was missing.
+The small writes are `bench/data-load bench/workloads/data-small.properties OUTPUT systems=towline producer.counts=400 warmup.seconds=15`.
+
+| | 0.4.0 | 3f6f1356 | 0.4.0, first pair | 3f6f1356, first pair |
+|---|---|---|---|---|
+| Rebalance, median (range) | 602 (400-773) | 730 (402-943) | 3,185 (1,857-3,985) | 792 (714-1,078) |
+| Probe on the last broker, p99 | 120 (76-207) | 121 (54-175) | 834 (803-840) | 246 (146-440) |
+| Small writes, p50 | 4.18, 4.19 | 4.20, 4.16 | 54.2 | 5.18 |
+| Small writes, p99 | 13.2, 12.8 | 15.9, 11.6 | 719 | 25.9 |
+| Brokers' CPU for each record, in microseconds | 214, 217 | 216, 208 | 200 | 247 |
+
+Small writes and the probe are unchanged. The rebalance's median is 21% longer in six samples each, with overlapping ranges, so a cost is likely but not shown.
+Candidates are the [matched epoch](../decisions/controller/matched-epoch.md), which adds a write-ahead log entry for each replica and election, and the two further thread hand-offs of a forwarded request. Neither was timed alone.
+Failover gaps, preferred elections and share groups were not timed.
