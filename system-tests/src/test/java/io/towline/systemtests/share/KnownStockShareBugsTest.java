@@ -49,6 +49,9 @@ class KnownStockShareBugsTest {
             .addBrokers(1, Distribution.STOCK_4_4)
             .setProperty("min.insync.replicas", "1")
             .setProperty("unclean.leader.election.enable", "true")
+            // Stock hashes a key by these counts if it starts before the topics exist.
+            .setProperty("offsets.topic.num.partitions", "1")
+            .setProperty("share.coordinator.state.topic.num.partitions", "1")
             .start()) {
       cluster.createTopics(
           new NewTopic(GroupCoordinator.TOPIC, Map.of(0, List.of(STOCK_BROKER_ID))),
