@@ -34,6 +34,11 @@ With the new checker, the three failed histories pass.
 Two tests failed in their set-up in runs of CI. `DivergedLogsTest`'s leader removed a paused follower after 300 ms on a loaded machine, so it now disables that timeout.
 `KnownStockLeaderBugsTest`'s reader asked the stock one of two brokers for a coordinator, which could not create three replicas of `__consumer_offsets`, so it now sets one.
 
+`RandomFaultTest` failed once at aa9f5446 with "Invalid transition attempted from state INITIALIZING to state IN_TRANSACTION" from a transactional producer.
+The harness's wait for a send equalled `delivery.timeout.ms`, so it could abort just before the batch expired. The stock client then requires an epoch bump that it never requests.
+The wait is now twice that timeout, and the exception still fails a run. The cause follows from the history and the client's source.
+The race was not reproduced, and the change had no independent review.
+
 ## What can still fail
 
 - Some tests promise that nothing moves with the default timeouts: `PausedVoterTest`, `StalledDiskTest`, the leader epochs of `ControllerSwapTest`, and

@@ -47,6 +47,12 @@ final class TransactionalProducer implements Client {
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
   private static final Duration ABANDONED_TIMEOUT = Duration.ofSeconds(2);
 
+  /**
+   * Exceeds {@code delivery.timeout.ms}, so that a batch expires before the abort starts. If one
+   * expires during the abort, the stock client stays in INITIALIZING and sends no InitProducerId.
+   */
+  private static final Duration SEND_RESULT_TIMEOUT = TIMEOUT.multipliedBy(2);
+
   /** The coordinator measures a timeout on the wall clock, in milliseconds. */
   private static final Duration CLOCK_TOLERANCE = Duration.ofMillis(100);
 
@@ -254,7 +260,7 @@ final class TransactionalProducer implements Client {
             IntStream.range(0, 2 + Client.drawSkewed(MAX_RECORDS_PER_SEND))
                 .mapToObj(_ -> sendRecord())
                 .toList()) {
-          result.get(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+          result.get(SEND_RESULT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
         }
       });
     }
