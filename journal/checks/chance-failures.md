@@ -39,6 +39,9 @@ The harness's wait for a send equalled `delivery.timeout.ms`, so it could abort 
 The wait is now twice that timeout, and the exception still fails a run. The cause follows from the history and the client's source.
 The race was not reproduced, and the change had no independent review.
 
+`TieredSwapTest` failed once at 73a63b50 while it waited 2 minutes for the deletion of a topic's objects. A swap had interrupted an upload, which had only its `COPY_STARTED` record.
+`SegmentDeleter` keeps such objects for four copy timeouts, as in 0.4.0, so the test now sets that timeout to 15 s. That change had no independent review either.
+
 ## What can still fail
 
 - Some tests promise that nothing moves with the default timeouts: `PausedVoterTest`, `StalledDiskTest`, the leader epochs of `ControllerSwapTest`, and

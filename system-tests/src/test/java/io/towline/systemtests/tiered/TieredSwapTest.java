@@ -24,6 +24,8 @@ class TieredSwapTest {
             .addControllers(1, Distribution.TOWLINE)
             .addBrokers(1, Distribution.TOWLINE)
             .addBrokers(1, Distribution.STOCK_4_4)
+            // A swap can interrupt an upload, whose objects stay for four copy timeouts.
+            .setProperty("towline.remote.log.copy.timeout.ms", "15000")
             .setProperty("transaction.state.log.num.partitions", "1")
             .setProperty("transaction.state.log.replication.factor", "2")
             .setProperty("transaction.state.log.min.isr", "1");
