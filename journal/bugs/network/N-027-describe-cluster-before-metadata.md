@@ -7,4 +7,4 @@
   snapshot of 3.7 or later it still answers, so that its loggers can be changed without a quorum.
 - **Test:** `MonitoringTest.adminClientThatStartsBeforeTheQuorumWaitsForIt`.
 - **Cost:** without a quorum, such a client fails at its timeout instead of at once.
-- **Of the same kind:** none. The other version checks run on the active controller, and ApiVersions reports no finalized features for an empty image.
+- **Of the same kind:** [N-700](N-700-caught-up-before-bootstrap.md). The other version checks run on the active controller, and ApiVersions reports no finalized features for an empty image.

@@ -13,7 +13,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.MatchResult;
@@ -110,7 +109,8 @@ class MonitoringTest {
       Node first = cluster.getNode(1);
       first.start();
       Waits.retryUntilSuccess("the node serves HTTP", () -> first.fetchHttp("/live"));
-      try (Admin admin = Admin.create(new HashMap<>(cluster.buildClientProperties("admin")))) {
+      // This client's metadata expires, since a follower can register before the leader (N-28).
+      try (Admin admin = cluster.createControllerAdmin(cluster.getBootstrapControllers())) {
         var clusterId = admin.describeCluster().clusterId();
         // Each attempt sends ApiVersions and DescribeCluster.
         cluster.waitUntil(

@@ -102,7 +102,7 @@ public final class LogFollower implements RaftListener {
     }
     image = builder.build();
     lastBatch = committed.getLast();
-    isCaughtUp |= image.endOffset() >= highWatermark;
+    isCaughtUp |= image.endOffset() >= highWatermark && isBootstrapped();
     listener.handleReplay(committed, image);
     listener.handleUpdate(
         new MetadataUpdate(image.getStableImage(), committed.getLast().maxTimestamp(), isCaughtUp));
@@ -152,7 +152,7 @@ public final class LogFollower implements RaftListener {
 
   @Override
   public void handleCurrentSnapshot() {
-    if (!isCaughtUp) {
+    if (!isCaughtUp && isBootstrapped()) {
       isCaughtUp = true;
       listener.handleUpdate(new MetadataUpdate(image, snapshotTimestampMs, true));
     }
@@ -168,6 +168,11 @@ public final class LogFollower implements RaftListener {
     if (lastBatch != null) {
       snapshots.startSnapshot(image, lastBatch);
     }
+  }
+
+  /** A new cluster's high watermark passes the leader's control batch before any metadata. */
+  private boolean isBootstrapped() {
+    return image.getStableImage().features().isBootstrapped();
   }
 
   private @Nullable PendingImage takePendingImage(RecordBatch batch) {

@@ -296,6 +296,19 @@ class LogFollowerTest {
   }
 
   @Test
+  void isNotCaughtUpBeforeTheBootstrapRecordsHaveCommitted() {
+    // The first leader commits its control batch before it writes a metadata record.
+    commit(1, new NoOpRecord());
+    follower.handleCurrentSnapshot();
+    commit(1, new BeginTransactionRecord(null), VERSION);
+    assertThat(updates).isNotEmpty().noneMatch(MetadataUpdate::isCaughtUp);
+
+    commit(1, new EndTransactionRecord());
+
+    assertThat(updates.getLast().isCaughtUp()).isTrue();
+  }
+
+  @Test
   void publisherDeliversQueuedCommitsInOrderBeforeItCloses() {
     var resumed = new CompletableFuture<Void>();
     try (var publisher = createPublisher(resumed::join)) {
