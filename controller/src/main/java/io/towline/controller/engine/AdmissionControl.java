@@ -28,11 +28,31 @@ final class AdmissionControl {
   /** A stock broker needs at least this long for a bulk batch, and a Towline broker a third. */
   private static final int MIN_SLOW_APPLY_DELAY_MS = 100;
 
-  /** A stock broker's cost is that of its own replicas: about 20 records for each broker. */
-  private static final long MIN_UNAPPLIED_BYTES_PER_BROKER = 20 * MIN_BULK_RECORD_BYTES;
+  private static final int MEDIAN_PERCENT = 50;
 
-  /** Towline brokers apply a batch in a tenth of stock's time, and report 16 times as often. */
-  private static final int TOWLINE_BACKLOG_DIVISOR = 10;
+  /** With a second batch waiting, the faster brokers stay busy while the others apply the first. */
+  private static final long MIN_UNAPPLIED_BYTES = 2 * MIN_WINDOW_BYTES;
+
+  /**
+   * The bulk records that brokers may lack whatever their delay is. It grows with the cluster,
+   * because a broker's cost is that of its own replicas, until the replay of all records dominates.
+   */
+  private record Allowance(int recordsPerBroker, int maxRecordCount) {
+    static final Allowance STOCK = new Allowance(20, Integer.MAX_VALUE);
+
+    /** Its replay takes 15 to 55 ms, and it leaves half of a mass failover's backlog free. */
+    static final Allowance MEDIAN_TOWLINE = new Allowance(20, 10_000);
+
+    static final Allowance SLOW_TOWLINE = new Allowance(100, 100_000);
+
+    long computeBytes(int brokerCount) {
+      long recordCount = Math.min((long) recordsPerBroker * brokerCount, maxRecordCount);
+      return Math.max(MIN_UNAPPLIED_BYTES, recordCount * MIN_BULK_RECORD_BYTES);
+    }
+  }
+
+  /** The median Towline broker gets this fraction of the slow brokers' delay. */
+  private static final int MEDIAN_BACKLOG_DIVISOR = 10;
 
   /**
    * A round of replies takes up to this part of the slow stock brokers' delay, which includes it.
@@ -48,34 +68,26 @@ final class AdmissionControl {
   /** The records that the slow Towline brokers may lack. It admits a second step. */
   private static final int MAX_MASS_SHRINK_BACKLOG = 5_000;
 
-  /** The bulk writes that the slow brokers of one kind have not applied. */
-  private final class ApplyStage {
-    final ApplyDelays delays;
-    final AdmissionWindow window;
-
-    ApplyStage(int ignoredPercent, long maxBacklogMs) {
-      delays = new ApplyDelays(ignoredPercent);
-      // With a second batch waiting, the faster brokers stay busy while the slowest applies the
-      // first.
-      window =
-          new AdmissionWindow(
-              2 * MIN_WINDOW_BYTES,
-              maxBacklogMs,
-              nowMs ->
-                  Math.min(
-                      commits.findOffset(nowMs - delays.getDelayMs(nowMs)),
-                      getFetchOffset(IGNORED_PERCENT)));
-    }
-  }
-
   private final ReplicatedLog log;
   private final WritePipeline pipeline;
   private final CommitHistory commits;
   private final AdmissionWindow unfetchedSmall;
   private final AdmissionWindow unfetchedBulk;
-  private final ApplyStage stockBrokers;
-  private final ApplyStage towlineBrokers;
-  private final List<ApplyStage> applyStages;
+  private final ApplyDelays stockDelays = new ApplyDelays();
+  private final ApplyDelays towlineDelays = new ApplyDelays();
+
+  /** A stock broker's backlog lasts seconds, so none is ignored. */
+  private final AdmissionWindow unappliedByStock;
+
+  /**
+   * Sets the pace. A starved broker's delay is mostly its wait for a processor, not its backlog.
+   */
+  private final AdmissionWindow unappliedByMedianTowline;
+
+  /** Lets slow brokers catch up after a rebalance, but bounds their backlog in a longer job. */
+  private final AdmissionWindow unappliedBySlowTowline;
+
+  private final List<AdmissionWindow> applyWindows;
   private long updateMs = Long.MIN_VALUE;
   private int replyIntervalMicros;
 
@@ -94,17 +106,33 @@ final class AdmissionControl {
             _ -> {
               int ignoredPercent =
                   100 * MIN_IGNORED_BROKER_COUNT / Math.max(1, pipeline.getBrokerCount());
-              return getFetchOffset(Math.clamp(ignoredPercent, IGNORED_PERCENT, 50));
+              return getFetchOffset(Math.clamp(ignoredPercent, IGNORED_PERCENT, MEDIAN_PERCENT));
             });
     unfetchedBulk =
         new AdmissionWindow(
             MIN_WINDOW_BYTES,
             config.get(EngineSettings.BULK_DELAY_MS),
             _ -> getFetchOffset(IGNORED_PERCENT));
-    // A stock broker's backlog lasts seconds, so none is ignored.
-    stockBrokers = new ApplyStage(0, maxBacklogMs);
-    towlineBrokers = new ApplyStage(IGNORED_PERCENT, maxBacklogMs / TOWLINE_BACKLOG_DIVISOR);
-    applyStages = List.of(stockBrokers, towlineBrokers);
+    unappliedByStock = createApplyWindow(stockDelays, 0, maxBacklogMs);
+    unappliedByMedianTowline =
+        createApplyWindow(towlineDelays, MEDIAN_PERCENT, maxBacklogMs / MEDIAN_BACKLOG_DIVISOR);
+    unappliedBySlowTowline = createApplyWindow(towlineDelays, IGNORED_PERCENT, maxBacklogMs);
+    applyWindows = List.of(unappliedByStock, unappliedByMedianTowline, unappliedBySlowTowline);
+  }
+
+  private AdmissionWindow createApplyWindow(
+      ApplyDelays delays, int ignoredPercent, long maxBacklogMs) {
+    return new AdmissionWindow(
+        MIN_UNAPPLIED_BYTES,
+        maxBacklogMs,
+        nowMs ->
+            Math.min(
+                estimateAppliedOffset(delays, ignoredPercent, nowMs),
+                getFetchOffset(Math.max(IGNORED_PERCENT, ignoredPercent))));
+  }
+
+  private long estimateAppliedOffset(ApplyDelays delays, int ignoredPercent, long nowMs) {
+    return commits.findOffset(nowMs - delays.getDelayMs(nowMs, ignoredPercent));
   }
 
   void recordCommit(long nowMs, long endOffset) {
@@ -115,8 +143,8 @@ final class AdmissionControl {
   /** Notes that an unfenced broker has applied the records below {@code appliedEndOffset}. */
   void recordHeartbeat(long nowMs, int brokerId, long appliedEndOffset) {
     // A broker that is further behind than the history is catching up, and gets a delay of 0.
-    (pipeline.isTowlineBroker(brokerId) ? towlineBrokers : stockBrokers)
-        .delays.recordDelay(nowMs, brokerId, commits.findAgeMs(nowMs, appliedEndOffset));
+    (pipeline.isTowlineBroker(brokerId) ? towlineDelays : stockDelays)
+        .recordDelay(nowMs, brokerId, commits.findAgeMs(nowMs, appliedEndOffset));
   }
 
   /** Reads the brokers' offsets. That inspects every broker, so it happens once a millisecond. */
@@ -125,15 +153,20 @@ final class AdmissionControl {
       updateMs = nowMs;
       observerOffsets = null;
       unfetchedBulk.releaseWrites(nowMs);
-      stockBrokers.window.setMinBytes(
-          Math.max(
-              2 * MIN_WINDOW_BYTES, MIN_UNAPPLIED_BYTES_PER_BROKER * pipeline.getBrokerCount()));
-      applyStages.forEach(stage -> stage.window.releaseWrites(nowMs));
+      updateAllowances();
+      applyWindows.forEach(window -> window.releaseWrites(nowMs));
       if (!unfetchedSmall.hasCapacity()) {
         unfetchedSmall.releaseWrites(nowMs);
       }
       setReplyInterval(computeReplyIntervalMicros(nowMs));
     }
+  }
+
+  private void updateAllowances() {
+    int brokerCount = pipeline.getBrokerCount();
+    unappliedByStock.setMinBytes(Allowance.STOCK.computeBytes(brokerCount));
+    unappliedByMedianTowline.setMinBytes(Allowance.MEDIAN_TOWLINE.computeBytes(brokerCount));
+    unappliedBySlowTowline.setMinBytes(Allowance.SLOW_TOWLINE.computeBytes(brokerCount));
   }
 
   /** Removes the limit on the reply rate at the end of the epoch. */
@@ -146,13 +179,13 @@ final class AdmissionControl {
    * stock brokers lag behind bulk writes they get fewer replies, in rounds of up to 1 ms for each.
    */
   private int computeReplyIntervalMicros(long nowMs) {
-    if (stockBrokers.window.getOutstandingBytes() < MIN_WINDOW_BYTES) {
+    if (unappliedByStock.getOutstandingBytes() < MIN_WINDOW_BYTES) {
       return 0;
     }
     long roundMs =
         Math.min(
-            stockBrokers.delays.getDelayMs(nowMs) / DELAY_TO_ROUND_RATIO,
-            Math.min(MAX_ROUND_MS, stockBrokers.delays.getBrokerCount()));
+            stockDelays.getDelayMs(nowMs, 0) / DELAY_TO_ROUND_RATIO,
+            Math.min(MAX_ROUND_MS, stockDelays.getBrokerCount()));
     return (int) (MILLISECONDS.toMicros(roundMs) / Math.max(1, pipeline.getBrokerCount()));
   }
 
@@ -179,26 +212,25 @@ final class AdmissionControl {
   }
 
   private boolean canApply(long exemptBytes) {
-    return stockBrokers.window.hasCapacity(exemptBytes)
-        && towlineBrokers.window.hasCapacity(exemptBytes);
+    return applyWindows.stream().allMatch(window -> window.hasCapacity(exemptBytes));
   }
 
   boolean hasSlowBrokers(long nowMs) {
-    return stockBrokers.delays.getDelayMs(nowMs) >= MIN_SLOW_APPLY_DELAY_MS
-        || towlineBrokers.delays.getDelayMs(nowMs) >= MIN_SLOW_APPLY_DELAY_MS
+    return stockDelays.getDelayMs(nowMs, 0) >= MIN_SLOW_APPLY_DELAY_MS
+        || towlineDelays.getDelayMs(nowMs, MEDIAN_PERCENT) >= MIN_SLOW_APPLY_DELAY_MS
         || unfetchedBulk.getLastRoundTripMs() >= MIN_SLOW_APPLY_DELAY_MS;
   }
 
   /** The median is a live broker even if a zone has just stopped fetching. */
   boolean canAdmitMassFailover(long nowMs) {
-    long appliedOffset = commits.findOffset(nowMs - towlineBrokers.delays.getMedianDelayMs(nowMs));
-    return pipeline.getPendingEndOffset() - Math.min(appliedOffset, getFetchOffset(50))
+    long appliedOffset = estimateAppliedOffset(towlineDelays, MEDIAN_PERCENT, nowMs);
+    return pipeline.getPendingEndOffset() - Math.min(appliedOffset, getFetchOffset(MEDIAN_PERCENT))
         < MAX_MASS_FAILOVER_BACKLOG;
   }
 
   /** A Towline leader removes a stalled follower itself, so no producer waits for these records. */
   boolean canAdmitMassShrink(long nowMs) {
-    long appliedOffset = commits.findOffset(nowMs - towlineBrokers.delays.getDelayMs(nowMs));
+    long appliedOffset = estimateAppliedOffset(towlineDelays, IGNORED_PERCENT, nowMs);
     return pipeline.getPendingEndOffset() - appliedOffset < MAX_MASS_SHRINK_BACKLOG
         && canAdmitMassFailover(nowMs);
   }
@@ -209,7 +241,7 @@ final class AdmissionControl {
 
   /** Behind relays, the leader sees only that a batch was applied, and not that it was fetched. */
   boolean hasUnappliedBulkBatch() {
-    return towlineBrokers.window.getOutstandingBytes() > 0;
+    return unappliedByMedianTowline.getOutstandingBytes() > 0;
   }
 
   void addSmallChange(long nowMs, long endOffset, long sizeBytes) {
@@ -225,7 +257,7 @@ final class AdmissionControl {
   /** Counts completions outside a bulk batch. */
   void addCompletions(long nowMs, long startOffset, long endOffset, long writtenBytes) {
     long sizeBytes = computeCostBytes(endOffset - startOffset, writtenBytes);
-    applyStages.forEach(stage -> stage.window.addWrite(nowMs, endOffset, sizeBytes));
+    applyWindows.forEach(window -> window.addWrite(nowMs, endOffset, sizeBytes));
   }
 
   private static long computeCostBytes(long recordCount, long writtenBytes) {

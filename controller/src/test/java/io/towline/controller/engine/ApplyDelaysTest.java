@@ -6,7 +6,7 @@ import org.junit.jupiter.api.Test;
 
 class ApplyDelaysTest {
   private final CommitHistory commits = new CommitHistory(0);
-  private final ApplyDelays delays = new ApplyDelays(1);
+  private final ApplyDelays delays = new ApplyDelays();
   private long nowMs;
 
   private void commitUntil(long endMs) {
@@ -20,7 +20,7 @@ class ApplyDelaysTest {
   }
 
   private long getAppliedOffset() {
-    return commits.findOffset(nowMs - delays.getDelayMs(nowMs));
+    return commits.findOffset(nowMs - delays.getDelayMs(nowMs, 1));
   }
 
   @Test
@@ -53,9 +53,9 @@ class ApplyDelaysTest {
     for (int brokerId = 0; brokerId < 1_000; brokerId++) {
       recordHeartbeat(brokerId, brokerId < 10 ? 100 : 950);
     }
-    assertThat(delays.getDelayMs(nowMs)).isEqualTo(50);
+    assertThat(delays.getDelayMs(nowMs, 1)).isEqualTo(50);
     recordHeartbeat(10, 100);
     recordHeartbeat(11, 100);
-    assertThat(delays.getDelayMs(nowMs)).isEqualTo(900);
+    assertThat(delays.getDelayMs(nowMs, 1)).isEqualTo(900);
   }
 }
