@@ -1,5 +1,6 @@
 package io.towline.controller;
 
+import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.config.Config;
@@ -95,11 +96,17 @@ final class ZoneCluster {
   private final ScriptedLogs brokerLogs = new ScriptedLogs();
   private final SplittableRandom random = new SplittableRandom(1);
   private final long[] heartbeatTimesMs;
+  private final Consumer<RecordBatch> commitListener;
   private final NavigableMap<Long, Long> committedOffsetsByTimeMs = new TreeMap<>(Map.of(0L, 1L));
   private long nowNanos;
   private long committedOffset = 1;
 
   ZoneCluster(int brokerCount, int topicCount) {
+    this(brokerCount, topicCount, _ -> {});
+  }
+
+  ZoneCluster(int brokerCount, int topicCount, Consumer<RecordBatch> commitListener) {
+    this.commitListener = commitListener;
     heartbeatTimesMs = random.longs(brokerCount, 0, HEARTBEAT_INTERVAL_MS).toArray();
     ByteBuffer bootstrap =
         MetadataBatchBuilder.encode(
@@ -205,6 +212,17 @@ final class ZoneCluster {
 
   /** Queues that request as requests of at most {@code maxPartitionCount} partitions. */
   void proposeFullIsrs(int leaderId, int maxPartitionCount) {
+    List<AlterPartitionRequest.Topic> topics = listFullIsrProposals(leaderId);
+    int start = 0;
+    do {
+      int count = Math.min(maxPartitionCount, topics.size() - start);
+      submitProposals(leaderId, topics.subList(start, start + count));
+      start += count;
+    } while (start < topics.size());
+  }
+
+  /** Returns a proposal for each incomplete ISR of {@code leaderId}, in topic order. */
+  List<AlterPartitionRequest.Topic> listFullIsrProposals(int leaderId) {
     var topics = new ArrayList<AlterPartitionRequest.Topic>();
     for (PartitionEntry entry : image.getPartitionsOfBroker(leaderId)) {
       Partition partition = entry.partition();
@@ -220,12 +238,7 @@ final class ZoneCluster {
         topics.add(new AlterPartitionRequest.Topic(entry.topic().id(), List.of(proposal)));
       }
     }
-    int start = 0;
-    do {
-      int count = Math.min(maxPartitionCount, topics.size() - start);
-      submitProposals(leaderId, topics.subList(start, start + count));
-      start += count;
-    } while (start < topics.size());
+    return topics;
   }
 
   /** Queues the request in which {@code followerId} asks for the failover of {@code entry}. */
@@ -243,7 +256,7 @@ final class ZoneCluster {
         List.of(new AlterPartitionRequest.Topic(entry.topic().id(), List.of(proposal))));
   }
 
-  private void submitProposals(int senderId, List<AlterPartitionRequest.Topic> topics) {
+  void submitProposals(int senderId, List<AlterPartitionRequest.Topic> topics) {
     submitRequest(
         new AlterPartitionRequest(
             senderId, requireNonNull(image.getBroker(senderId)).epoch(), topics));
@@ -310,14 +323,17 @@ final class ZoneCluster {
     long startOffset = committedOffset;
     long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     core.getEngine().poll(getTime());
+    var batches = new ArrayList<RecordBatch>();
     while (!log.uncommittedBatches.isEmpty()) {
       RecordBatch batch = RecordBatch.wrap(log.uncommittedBatches.remove());
+      batches.add(batch);
       batch.setBaseOffset(committedOffset);
       committedOffset = batch.endOffset();
       committedOffsetsByTimeMs.put(getNowMs(), committedOffset);
       core.getEngine().handleBatchCommit(1, committedOffset, getNowMs());
     }
     long pollNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos;
+    batches.forEach(commitListener);
     cpuNanos += pollNanos;
     longestPollNanos = Math.max(longestPollNanos, pollNanos);
     nowNanos +=

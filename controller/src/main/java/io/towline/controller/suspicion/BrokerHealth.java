@@ -1,5 +1,6 @@
 package io.towline.controller.suspicion;
 
+import io.towline.metadata.Broker;
 import io.towline.metadata.BrokerIds;
 import io.towline.metadata.MetadataView;
 import io.towline.metadata.Partition;
@@ -23,7 +24,10 @@ final class BrokerHealth {
 
   private static final long MAX_REMOVAL_AGE_MS = 20_000;
 
-  /** Leaders repeat a refused proposal well within this time. */
+  /**
+   * Leaders repeat a refused proposal well within this time for each suspect. All suspects share a
+   * leader's limited number of pending proposals.
+   */
   private static final long MAX_PROPOSAL_AGE_MS = 3_000;
 
   private static final long MIN_READMISSION_DELAY_MS = 4_000;
@@ -43,6 +47,7 @@ final class BrokerHealth {
 
   final int brokerId;
   final long brokerEpoch;
+  final @Nullable String rack;
 
   /** When each leader removed this broker from an ISR, unless it has proposed to add it since. */
   private final Int2LongLinkedOpenHashMap removalTimesMs = new Int2LongLinkedOpenHashMap(0);
@@ -97,9 +102,29 @@ final class BrokerHealth {
   private long reportMs = NEVER_MS;
   private long readmissionDelayMs;
 
-  BrokerHealth(int brokerId, long brokerEpoch) {
-    this.brokerId = brokerId;
-    this.brokerEpoch = brokerEpoch;
+  BrokerHealth(Broker broker) {
+    brokerId = broker.id();
+    brokerEpoch = broker.epoch();
+    rack = broker.rack();
+  }
+
+  /** Returns false for a null {@code rackName}. */
+  boolean isInRack(@Nullable String rackName) {
+    return rackName != null && rackName.equals(rack);
+  }
+
+  /** Returns whether a check may have to act on anything but the time of the last heartbeat. */
+  boolean hasEvidence(long nowMs) {
+    return suspicion != null
+        || sweptState != Responsiveness.NORMAL
+        || condition == BrokerCondition.SLOW_DISK
+        || getRecentGapMs(nowMs) > 0
+        || !removalTimesMs.isEmpty();
+  }
+
+  /** Returns {@link #longestGapMs} if the last late heartbeat is recent, or else 0. */
+  long getRecentGapMs(long nowMs) {
+    return nowMs - lateHeartbeatMs < ClusterOverload.RECOVERY_MS ? longestGapMs : 0;
   }
 
   @Nullable Suspicion findSuspicion() {
@@ -115,9 +140,11 @@ final class BrokerHealth {
   }
 
   /** Discards the removals and proposals that have exceeded their maximum age. */
-  void expireReports(long nowMs) {
+  void expireReports(int suspectCount, long nowMs) {
     removeEntriesBefore(removalTimesMs, nowMs - MAX_REMOVAL_AGE_MS);
-    removeEntriesBefore(proposalTimesMs, nowMs - MAX_PROPOSAL_AGE_MS);
+    long maxProposalAgeMs =
+        Math.clamp(MAX_PROPOSAL_AGE_MS * suspectCount, MAX_PROPOSAL_AGE_MS, MAX_READMISSION_DELAY_MS);
+    removeEntriesBefore(proposalTimesMs, nowMs - maxProposalAgeMs);
   }
 
   private static void removeEntriesBefore(Int2LongLinkedOpenHashMap ascendingTimesMs, long minMs) {
@@ -196,6 +223,9 @@ final class BrokerHealth {
     }
     suspicion = next;
     reportMs = nowMs;
+    if (next.responsiveness() == Responsiveness.UNRESPONSIVE) {
+      proposalTimesMs.clear();
+    }
   }
 
   /** Ends the suspicion if its delay has passed and the leaders agree. Returns whether it did. */

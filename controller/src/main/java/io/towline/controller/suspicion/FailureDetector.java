@@ -13,6 +13,7 @@ import io.towline.controller.partition.SuspectPartitions;
 import io.towline.controller.partition.Suspects;
 import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataView;
+import io.towline.metadata.collection.IntTrie;
 import io.towline.node.LeadershipLease;
 import io.towline.node.PeerCapabilities;
 import io.towline.node.Responsiveness;
@@ -31,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -59,8 +61,11 @@ public final class FailureDetector implements Suspects {
   /** The period of readmissions, and of the rounds of {@link LeadershipReturns}. */
   private static final long ROUND_INTERVAL_MS = 250;
 
-  /** One check starts no further {@link BrokerHealth#scanPartitions} after this many replicas. */
-  private static final int MAX_SCANNED_REPLICA_COUNT = 20_000;
+  /**
+   * One check starts no further {@link BrokerHealth#scanPartitions} after this many replicas, which
+   * take about an eighth of its period.
+   */
+  private static final int MAX_SCANNED_REPLICA_COUNT = 3_000;
 
   /** One leader's removal may be due to that leader's own link. */
   private static final int MIN_REMOVAL_COUNT = 2;
@@ -82,6 +87,7 @@ public final class FailureDetector implements Suspects {
   private ReplicaBursts bursts = new ReplicaBursts();
   private ClusterOverload overload = new ClusterOverload();
   private LateHeartbeats lateHeartbeats = new LateHeartbeats(0);
+  private @Nullable MonitoredBrokers monitoredBrokers;
   private long nextRoundMs;
 
   /** Whether a heartbeat of this term has reported any {@link SuspicionExemption}. */
@@ -143,6 +149,7 @@ public final class FailureDetector implements Suspects {
   /** Discards all state, at the start and the end of a term. */
   public void resetState(long nowMs) {
     brokers.clear();
+    monitoredBrokers = null;
     exclusion.clear();
     returns.clear();
     suspicions = Map.of();
@@ -240,7 +247,7 @@ public final class FailureDetector implements Suspects {
     if (previous != null) {
       previous.endSuspicion();
     }
-    var health = new BrokerHealth(broker.id(), broker.epoch());
+    var health = new BrokerHealth(broker);
     // The previous controller may just have granted a lease, or have moved leaderships.
     health.heartbeatMs = changes.getMonotonicMs();
     health.leaseEndMs = changes.getMonotonicMs() + MAX_LEASE_MS;
@@ -262,43 +269,58 @@ public final class FailureDetector implements Suspects {
 
   private void checkBrokers(ChangeSet changes) {
     long nowMs = changes.getMonotonicMs();
-    List<BrokerHealth> monitored = listMonitoredBrokers(changes);
-    monitored.forEach(health -> health.expireReports(nowMs));
-    isAnyBrokerExempt = monitored.stream().anyMatch(this::isExempt);
+    MonitoredBrokers monitored = updateMonitoredBrokers(changes);
+    int brokerCount = monitored.getAll().size();
+    // Most of a large cluster's brokers need no further inspection.
+    var abnormal = new ArrayList<BrokerHealth>();
+    isAnyBrokerExempt = false;
+    for (BrokerHealth health : monitored.getAll()) {
+      isAnyBrokerExempt |= isExempt(health);
+      if (isLate(health, nowMs) || health.hasEvidence(nowMs)) {
+        health.expireReports(suspicions.size(), nowMs);
+        abnormal.add(health);
+      }
+    }
     int minRemovalCount =
-        Math.clamp(monitored.size() / BROKERS_PER_REMOVAL, MIN_REMOVAL_COUNT, MAX_REMOVAL_COUNT);
+        Math.clamp(brokerCount / BROKERS_PER_REMOVAL, MIN_REMOVAL_COUNT, MAX_REMOVAL_COUNT);
+    String failedRack =
+        monitored.findFailedRack(
+            abnormal.stream().filter(health -> nowMs - health.heartbeatMs > timeoutMs).toList());
     long unresponsiveCount =
-        monitored.stream()
+        abnormal.stream()
+            .filter(health -> !health.isInRack(failedRack))
             .filter(health ->
-                nowMs - health.heartbeatMs > timeoutMs / 2
+                isLate(health, nowMs)
                     || health.findSuspicion() != null
                     || health.hasSlownessReport(minRemovalCount))
             .count();
     boolean isReliable =
-        controller.checkReliability(changes, 2 * unresponsiveCount >= monitored.size());
+        controller.checkReliability(
+            changes, 2 * unresponsiveCount >= brokerCount - monitored.countBrokers(failedRack));
     boolean isRoundDue = nowMs >= nextRoundMs;
     if (isRoundDue) {
       nextRoundMs = nowMs + ROUND_INTERVAL_MS;
-      brokers.keySet().removeIf(brokerId -> changes.getImage().getBroker(brokerId) == null);
       bursts.recordImage(changes.getCommittedImage(), nowMs);
     }
-    scanPartitions(changes.getImage(), monitored, minRemovalCount, nowMs);
+    scanPartitions(changes.getImage(), abnormal, minRemovalCount, nowMs);
     overload.recordSlowBrokers(
-        monitored.stream()
-            .filter(health ->
-                nowMs - health.heartbeatMs <= timeoutMs / 2
-                    && health.hasSlownessReport(minRemovalCount))
+        abnormal.stream()
+            .filter(health -> !isLate(health, nowMs) && health.hasSlownessReport(minRemovalCount))
             .map(health -> requireNonNull(changes.getImage().getBroker(health.brokerId)))
             .toList(),
-        monitored.size(),
+        brokerCount,
         nowMs);
-    long silenceTimeoutMs = lateHeartbeats.computeTimeoutMs(changes.getImage(), monitored, nowMs);
+    long silenceTimeoutMs = lateHeartbeats.computeTimeoutMs(abnormal, brokerCount, nowMs);
     var current = new TreeMap<Integer, Suspicion>();
-    for (BrokerHealth health : monitored) {
-
+    for (BrokerHealth health : abnormal) {
       // A suspicion that precedes the exemption continues until the readmission.
       if (!health.mayHoldLongLease && (health.findSuspicion() != null || !isExempt(health))) {
-        updateSuspicion(health, isReliable, silenceTimeoutMs, minRemovalCount, nowMs);
+        updateSuspicion(
+            health,
+            isReliable,
+            health.isInRack(failedRack) ? timeoutMs : silenceTimeoutMs,
+            minRemovalCount,
+            nowMs);
       }
       if (isRoundDue
           && health.getResponsiveness() == Responsiveness.SLOW
@@ -314,20 +336,22 @@ public final class FailureDetector implements Suspects {
       }
     }
     suspicions = current;
-    exclusion.updateBrokers(monitored, timeoutMs / 2, nowMs);
+    exclusion.updateBrokers(abnormal, timeoutMs / 2, nowMs);
     if (isRoundDue && controller.isCommitting(nowMs) && !getSweeps().isSweeping()) {
-      returns.startRound(changes.getCommittedImage(), monitored);
+      returns.startRound(changes.getCommittedImage(), monitored.getAll());
     }
+  }
+
+  private boolean isLate(BrokerHealth health, long nowMs) {
+    return nowMs - health.heartbeatMs > timeoutMs / 2;
   }
 
   /** Scans the brokers that have waited longest, up to {@link #MAX_SCANNED_REPLICA_COUNT}. */
   private void scanPartitions(
-      MetadataView image, List<BrokerHealth> monitored, int minRemovalCount, long nowMs) {
+      MetadataView image, List<BrokerHealth> candidates, int minRemovalCount, long nowMs) {
     Iterator<BrokerHealth> waiting =
-        monitored.stream()
-            .filter(health ->
-                nowMs - health.heartbeatMs <= timeoutMs / 2
-                    && health.needsScan(minRemovalCount, nowMs))
+        candidates.stream()
+            .filter(health -> !isLate(health, nowMs) && health.needsScan(minRemovalCount, nowMs))
             .sorted(Comparator.comparingLong(health -> health.scanMs))
             .iterator();
     for (int replicaCount = 0; replicaCount < MAX_SCANNED_REPLICA_COUNT && waiting.hasNext(); ) {
@@ -342,14 +366,14 @@ public final class FailureDetector implements Suspects {
     return health.isExempt == null ? hasReportedExemption : health.isExempt;
   }
 
-  private List<BrokerHealth> listMonitoredBrokers(ChangeSet changes) {
-    var monitored = new ArrayList<BrokerHealth>();
-    for (Broker broker : changes.getImage().cluster().brokers()) {
-      if (broker.isActive() && IncarnationIds.supportsLeases(broker.incarnationId())) {
-        monitored.add(getOrCreateHealth(changes, broker));
-      }
+  private MonitoredBrokers updateMonitoredBrokers(ChangeSet changes) {
+    IntTrie<Broker> registrations = changes.getImage().cluster().brokers();
+    if (monitoredBrokers == null || !monitoredBrokers.isCurrent(registrations)) {
+      brokers.keySet().removeIf(brokerId -> registrations.get(brokerId) == null);
+      monitoredBrokers =
+          new MonitoredBrokers(registrations, broker -> getOrCreateHealth(changes, broker));
     }
-    return monitored;
+    return monitoredBrokers;
   }
 
   private void updateSuspicion(

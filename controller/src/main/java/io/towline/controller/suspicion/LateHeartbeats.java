@@ -1,7 +1,5 @@
 package io.towline.controller.suspicion;
 
-import io.towline.metadata.MetadataView;
-import io.towline.node.RackDiversity;
 import io.towline.protocol.extension.BrokerCondition;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -32,25 +30,28 @@ final class LateHeartbeats {
   /** Notes that a heartbeat has ended a silence of {@code gapMs}. */
   void recordGap(BrokerHealth health, long gapMs, long nowMs) {
     if (gapMs > minTimeoutMs / 2) {
-      health.longestGapMs = Math.max(gapMs, getRecentGapMs(health, nowMs));
+      health.longestGapMs = Math.max(gapMs, health.getRecentGapMs(nowMs));
       health.lateHeartbeatMs = nowMs;
     }
   }
 
-  /** Returns the silence after which one of {@code brokers} is suspected. */
-  long computeTimeoutMs(MetadataView image, List<BrokerHealth> brokers, long nowMs) {
+  /**
+   * Returns the silence after which one of {@code brokerCount} brokers is suspected.
+   *
+   * @param brokers at least those that are late or have recently been
+   */
+  long computeTimeoutMs(List<BrokerHealth> brokers, int brokerCount, long nowMs) {
     Map<Object, List<Long>> gapsByRack = new HashMap<>();
     for (BrokerHealth health : brokers) {
-      long gapMs = getRecentGapMs(health, nowMs);
+      long gapMs = health.getRecentGapMs(nowMs);
       if (health.condition == BrokerCondition.CPU_BOUND
           && nowMs - health.heartbeatMs > minTimeoutMs / 2) {
         // At the start of an overload no gap has ended yet. This broker may also have failed.
         gapMs = Math.max(gapMs, minTimeoutMs);
       }
       if (gapMs > 0) {
-        String rack = RackDiversity.findRack(image, health.brokerId);
         gapsByRack
-            .computeIfAbsent(rack == null ? health.brokerId : rack, _ -> new ArrayList<>())
+            .computeIfAbsent(health.rack == null ? health.brokerId : health.rack, _ -> new ArrayList<>())
             .add(gapMs);
       }
     }
@@ -63,7 +64,7 @@ final class LateHeartbeats {
             .toList();
     long previousMs = timeoutMs;
     timeoutMs = minTimeoutMs;
-    if (gapsMs.size() >= ClusterOverload.getFaultLimit(brokers.size())) {
+    if (gapsMs.size() >= ClusterOverload.getFaultLimit(brokerCount)) {
       timeoutMs =
           TIMEOUT_GAP_RATIO * gapsMs.stream().mapToLong(Long::longValue).max().orElseThrow();
       if (previousMs == minTimeoutMs) {
@@ -73,9 +74,5 @@ final class LateHeartbeats {
       }
     }
     return timeoutMs;
-  }
-
-  private static long getRecentGapMs(BrokerHealth health, long nowMs) {
-    return nowMs - health.lateHeartbeatMs < ClusterOverload.RECOVERY_MS ? health.longestGapMs : 0;
   }
 }

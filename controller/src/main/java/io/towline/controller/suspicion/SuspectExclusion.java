@@ -48,8 +48,9 @@ final class SuspectExclusion implements BrokerSweeps.Visitor {
   }
 
   /**
-   * Schedules what follows from the states of the active {@code brokers} since the last call.
+   * Schedules what follows from the states of the active brokers since the last call.
    *
+   * @param brokers at least those that are late or suspected, or were suspected at the last call
    * @param lateMs brokers whose last heartbeats are this close have failed together
    */
   void updateBrokers(List<BrokerHealth> brokers, long lateMs, long nowMs) {
