@@ -22,7 +22,7 @@ import java.util.stream.IntStream;
  */
 public final class ZoneBenchmark {
   private static final long TIMEOUT_MS = 60_000;
-  private static final int PROPOSALS_PER_REQUEST = 40;
+  private static final int PROPOSALS_PER_REQUEST = 20;
 
   private final ZoneCluster cluster;
   private final int brokerCount;

@@ -85,7 +85,6 @@ public final class LatencyMonitor {
   /** It holds each leader with a waiting probe once, so idle partitions cost nothing. */
   private final Queue<BooleanSupplier> periodicChecks = new ConcurrentLinkedQueue<>();
 
-  private volatile BooleanSupplier rejoinCapacityCheck = () -> true;
   private volatile long lastCheckMs;
   private volatile long resumeMs;
   private volatile long overdueLatencyMs = MIN_OVERDUE_LATENCY_MS;
@@ -130,15 +129,6 @@ public final class LatencyMonitor {
             ? localDisk
             : followers.computeIfAbsent(
                 brokerId, _ -> new BrokerLatency(brokerId, newlyTracked::add, lastCheckMs)));
-  }
-
-  public void setRejoinCapacityCheck(BooleanSupplier check) {
-    rejoinCapacityCheck = check;
-  }
-
-  /** Returns whether the controller keeps up with this leader's ISR expansions. */
-  public boolean hasRejoinCapacity() {
-    return rejoinCapacityCheck.getAsBoolean();
   }
 
   /** Runs {@code check} at each interval, until it returns false. */

@@ -339,7 +339,7 @@ final class ReplicaRoles {
     if (log == null) {
       return null;
     }
-    var replica = new PartitionReplica(broker, log, getPolicy(topic), proposals::submit);
+    var replica = new PartitionReplica(broker, log, getPolicy(topic), proposals);
     replicas.add(replica);
     return replica;
   }

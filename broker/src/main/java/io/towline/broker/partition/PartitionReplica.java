@@ -60,7 +60,7 @@ public final class PartitionReplica {
       LocalBroker broker,
       ReplicaLog log,
       TopicPolicy policy,
-      BiConsumer<PartitionReplica, IsrProposal> proposalSender) {
+      IsrProposalSender proposalSender) {
     this.broker = broker;
     state = new ReplicaState(broker, log, policy);
     waiters = new ReplicaWaiters(this, broker);

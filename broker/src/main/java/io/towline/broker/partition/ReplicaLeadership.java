@@ -24,7 +24,7 @@ public final class ReplicaLeadership implements LeaderEffects {
   private final ReplicaState state;
   private final LocalBroker broker;
   private final FollowerRole follower;
-  private final BiConsumer<PartitionReplica, IsrProposal> proposalSender;
+  private final IsrProposalSender proposalSender;
   private final ReadLease readLease;
   private boolean isLatencyReviewed;
 
@@ -33,7 +33,7 @@ public final class ReplicaLeadership implements LeaderEffects {
       ReplicaState state,
       LocalBroker broker,
       FollowerRole follower,
-      BiConsumer<PartitionReplica, IsrProposal> proposalSender) {
+      IsrProposalSender proposalSender) {
     this.replica = replica;
     this.state = state;
     this.broker = broker;
@@ -202,7 +202,27 @@ public final class ReplicaLeadership implements LeaderEffects {
   @Override
   public void sendProposal(@Nullable IsrProposal proposal) {
     if (proposal != null) {
-      proposalSender.accept(replica, proposal);
+      proposalSender.submit(replica, proposal);
+    }
+  }
+
+  @Override
+  public boolean hasRejoinCapacity() {
+    return proposalSender.hasRejoinCapacity();
+  }
+
+  @Override
+  public void queueRejoin(int refusalCount) {
+    proposalSender.queueRejoin(replica, refusalCount);
+  }
+
+  /** Proposes the followers that have waited for {@link IsrProposalSender#queueRejoin}. */
+  public void proposeQueuedRejoins() {
+    synchronized (replica) {
+      LeaderRole leader = replica.getLeaderRole();
+      if (leader != null) {
+        leader.proposeQueuedRejoins();
+      }
     }
   }
 

@@ -53,6 +53,7 @@ public final class AlterPartitionSender {
   private final Scheduler scheduler;
   private final ControllerChannel controller;
   private final LinkedHashMap<PartitionId, Pending> queue = new LinkedHashMap<>();
+  private Runnable progressListener = () -> {};
   private boolean isSending;
   private int sentCount;
 
@@ -67,6 +68,11 @@ public final class AlterPartitionSender {
     this.brokerEpoch = brokerEpoch;
     this.scheduler = scheduler;
     this.controller = controller;
+  }
+
+  /** Sets what runs on the scheduler after {@link #getBacklogCount} may have fallen. */
+  void setProgressListener(Runnable listener) {
+    progressListener = listener;
   }
 
   /** Queues a proposal. It may be called from any thread, and under the replica's lock. */
@@ -125,6 +131,7 @@ public final class AlterPartitionSender {
     sentCount = sent.size();
     acceptedCount = queue.size() + sentCount;
     isSending = !sent.isEmpty();
+    progressListener.run();
     if (isSending) {
       var request =
           new AlterPartitionRequest(

@@ -1,5 +1,6 @@
 package io.towline.broker.replication;
 
+import io.towline.broker.partition.IsrProposalSender;
 import io.towline.broker.partition.LocalBroker;
 import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.PartitionReplica;
@@ -13,13 +14,15 @@ import java.util.function.Consumer;
  * Connects the local leaders to one {@link AlterPartitionSender} for each of the broker's {@link
  * ProposalChannels}. A partition has one proposal at a time, so the two reorder none of an epoch.
  */
-public final class IsrProposals {
+public final class IsrProposals implements IsrProposalSender {
   /**
    * The controller paces expansions, and a waiting one keeps its leader from removing a stalled
    * follower. So the leaders together propose only what the brokers apply in about a second.
    */
   private static final int MAX_CLUSTER_BACKLOG_COUNT = 20_000;
 
+  private final LocalBroker broker;
+  private final RejoinQueue rejoins = new RejoinQueue();
   private final AlterPartitionSender urgentSender;
   private final AlterPartitionSender expansionSender;
   private final Consumer<PartitionId> epochRaiser;
@@ -30,14 +33,11 @@ public final class IsrProposals {
    */
   public IsrProposals(
       LocalBroker broker, ProposalChannels channels, Consumer<PartitionId> epochRaiser) {
+    this.broker = broker;
     this.epochRaiser = epochRaiser;
     urgentSender = createSender(broker, channels.urgent());
     expansionSender = createSender(broker, channels.expansions());
-    broker
-        .getLatencies()
-        .setRejoinCapacityCheck(() ->
-            hasRejoinCapacity(
-                expansionSender.getBacklogCount(), broker.getImage().cluster().brokers().size()));
+    expansionSender.setProgressListener(this::proposeQueuedRejoins);
   }
 
   /** Returns whether a leader with {@code backlogCount} pending expansions may propose a rejoin. */
@@ -45,10 +45,39 @@ public final class IsrProposals {
     return (long) backlogCount * brokerCount < MAX_CLUSTER_BACKLOG_COUNT;
   }
 
-  /** Queues a proposal. It may be called from any thread, and under the replica's lock. */
+  @Override
+  public boolean hasRejoinCapacity() {
+    return rejoins.isEmpty() && isBacklogShort();
+  }
+
+  @Override
+  public void queueRejoin(PartitionReplica replica, int refusalCount) {
+    rejoins.addReplica(replica, refusalCount);
+    if (isBacklogShort()) {
+      // The last response may just have arrived.
+      broker.getScheduler().execute(this::proposeQueuedRejoins);
+    }
+  }
+
+  @Override
   public void submit(PartitionReplica replica, IsrProposal proposal) {
     (proposal.isUrgent() ? urgentSender : expansionSender)
         .submit(new ReplicaProposal(replica, proposal, epochRaiser));
+  }
+
+  private boolean isBacklogShort() {
+    return hasRejoinCapacity(
+        expansionSender.getBacklogCount(), broker.getImage().cluster().brokers().size());
+  }
+
+  private void proposeQueuedRejoins() {
+    while (isBacklogShort()) {
+      PartitionReplica replica = rejoins.pollReplica();
+      if (replica == null) {
+        return;
+      }
+      replica.getLeadership().proposeQueuedRejoins();
+    }
   }
 
   private static AlterPartitionSender createSender(LocalBroker broker, ControllerChannel channel) {

@@ -31,6 +31,12 @@ final class FollowerProgress {
   /** The lowest offset at which this process of a stock follower was sent records. */
   long firstSentOffset = Long.MAX_VALUE;
 
+  /**
+   * Whether only the limit on pending rejoins has kept the follower out of the ISR in this partition
+   * epoch. Its session then need not repeat its position.
+   */
+  boolean isRejoinQueued;
+
   final LogCopy copy = new LogCopy();
 
   /** The leader's count of imported compactions when {@code copy} started. */

@@ -46,6 +46,7 @@ final class IsrState {
   private int[] refusedIds = BrokerIds.NONE;
 
   private long nextRefusedAdditionMs = Long.MIN_VALUE;
+  private int refusalCount;
 
   IsrState(int leaderEpoch, IntToLongFunction brokerEpochFinder) {
     this.leaderEpoch = leaderEpoch;
@@ -95,6 +96,11 @@ final class IsrState {
         || (nowMs < nextRefusedAdditionMs && BrokerIds.contains(refusedIds, followerId));
   }
 
+  /** Returns how many expansions the controller has refused in this partition epoch. */
+  int getRefusalCount() {
+    return refusalCount;
+  }
+
   boolean canPropose(long nowMs) {
     return proposal == null && nowMs >= nextProposalMs;
   }
@@ -109,6 +115,7 @@ final class IsrState {
     proposalBackoff.reset();
     nextProposalMs = Long.MIN_VALUE;
     refusedIds = BrokerIds.NONE;
+    refusalCount = 0;
     // A proposal is valid for one partition epoch: it is part of this state, or it can never be.
     proposal = null;
     possibleMembers = BrokerIds.NONE;
@@ -158,6 +165,7 @@ final class IsrState {
     if (wasExpansion) {
       refusedIds = appendProposedAdditions(refusedIds);
       nextRefusedAdditionMs = nowMs + delayMs;
+      refusalCount++;
     } else {
       nextProposalMs = nowMs + delayMs;
     }

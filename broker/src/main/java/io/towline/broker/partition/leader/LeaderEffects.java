@@ -7,6 +7,12 @@ public interface LeaderEffects {
   /** Sends {@code proposal} to the controller, unless it is null. */
   void sendProposal(@Nullable IsrProposal proposal);
 
+  /** Whether this leader may now propose a follower that its ISR does not need. */
+  boolean hasRejoinCapacity();
+
+  /** Has {@link LeaderRole#proposeQueuedRejoins} called once there is such capacity. */
+  void queueRejoin(int refusalCount);
+
   /** Has {@link LeaderRole#checkFollowerLatency} called until the log is committed. */
   void scheduleLatencyCheck();
 

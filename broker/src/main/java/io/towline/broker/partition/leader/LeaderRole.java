@@ -178,7 +178,10 @@ public final class LeaderRole {
         : ReadBounds.ofError(ErrorCode.OFFSET_NOT_AVAILABLE);
   }
 
-  /** Records a fetch for which {@link #startRead} gives no refusal. */
+  /**
+   * Records a fetch for which {@link #startRead} gives no refusal, and returns whether later ones
+   * need not repeat its position.
+   */
   public boolean recordFollowerFetch(
       int followerId, long brokerEpoch, FetchRequest.Partition position, long knownHighWatermark) {
     FollowerProgress follower = requireNonNull(leadership.findFollower(followerId));
@@ -197,17 +200,41 @@ public final class LeaderRole {
     follower.recordFetch(position.fetchOffset(), getLog().getEndOffset(), nowMs);
     boolean isInIsr = leadership.isInIsr(followerId);
     if (!isInIsr) {
-      effects.sendProposal(
-          leadership.proposeExpansion(
-              follower,
-              getLog().getLogStartOffset(),
-              getLog().getHighWatermark(),
-              replica.getMinIsrSize(),
-              nowMs));
+      follower.probe.recordFetchOutsideIsr(nowMs);
+      effects.sendProposal(proposeExpansion(follower, effects.hasRejoinCapacity()));
+      if (follower.isRejoinQueued) {
+        effects.queueRejoin(leadership.getRefusalCount());
+      }
     }
     effects.sendProposal(leadership.proposeHandover());
     advanceHighWatermark();
-    return isInIsr;
+    return isInIsr || follower.isRejoinQueued;
+  }
+
+  /** Proposes the followers that have waited only for the capacity that this call has. */
+  public void proposeQueuedRejoins() {
+    for (FollowerProgress follower : leadership.listQueuedRejoins()) {
+      IsrProposal proposal = proposeExpansion(follower, /* hasRejoinCapacity= */ true);
+      effects.sendProposal(proposal);
+      if (proposal == null) {
+        requestFollowerPositions();
+      }
+    }
+  }
+
+  private @Nullable IsrProposal proposeExpansion(
+      FollowerProgress follower, boolean hasRejoinCapacity) {
+    return leadership.proposeExpansion(
+        follower,
+        getLog().getLogStartOffset(),
+        getLog().getHighWatermark(),
+        replica.getMinIsrSize(),
+        hasRejoinCapacity);
+  }
+
+  /** Makes the sessions of followers outside the ISR report their positions again. */
+  private void requestFollowerPositions() {
+    replica.notifyWatchers(ReplicaWatcher.Change.STATE);
   }
 
   public void checkIsrMembership() {
@@ -235,7 +262,11 @@ public final class LeaderRole {
   }
 
   public void completeProposal(AlterPartitionResponse.Partition result) {
+    int previousRefusalCount = leadership.getRefusalCount();
     effects.sendProposal(leadership.completeProposal(result));
+    if (leadership.getRefusalCount() > previousRefusalCount) {
+      requestFollowerPositions();
+    }
     advanceHighWatermark();
   }
 

@@ -1,5 +1,6 @@
 package io.towline.broker.partition.leader;
 
+import io.towline.broker.partition.leader.SlowFollowerPolicy.Admission;
 import io.towline.broker.partition.LocalBroker;
 import io.towline.metadata.Broker;
 import io.towline.metadata.BrokerIds;
@@ -262,23 +263,46 @@ public final class ReplicationTracker {
     return -1;
   }
 
-  /** Returns a proposal to add {@code follower}, or null if it may not join now. */
+  /**
+   * Returns a proposal to add {@code follower}, or null if it may not join now. It also updates
+   * {@link FollowerProgress#isRejoinQueued}.
+   */
   @Nullable IsrProposal proposeExpansion(
-      FollowerProgress follower, long startOffset, long highWatermark, int minIsrSize, long nowMs) {
-    follower.probe.recordFetchOutsideIsr(nowMs);
+      FollowerProgress follower,
+      long startOffset,
+      long highWatermark,
+      int minIsrSize,
+      boolean hasRejoinCapacity) {
+    long nowMs = broker.getScheduler().getNowMs();
+    follower.isRejoinQueued = false;
     // A new leader's high watermark may be behind its predecessor's, but not its epoch's start.
     if (!isr.canPropose(nowMs)
         || isr.isBackingOff(follower.brokerId, nowMs)
         || follower.endOffset < Math.max(highWatermark, epochStartOffset)
         || (follower.startOffset != FollowerProgress.UNKNOWN && follower.startOffset < startOffset)
         || (requiresAcknowledgedRecords(minIsrSize) && lacksAcknowledgedRecords(follower))
-        || !isEligible(follower)
-        || !slowFollowers.tryAdmit(follower, minIsrSize, nowMs)) {
+        || !isEligible(follower)) {
+      return null;
+    }
+    Admission admission =
+        slowFollowers.decideAdmission(follower, minIsrSize, hasRejoinCapacity, nowMs);
+    if (admission != Admission.GRANTED) {
+      // Without its epoch, nothing would show that the follower has since lost its disk.
+      follower.isRejoinQueued =
+          admission == Admission.AWAITS_CAPACITY && follower.brokerEpoch != FollowerProgress.UNKNOWN;
       return null;
     }
     int[] memberIds = Arrays.copyOf(isr.getMembers(), isr.size() + 1);
     memberIds[isr.size()] = follower.brokerId;
     return isr.propose(memberIds, /* isUrgent= */ isr.size() < minIsrSize);
+  }
+
+  List<FollowerProgress> listQueuedRejoins() {
+    return Arrays.stream(followers.getAll()).filter(follower -> follower.isRejoinQueued).toList();
+  }
+
+  int getRefusalCount() {
+    return isr.getRefusalCount();
   }
 
   /**
@@ -367,6 +391,8 @@ public final class ReplicationTracker {
   private void commitIsr(Partition state) {
     long nowMs = broker.getScheduler().getNowMs();
     for (FollowerProgress follower : followers.getAll()) {
+      // A reassignment may have deleted and added the replica since its last fetch.
+      follower.isRejoinQueued = false;
       boolean isMember = state.isInIsr(follower.brokerId);
       if (isMember && !isInIsr(follower.brokerId)) {
         follower.caughtUpMs = nowMs;

@@ -13,6 +13,13 @@ import io.towline.node.Responsiveness;
  * only a stall keeps out a follower for which a reassignment waits.
  */
 final class SlowFollowerPolicy {
+  /** Whether a follower that has caught up may join the ISR. */
+  enum Admission {
+    GRANTED,
+    AWAITS_CAPACITY,
+    REFUSED
+  }
+
   /**
    * How long a member may take to learn of a new leader epoch before its wait counts as a stall.
    */
@@ -63,17 +70,22 @@ final class SlowFollowerPolicy {
     return isExcludedAs(getResponsiveness(brokerId, nowMs), brokerId, minIsrSize, nowMs);
   }
 
-  /** Returns whether {@code follower} may join now, which counts toward the pace of rejoins. */
-  boolean tryAdmit(FollowerProgress follower, int minIsrSize, long nowMs) {
+  /** Decides whether {@code follower} may join now, which counts toward the pace of rejoins. */
+  Admission decideAdmission(
+      FollowerProgress follower, int minIsrSize, boolean hasRejoinCapacity, long nowMs) {
     if (isExcluded(follower.brokerId, minIsrSize, nowMs)) {
-      return false;
+      return Admission.REFUSED;
     }
-    boolean isNeeded =
-        followers.isAwaitedByReassignment(follower.brokerId)
-            || !isExcludedAs(Responsiveness.SLOW, follower.brokerId, minIsrSize, nowMs);
-    return isNeeded
-        || (broker.getLatencies().hasRejoinCapacity()
-            && (!follower.probe.isReturning() || follower.probe.tryAcquireRejoin(nowMs)));
+    if (followers.isAwaitedByReassignment(follower.brokerId)
+        || !isExcludedAs(Responsiveness.SLOW, follower.brokerId, minIsrSize, nowMs)) {
+      return Admission.GRANTED;
+    }
+    if (follower.probe.isReturning()) {
+      return hasRejoinCapacity && follower.probe.tryAcquireRejoin(nowMs)
+          ? Admission.GRANTED
+          : Admission.REFUSED;
+    }
+    return hasRejoinCapacity ? Admission.GRANTED : Admission.AWAITS_CAPACITY;
   }
 
   /** Whether the high watermark may wait for {@code follower}, which is outside the ISR. */
