@@ -1,17 +1,17 @@
 package io.towline.controller;
 
-import io.towline.protocol.message.cluster.AlterPartitionRequest;
-import io.towline.protocol.record.RecordBatch;
-import io.towline.metadata.log.BatchReplay;
-import io.towline.metadata.MetadataImageBuilder;
-import io.towline.metadata.MetadataImage;
-import io.towline.metadata.ForeignChanges;
-import java.util.Collections;
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 
+import io.towline.metadata.ForeignChanges;
+import io.towline.metadata.MetadataImage;
+import io.towline.metadata.MetadataImageBuilder;
 import io.towline.metadata.PartitionCondition;
+import io.towline.metadata.log.BatchReplay;
+import io.towline.protocol.message.cluster.AlterPartitionRequest;
+import io.towline.protocol.record.RecordBatch;
 import java.lang.management.ManagementFactory;
+import java.util.Collections;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 

@@ -1,6 +1,5 @@
 package io.towline.controller;
 
-import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.config.Config;
@@ -56,6 +55,7 @@ import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;

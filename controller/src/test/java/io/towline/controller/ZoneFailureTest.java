@@ -3,12 +3,14 @@ package io.towline.controller;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.towline.controller.suspicion.FailureDetector;
 import io.towline.metadata.Broker;
 import io.towline.metadata.PartitionCondition;
 import io.towline.metadata.PartitionEntry;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -97,6 +99,54 @@ class ZoneFailureTest {
 
     assertThat(countIsrsWithRack()).isGreaterThan(PARTITION_COUNT / 4);
     waitUntil(() -> cluster.countFencedBrokers() == BROKER_COUNT / 3);
+  }
+
+  @Test
+  void limitsTheRemovalsByTheBacklogAndNotByAConstantDelay() {
+    var large = new ZoneCluster(BROKER_COUNT, 5 * TOPIC_COUNT);
+    large.applyDelayMs = 200;
+    large.isUnresponsive = ZoneFailureTest::isInRack;
+    long endOffset = large.image.endOffset() + 5 * PARTITION_COUNT;
+    large.runUntil(() -> large.isMassFailoverAnnounced, TIMEOUT_MS);
+
+    long elapsedMs = large.runUntil(() -> large.image.endOffset() >= endOffset, TIMEOUT_MS);
+
+    assertThat(elapsedMs / large.applyDelayMs).as("round trips to the brokers").isLessThan(8);
+  }
+
+  @Test
+  void suspectsASilentRackWhileManyOtherBrokersAreLate() {
+    IntPredicate isStarved = brokerId -> !isInRack(brokerId) && brokerId < 12;
+    for (int stallMs : new int[] {400, 1_000}) {
+      cluster.isUnresponsive = isStarved;
+      cluster.runFor(stallMs);
+      cluster.isUnresponsive = _ -> false;
+      cluster.runFor(150);
+    }
+
+    cluster.isUnresponsive = isStarved.or(ZoneFailureTest::isInRack);
+    cluster.runFor(1_100);
+
+    assertThat(cluster.core.getFailureDetector().getSuspicions().keySet())
+        .hasSize(BROKER_COUNT / 3)
+        .allMatch(ZoneFailureTest::isInRack);
+  }
+
+  @Test
+  void readmitsAPausedRackWhoseLeadersRepeatTheirProposalsRarely() {
+    cluster.isUnresponsive = ZoneFailureTest::isInRack;
+    cluster.runFor(2_000);
+    cluster.isUnresponsive = _ -> false;
+    FailureDetector detector = cluster.core.getFailureDetector();
+
+    for (int turn = 0; turn < 4; turn++) {
+      for (int leaderId = turn; leaderId < BROKER_COUNT; leaderId += 4) {
+        cluster.proposeFullIsrs(leaderId);
+      }
+      cluster.runFor(3_500);
+    }
+
+    assertThat(detector.getSuspicions()).isEmpty();
   }
 
   @Test

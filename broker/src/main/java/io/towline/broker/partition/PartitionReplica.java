@@ -3,7 +3,6 @@ package io.towline.broker.partition;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.broker.partition.follower.FollowerRole;
-import io.towline.broker.partition.leader.IsrProposal;
 import io.towline.broker.partition.leader.LeaderRole;
 import io.towline.broker.partition.leader.LeaderView;
 import io.towline.broker.partition.leader.VerificationGuard;
@@ -21,7 +20,6 @@ import io.towline.storage.log.PartitionLog;
 import io.towline.storage.store.LogStore;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLongArray;
-import java.util.function.BiConsumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -57,10 +55,7 @@ public final class PartitionReplica {
   private volatile ErrorCode closeError = ErrorCode.NONE;
 
   public PartitionReplica(
-      LocalBroker broker,
-      ReplicaLog log,
-      TopicPolicy policy,
-      IsrProposalSender proposalSender) {
+      LocalBroker broker, ReplicaLog log, TopicPolicy policy, IsrProposalSender proposalSender) {
     this.broker = broker;
     state = new ReplicaState(broker, log, policy);
     waiters = new ReplicaWaiters(this, broker);

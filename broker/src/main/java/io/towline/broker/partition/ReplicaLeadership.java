@@ -11,7 +11,6 @@ import io.towline.broker.partition.leader.LeadershipConfirmer;
 import io.towline.protocol.message.cluster.AlterPartitionResponse;
 import java.util.List;
 import java.util.Set;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -91,6 +91,10 @@ final class FailoverRequests {
   @GuardedBy("this")
   private long nextRoundMs = NEVER_MS;
 
+  /** A leader that has responded since the first round of this failure has not failed in it. */
+  @GuardedBy("this")
+  private long firstRoundMs;
+
   FailoverRequests(LocalBroker broker, ControllerChannel controller) {
     this.broker = broker;
     sender =
@@ -111,6 +115,11 @@ final class FailoverRequests {
     if (nowMs < nextRoundMs) {
       return;
     }
+    if (nowMs - nextRoundMs > REPEAT_INTERVAL_MS) {
+      firstRoundMs = nowMs;
+    }
+    // A live leader also omits responses while it has no records.
+    long maxResponseMs = Math.min(firstRoundMs, nowMs - MIN_SILENCE_MS);
     nextRoundMs = nowMs + ROUND_INTERVAL_MS;
     partitions
         .getValues()
@@ -119,7 +128,7 @@ final class FailoverRequests {
     List<ActivePartition> requested =
         partitions.getValues().reversed().stream()
             .filter(active ->
-                nowMs - active.lastResponseMs.getAsLong() >= MIN_SILENCE_MS
+                active.lastResponseMs.getAsLong() <= maxResponseMs
                     && nowMs - active.requestMs >= REPEAT_INTERVAL_MS)
             .limit(Math.ceilDiv(MAX_CLUSTER_REQUEST_COUNT, brokerCount))
             .toList();

@@ -62,11 +62,17 @@ final class AdmissionControl {
   /** Below the 500 ms for which a fetch waits, so that no reply is sent without its records. */
   private static final int MAX_ROUND_MS = 300;
 
-  /** The records that the median broker may lack, which a later failover must wait for. */
-  private static final int MAX_MASS_FAILOVER_BACKLOG = 20_000;
+  /**
+   * How far a zone's records may put the brokers behind, which a later failover must wait for. See
+   * journal/decisions/controller/zone-return.md.
+   */
+  private static final int MASS_BACKLOG_MS = 500;
 
-  /** The records that the slow Towline brokers may lack. It admits a second step. */
-  private static final int MAX_MASS_SHRINK_BACKLOG = 5_000;
+  /** The records that the median broker may lack whatever its delay is. */
+  private static final int MASS_FAILOVER_BACKLOG = 20_000;
+
+  /** The same for the slow Towline brokers. It admits a second step. */
+  private static final int MASS_SHRINK_BACKLOG = 5_000;
 
   private final ReplicatedLog log;
   private final WritePipeline pipeline;
@@ -223,16 +229,27 @@ final class AdmissionControl {
 
   /** The median is a live broker even if a zone has just stopped fetching. */
   boolean canAdmitMassFailover(long nowMs) {
-    long appliedOffset = estimateAppliedOffset(towlineDelays, MEDIAN_PERCENT, nowMs);
-    return pipeline.getPendingEndOffset() - Math.min(appliedOffset, getFetchOffset(MEDIAN_PERCENT))
-        < MAX_MASS_FAILOVER_BACKLOG;
+    return pipeline.getPendingEndOffset() - getFetchOffset(MEDIAN_PERCENT) < MASS_FAILOVER_BACKLOG
+        && isMassBacklogShort(MEDIAN_PERCENT, MASS_FAILOVER_BACKLOG, nowMs);
   }
 
   /** A Towline leader removes a stalled follower itself, so no producer waits for these records. */
   boolean canAdmitMassShrink(long nowMs) {
-    long appliedOffset = estimateAppliedOffset(towlineDelays, IGNORED_PERCENT, nowMs);
-    return pipeline.getPendingEndOffset() - appliedOffset < MAX_MASS_SHRINK_BACKLOG
+    return isMassBacklogShort(IGNORED_PERCENT, MASS_SHRINK_BACKLOG, nowMs)
         && canAdmitMassFailover(nowMs);
+  }
+
+  /**
+   * Returns whether the Towline brokers, without the slowest {@code ignoredPercent}, lack fewer
+   * records than {@code minRecordCount}, or than they have applied in {@link #MASS_BACKLOG_MS}. A
+   * fixed count would limit the rate by their delay, even if that is no backlog.
+   */
+  private boolean isMassBacklogShort(int ignoredPercent, long minRecordCount, long nowMs) {
+    long appliedMs = nowMs - towlineDelays.getDelayMs(nowMs, ignoredPercent);
+    long appliedOffset = commits.findOffset(appliedMs);
+    long recentRecordCount = appliedOffset - commits.findOffset(appliedMs - MASS_BACKLOG_MS);
+    return pipeline.getPendingEndOffset() - appliedOffset
+        < Math.max(minRecordCount, recentRecordCount);
   }
 
   boolean hasUnfetchedBulkBatch() {

@@ -143,7 +143,8 @@ final class BrokerHealth {
   void expireReports(int suspectCount, long nowMs) {
     removeEntriesBefore(removalTimesMs, nowMs - MAX_REMOVAL_AGE_MS);
     long maxProposalAgeMs =
-        Math.clamp(MAX_PROPOSAL_AGE_MS * suspectCount, MAX_PROPOSAL_AGE_MS, MAX_READMISSION_DELAY_MS);
+        Math.clamp(
+            MAX_PROPOSAL_AGE_MS * suspectCount, MAX_PROPOSAL_AGE_MS, MAX_READMISSION_DELAY_MS);
     removeEntriesBefore(proposalTimesMs, nowMs - maxProposalAgeMs);
   }
 

@@ -51,7 +51,8 @@ final class LateHeartbeats {
       }
       if (gapMs > 0) {
         gapsByRack
-            .computeIfAbsent(health.rack == null ? health.brokerId : health.rack, _ -> new ArrayList<>())
+            .computeIfAbsent(
+                health.rack == null ? health.brokerId : health.rack, _ -> new ArrayList<>())
             .add(gapMs);
       }
     }

@@ -57,7 +57,8 @@ final class MonitoredBrokers {
       int rackSize = countBrokers(health.rack);
       if (rackSize >= MIN_FAILED_RACK_SIZE
           && 2 * rackSize < brokers.size()
-          && 100 * (silentCountsByRack.addTo(health.rack, 1) + 1) >= MIN_SILENT_PERCENT * rackSize) {
+          && 100 * (silentCountsByRack.addTo(health.rack, 1) + 1)
+              >= MIN_SILENT_PERCENT * rackSize) {
         return health.rack;
       }
     }

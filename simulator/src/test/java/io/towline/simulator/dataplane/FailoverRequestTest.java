@@ -51,6 +51,18 @@ class FailoverRequestTest {
     assertThat(requestedIndexes).isEmpty();
   }
 
+  @Test
+  void namesNoPartitionOfAnIdleLeaderThatHasRespondedSinceTheFailure() {
+    receiveHeartbeatResponse(/* isMassFailover= */ true);
+    cluster.writeAndCommit("b");
+
+    for (int count = 0; count < 5; count++) {
+      receiveHeartbeatResponse(/* isMassFailover= */ true);
+    }
+
+    assertThat(requestedIndexes).isEmpty();
+  }
+
   private void receiveHeartbeatResponse(boolean isMassFailover) {
     ScriptedBroker follower = cluster.getBroker(2);
     var grant =

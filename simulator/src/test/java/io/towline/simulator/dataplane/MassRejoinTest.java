@@ -28,6 +28,7 @@ class MassRejoinTest {
     cluster.alterPartitionListener =
         request ->
             request.topics().getFirst().partitions().stream()
+                .filter(proposal -> proposal.newIsr().length == 3)
                 .map(AlterPartitionRequest.Partition::partitionIndex)
                 .forEach(proposedIndexes::add);
     cluster.controller.isUnreachable = true;
@@ -67,6 +68,7 @@ class MassRejoinTest {
 
   @Test
   void proposesNoWaitingRejoinOfAReplacedProcess() {
+    cluster.getBroker(2).isMetadataDelayed = true;
     cluster.applyRecord(
         new RegisterBrokerRecordBuilder()
             .setBrokerId(2)

@@ -32,8 +32,8 @@ final class FollowerProgress {
   long firstSentOffset = Long.MAX_VALUE;
 
   /**
-   * Whether only the limit on pending rejoins has kept the follower out of the ISR in this partition
-   * epoch. Its session then need not repeat its position.
+   * Whether only the limit on pending rejoins has kept the follower out of the ISR in this
+   * partition epoch. Its session then need not repeat its position.
    */
   boolean isRejoinQueued;
 

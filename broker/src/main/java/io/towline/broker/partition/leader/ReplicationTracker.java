@@ -1,7 +1,7 @@
 package io.towline.broker.partition.leader;
 
-import io.towline.broker.partition.leader.SlowFollowerPolicy.Admission;
 import io.towline.broker.partition.LocalBroker;
+import io.towline.broker.partition.leader.SlowFollowerPolicy.Admission;
 import io.towline.metadata.Broker;
 import io.towline.metadata.BrokerIds;
 import io.towline.metadata.Partition;
@@ -289,7 +289,8 @@ public final class ReplicationTracker {
     if (admission != Admission.GRANTED) {
       // Without its epoch, nothing would show that the follower has since lost its disk.
       follower.isRejoinQueued =
-          admission == Admission.AWAITS_CAPACITY && follower.brokerEpoch != FollowerProgress.UNKNOWN;
+          admission == Admission.AWAITS_CAPACITY
+              && follower.brokerEpoch != FollowerProgress.UNKNOWN;
       return null;
     }
     int[] memberIds = Arrays.copyOf(isr.getMembers(), isr.size() + 1);
