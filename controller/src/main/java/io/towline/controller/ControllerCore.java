@@ -10,6 +10,7 @@ import io.towline.controller.cluster.BrokerHeartbeatHandler;
 import io.towline.controller.cluster.BrokerRegistrationHandler;
 import io.towline.controller.cluster.BrokerSessions;
 import io.towline.controller.cluster.ClusterSettings;
+import io.towline.controller.cluster.ControlledShutdowns;
 import io.towline.controller.cluster.ControllerRegistrationHandler;
 import io.towline.controller.cluster.UnregisterBrokerHandler;
 import io.towline.controller.comparison.BrokerChannel;
@@ -64,6 +65,7 @@ public final class ControllerCore {
   private final ElectionRules electionRules;
   private final MinIsrChanges minIsrChanges;
   private final BrokerFencing fencing;
+  private final ControlledShutdowns shutdowns;
   private final FailureDetector failureDetector;
   private final LeaderElections elections;
   private final LogComparisons comparisons;
@@ -104,6 +106,7 @@ public final class ControllerCore {
             engine,
             electionRules);
     electionRules.setResponsiveness(failureDetector::getResponsiveness);
+    shutdowns = new ControlledShutdowns(sessions, fencing, elections, engine, failureDetector);
     var reassignments = new Reassignments(electionRules, automaticMinIsr);
     balancer =
         new Balancer(
@@ -117,7 +120,8 @@ public final class ControllerCore {
     handlers =
         List.of(
             new BrokerRegistrationHandler(clusterId, quorum.kraftVersion(), sessions, elections),
-            new BrokerHeartbeatHandler(sessions, fencing, elections, engine, failureDetector),
+            new BrokerHeartbeatHandler(
+                sessions, fencing, shutdowns, elections, engine, failureDetector),
             new UnregisterBrokerHandler(sessions, elections),
             new AllocateProducerIdsHandler(),
             new ControllerRegistrationHandler(elections::requestMissingLeaders),
@@ -240,6 +244,7 @@ public final class ControllerCore {
             Activation.appendRecords(changes, quorum.bootstrapBatches(), config);
             sessions.activate(changes.getImage(), time.monotonicMs());
             fencing.activate(time.monotonicMs());
+            shutdowns.activate();
             nameReuseBarrier.activate();
             elections.activate(changes.getImage());
             minIsrChanges.activate(changes.getImage());

@@ -79,7 +79,7 @@ final class ZoneCluster {
   final ControllerCore core;
   final ManualLog log = new ManualLog();
   IntPredicate isUnresponsive = _ -> false;
-  int shuttingDownId = -1;
+  IntPredicate isShuttingDown = _ -> false;
 
   /** How long after its commit the heartbeats report a record as applied. */
   long applyDelayMs;
@@ -308,7 +308,7 @@ final class ZoneCluster {
             new BrokerHeartbeatRequestBuilder()
                 .setBrokerId(brokerId)
                 .setBrokerEpoch(broker.epoch())
-                .setWantShutDown(brokerId == shuttingDownId)
+                .setWantShutDown(isShuttingDown.test(brokerId))
                 .setCurrentMetadataOffset(
                     committedOffsetsByTimeMs.floorEntry(getNowMs() - applyDelayMs).getValue() - 1)
                 .setOfflineLogDirs(

@@ -286,7 +286,7 @@ class ZoneFailureTest {
   void completesAControlledShutdownWhileARackIsSilent() {
     cluster.isUnresponsive = ZoneFailureTest::isInRack;
     cluster.runFor(2_000);
-    cluster.shuttingDownId = 1;
+    cluster.isShuttingDown = brokerId -> brokerId == 1;
     waitUntil(() -> cluster.countFencedBrokers() > 0);
 
     assertThat(cluster.image.getBrokers())

@@ -285,7 +285,8 @@ public final class BrokerLifecycle {
     var _ = member.beginShutdown();
     checkBacklog(drain, link.getNowMs() + Math.min(timeoutMs, BACKLOG_TIMEOUT_MS));
     return drain
-        .thenCompose(_ -> started.requestRelease(member.beginShutdown(), timeoutMs))
+        .thenCompose(
+            _ -> started.requestRelease(member.beginShutdown(), timeoutMs, this::countIsrs))
         .thenCompose(isReleased -> {
           if (!isReleased) {
             LOG.warn(
@@ -311,6 +312,13 @@ public final class BrokerLifecycle {
     } else {
       drain.complete(null);
     }
+  }
+
+  private int countIsrs() {
+    return (int)
+        applier.getAppliedImage().getImage().getPartitionsOfBroker(brokerId).stream()
+            .filter(entry -> entry.partition().isInIsr(brokerId))
+            .count();
   }
 
   private CompletableFuture<Void> waitUntilCaughtUp() {

@@ -16,6 +16,7 @@ import io.towline.protocol.message.cluster.BrokerHeartbeatRequest;
 import io.towline.protocol.message.cluster.BrokerHeartbeatResponse;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,6 +37,9 @@ public final class Heartbeats implements AutoCloseable {
 
   /** After this many intervals without an answer, a shutdown stops waiting for the controller. */
   private static final int MAX_UNANSWERED_INTERVALS = 3;
+
+  /** The period at which a stopping broker counts its ISRs, which scans its partitions. */
+  private static final int PROGRESS_INTERVAL_MS = 1_000;
 
   /** What the broker asks the controller for. */
   public enum Goal {
@@ -118,16 +122,21 @@ public final class Heartbeats implements AutoCloseable {
 
   /**
    * Asks for a controlled shutdown. The result is whether the controller released the broker before
-   * it stopped responding or {@code timeoutMs} elapsed.
+   * it stopped responding, or {@code timeoutMs} elapsed without progress.
    *
    * @param topicIds the topics with an {@code acks=1} backlog. They follow the {@code
    *     offlineLogDirs}, where a controller ignores ids that the broker has not registered
+   * @param isrCount counts the ISRs that contain this broker. Each new minimum is progress
    */
-  public CompletableFuture<Boolean> requestRelease(List<Uuid> topicIds, int timeoutMs) {
+  public CompletableFuture<Boolean> requestRelease(
+      List<Uuid> topicIds, int timeoutMs, IntSupplier isrCount) {
     backlogTopicIds = topicIds;
     setGoal(Goal.SHUT_DOWN);
     long startMs = link.getNowMs();
-    link.tryExecute(() -> checkReleaseTimeout(startMs, timeoutMs));
+    link.tryExecute(() -> {
+      checkControllerSilence(startMs);
+      checkProgress(isrCount, Integer.MAX_VALUE, startMs, timeoutMs);
+    });
     return release;
   }
 
@@ -136,13 +145,26 @@ public final class Heartbeats implements AutoCloseable {
     isStopped = true;
   }
 
-  private void checkReleaseTimeout(long startMs, int timeoutMs) {
-    long nowMs = link.getNowMs();
-    if (nowMs - startMs > timeoutMs
-        || nowMs - Math.max(startMs, lastAnswerMs) > (long) MAX_UNANSWERED_INTERVALS * intervalMs) {
+  private void checkControllerSilence(long startMs) {
+    long silenceMs = link.getNowMs() - Math.max(startMs, lastAnswerMs);
+    if (silenceMs > (long) MAX_UNANSWERED_INTERVALS * intervalMs) {
       release.complete(false);
     } else if (!release.isDone()) {
-      link.schedule(() -> checkReleaseTimeout(startMs, timeoutMs), TRANSITION_INTERVAL_MS);
+      link.schedule(() -> checkControllerSilence(startMs), TRANSITION_INTERVAL_MS);
+    }
+  }
+
+  private void checkProgress(
+      IntSupplier isrCount, int minCount, long lastProgressMs, int timeoutMs) {
+    int count = Math.min(minCount, isrCount.getAsInt());
+    long progressMs = count < minCount ? link.getNowMs() : lastProgressMs;
+    long remainingMs = progressMs + timeoutMs - link.getNowMs();
+    if (remainingMs < 0) {
+      release.complete(false);
+    } else if (!release.isDone()) {
+      link.schedule(
+          () -> checkProgress(isrCount, count, progressMs, timeoutMs),
+          Math.clamp(remainingMs + 1, TRANSITION_INTERVAL_MS, PROGRESS_INTERVAL_MS));
     }
   }
 

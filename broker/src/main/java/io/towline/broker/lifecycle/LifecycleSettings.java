@@ -26,7 +26,7 @@ public final class LifecycleSettings {
           "towline.controlled.shutdown.timeout.ms",
           30_000,
           0,
-          "How long a stopping broker waits for its leaderships to move.");
+          "How long a stopping broker waits for its release after it has last left an ISR.");
   public static final Setting<List<String>> CORDONED_LOG_DIRS =
       Setting.defineList(
           "cordoned.log.dirs", "", "The log directories that get no new replicas, or * for all.");

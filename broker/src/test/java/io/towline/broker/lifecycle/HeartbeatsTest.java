@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 final class HeartbeatsTest {
@@ -40,7 +41,7 @@ final class HeartbeatsTest {
     heartbeats.setGoal(Heartbeats.Goal.UNFENCED);
     assertThat(answerHeartbeat(FENCED).wantFence()).isFalse();
     answerHeartbeat(UNFENCED);
-    CompletableFuture<Boolean> release = heartbeats.requestRelease(List.of(), ONE_HOUR_MS);
+    CompletableFuture<Boolean> release = heartbeats.requestRelease(List.of(), ONE_HOUR_MS, () -> 0);
     assertThat(answerHeartbeat(UNFENCED).wantShutDown()).isTrue();
     answerHeartbeat(RELEASED);
     assertThat(release).isCompletedWithValue(true);
@@ -59,8 +60,25 @@ final class HeartbeatsTest {
 
   @Test
   void stopsWaitingForAControllerThatIsSilent() {
-    CompletableFuture<Boolean> release = startHeartbeats(10).requestRelease(List.of(), ONE_HOUR_MS);
+    CompletableFuture<Boolean> release =
+        startHeartbeats(10).requestRelease(List.of(), ONE_HOUR_MS, () -> 0);
     link.advanceTime(100);
+    assertThat(release).isCompletedWithValue(false);
+  }
+
+  @Test
+  void waitsForItsReleaseWhileItLeavesIsrs() {
+    var isrCount = new AtomicInteger(100);
+    CompletableFuture<Boolean> release =
+        startHeartbeats(ONE_HOUR_MS).requestRelease(List.of(), 30_000, isrCount::get);
+    for (int round = 0; round < 5; round++) {
+      link.advanceTime(20_000);
+      isrCount.decrementAndGet();
+    }
+    link.advanceTime(29_000);
+    assertThat(release).isNotDone();
+
+    link.advanceTime(3_000);
     assertThat(release).isCompletedWithValue(false);
   }
 

@@ -104,7 +104,10 @@ public final class BrokerFencing {
     appendFence(changes, broker, previousCount, reason);
   }
 
-  private void appendFence(ChangeSet changes, Broker broker, int previousCount, String reason) {
+  /**
+   * Fences {@code broker}, whose partition changes follow the first {@code previousCount} records.
+   */
+  void appendFence(ChangeSet changes, Broker broker, int previousCount, String reason) {
     LOG.info(
         "Fencing broker {} (epoch {}) and changing {} partitions: {}",
         broker.id(),

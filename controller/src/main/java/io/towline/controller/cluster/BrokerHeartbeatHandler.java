@@ -13,7 +13,6 @@ import io.towline.controller.suspicion.FailureDetector;
 import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataView;
 import io.towline.node.PeerCapabilities;
-import io.towline.node.Responsiveness;
 import io.towline.node.upstream.HeartbeatStates;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
@@ -39,6 +38,7 @@ public final class BrokerHeartbeatHandler
 
   private final BrokerSessions sessions;
   private final BrokerFencing fencing;
+  private final ControlledShutdowns shutdowns;
   private final LeaderElections elections;
   private final ControllerEngine engine;
   private final FailureDetector failureDetector;
@@ -46,6 +46,7 @@ public final class BrokerHeartbeatHandler
   public BrokerHeartbeatHandler(
       BrokerSessions sessions,
       BrokerFencing fencing,
+      ControlledShutdowns shutdowns,
       LeaderElections elections,
       ControllerEngine engine,
       FailureDetector failureDetector) {
@@ -53,6 +54,7 @@ public final class BrokerHeartbeatHandler
     this.engine = engine;
     this.sessions = sessions;
     this.fencing = fencing;
+    this.shutdowns = shutdowns;
     this.elections = elections;
   }
 
@@ -172,52 +174,12 @@ public final class BrokerHeartbeatHandler
       return request.wantShutDown();
     }
     if (broker.isInControlledShutdown() || (request.wantShutDown() && !request.wantFence())) {
-      return advanceShutdown(request, changes, broker);
+      return shutdowns.advanceShutdown(changes, broker);
     }
     if (request.wantFence()) {
       fencing.fenceBroker(changes, broker, "it asked to be fenced");
     }
     return request.wantShutDown();
-  }
-
-  private boolean advanceShutdown(
-      BrokerHeartbeatRequest request, ChangeSet changes, Broker broker) {
-    MetadataView image = changes.getImage();
-    BrokerSession session = sessions.getSession(broker);
-    if (LeaderElections.leadsAnyPartition(image, broker.id())) {
-      if (!broker.isInControlledShutdown()) {
-        LOG.info("Broker {} (epoch {}) begins a controlled shutdown", broker.id(), broker.epoch());
-        changes.append(
-            BrokerFencing.beginChange(broker)
-                .setInControlledShutdown(BrokerRegistrationChangeRecord.ENTER_CONTROLLED_SHUTDOWN)
-                .build());
-      }
-      // A Towline broker adds the ids of its topics with an acks=1 backlog to offlineLogDirs.
-      elections.removeFromIsrs(changes, broker.id(), Set.copyOf(request.offlineLogDirs()));
-      session.shutdownOffset = image.endOffset() - 1;
-      return false;
-    }
-    if (broker.isInControlledShutdown()) {
-      if (session.appliedOffset < session.shutdownOffset
-          || !isAppliedByActiveBrokers(image, session.shutdownOffset)) {
-        return false;
-      }
-      // Any other release proves nothing: the broker may still act on outdated leaderships.
-      session.hasStopped = true;
-    }
-    fencing.fenceBroker(changes, broker, "its controlled shutdown is complete");
-    return true;
-  }
-
-  private boolean isAppliedByActiveBrokers(MetadataView image, long offset) {
-    return image
-        .cluster()
-        .brokers()
-        .streamValues()
-        .filter(Broker::isActive)
-        .filter(
-            broker -> failureDetector.getResponsiveness(broker.id()) != Responsiveness.UNRESPONSIVE)
-        .allMatch(broker -> sessions.getSession(broker).appliedOffset >= offset);
   }
 
   private void updateDirectories(BrokerHeartbeatRequest request, ChangeSet changes, Broker broker) {

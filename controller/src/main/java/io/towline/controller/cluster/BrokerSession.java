@@ -22,6 +22,8 @@ final class BrokerSession {
   /** The offset that the other brokers must have applied before this one may shut down. */
   long shutdownOffset = -1;
 
+  ControlledShutdowns.Phase shutdownPhase = ControlledShutdowns.Phase.NONE;
+
   /** The latest heartbeat that came without a relay. */
   @Nullable BrokerHeartbeatRequest directHeartbeat;
 

@@ -26,7 +26,6 @@ import it.unimi.dsi.fastutil.longs.LongIterator;
 import it.unimi.dsi.fastutil.longs.LongIterators;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -71,29 +70,32 @@ public final class LeaderElections {
 
   /** Takes {@code brokerId} out of every ISR and replaces it as leader. */
   public void removeFromIsrs(ChangeSet changes, int brokerId) {
-    removeFromIsrs(changes, brokerId, Set.of());
+    for (PartitionEntry entry : changes.getImage().getPartitionsOfBroker(brokerId)) {
+      removeFromIsr(changes, entry, brokerId, /* hasBacklog= */ false);
+    }
   }
 
   /**
-   * In each partition of {@code backlogTopicIds} whose ISR is below its minimum or has only {@code
-   * brokerId}, the replicas outside the ISR also wait for its last member. See {@link
-   * UnlistedReplicas#findBacklogBroker}.
+   * Takes {@code brokerId} out of the ISR of {@code entry}, and returns the next state.
+   *
+   * @param hasBacklog whether the broker has an {@code acks=1} backlog in the topic. If the ISR is
+   *     below its minimum or has only {@code brokerId}, the replicas outside it then wait for its
+   *     last member. See {@link UnlistedReplicas#findBacklogBroker}.
    */
-  public void removeFromIsrs(ChangeSet changes, int brokerId, Set<Uuid> backlogTopicIds) {
-    for (PartitionEntry entry : changes.getImage().getPartitionsOfBroker(brokerId)) {
-      if (entry.partition().isInIsr(brokerId)) {
-        int[] isr = entry.partition().isr();
-        boolean hasBacklog =
-            backlogTopicIds.contains(entry.topic().id())
-                && isr.length < Math.max(2, rules.getMinIsr(changes.getImage(), entry.topic()));
-        PartitionWriter.applyEvent(
-            rules,
-            changes,
-            entry,
-            new PartitionEvent.ShrinkIsr(
-                ReplicaLists.remove(isr, brokerId), new int[] {brokerId}, hasBacklog));
-      }
+  public PartitionEntry removeFromIsr(
+      ChangeSet changes, PartitionEntry entry, int brokerId, boolean hasBacklog) {
+    if (!entry.partition().isInIsr(brokerId)) {
+      return entry;
     }
+    int[] isr = entry.partition().isr();
+    var event =
+        new PartitionEvent.ShrinkIsr(
+            ReplicaLists.remove(isr, brokerId),
+            new int[] {brokerId},
+            hasBacklog
+                && isr.length < Math.max(2, rules.getMinIsr(changes.getImage(), entry.topic())));
+    return new PartitionEntry(
+        entry.topic(), entry.index(), PartitionWriter.applyEvent(rules, changes, entry, event));
   }
 
   /**

@@ -49,26 +49,6 @@ class KnownStepCostBugsTest {
         .isInstanceOf(AssertionError.class);
   }
 
-  // journal/bugs/quorum/Q-641-rack-shutdown-blocks-heartbeats.md
-  @Test
-  void answersAHeartbeatWithoutChangingEveryPartitionOfAStoppingBroker() {
-    int partitionCount = 5_000;
-    controller.call(ControllerFixture.buildCreation("events", partitionCount, 3));
-    assertThat(controller.getImage().countPartitionsOfBroker(1)).isEqualTo(partitionCount);
-    controller.takeRecords();
-
-    var shutdown = controller.submit(controller.beginHeartbeat(1).setWantShutDown(true).build());
-    var heartbeat = controller.submit(controller.beginHeartbeat(2).build());
-    for (controller.poll(); !shutdown.isDone() || !heartbeat.isDone(); controller.poll()) {
-      controller.commitBatch();
-    }
-    int recordCount = controller.takeRecords().size();
-    assertThat(controller.getBroker(1).isInControlledShutdown()).isTrue();
-
-    assertThatThrownBy(() -> assertThat(recordCount).isLessThan(partitionCount / 2))
-        .isInstanceOf(AssertionError.class);
-  }
-
   /** Counts the work of one cleanup step as the bytes that it allocates. */
   private static long measureCleanupAllocationBytes(int tombstoneCount) {
     MetadataImageBuilder builder = new ControllerFixture().getImage().toBuilder();
