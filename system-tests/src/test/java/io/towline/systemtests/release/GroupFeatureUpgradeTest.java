@@ -31,7 +31,6 @@ import org.apache.kafka.streams.StreamsBuilder;
 import org.apache.kafka.streams.StreamsConfig;
 import org.apache.kafka.streams.errors.StreamsUncaughtExceptionHandler.StreamThreadExceptionResponse;
 import org.apache.kafka.streams.kstream.Consumed;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -44,16 +43,13 @@ class GroupFeatureUpgradeTest {
 
   @TempDir Path directory;
 
-  @BeforeAll
-  static void requirePreviousRelease() {
-    RollingUpgradeTest.requirePreviousRelease();
-  }
+  private final Path earlierLauncher = EarlierReleases.requireLauncher("0.3.0");
 
   @Test
   void refusesBothGroupTypesUntilTheLastBrokerIsUpgraded() throws Exception {
     try (Cluster cluster =
         new ClusterBuilder(directory)
-            .setLauncher(RollingUpgradeTest.PREVIOUS_LAUNCHER)
+            .setLauncher(earlierLauncher)
             .addControllers(1, Distribution.TOWLINE)
             .addBrokers(2, Distribution.TOWLINE)
             .setProperty("share.coordinator.state.topic.num.partitions", "2")
@@ -100,7 +96,7 @@ class GroupFeatureUpgradeTest {
       Node stockBroker = cluster.getNode(101);
       Node earlierBroker = cluster.getNode(102);
       Node newBroker = cluster.getNode(103);
-      earlierBroker.setLauncher(Optional.of(RollingUpgradeTest.PREVIOUS_LAUNCHER));
+      earlierBroker.setLauncher(Optional.of(earlierLauncher));
       List.of(cluster.getNode(1), stockBroker, earlierBroker).forEach(Node::start);
       cluster.waitUntilServing();
 
