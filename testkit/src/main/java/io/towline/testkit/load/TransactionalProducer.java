@@ -101,6 +101,11 @@ final class TransactionalProducer implements Client {
     } else {
       var attempt = new Attempt(current, TIMEOUT);
       boolean hasRecords = attempt.sendRecords();
+      if (!hasRecords) {
+        // The stock client completes a failed batch's future before it records the failure. An
+        // abort in between has the effect that SEND_RESULT_TIMEOUT avoids.
+        Waits.sleep(INTERVAL);
+      }
       boolean commits =
           hasRecords && attempt.sendOffset() && stepCount % TRANSACTIONS_PER_ABORT != 0;
       boolean hasEnded = commits ? attempt.commit() : attempt.abort();
