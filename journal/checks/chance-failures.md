@@ -37,10 +37,24 @@ Two tests failed in their set-up in runs of CI. `DivergedLogsTest`'s leader remo
 `RandomFaultTest` failed once at aa9f5446 with "Invalid transition attempted from state INITIALIZING to state IN_TRANSACTION" from a transactional producer.
 The harness's wait for a send equalled `delivery.timeout.ms`, so it could abort just before the batch expired. The stock client then requires an epoch bump that it never requests.
 The wait is now twice that timeout, and the exception still fails a run. The cause follows from the history and the client's source.
-The race was not reproduced, and the change had no independent review.
+The race was not reproduced. A narrower one remained, by the client's source: it completes an expired batch's future before it records the failure, so an
+immediate abort can still come first. The harness now waits 50 ms between a failed send and its abort. A sender thread that stalls longer there still fails a run.
 
 `TieredSwapTest` failed once at 73a63b50 while it waited 2 minutes for the deletion of a topic's objects. A swap had interrupted an upload, which had only its `COPY_STARTED` record.
-`SegmentDeleter` keeps such objects for four copy timeouts, as in 0.4.0, so the test now sets that timeout to 15 s. That change had no independent review either.
+`SegmentDeleter` keeps such objects for four copy timeouts, as in 0.4.0, so the test now sets that timeout to 15 s.
+
+`MonitoringTest` failed once at 4f091752 through a bug of the product, [N-700](../bugs/network/N-700-caught-up-before-bootstrap.md).
+
+## The tests that changed after 0.4.0
+
+These causes come from reading, and none was seen to fail.
+
+| Test | Cause | Remedy |
+|---|---|---|
+| `MonitoringTest` | A follower can register before the leader. A client that sees this list asks again only after 5 minutes ([N-28](../bugs/network/N-028-admin-client-without-leader.md)) | The testkit's client, whose metadata expires |
+| `KnownStockListingBugsTest` | The former coordinator may not have applied the move, and then lists its own state | `waitUntilBrokersCaughtUp` |
+| `GroupReadTest.listsEachTransactionOnceAfterAMove` | It waited 50 ms for a move, and a listing that spans one has duplicates | It waits for the new leaders on every broker |
+| `KnownBugsTest` | Fixed ports, which two checkouts share. A failure left no node's log | A `PortBlock`, and the logs stay in the test's directory |
 
 ## What can still fail
 

@@ -16,6 +16,24 @@ It ran on 3f6f1356 and 3fea7bf7 with three controllers, for about 15 minutes. It
 - Not examined: e4bb4df6, b63a9184, ef5d00d9, 8595cfc5, a77c26f5 and the fix of D-400.
 - These changed tests have had no review by someone else: `TombstoneReplicationTest.keepsAPartialCopyOfAnotherHistory*`, which waits longer; two of `SegmentRepairTest`; `CoordinatorRankingTest`; `SuspicionExemptionTest`; and the wait in `OrphanedConfigSwapTest`.
 
+## Review of changed tests
+
+Someone who wrote none of these changes compared them with b64af27d, by reading.
+
+| Test | As strict as before? |
+|---|---|
+| `KnownStockShareBugsTest` (aa9f5446) | Yes. Only the set-up changed |
+| `TransactionalProducer` (73a63b50) | Yes: every send still ends at `delivery.timeout.ms`, and the same errors fail a run. The change left [a narrower race](chance-failures.md#randomfaulttest-under-load) |
+| `TieredSwapTest` (4f091752) | Yes. The wait and the assertion are the same, and the deletion is due after 60 of its 120 s |
+| `DivergenceOperator` and its test | Stricter. The simulator sends no unclean election any longer, so the deleted test has no subject. The harness sends one only beside a stock replica |
+| `KnownListingBugsTest` | Yes. Its two omissions are normal tests in `GroupReadTest` now, and its duplicate is expected to fail there |
+| `GroupReadTest` | **No.** After a pause or a restart it demanded each entry once, and now expects duplicates. That follows the product ([T-22](../bugs/transactions/T-022-inexact-listings.md)), so it cannot be restored. One listing was no longer checked for missing entries, and another for foreign ones. Both checks are back |
+| `ShareDeliveryTest` | Yes. Its lines moved into helpers, and the set-up repeats a reset on one connection |
+| `ReportTest` | Stricter. Both removed cases tested exemptions, which are gone or narrower |
+| `AdminOperations` | Stricter. A duplicate error needs a timeout, a closed connection or a stock node. Any connection of that client counts |
+| `BrokerLifecycleTest` | Yes. `ControllerUnregistrationTest` has each removed assertion |
+| `KnownAdminClientBugsTest` | Stricter. It repeats the race for up to 2 minutes where it skipped, and a new client must succeed |
+
 ## Leads
 
 - With two replicas and a minimum ISR of 2, an isolated leader renews its read lease without any supporter.

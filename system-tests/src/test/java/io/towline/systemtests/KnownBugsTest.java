@@ -5,12 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.towline.systemtests.group.ClientProgram;
 import io.towline.testkit.ChildProcess;
 import io.towline.testkit.Distribution;
+import io.towline.testkit.PortBlock;
 import io.towline.testkit.Waits;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
@@ -23,14 +24,12 @@ class KnownBugsTest {
   private static final int MAX_ATTEMPT_COUNT = 3;
 
   private static final Duration TIMEOUT = Duration.ofMinutes(4);
-  private static final int PORTS_PER_CASE = 200;
-  private static final AtomicInteger NEXT_BASE_PORT = new AtomicInteger(20_000);
 
   @TempDir Path directory;
 
   @ParameterizedTest(name = "{0} {2}")
   @CsvFileSource(files = "../known-bugs/cases.csv")
-  void showsTheOpenBug(String bugId, String area, String caseName) {
+  void showsTheOpenBug(String bugId, String area, String caseName) throws IOException {
     ClientProgram.KCAT.requireInstalled();
     ClientProgram.LIBRDKAFKA.requireInstalled();
     ClientProgram.KAFKAJS.requireInstalled();
@@ -48,14 +47,20 @@ class KnownBugsTest {
     assertThat(result.output()).containsPattern("BUG|missing=");
   }
 
-  private ChildProcess.Result runCase(ProcessBuilder command, int attemptIndex) {
+  private ChildProcess.Result runCase(ProcessBuilder command, int attemptIndex) throws IOException {
     Instant deadline = Instant.now().plus(TIMEOUT);
-    try (var script = ChildProcess.start(command, directory.resolve(attemptIndex + ".log"))) {
-      while (script.isAlive() && Instant.now().isBefore(deadline)) {
-        Waits.sleep(Duration.ofMillis(200));
+    try (PortBlock ports = PortBlock.reserve()) {
+      command.environment().put("BASE_PORT", Integer.toString(ports.getPort(0)));
+      command
+          .environment()
+          .put("LOG_DIRECTORY", directory.resolve("nodes-" + attemptIndex).toString());
+      try (var script = ChildProcess.start(command, directory.resolve(attemptIndex + ".log"))) {
+        while (script.isAlive() && Instant.now().isBefore(deadline)) {
+          Waits.sleep(Duration.ofMillis(200));
+        }
+        return new ChildProcess.Result(
+            script.isAlive() ? -1 : script.waitForExit(), script.readOutput());
       }
-      return new ChildProcess.Result(
-          script.isAlive() ? -1 : script.waitForExit(), script.readOutput());
     }
   }
 
@@ -73,8 +78,7 @@ class KnownBugsTest {
                 "STOCK_KAFKA", root.resolve("scripts/stock-kafka").toString(),
                 "JAVA_HOME", System.getProperty("java.home"),
                 "CLIENT_PYTHON", ClientProgram.PYTHON.toString(),
-                "NODE_PATH", ClientProgram.INSTALL_DIRECTORY.resolve("node_modules").toString(),
-                "BASE_PORT", Integer.toString(NEXT_BASE_PORT.getAndAdd(PORTS_PER_CASE))));
+                "NODE_PATH", ClientProgram.INSTALL_DIRECTORY.resolve("node_modules").toString()));
     // The scripts model a reboot by deleting the witnesses from their default directory.
     command.environment().remove("TOWLINE_TEST_MEMORY_DIR");
     return command;

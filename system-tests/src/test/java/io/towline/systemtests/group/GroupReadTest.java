@@ -110,7 +110,7 @@ class GroupReadTest {
       admin.fenceProducers(ids).all().get();
 
       for (List<Integer> replicas : List.of(List.of(101, 102, 103), List.of(102, 103, 101))) {
-        moveCoordinators(admin, TransactionCoordinator.TOPIC, _ -> replicas);
+        electCoordinator(cluster, TransactionCoordinator.TOPIC, replicas);
         admin.describeTransactions(ids).all().get();
         // This client id lists before and after the second move, so it may get duplicates.
         assertThat(admin.listTransactions().all().get())
@@ -174,10 +174,11 @@ class GroupReadTest {
       pauseAndElectThirdBroker(cluster);
       assertThat(listIdsOf(cluster, GroupCoordinator.TOPIC, 103))
           .containsExactlyInAnyOrderElementsOf(ids);
-      assertThat(listIdsOf(cluster, GroupCoordinator.TOPIC, 101, 102)).containsAll(ids);
+      assertThat(listIdsOf(cluster, GroupCoordinator.TOPIC, 101, 102)).hasSameElementsAs(ids);
 
-      // Expected to fail: journal/bugs/transactions/T-022-inexact-listings.md
       List<String> listedIds = listIdsOf(cluster, GroupCoordinator.TOPIC, 101, 102, 103);
+      assertThat(listedIds).hasSameElementsAs(ids);
+      // Expected to fail: journal/bugs/transactions/T-022-inexact-listings.md
       assertThatThrownBy(() -> assertThat(listedIds).doesNotHaveDuplicates())
           .isInstanceOf(AssertionError.class);
 

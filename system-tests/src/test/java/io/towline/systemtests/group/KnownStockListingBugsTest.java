@@ -62,6 +62,8 @@ class KnownStockListingBugsTest {
       AdminOperations.reassignPartition(
           admin, TransactionCoordinator.TOPIC, 0, List.of(SUCCESSOR_ID));
       cluster.waitUntil("the move", () -> listShare(admin, SUCCESSOR_ID).contains("private"));
+      // Otherwise the former coordinator may still list its own state.
+      cluster.waitUntilBrokersCaughtUp();
       List<String> share = listShare(admin, FORMER_ID);
 
       assertThat(share).as("the listing is within the overlap period").contains("public");
