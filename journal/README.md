@@ -39,6 +39,7 @@ time at which it was written. [docs/](../docs) describes today's product.
 - [Towline brokers fetch the metadata log through a tree](decisions/delivery/relay-tree.md)
 - [Serving a snapshot to every broker at once](decisions/delivery/snapshot-serving.md)
 - [Bursts and a returning zone without compression](decisions/delivery/uncompressed-bursts.md)
+- [The relay tree when the leader is unreachable or overloaded](decisions/delivery/tree-under-overload.md)
 - [Heartbeats and ISR changes through relays](decisions/delivery/upstream-relays.md)
 
 ### Controller

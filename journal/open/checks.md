@@ -37,13 +37,12 @@ The `leads-*.md` files have the verdicts on the other suspicions, and [changed-t
 - While a broker without replicas was paused, a Java admin client got TOPIC_ALREADY_EXISTS within a second of that topic's acknowledged deletion, in 1 of 5 runs under heavy load. That was not traced.
 - The fault harness has no Java client before 3.9, and no transactions beside stock brokers.
 
-## Bugs of the status page, the tools and the relays without a test
+## Bugs of the status page and the tools without a test
 
 - [U-700](../bugs/other/U-700-status-page.md): the verdict that differs between nodes, the lists that are partial without a note, the missing total of unhealthy partitions, and the refresh that loses clicks. No test runs the page's script.
 - [U-702](../bugs/other/U-702-up-ignores-sigterm.md): `towline up` hung once after SIGTERM, and that was not reproduced.
 - [N-690](../bugs/network/N-690-provider-outage-exit-status.md) has a test only for the JWKS endpoint, and none for the token endpoint, the KDC or a config provider.
 - [T-684](../bugs/transactions/T-684-dead-letter-lacks-headers.md): the missing log line for an oversized dead letter.
-- A broker that reaches only its relay answered no admin request for 38 s ([check](../checks/relays-0.4.0.md)).
 
 ## Outages at the limits without a test
 
@@ -66,6 +65,4 @@ These leads come from the source of 0.4.0. They have no test, and were not check
 - `TaskAssignor` ignores the size of reported task offsets and the process of a former host, so a task can start on the older state.
 - A Produce request that a full broker refuses as a whole may hide another partition's new leader from aiokafka.
 - `preflight` passes a `towline.http.listener` that cannot be bound. The start then converts the logs and exits with 2.
-- A snapshot download restarts whenever its follower is silent for 600 ms, so it may never end if all followers stall in turn.
 - Readmission after a zone's pause may not converge at 1,000 brokers, since each leader spends its 20 proposals on suspects (`IsrProposals`).
-- A stall of the controller thread could cause a handover, since only that thread counts a relayed broker as reachable (`FanOut.recordObserverProgress`).

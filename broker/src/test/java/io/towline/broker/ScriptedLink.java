@@ -97,6 +97,11 @@ public final class ScriptedLink implements QuorumLink {
   }
 
   @Override
+  public boolean hasLeaderContact() {
+    return findLeader().isPresent();
+  }
+
+  @Override
   public void addLeaderListener(Runnable listener) {
     leaderListeners.add(listener);
   }

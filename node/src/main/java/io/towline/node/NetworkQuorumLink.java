@@ -35,6 +35,11 @@ public record NetworkQuorumLink(Network network, RaftNode raft, EventLoop eventL
   }
 
   @Override
+  public boolean hasLeaderContact() {
+    return raft.getStatus().confirmedLeaderId() >= 0;
+  }
+
+  @Override
   public void addLeaderListener(Runnable listener) {
     raft.addLeaderListener(() -> tryExecute(listener));
   }

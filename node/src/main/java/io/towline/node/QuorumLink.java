@@ -15,6 +15,9 @@ public interface QuorumLink extends Scheduler {
 
   Optional<Leader> findLeader();
 
+  /** Returns whether the leader answers this node's own requests for the metadata log. */
+  boolean hasLeaderContact();
+
   /** Runs {@code listener} on the link's thread whenever the leader or its address changes. */
   void addLeaderListener(Runnable listener);
 

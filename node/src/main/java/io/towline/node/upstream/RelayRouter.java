@@ -105,7 +105,9 @@ final class RelayRouter {
             direct,
             (response, route) ->
                 recordHeartbeat(heartbeat, (BrokerHeartbeatResponse) response, route));
+    // A broker that cannot reach the leader must not keep its lease: its other requests fail.
     if (lastDirect != null
+        && link.hasLeaderContact()
         && link.getNowMs() < lastDirect.expiryMs()
         && HeartbeatStates.isRenewal(lastDirect.request(), heartbeat)) {
       // The direct copy leaves before the controller has missed half a suspicion timeout.

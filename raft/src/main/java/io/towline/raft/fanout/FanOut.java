@@ -161,7 +161,6 @@ public final class FanOut {
   public void recordObserverProgress(int nodeId, long endOffset) {
     QuorumView current = view;
     if (current.role() == RoleName.LEADER) {
-      registry.getContacts().recordRequest(nodeId, current.epoch(), clock.getNowMs());
       registry.recordProgress(
           current.epoch(), nodeId, endOffset, current.highWatermark(), clock.getWallClockMs());
     }
@@ -185,7 +184,7 @@ public final class FanOut {
       return;
     }
     ObserverSession session = sessions.recordRequest(exchange);
-    session.acceptsFollower = call.kind() == FetchKind.COMMITTED && !isStrict;
+    session.acceptsFollower |= call.kind() == FetchKind.COMMITTED && !isStrict;
     boolean isLeader = current.role() == RoleName.LEADER;
     // At a follower, a contact means that its sender cannot reach the leader.
     if (fetchPolicy.isAddressed(call) && (isLeader || call.kind() == FetchKind.REPLICA)) {

@@ -27,7 +27,7 @@ final class ObserverSession {
   /** Whether the observer has downloaded a snapshot and has not been live since. */
   volatile boolean isRestoring;
 
-  /** Whether the last Fetch was for committed records, so that a follower serves its snapshot. */
+  /** Whether any Fetch was for committed records, so that a follower serves its snapshot. */
   volatile boolean acceptsFollower;
 
   /** When the last Fetch was answered; {@link #NEVER} while it is pending. */

@@ -25,6 +25,11 @@ record SimulatedLink(ReplicaHost host, Scheduler scheduler)
   }
 
   @Override
+  public boolean hasLeaderContact() {
+    return host.getNode().hasView(view -> view.confirmedLeaderId() >= 0);
+  }
+
+  @Override
   public void addLeaderListener(Runnable listener) {
     host.addLeaderListener(() -> scheduler.execute(listener));
   }

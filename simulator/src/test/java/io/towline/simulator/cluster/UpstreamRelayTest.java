@@ -172,6 +172,15 @@ final class UpstreamRelayTest {
   }
 
   @Test
+  void childThatReachesOnlyItsRelayLosesItsLeadership() {
+    startCluster("tree");
+    network.block(message -> message.sourceId() == childId && message.destinationId() == leaderId);
+
+    assertThat(cluster.runUntil(() -> getPartition().leader() != childId, 3_000)).isTrue();
+    assertThat(hasLease()).isFalse();
+  }
+
+  @Test
   void delayedResponseGivesNoLeaseToAReplacedLeader() {
     startCluster("tree");
     SimulatedNetwork.BlockRule responses =

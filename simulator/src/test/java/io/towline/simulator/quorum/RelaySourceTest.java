@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.protocol.extension.FetchKind;
 import io.towline.protocol.message.fetch.FetchRequest;
+import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.message.quorum.FetchSnapshotRequest;
 import io.towline.simulator.engine.SimulatedNetwork;
 import java.util.ArrayList;
@@ -186,6 +187,81 @@ class RelaySourceTest {
     quorum.runFor(4000);
 
     assertThat(quorum.getLeader().getId()).isNotEqualTo(leaderId);
+  }
+
+  /** The voters reach the leader throughout, and no controller thread reports heartbeats. */
+  @Test
+  void keepsTheLeaderAfterAllBrokersHaveSuspectedItOnce() {
+    startQuorum(3);
+    int leaderId = quorum.getLeader().getId();
+    var rule =
+        quorum.network.block(
+            message -> message.destinationId() > 3 && message.sourceId() == leaderId);
+    quorum.waitUntil(() -> !child.getView().hasLeaderContact());
+    quorum.runFor(300);
+    quorum.network.unblock(rule);
+    quorum.runFor(10_000);
+
+    assertThat(quorum.getEpoch()).isOne();
+  }
+
+  @Test
+  void staysWithItsLastRelayWhileThatAdvances() {
+    startQuorum(3);
+    quorum.cluster.getNode(relay.getId() + 1).losePower();
+    quorum.network.setExtraDelayUs(message ->
+        message.destinationId() == relay.getId()
+                && quorum.cluster.getNode(message.sourceId()).isController()
+            ? 200_000
+            : 0);
+    quorum.runFor(3000);
+
+    for (int round = 0; round < 200; round++) {
+      quorum.commitRecord();
+      quorum.runFor(17);
+      assertThat(getSource(child)).isEqualTo(relay);
+    }
+  }
+
+  @Test
+  void catchesUpFromABusyFollowerWhileTheLeaderCommits() {
+    startQuorum(3);
+    QuorumNode source = getSource(relay);
+    quorum.getFollowers().stream().filter(node -> !node.equals(source)).forEach(QuorumNode::kill);
+    relay.kill();
+    for (int count = 0; count < 100; count++) {
+      DigestStateMachine.get(quorum.getLeader().getHost()).appendBatch(1_000);
+    }
+    long backlogOffset = quorum.commitRecord();
+    var leaderRecordBytes = new ArrayList<Integer>();
+    quorum.network.setExtraDelayUs(message -> {
+      int recordBytes = message.destinationId() == relay.getId() ? countRecordBytes(message) : 0;
+      if (recordBytes > 0 && message.sourceId() == quorum.getLeader().getId()) {
+        leaderRecordBytes.add(recordBytes);
+      }
+      return recordBytes > 0 ? 300_000 : 0;
+    });
+    relay.start();
+    for (int round = 0; round < 1000; round++) {
+      quorum.commitRecord();
+      quorum.runFor(17);
+      if (relay.hasView(view -> view.highWatermark() >= backlogOffset)) {
+        break;
+      }
+    }
+
+    assertThat(relay.getView().highWatermark()).isGreaterThanOrEqualTo(backlogOffset);
+    assertThat(leaderRecordBytes).hasSize(1);
+  }
+
+  private static int countRecordBytes(SimulatedNetwork.Message message) {
+    return message.body() instanceof FetchResponse response
+        ? response.responses().stream()
+            .flatMap(topic -> topic.partitions().stream())
+            .mapToInt(
+                partition -> partition.records() == null ? 0 : partition.records().sizeBytes())
+            .sum()
+        : 0;
   }
 
   private void startQuorum(int voterCount) {

@@ -86,6 +86,22 @@ class SlowLeaderTest {
                 message -> message.sourceId() == 4 && message.destinationId() == 1));
   }
 
+  /** A follower's clock excludes its own pauses, which the leader measures as a slow link. */
+  @Test
+  void pausesOfAllFollowersCauseNoHandover() {
+    assertNoElection(
+        3,
+        quorum -> {
+          List<QuorumNode> followers = quorum.getFollowers();
+          for (int count = 0; count < 40; count++) {
+            followers.forEach(follower -> follower.getHost().getProcess().pause());
+            quorum.runFor(150);
+            followers.forEach(follower -> follower.getHost().getProcess().resume());
+            quorum.runFor(200);
+          }
+        });
+  }
+
   @Test
   void shortPausesOfTheLeaderCauseNoHandover() {
     assertNoElection(

@@ -151,14 +151,18 @@ public final class Fetcher {
         : timeouts.fetchMs();
   }
 
-  /** Asks the leader for its high watermark, so that its failure or silence is noticed. */
+  /**
+   * Asks the leader for its high watermark, so that this node notices its failure or silence, and
+   * the leader knows which brokers reach it.
+   */
   private void checkLeader(Follower follower, SourceFetcher fetcher) {
-    int intervalMs = fetcher.getLeaderCheckIntervalMs();
-    if (intervalMs < 0
-        || !follower.getFetches().isReady(follower.getLeaderId())
-        || !context.clock().hasExpired(lastLeaderCheckMs + intervalMs)) {
+    if (!follower.getFetches().isReady(follower.getLeaderId())
+        || !context.clock().hasExpired(lastLeaderCheckMs + fetcher.getLeaderCheckIntervalMs())) {
       return;
     }
+    // Otherwise the request does not wait, so that a commit wakes no child of a relay at the
+    // leader.
+    boolean isHedge = fetcher.isLeaderHedge();
     lastLeaderCheckMs = context.clock().getNowMs();
     follower.recordRequest(lastLeaderCheckMs);
     FetchRequest request =
@@ -171,11 +175,11 @@ public final class Fetcher {
         .send(
             follower.getLeaderId(),
             context.getLeaderEndpoint(follower),
-            FetchKind.HIGH_WATERMARK.convertRequest(request, request.maxWaitMs()),
+            FetchKind.HIGH_WATERMARK.convertRequest(request, isHedge ? request.maxWaitMs() : 0),
             FetchResponse.class,
             response -> {
               FetchResponse.Partition partition = acceptFetchResponse(follower, response);
-              if (partition != null) {
+              if (partition != null && isHedge) {
                 fetcher.recordTarget(partition.highWatermark());
               }
             },

@@ -27,6 +27,9 @@ final class SourceChoice {
     /** The highest that it has reported. */
     long highWatermark = -1;
 
+    /** When {@link #highWatermark} last rose. */
+    long advanceMs = Long.MIN_VALUE;
+
     /** When the latest request was sent. */
     long requestMs = Long.MIN_VALUE;
 

@@ -39,14 +39,14 @@ import org.slf4j.LoggerFactory;
 final class SourceFetcher {
   private static final Logger LOG = LoggerFactory.getLogger(SourceFetcher.class);
 
-  /** With {@link #MAX_LAG_MS}, bounds the delay that a silent or lagging primary causes. */
-  static final int HEDGE_INTERVAL_MS = 50;
-
+  /**
+   * Also the interval of the hedge's reports, so a failed primary delays a record by twice this.
+   */
   private static final int MAX_LAG_MS = 50;
 
   /**
-   * Applies to a primary that has replaced a slow one. Two slow sources suggest overload, in which
-   * the brokers must not all move to the followers and then to the leader.
+   * Applies to a primary that has replaced a slow one, and to the last working relay. Under
+   * overload the brokers must not all move to the followers and then to the leader.
    */
   private static final int MAX_OVERLOAD_LAG_MS = 500;
 
@@ -126,7 +126,7 @@ final class SourceFetcher {
       if (source.equals(hedge)) {
         if (targetOffset == NO_TARGET
             && isReady(source)
-            && clock.hasExpired(source.requestMs + HEDGE_INTERVAL_MS)) {
+            && clock.hasExpired(source.requestMs + getMaxLagMs())) {
           requestHighWatermark(source, QuorumRequests.FETCH_MAX_WAIT_MS);
         }
         break;
@@ -137,18 +137,14 @@ final class SourceFetcher {
     return primary != null;
   }
 
-  /**
-   * Returns how often to ask the leader for its high watermark, or -1. A relay asks for its
-   * children, and stops serving them if it suspects the leader.
-   */
+  /** Returns how often to ask the leader for its high watermark while a source serves this node. */
   int getLeaderCheckIntervalMs() {
-    if (primary == null) {
-      return -1;
-    }
-    if (choice.findSource(primary) == null) {
-      return HEDGE_INTERVAL_MS;
-    }
-    return primary.isVoter ? QuorumRequests.FETCH_MAX_WAIT_MS : -1;
+    return choice.findSource(primary) == null ? getMaxLagMs() : QuorumRequests.FETCH_MAX_WAIT_MS;
+  }
+
+  /** Returns whether the primary must keep up with the leader's high watermark. */
+  boolean isLeaderHedge() {
+    return primary != null && (primary.isVoter || choice.findSource(primary) == null);
   }
 
   /**
@@ -172,7 +168,7 @@ final class SourceFetcher {
 
   /** The leader sees the log first in each epoch, and alone resolves an uncommitted suffix. */
   private boolean canUseSources() {
-    return follower.hasLeaderContact()
+    return follower.hasFetched()
         && replica.getFetchKey().equals(context.config().localKey())
         && (isCatchingUp || isLogCommitted())
         && download.isActive() == isDownloading;
@@ -185,26 +181,47 @@ final class SourceFetcher {
   private void detectFailures(boolean canFetch) {
     int timeoutMs = Fetcher.OBSERVER_SUSPICION_MS;
     for (Source source : choice.getSources()) {
+      // A change of source restarts a download, so only the request timeout ends one.
       if (source.isRequestInFlight
           && !source.hasFailed
+          && !(isDownloading && source.equals(primary))
           && clock.hasExpired(source.requestMs + timeoutMs)
           && !effects.isReceivingFetchResponse(source.nodeId, source.endpoint, timeoutMs)) {
         choice.recordDelay(source, "no response for " + timeoutMs + " ms");
       }
     }
-    // A primary that has reported the target is not at fault if this node is slow to fetch it.
+    // A primary is not at fault while this node is slow to fetch what it has.
     if (primary == null
         || !canFetch
-        || isDownloading
+        || isBehind()
         || targetOffset <= Math.max(primary.highWatermark, log.getHighWatermark())) {
       targetOffset = NO_TARGET;
       return;
     }
-    int maxLagMs = choice.followsSlowSource(primary) ? MAX_OVERLOAD_LAG_MS : MAX_LAG_MS;
-    if (clock.hasExpired(targetStartMs + maxLagMs)) {
+    int maxLagMs = getMaxLagMs();
+    // A relay lags whenever the followers' links are saturated, and its children would add to that.
+    long startMs = isOnLastRelay() ? Math.max(targetStartMs, primary.advanceMs) : targetStartMs;
+    if (clock.hasExpired(startMs + maxLagMs)) {
       choice.recordDelay(
           primary, "it lacks offset %d after %d ms".formatted(targetOffset - 1, maxLagMs));
     }
+  }
+
+  private int getMaxLagMs() {
+    return primary != null && (isOnLastRelay() || choice.followsSlowSource(primary))
+        ? MAX_OVERLOAD_LAG_MS
+        : MAX_LAG_MS;
+  }
+
+  /** Returns whether the primary is a relay that only a voter can replace. */
+  private boolean isOnLastRelay() {
+    Source hedge = choice.findSource(primary);
+    return primary != null && !primary.isVoter && (hedge == null || hedge.isVoter);
+  }
+
+  /** Returns whether this node lacks records that its primary or the leader has reported. */
+  private boolean isBehind() {
+    return isDownloading || log.getEnd().endOffset() < follower.getLeaderHighWatermark();
   }
 
   private void setPrimary(@Nullable Source source) {
@@ -348,7 +365,10 @@ final class SourceFetcher {
         || partition == null) {
       return null;
     }
-    source.highWatermark = Math.max(source.highWatermark, partition.highWatermark());
+    if (partition.highWatermark() > source.highWatermark) {
+      source.highWatermark = partition.highWatermark();
+      source.advanceMs = clock.getNowMs();
+    }
     return partition;
   }
 

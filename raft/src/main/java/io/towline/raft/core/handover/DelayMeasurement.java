@@ -16,11 +16,14 @@ final class DelayMeasurement {
   private final ReplicaContext context;
   private final RequestTracker requests;
   private final Map<Integer, DelayWindow> roundTrips = new HashMap<>();
-  private final DelayWindow diskWrites = new DelayWindow();
+
+  /** Disk writes, and pauses of this process, which the round trips exclude. */
+  private final DelayWindow localDelays = new DelayWindow();
 
   /** By voter id. A failed probe keeps its entry, so the delay of a stopped voter grows. */
   private final Map<Integer, Long> waitStartTimesMs = new HashMap<>();
 
+  private long dueMonotonicMs = Long.MAX_VALUE;
   private long intervalStartMs;
   private long lowerBoundMs;
   private long upperBoundMs = Long.MAX_VALUE;
@@ -36,15 +39,20 @@ final class DelayMeasurement {
     return lowerBoundMs;
   }
 
-  /** Returns a high estimate of that round trip and of a disk write, or -1 if there is none yet. */
+  /** Returns a high estimate of that round trip and of local delays, or -1 if there is none yet. */
   long getUpperBoundMs() {
     return upperBoundMs == Long.MAX_VALUE ? -1 : upperBoundMs;
   }
 
-  /** Records the pending delays, and sends {@code report} to each voter that has answered. */
-  void probeVoters(HealthReport report) {
+  /**
+   * Records the pending delays, and sends {@code report} to each voter that has answered. The next
+   * call is due after {@code intervalMs}.
+   */
+  void probeVoters(HealthReport report, int intervalMs) {
     long nowMs = context.clock().getNowMs();
-    diskWrites.recordDelay(context.disk().getStallMs());
+    long monotonicMs = context.clock().getMonotonicMs();
+    localDelays.recordDelay(Math.max(context.disk().getStallMs(), monotonicMs - dueMonotonicMs));
+    dueMonotonicMs = monotonicMs + intervalMs;
     for (Voter voter : context.getVoterSet().voters()) {
       int voterId = voter.nodeId();
       DelayWindow window = roundTrips.computeIfAbsent(voterId, _ -> new DelayWindow());
@@ -70,10 +78,10 @@ final class DelayMeasurement {
     if (nowMs - intervalStartMs >= DelayWindow.INTERVAL_MS) {
       intervalStartMs = nowMs;
       roundTrips.values().forEach(DelayWindow::endInterval);
-      diskWrites.endInterval();
+      localDelays.endInterval();
       lowerBoundMs = getMajorityDelayMs(DelayWindow::getLowerBoundMs);
       upperBoundMs =
-          Math.max(getMajorityDelayMs(DelayWindow::getUpperBoundMs), diskWrites.getUpperBoundMs());
+          Math.max(getMajorityDelayMs(DelayWindow::getUpperBoundMs), localDelays.getUpperBoundMs());
     }
   }
 

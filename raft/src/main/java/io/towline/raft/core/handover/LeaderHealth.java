@@ -97,7 +97,8 @@ public final class LeaderHealth {
 
   private void checkAsLeader(Leader leader, long nowMs) {
     if (leader.getLastMajorityDelayMs() > nowMs - LEADER_MEASUREMENT_MS) {
-      continueMeasurement(nowMs + PROBE_INTERVAL_MS).probeVoters(HealthReport.NONE);
+      continueMeasurement(nowMs + PROBE_INTERVAL_MS)
+          .probeVoters(HealthReport.NONE, PROBE_INTERVAL_MS);
     } else {
       measurement = null;
     }
@@ -129,11 +130,11 @@ public final class LeaderHealth {
       measurement = null;
       return;
     }
-    DelayMeasurement current =
-        continueMeasurement(nowMs + (isRequested ? PROBE_INTERVAL_MS : CHECK_INTERVAL_MS));
+    int intervalMs = isRequested ? PROBE_INTERVAL_MS : CHECK_INTERVAL_MS;
+    DelayMeasurement current = continueMeasurement(nowMs + intervalMs);
     boolean isOffering = backoff.canReplaceSlowLeader(nowMs) && replica.getView().isCaughtUp();
     current.probeVoters(
-        new HealthReport(isOffering ? current.getUpperBoundMs() : -1, observerCount));
+        new HealthReport(isOffering ? current.getUpperBoundMs() : -1, observerCount), intervalMs);
   }
 
   private DelayMeasurement continueMeasurement(long nextProbeMs) {

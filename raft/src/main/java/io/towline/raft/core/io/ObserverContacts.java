@@ -5,8 +5,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * When each observer last sent this node a request. An observer that knows the epoch sends one to a
- * follower only if the leader does not answer. Thread-safe; all times are monotonic.
+ * When each observer last sent this node a request of its own. Every observer sends the leader one
+ * twice a second, wherever its records come from. One that knows the epoch asks a follower only if
+ * the leader does not answer. Thread-safe; all times are monotonic.
  */
 public final class ObserverContacts {
   /** Twice an observer's long poll. */

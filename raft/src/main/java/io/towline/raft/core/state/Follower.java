@@ -40,6 +40,11 @@ public final class Follower implements Role {
     return fetches;
   }
 
+  /** Returns whether the leader has ever answered. */
+  public boolean hasFetched() {
+    return hasFetched;
+  }
+
   /** Returns whether the leader has answered and has not been suspected since. */
   public boolean hasLeaderContact() {
     return hasFetched && !isLeaderSuspected;

@@ -2,7 +2,6 @@ package io.towline.simulator.cluster;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.metadata.feature.MetadataVersion;
 import io.towline.node.relay.RelaySettings;
@@ -20,11 +19,11 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Open bugs. The final assertion of each test is the correct behavior, and is expected to fail. */
-final class KnownRelayBugsTest {
+/** A relayed heartbeat does not show that its broker reaches the leader. */
+final class RelayedHandoverTest {
   private static final int VOTER_COUNT = 3;
   private static final int BROKER_COUNT = 7;
-  private static final int HANDOVER_TIMEOUT_MS = 8_000;
+  private static final int HANDOVER_TIMEOUT_MS = 4_000;
 
   private final UncaughtFailures failures = new UncaughtFailures();
 
@@ -33,14 +32,10 @@ final class KnownRelayBugsTest {
     failures.close();
   }
 
-  // journal/bugs/quorum/Q-645-relayed-heartbeats-prevent-handover.md
   @ParameterizedTest
-  @ValueSource(strings = {"tree", "followers"})
+  @ValueSource(strings = {"direct", "tree", "followers"})
   void leaderThatMostBrokersCannotReachHandsOver(String mode) {
-    assertThat(isHandedOverAfterCut("direct")).isTrue();
-    boolean isHandedOver = isHandedOverAfterCut(mode);
-
-    assertThatThrownBy(() -> assertThat(isHandedOver).isTrue()).isInstanceOf(AssertionError.class);
+    assertThat(isHandedOverAfterCut(mode)).isTrue();
   }
 
   /** Cuts the leader off from the brokers, except for one that relays heartbeats, if any does. */
