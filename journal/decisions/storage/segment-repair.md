@@ -48,7 +48,8 @@ A gap matters only if it held the marker of an intact batch, or the last record 
 - Below the local `cleanOffset` no such value exists, so the peer's earlier batches are not read unless it lacks a transaction that was open at the gap.
 - Otherwise they are compared. A value that the peer lacks is *explained* if the local log has a later committed record of its key. If all are, none is removed.
 - Each unexplained key needs one missing offset for its tombstone. A peer with more has lost records, and is refused.
-- With fewer, nothing tells a deletion from a loss. Once every peer that has the offset is compared, the one with the fewest supplies the range, and the values are removed.
+- With fewer, the records do not tell a deletion from a loss, so only an in-sync Towline peer counts: it marks lost segments, and copies the log again when it loses committed records.
+  Once every peer that has the offset is compared, the one with the fewest supplies the range, and the values are removed.
   The served log then lacks what a new copy from that peer would lack, and the stray keeps the rest.
 
 Removal proceeds from the oldest segment, so it is a compaction, and a crash leaves a valid log. The local aborted ranges stay sufficient.

@@ -132,7 +132,7 @@ final class ConvertedGapCheck {
       return;
     }
     Futures.handleResult(
-        new PeerCopy(peers, leader, id).sendFetch(checkedOffset),
+        new PeerCopy(peers, leader, id, /* hasReliableGaps= */ false).sendFetch(checkedOffset),
         (response, _) -> {
           if (response == null || !tryCheckGap(response, endOffset)) {
             broker.getScheduler().schedule(() -> fetchGap(endOffset), RETRY_DELAY_MS);

@@ -24,7 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
 /** Reads one partition from another broker, whether that leads or follows it, for a repair. */
-public record PeerCopy(Peers peers, Broker peer, PartitionId partitionId) implements RemoteCopy {
+public record PeerCopy(Peers peers, Broker peer, PartitionId partitionId, boolean hasReliableGaps) implements RemoteCopy {
   private static final int MAX_BYTES = 1 << 20;
   private static final int TIMEOUT_MS = 5_000;
 
@@ -37,7 +37,8 @@ public record PeerCopy(Peers peers, Broker peer, PartitionId partitionId) implem
     for (int brokerId : partition == null ? BrokerIds.NONE : partition.replicas()) {
       Broker peer = image.getBroker(brokerId);
       if (brokerId != broker.getId() && peer != null && !peer.isFenced()) {
-        copies.add(new PeerCopy(peers, peer, id));
+        boolean hasReliableGaps = broker.isInIsr(id, brokerId) && !broker.isStockBroker(brokerId);
+        copies.add(new PeerCopy(peers, peer, id, hasReliableGaps));
       }
     }
     return copies;

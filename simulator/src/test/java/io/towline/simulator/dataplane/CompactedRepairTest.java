@@ -127,18 +127,36 @@ class CompactedRepairTest {
   @ValueSource(booleans = {true, false})
   void keepsTheValuesThatThePeerHasCompactedForDiscardedRecords(boolean isIdentifiable)
       throws IOException {
-    writeCompactedTable();
-    cluster.getBroker(2).isIsolated = true;
-    cluster.electLeader(1, 1, 3);
-    cluster.writeAndCommit(createBatchBuilder("key1", "discarded").build(0, -1));
-    compactLog(1);
+    compactForRecordThatBrokerTwoLacks();
+    cluster.getBroker(1).isIsolated = true;
     cluster.getBroker(2).isIsolated = false;
     cluster.electLeader(2, 2);
     cluster.runFor(3 * ScriptedCluster.MAX_LAG_MS);
-    assertThat(readTable(1)).doesNotContainKey("key1");
+    assertThat(getLog(1).getEndOffset()).isGreaterThan(getLog(2).getEndOffset());
     damageBatch(2, 14, isIdentifiable);
     attemptRepair(2, createCopy(1));
 
+    assertThat(readTable(2)).isEqualTo(expectedTable);
+  }
+
+  /** A move resets {@code cleanOffset}. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void followerRegainsTheValuesThatItHasCompactedForDiscardedRecords(boolean isMoved)
+      throws IOException {
+    compactForRecordThatBrokerTwoLacks();
+    if (isMoved) {
+      moveLog(1);
+    }
+    cluster.getBroker(2).isIsolated = false;
+    cluster.electLeader(2, 2);
+    cluster.runFor(3 * ScriptedCluster.MAX_LAG_MS);
+    assertThat(cluster.getPartition().isr()).contains(1);
+    assertThat(readTable(1)).isEqualTo(expectedTable);
+
+    moveLog(2);
+    damageBatch(2, 14, /* isIdentifiable= */ false);
+    attemptRepair(2, new ReliableCopy(createCopy(1)));
     assertThat(readTable(2)).isEqualTo(expectedTable);
   }
 
@@ -199,6 +217,19 @@ class CompactedRepairTest {
 
   /** The peer may also have removed that key after a tombstone in the lost batch. */
   @Test
+  void refusesAPeerWithUnreliableGapsThatLacksALastValue() throws IOException {
+    writeCompactedTable();
+    moveLog(1);
+    damageBatch(1, 14, /* isIdentifiable= */ false);
+    attemptRepair(1, omitBatches(createCopy(2), 2, 4));
+    assertThat(isReadable(1)).isFalse();
+
+    attemptRepair(1, createCopy(3));
+    assertThat(readTable(1)).isEqualTo(expectedTable);
+  }
+
+  /** The peer has copied its log from a stock leader that had lost a segment. */
+  @Test
   void savesAStrayBeforeItRemovesAValueThatTheOnlyPeerLacks() throws IOException {
     writeCompactedTable();
     moveLog(1);
@@ -206,7 +237,7 @@ class CompactedRepairTest {
     Path segmentPath = getLog(1).getSegments().find(2).getPath();
     MemoryDisk disk = cluster.getBroker(1).disk;
     byte[] expectedBytes = disk.readAll(segmentPath);
-    attemptRepair(1, omitBatches(createCopy(2), 2, 4));
+    attemptRepair(1, new ReliableCopy(omitBatches(createCopy(2), 2, 4)));
     Path stray =
         disk.list(getStore(1).getDirectory()).stream()
             .filter(DirectoryNames::isStray)
@@ -247,6 +278,14 @@ class CompactedRepairTest {
     for (int brokerId = 1; brokerId <= 3; brokerId++) {
       compactLog(brokerId);
     }
+  }
+
+  private void compactForRecordThatBrokerTwoLacks() throws IOException {
+    writeCompactedTable();
+    cluster.getBroker(2).isIsolated = true;
+    cluster.electLeader(1, 1, 3);
+    cluster.writeAndCommit(createBatchBuilder("key1", "discarded").build(0, -1));
+    compactLog(1);
   }
 
   private void writeValue(String key, String value) {
@@ -426,7 +465,7 @@ class CompactedRepairTest {
             }
             return getLog(peerId).read(offset, Long.MAX_VALUE, 1_000, true);
           };
-      getStore(brokerId).setCopyFinder(_ -> List.of(copy));
+      getStore(brokerId).setCopyFinder(_ -> List.of(new ReliableCopy(copy)));
       getStore(brokerId).repairSegments();
     }
     assertThat(isReadable(brokerId)).isTrue();

@@ -156,7 +156,7 @@ class TombstoneReplicationTest {
           }
           return peer.read(offset, Long.MAX_VALUE, 0, true);
         };
-    store.setCopyFinder(_ -> List.of(copy));
+    store.setCopyFinder(_ -> List.of(new ReliableCopy(copy)));
     store.repairSegments();
     waitUntilInSync();
 

@@ -10,4 +10,12 @@ public interface RemoteCopy {
    * They are unverified, and may belong to a log that has diverged.
    */
   ByteBuffer read(long offset) throws IOException;
+
+  /**
+   * Whether this replica lacks a key's last value only after a tombstone, or with the filler of a
+   * lost segment. Stock also lacks it after a lost segment, and so does a diverged log.
+   */
+  default boolean hasReliableGaps() {
+    return false;
+  }
 }

@@ -23,8 +23,8 @@ import org.roaringbitmap.longlong.Roaring64NavigableMap;
  * gaps in it. A gap may have held the marker of an earlier batch, or the tombstone of an earlier
  * value. The other replica then lacks that batch or value too.
  *
- * <p>It also lacks records after a lost segment or an unclean election. Its gap therefore proves
- * nothing about a key's last value, which this class calls <em>unexplained</em>.
+ * <p>Without {@link RemoteCopy#hasReliableGaps}, its gap proves nothing about a key's last value,
+ * which this class calls <em>unexplained</em>.
  */
 final class RemovedRecords {
   /** More keys are counted in several scans. */

@@ -176,10 +176,14 @@ final class SegmentRepair {
             RemovedRecords.findRecords(log, copy, getEndOffset(segment), this::isCanceled);
         if (removed.hasCopyLostRecords()) {
           problems.add(candidate.copy + ": it has lost records that this replica has");
-        } else if (removed.getUnexplainedKeyCount() > 0) {
+        } else if (removed.getUnexplainedKeyCount() == 0) {
+          return importCompaction(copy, removed) ? candidate.copy : null;
+        } else if (candidate.copy.hasReliableGaps()) {
           fallbacks.add(new Fallback(candidate, removed));
         } else {
-          return importCompaction(copy, removed) ? candidate.copy : null;
+          problems.add(
+              "%s: it has either deleted or lost %d keys, and is no in-sync Towline replica. To accept that while another replica is in sync, stop this broker and move %s out of log.dirs"
+                  .formatted(candidate.copy, removed.getUnexplainedKeyCount(), log.getDirectory()));
         }
       } catch (UnusableCopyException | MalformedInputException e) {
         problems.add(candidate.copy + ": " + e.getMessage());

@@ -346,7 +346,17 @@ class SegmentRepairTest {
   }
 
   private static RemoteCopy createCopy(PartitionLog source) {
-    return offset -> source.read(offset, Long.MAX_VALUE, 10_000, true);
+    return new RemoteCopy() {
+      @Override
+      public ByteBuffer read(long offset) throws IOException {
+        return source.read(offset, Long.MAX_VALUE, 10_000, true);
+      }
+
+      @Override
+      public boolean hasReliableGaps() {
+        return true;
+      }
+    };
   }
 
   /** Flips a bit at each position, and returns the segment's previous content. */
