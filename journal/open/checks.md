@@ -58,7 +58,6 @@ The `leads-*.md` files have the verdicts on the other suspicions, and [changed-t
 T-685, T-686 and the first three items of N-696 have unit or simulator tests, but were never run with a real client or provider.
 These leads come from the source of 0.4.0. They have no test, and were not checked against later changes.
 
-- `DeletedBatchReader` can hold 1,024 descriptors for each partition behind stalled disk threads, without a bound for the broker.
 - `SegmentReads.readBatches` queues no repair if the segment cannot be opened.
 - A failed update of a quota callback loses its removals, and a connection's first ShareFetch has no callback quota.
 - A client's ListGroups or OffsetForLeaderEpoch uses the authorizer threads that are reserved for nodes, so a slow plug-in lets clients delay a peer's first grant.

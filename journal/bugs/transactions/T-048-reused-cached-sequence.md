@@ -52,7 +52,9 @@ Sarama's records that differ only in headers also equal its retry. Expected to f
 
 - **Cause:** The checksums of deleted batches went to the write-ahead log with the start state, but recovery ignored that state beside a valid earlier snapshot. So they were lost until the next checkpoint.
 - **Fix:** `ProducerRecovery` adds the start state's checksums. It costs one small read at start-up for a log that lacks any. Test: `RetryComparisonTest.comparesWithADeletedBatchAfterACrashThatFollowsAnEarlierSnapshot`.
-- **Open:** A crash after the deletion is durable and before the disk thread's reads are. Expected to fail: `RetryComparisonTest.comparesWithADeletedBatchAfterACrashBeforeItsRead`.
-  A compaction's checksums still wait for a checkpoint.
-- **Tried:** A prototype advanced the start offset only after those reads. It closed that test's window, and would make `DeletedBatchReader` and its limits needless. Five of 805 other scripted tests failed,
-  four of them in `DeletedBatchConversionTest`, which were not analyzed. It also lacked a guard against a truncation or a replaced log during the reads. It is the next thing to try.
+- **Second cause:** A deletion was durable before the disk thread had read its batches, and a compaction's checksums waited for the next checkpoint.
+- **Fix:** `RecordDeleter` advances the start offset only after those reads, and only if the log still has the same committed records. A follower keeps fetching meanwhile, and then reports its new start offset.
+  A compaction that has added checksums syncs the producer state before its pass. `DeletedBatchReader` and its two limits are gone.
+- **Tests:** `RetryComparisonTest.comparesWithADeletedBatchAfterACrashDuringItsDeletion`, `.comparesWithACompactedBatchAfterACrash` and `.followersReportADeletionThatHasWaitedForItsReads`.
+- **Cost:** DeleteRecords and retention wait for up to five reads for each idle producer, first on the leader and then on the followers. Such a pass takes two more syncs.
+- **Open:** A checkpoint overwrites the state's file in place. A power loss that tears it loses the checksums of compacted batches. A rename would cost each checkpoint a sync for each log.

@@ -31,15 +31,14 @@ For a batch of 150 records and 16.6 KB, the checksum took this CPU time in µs. 
 |---|---|
 | In the leader's validation, for some clients (0.3.0) | Lost at each election, and beyond 10,000 producers |
 | At each append, on every replica | Not built: by those times, 0.3 to 2.5 cores for each GB/s of records on each replica. Followers otherwise decompress only a producer's first batch |
-| Before the start offset advances | Not built: a follower's fetch or DeleteRecords would wait for up to five random reads for each idle producer |
-| **When a cached batch is deleted or compacted** | Chosen. Appends and replication compute nothing, because an active producer's batches leave the cache first |
+| Before the start offset advances, while the fetch waits | Not built: replication would wait for up to five random reads for each idle producer |
+| After a cached batch is deleted | Built in 0.4.0, with a reader that kept descriptors of removed segments. A crash before its reads lost the checksums ([T-48](../../bugs/transactions/T-048-reused-cached-sequence.md#a-crash-after-a-deletion)) |
+| **On a disk thread, before a cached batch is deleted or compacted** | Chosen. Appends and replication compute nothing, because an active producer's batches leave the cache first. Only the deletion waits |
 
-`BatchChecksummer` locates the batches under the replica's lock, and reads them on a disk thread after their deletion. If a flush removes their segment first,
-`DeletedBatchReader` keeps a descriptor, so the order of file operations is unchanged. A comparison waits for those reads. A compaction reads the cached batches before its pass.
+`RecordDeleter` advances the start offset once `BatchChecksummer` has read the batches, so one entry of the write-ahead log has the checksums and precedes the removal. A compaction reads them and syncs the producer state before its pass.
 A checksum takes 16 bytes, in row -10 of the producer state, which 0.3.0 ignores. The start state carries it to new replicas.
 
-A replica has no checksum if it copied the batch after its compaction, if stock or 0.3.0 deleted the batch, or if it crashed before the checksum was saved: by a checkpoint after a compaction, and in the write-ahead log after a deletion.
-The same holds beyond 16 deletions that wait for the disk, or 64 segments that are removed before their read.
+A replica has no checksum if it copied the batch after its compaction, if stock or 0.3.0 deleted the batch, or if a power loss tore the producer state's file after the compaction.
 
 The comparison now runs only when the classifier asks for it. That removes a lock acquisition and a CRC32C of all records from each append of other clients than Java and librdkafka.
 Those two now pay one comparison for each retry, without a disk thread if the stored batch is in memory and identical.

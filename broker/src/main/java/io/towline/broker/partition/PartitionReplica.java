@@ -45,6 +45,7 @@ public final class PartitionReplica {
   private final ReplicaFetches fetches;
   private final ReplicaLeadership leadership;
   private final ProducerStateTransfer stateTransfer;
+  private final RecordDeleter deleter;
   private final AtomicLongArray pendingTraffic = TrafficCounters.createPendingCounts();
   private int[] previousIsr = BrokerIds.NONE;
   private volatile @Nullable LeaderRole leader;
@@ -64,6 +65,7 @@ public final class PartitionReplica {
     fetches = new ReplicaFetches(this, state, broker, follower, waiters);
     leadership = new ReplicaLeadership(this, state, broker, follower, proposalSender);
     stateTransfer = new ProducerStateTransfer(this, broker);
+    deleter = new RecordDeleter(this, state, broker);
     attachLog();
   }
 
@@ -98,6 +100,10 @@ public final class PartitionReplica {
 
   public ReplicaLeadership getLeadership() {
     return leadership;
+  }
+
+  RecordDeleter getDeleter() {
+    return deleter;
   }
 
   @Nullable LeaderRole getLeaderRole() {
@@ -296,15 +302,14 @@ public final class PartitionReplica {
     return requireLeadership(request.expectedLeaderEpoch()).appendMarker(marker, request);
   }
 
-  /** Deletes the records before {@code offset}, or before the high watermark if it is -1. */
+  /** Starts to delete the records before {@code offset}, or before the high watermark if it is -1. */
   public synchronized long deleteRecords(long offset) {
     return requireLeadership(ANY_EPOCH).deleteRecords(offset);
   }
 
   /** Deletes the committed records before {@code offset}, whatever {@code cleanup.policy} is. */
   synchronized void expireRecords(long offset) {
-    getReplicaLog().advanceStartOffset(offset, broker.getDiskExecutor());
-    state.notifyWatchers(ReplicaWatcher.Change.STATE);
+    deleter.advanceStartOffset(offset);
   }
 
   /** Returns the lowest durable start offset among the live and the electable replicas. */

@@ -9,6 +9,7 @@ import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.log.PartitionLog;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -106,6 +107,11 @@ public final class ReplicaFetches {
       }
       return outcome;
     }
+  }
+
+  /** Returns null, or the completion of a deletion that will change the next position. */
+  public @Nullable CompletableFuture<Void> findPendingDeletion() {
+    return replica.getDeleter().getCompletion();
   }
 
   /** Returns whether the latest position was the first read of a check of the last record. */

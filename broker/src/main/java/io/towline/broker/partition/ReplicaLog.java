@@ -21,7 +21,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +33,7 @@ public final class ReplicaLog {
   private final PartitionLog log;
   private final MemoryPool producerPool;
   private ProducerStates producers;
-  private volatile @Nullable BatchChecksummer checksummer;
+  private @Nullable RecordDeleter deleter;
   private final LogStrays strays;
   private final LogReplicator replicator;
 
@@ -206,12 +205,8 @@ public final class ReplicaLog {
         producers.getTransactions().advanceFirstUnstableOffset(log.getHighWatermark()));
   }
 
-  public BatchChecksummer getChecksummer() {
-    return Objects.requireNonNull(checksummer, "The log is not attached to a replica");
-  }
-
   void attach(PartitionReplica replica) {
-    checksummer = new BatchChecksummer(this, replica);
+    deleter = replica.getDeleter();
     log.setStateProvider(new ReplicaStateProvider(this, replica));
   }
 
@@ -257,27 +252,20 @@ public final class ReplicaLog {
     log.getRecoveryFiles().markStateOutdated();
   }
 
-  /** Saves the state of the deleted records again, after it has changed. */
-  void saveStartState() {
-    byte[] startState = encodeStateBefore(log.getStartOffset());
-    synchronized (log) {
-      log.getStartState().saveState(log.getStartOffset(), startState);
-    }
-  }
-
-  /** Deletes the records below {@code offset}, both remote and local ones. */
-  public void advanceStartOffset(long offset, Executor diskExecutor) {
+  /** See {@link RecordDeleter#advanceStartOffset}. */
+  public void advanceStartOffset(long offset) {
     if (offset > log.getLogStartOffset()) {
-      deleteLocalRecords(
-          offset, log.getRemotePrefix().getPrefix().deleteBelow(offset), diskExecutor);
+      Objects.requireNonNull(deleter, "The log is not attached to a replica").advanceStartOffset(offset);
     }
   }
 
-  /** Deletes the local records below {@code offset}, and keeps {@code prefix} in their place. */
-  public void deleteLocalRecords(long offset, RemotePrefix prefix, Executor diskExecutor) {
+  /**
+   * Deletes the local records below {@code offset}, and keeps {@code prefix} in their place. The
+   * {@link BatchChecksummer} must have read them.
+   */
+  public void deleteLocalRecords(long offset, RemotePrefix prefix) {
     log.getRemotePrefix().savePrefix(prefix);
     if (offset > log.getStartOffset()) {
-      getChecksummer().prepareDeletion(offset, diskExecutor);
       deletePrefix(offset, encodeStateBefore(offset));
     }
   }

@@ -19,8 +19,12 @@ record ReplicaStateProvider(ReplicaLog log, PartitionReplica replica) implements
   }
 
   @Override
+  public boolean prepareCompaction() {
+    return BatchChecksummer.addChecksums(replica, log.get().getHighWatermark());
+  }
+
+  @Override
   public Map<Long, SequenceRun> getSequenceRuns() {
-    log.getChecksummer().prepareCompaction();
     synchronized (replica) {
       return log.getProducers().getSequenceRuns();
     }

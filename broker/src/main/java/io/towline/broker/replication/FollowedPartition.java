@@ -39,6 +39,9 @@ final class FollowedPartition {
   /** Whether the last response has shown how far the replica is behind. */
   boolean isLagKnown;
 
+  /** Whether the fetcher lists the partition again at the end of a deletion. */
+  boolean isAwaitingDeletion;
+
   /** Until then, the partition stays in the session even if it is behind. */
   long nextCatchUpMs = Long.MIN_VALUE;
 

@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
@@ -384,11 +385,30 @@ final class LeaderFetcher implements ResponseApplier.Listener {
     }
     boolean wasLagKnown = entry.isLagKnown;
     entry.isLagKnown = entry.replica.getFetches().matchesLeader();
+    // This precedes the read of the start offset, which a disk thread can advance in between.
+    awaitDeletion(entry);
     PartitionLog log = entry.replica.getLog();
     if (log.getEndOffset() != position.fetchOffset()
         || log.getLogStartOffset() != position.logStartOffset()
         || log.getEpochHistory().getLastEpoch() != position.lastFetchedEpoch()
         || (!wasLagKnown && getMaxBytes(entry) > position.partitionMaxBytes())) {
+      changed.add(entry);
+    }
+  }
+
+  /** The leader acknowledges DeleteRecords once a position has the new start offset. */
+  private void awaitDeletion(FollowedPartition entry) {
+    CompletableFuture<Void> deletion = entry.replica.getFetches().findPendingDeletion();
+    if (deletion != null && !entry.isAwaitingDeletion) {
+      entry.isAwaitingDeletion = true;
+      Futures.handleResult(deletion, (_, _) -> update(List.of(() -> reportStartOffset(entry))));
+    }
+  }
+
+  private void reportStartOffset(FollowedPartition entry) {
+    entry.isAwaitingDeletion = false;
+    if (entry.sessionPosition != null) {
+      awaitDeletion(entry);
       changed.add(entry);
     }
   }

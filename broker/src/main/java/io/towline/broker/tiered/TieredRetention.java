@@ -2,6 +2,7 @@ package io.towline.broker.tiered;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.towline.broker.partition.BatchChecksummer;
 import io.towline.broker.partition.LocalBroker;
 import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.PartitionReplica;
@@ -174,8 +175,8 @@ final class TieredRetention {
     if (offset <= log.getStartOffset()) {
       return completedFuture(null);
     }
-    return producers
-        .readOpenTransactions(RemoteView.of(catalog, log), offset)
+    return AsyncLoop.submitCall(() -> BatchChecksummer.addChecksums(replica, offset), diskExecutor)
+        .thenCompose(_ -> producers.readOpenTransactions(RemoteView.of(catalog, log), offset))
         .thenAccept(open -> {
           synchronized (replica) {
             if (guard.allowsCleanup(log)
@@ -194,8 +195,7 @@ final class TieredRetention {
                   .deleteLocalRecords(
                       offset,
                       new RemotePrefix(
-                          log.getLogStartOffset(), offset, log.getEpochHistory(), open),
-                      broker.getDiskExecutor());
+                          log.getLogStartOffset(), offset, log.getEpochHistory(), open));
             }
           }
         });

@@ -70,28 +70,55 @@ class RetryComparisonTest {
     assertRetriesAreIdentified(cluster.getBroker(2), /* isReadable= */ false);
   }
 
-  @Test
-  void comparesWithADeletedBatchAfterACrashBeforeItsRead() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void comparesWithADeletedBatchAfterACrashDuringItsDeletion(boolean isRead) throws IOException {
     writeBatches();
     cluster.runFor(ScriptedCluster.FETCH_TIMEOUT_MS);
     cluster.electLeader(2, 1, 2, 3);
     cluster.runFor(ScriptedCluster.FETCH_TIMEOUT_MS);
     PartitionReplica replica = cluster.getBroker(2).getReplica(0);
     replica.deleteRecords(BATCH_COUNT);
+    if (isRead) {
+      cluster.runFor(1);
+      assertThat(replica.getLog().getStartOffset()).isEqualTo(BATCH_COUNT);
+    }
     replica.getStore().commit();
     cluster.getBroker(2).losePower();
     cluster.restartSecondBroker(/* erasesDisk= */ false);
     cluster.runFor(ScriptedCluster.FETCH_TIMEOUT_MS);
     cluster.electLeader(2, 1, 2, 3);
-    ErrorCode error = produce(createBatch(2, 0, "new"));
 
-    // Expected to fail: journal/bugs/transactions/T-048-reused-cached-sequence.md
-    assertThatThrownBy(() -> assertThat(error).isNotEqualTo(ErrorCode.NONE))
-        .isInstanceOf(AssertionError.class);
+    assertThat(produce(createBatch(2, 0, "new"))).isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
   }
 
   @Test
-  void readsDeletedBatchesAfterTheRemovalOfTheirSegment() throws IOException {
+  void comparesWithACompactedBatchAfterACrash() throws IOException {
+    cluster.setTopicConfig("cleanup.policy", "compact");
+    writeBatches();
+    compactLog(cluster.getBroker(2));
+    cluster.getBroker(2).losePower();
+    cluster.restartSecondBroker(/* erasesDisk= */ false);
+    cluster.runFor(ScriptedCluster.FETCH_TIMEOUT_MS);
+    cluster.electLeader(2, 1, 2, 3);
+    assertRetriesAreIdentified(cluster.getBroker(2), /* isReadable= */ false);
+  }
+
+  @Test
+  void followersReportADeletionThatHasWaitedForItsReads() {
+    writeBatches();
+    cluster.runFor(ScriptedCluster.FETCH_TIMEOUT_MS);
+    PartitionReplica leader = first.getReplica(0);
+    leader.deleteRecords(1);
+    leader.deleteRecords(BATCH_COUNT);
+    leader.deleteRecords(2);
+    cluster.runFor(4 * ScriptedCluster.EXCHANGE_MS);
+
+    assertThat(leader.getLowWatermark()).isEqualTo(BATCH_COUNT);
+  }
+
+  @Test
+  void readsDeletedBatchesFromTheirSegment() throws IOException {
     writeBatches();
     PartitionReplica leader = first.getReplica(0);
     // The second checkpoint evicts the idle log.
@@ -99,6 +126,7 @@ class RetryComparisonTest {
     leader.getStore().checkpoint();
     assertThat(leader.getLog().readCached(0, Long.MAX_VALUE, 1, true)).isNull();
     leader.deleteRecords(BATCH_COUNT);
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
     leader.getLog().flushSegments();
     assertThat(first.disk.exists(leader.getLog().getDirectory().resolve("0".repeat(20) + ".log")))
         .isFalse();

@@ -98,6 +98,9 @@ public final class Compactor {
     // This moves the recovery point past the cleanable range, so no replay starts inside it.
     log.flushSegments();
     boolean removesTombstones = haveTombstonesExpired();
+    if (log.getStateProvider().prepareCompaction()) {
+      log.getRecoveryFiles().saveStateDurably();
+    }
     Map<Long, SequenceRun> sequenceRuns = log.getStateProvider().getSequenceRuns();
     var markers =
         new MarkerFilter(

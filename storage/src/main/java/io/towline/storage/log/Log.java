@@ -19,7 +19,6 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -55,7 +54,6 @@ public sealed class Log implements Closeable permits PartitionLog {
   final SegmentWriter writer;
   final SegmentList segments;
   final LogFlusher flusher = new LogFlusher(this);
-  final List<DeletedBatchReader> deletedBatchReaders = new CopyOnWriteArrayList<>();
   private final LogConfig config;
   private final @Nullable String damage;
 

@@ -97,11 +97,6 @@ final class LogFlusher {
     log.beforeWrite(removes);
     log.writer.deleteObsoleteFiles();
     for (Segment segment : changes.expired) {
-      for (DeletedBatchReader reader : log.deletedBatchReaders) {
-        if (reader.tryKeepFile(segment)) {
-          StoredIndexes.loadEntries(log, segment);
-        }
-      }
       Path deleted = log.writer.renameToDeleted(segment);
       if (deleted != null) {
         log.removeExpiredFile(deleted);

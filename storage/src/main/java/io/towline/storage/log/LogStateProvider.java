@@ -19,6 +19,14 @@ public interface LogStateProvider {
     return null;
   }
 
+  /**
+   * Adds to the state what it needs of the committed records before a pass removes them. Returns
+   * whether the state has changed.
+   */
+  default boolean prepareCompaction() {
+    return false;
+  }
+
   /** Returns the known producers, by id. */
   default Map<Long, SequenceRun> getSequenceRuns() {
     return Map.of();

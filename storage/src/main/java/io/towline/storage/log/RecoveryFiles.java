@@ -8,6 +8,7 @@ import io.towline.storage.wal.WriteAheadLog;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,7 @@ public final class RecoveryFiles {
       LogFlusher.@Nullable Changes changes,
       @Nullable StateSnapshot state,
       long removalVersion,
+      long durableSaveCount,
       boolean hasLoggedFile) {
     public boolean hasWrites() {
       return hasLoggedFile || (changes != null && !changes.writes().isEmpty());
@@ -49,6 +51,9 @@ public final class RecoveryFiles {
   private long savedEndOffset = -1;
 
   private boolean mustDeleteState;
+
+  /** A checkpoint that began before such a save has an earlier state, and must not replace it. */
+  private final AtomicLong durableSaveCount = new AtomicLong();
 
   // Guarded by the log's writeLock.
   private boolean isCheckpointing;
@@ -124,6 +129,7 @@ public final class RecoveryFiles {
 
   /** Writes the segments without a sync. The caller syncs the volume and completes the result. */
   public PendingCheckpoint beginCheckpoint() throws IOException {
+    long saveCount = durableSaveCount.get();
     long removalVersion;
     boolean isStateDue;
     synchronized (log) {
@@ -145,7 +151,7 @@ public final class RecoveryFiles {
       }
       boolean hasStartState = changes != null && log.getStartState().writeFile();
       boolean hasPrefix = changes != null && log.getRemotePrefix().writeFile();
-      return new PendingCheckpoint(log, changes, state, removalVersion, hasStartState || hasPrefix);
+      return new PendingCheckpoint(log, changes, state, removalVersion, saveCount, hasStartState || hasPrefix);
     } finally {
       isCheckpointing = false;
       log.writeLock.unlock();
@@ -166,8 +172,28 @@ public final class RecoveryFiles {
         log.writer.markSynced(write);
       }
       saveIndexes();
-      if (checkpoint.state != null) {
+      if (checkpoint.state != null && checkpoint.durableSaveCount == durableSaveCount.get()) {
         saveState(checkpoint.state, checkpoint.removalVersion);
+      }
+    } finally {
+      log.writeLock.unlock();
+    }
+  }
+
+  /** Saves and syncs the state now, because a replay will no longer be able to restore it. */
+  public void saveStateDurably() throws IOException {
+    markStateOutdated();
+    long removalVersion;
+    synchronized (log) {
+      removalVersion = log.lastRemovalVersion;
+    }
+    StateSnapshot state = log.getStateProvider().createSnapshot();
+    log.flushSegments();
+    log.writeLock.lock();
+    try {
+      if (state != null && !log.isDetached() && saveState(state, removalVersion)) {
+        durableSaveCount.incrementAndGet();
+        StateFile.syncFile(log);
       }
     } finally {
       log.writeLock.unlock();
@@ -207,7 +233,8 @@ public final class RecoveryFiles {
     return !segment.needsSync() && segment.isIndexOutdated();
   }
 
-  private void saveState(StateSnapshot state, long removalVersion) throws IOException {
+  /** Returns false if a removal has invalidated {@code state}. */
+  private boolean saveState(StateSnapshot state, long removalVersion) throws IOException {
     int epoch;
     synchronized (log) {
       epoch =
@@ -216,12 +243,13 @@ public final class RecoveryFiles {
               : log.getEpochs().getEpochAt(state.endOffset() - 1);
       if (log.lastRemovalVersion != removalVersion
           || (epoch == EpochCache.NO_EPOCH && state.endOffset() != log.getStartOffset())) {
-        return;
+        return false;
       }
       savedStartOffset = log.getStartOffset();
       savedEndOffset = state.endOffset();
       nextStateBytes = log.appendedBytes + Math.max(MIN_REPLAY_BYTES, state.bytes().length);
     }
     StateFile.write(log.files.getDisk(), log.directory, state, epoch);
+    return true;
   }
 }

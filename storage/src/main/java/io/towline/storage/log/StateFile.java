@@ -4,11 +4,12 @@ import io.towline.protocol.WireReader;
 import io.towline.storage.EpochCache;
 import io.towline.storage.disk.ChecksummedFile;
 import io.towline.storage.disk.Disk;
+import io.towline.storage.disk.DiskFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
 
-/** A log's latest {@link StateSnapshot}. It is never synced, since the log can replace it. */
+/** A log's latest {@link StateSnapshot}. A checkpoint does not sync it, since the log can replace it. */
 public final class StateFile {
   private static final String NAME = "towline-state";
 
@@ -55,6 +56,14 @@ public final class StateFile {
     }
     deleteFile(log);
     return Optional.empty();
+  }
+
+  static void syncFile(Log log) throws IOException {
+    Disk disk = log.files.getDisk();
+    try (DiskFile file = disk.openForWrite(log.directory.resolve(NAME))) {
+      file.sync();
+    }
+    disk.syncDirectory(log.directory);
   }
 
   static void deleteFile(Log log) throws IOException {

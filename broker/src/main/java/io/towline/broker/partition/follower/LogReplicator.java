@@ -181,7 +181,7 @@ public final class LogReplicator {
       }
       if (!replicaLog.hasSpace(batch)) {
         // The leader's start offset is what frees space here.
-        applyLeaderOffsets(response, leaderEpoch, broker.getDiskExecutor());
+        applyLeaderOffsets(response, leaderEpoch);
         return new FetchOutcome.Unapplied("its log directory is full");
       }
       restoreProducers(batch.baseOffset());
@@ -197,19 +197,19 @@ public final class LogReplicator {
       }
       replicaLog.append(batch, response.highWatermark(), wallClockMs);
     }
-    applyLeaderOffsets(response, leaderEpoch, broker.getDiskExecutor());
+    applyLeaderOffsets(response, leaderEpoch);
     return FetchOutcome.APPLIED;
   }
 
   private void applyLeaderOffsets(
-      FetchResponse.Partition response, int leaderEpoch, Executor diskExecutor) {
+      FetchResponse.Partition response, int leaderEpoch) {
     logCopy.recordProgress(log.getEndOffset(), response.highWatermark());
     long highWatermark = Math.min(response.highWatermark(), log.getEndOffset());
     if (highWatermark > log.getHighWatermark()) {
       log.setHighWatermark(highWatermark);
     }
     replicaLog.advanceStartOffset(
-        Math.min(response.logStartOffset(), log.getHighWatermark()), diskExecutor);
+        Math.min(response.logStartOffset(), log.getHighWatermark()));
     strays.recordProgress(leaderEpoch, response.highWatermark());
   }
 

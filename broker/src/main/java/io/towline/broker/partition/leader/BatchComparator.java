@@ -62,7 +62,6 @@ public final class BatchComparator {
           stored.hasDeleteHorizon() ? stored.maxTimestamp() : stored.baseTimestamp(),
           false);
     }
-    replica.getReplicaLog().getChecksummer().completeDeletions();
     BatchSummary summary;
     synchronized (replica) {
       ProducerEntry entry = replica.getReplicaLog().getProducers().findEntry(batch.producerId());

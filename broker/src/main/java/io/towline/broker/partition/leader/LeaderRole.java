@@ -284,8 +284,7 @@ public final class LeaderRole {
     if (startOffset < 0 || startOffset > highWatermark) {
       throw new ApiException(ErrorCode.OFFSET_OUT_OF_RANGE);
     }
-    replica.getReplicaLog().advanceStartOffset(startOffset, broker.getDiskExecutor());
-    replica.notifyWatchers(ReplicaWatcher.Change.STATE);
+    replica.getReplicaLog().advanceStartOffset(startOffset);
     return startOffset;
   }
 
