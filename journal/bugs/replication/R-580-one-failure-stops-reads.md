@@ -7,7 +7,15 @@
 - **Cost:** in such an outage, a partition's first Fetch waits for 2 s. Part of R-202 is open again.
 - **Test:** `ReadLeaseTest.leaderServesRecordsWithoutTheQuorumAndOneFollower`, `.deletionOutwaitsTheLeaseThatALaggingFollowerHasRenewed`.
 
-**Open:** a deposed leader serves deleted records if it is cut off from the quorum and exactly one follower, which succeeds it and completes DeleteRecords without the other replicas.
-That needs a reassignment or a lower minimum ISR during the cut, or a minimum ISR of 1 and a quorum that may depend on that follower. The leader receives the same messages as after
-that follower's failure, when it must serve. Only a DeleteRecords that waits for absent and removed replicas without a bound could close this.
-Expected to fail: `ReadLeaseTest.formerLeaderWithAFollowerServesNoDeletedRecordAfterTheMinimumIsrIsLowered`.
+## A successor that deletes alone
+
+- **Symptom:** a deposed leader that was cut off from the quorum and one follower served records that this follower had deleted under a minimum ISR of 1.
+- **Cause:** the lease relied on the minimum ISR that the former leader knew, and made an exception for a follower that the quorum may depend on.
+- **Fix:** a successor acknowledges no deletion while all other replicas may still follow a former leader: none has fetched since the election, and each is fenced without a shutdown.
+  With two replicas, the lease needs the quorum or the follower unless that is a required voter, so only such a successor waits.
+- **Cost:** DeleteRecords takes effect but times out on such a successor, until a follower returns or is unregistered. A leader of two replicas serves nothing without both the quorum and its follower.
+- **Test:** `ReadLeaseTest.soleSuccessorCompletesNoDeletionUntilAFollowerHasLeftTheFormerLeader` and `.formerLeaderOfTwoReplicasServesNoDeletedRecord`.
+
+**Open:** the replicas change during the cut, or the controllers do for a partition of two replicas. The former leader receives the same messages as after that follower's failure, when it must serve, so only the successor could wait.
+But a reassignment erases the former replicas from the metadata, and a new or restarted replica cannot know them. The only rule that needs no such history refuses every DeleteRecords while any two brokers are fenced, which in a large cluster is often.
+Expected to fail: `ReadLeaseTest.formerLeaderWithAFollowerServesNoDeletedRecordAfterAReassignment`.

@@ -21,7 +21,8 @@ A confirmation that the controller has not answered within 1 s now renews the le
 |---|---|
 | Fewer than the minimum ISR | Not built. One failure would still stop reads under a minimum of 1, and under 3 a leader that is cut off alone would serve |
 | Any one | Not built. With two replicas and a minimum of 1, R-202 would return whole |
-| **One, if it cannot complete a deletion alone, or if the quorum may depend on it** | Chosen. Registrations stand for the voters, so under a minimum of 1 a removed controller must be unregistered |
+| One, if the known minimum ISR is at least 2, or if the quorum may depend on it | Built. A lowered minimum, or that exception, let the successor delete alone |
+| **The same, and a successor without any follower acknowledges no deletion** | Chosen. Of two replicas, only a required voter may be missing, so other successors need not wait. Registrations stand for the voters, so under a minimum of 1 a removed controller must be unregistered |
 
 The successor counts from the time at which it applied the election, and from each follower's first fetch, which follow the former leader's last renewal. It waits only if an assigned replica
 has not followed the deletion, or a replica was just removed. Like the other leases, this relies on the rates of monotonic clocks.

@@ -302,7 +302,9 @@ public final class PartitionReplica {
     return requireLeadership(request.expectedLeaderEpoch()).appendMarker(marker, request);
   }
 
-  /** Starts to delete the records before {@code offset}, or before the high watermark if it is -1. */
+  /**
+   * Starts to delete the records before {@code offset}, or before the high watermark if it is -1.
+   */
   public synchronized long deleteRecords(long offset) {
     return requireLeadership(ANY_EPOCH).deleteRecords(offset);
   }
@@ -327,10 +329,11 @@ public final class PartitionReplica {
     return state.getDurableLocalStartOffset();
   }
 
-  /** Whether the low watermark cannot reach {@code offset} until a fenced broker returns. */
+  /** Whether a deletion below {@code offset} cannot complete until a fenced broker returns. */
   public synchronized boolean isDeletionBlocked(long offset) {
     return leader != null
-        && leader.getLeadership().isDeletionBlocked(offset, state.getMinIsrSize());
+        && (leader.getLeadership().isDeletionBlocked(offset, state.getMinIsrSize())
+            || leadership.getReadLease().mayHaveRenewingHolder());
   }
 
   public synchronized List<DescribeProducersResponse.Producer> describeProducers() {

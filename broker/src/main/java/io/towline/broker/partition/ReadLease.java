@@ -1,5 +1,6 @@
 package io.towline.broker.partition;
 
+import io.towline.metadata.Broker;
 import io.towline.metadata.BrokerIds;
 import io.towline.metadata.Partition;
 import java.util.Arrays;
@@ -20,6 +21,7 @@ final class ReadLease {
 
   private final LocalBroker broker;
   private int leaderEpoch;
+  private int leaderId = Partition.NO_LEADER;
   private int[] replicaIds = BrokerIds.NONE;
   private long confirmationMs = NEVER_MS;
 
@@ -28,16 +30,21 @@ final class ReadLease {
 
   private long replicaRemovalMs = NEVER_MS;
 
+  /** Whether no follower has fetched since the leader changed. Epoch 0 has no former leader. */
+  private boolean lacksFirstFetch;
+
   ReadLease(LocalBroker broker) {
     this.broker = broker;
   }
 
   void applyMetadata(Partition state) {
     if (state.leaderEpoch() != leaderEpoch) {
+      lacksFirstFetch |= state.leader() != leaderId || state.leaderEpoch() != leaderEpoch + 1;
       leaderEpoch = state.leaderEpoch();
       confirmationMs = NEVER_MS;
       formerConfirmationMs = broker.getScheduler().getNowMs();
     }
+    leaderId = state.leader();
     if (!Arrays.equals(replicaIds, state.replicas())) {
       if (!Arrays.stream(replicaIds).allMatch(id -> BrokerIds.contains(state.replicas(), id))) {
         replicaRemovalMs = broker.getScheduler().getNowMs();
@@ -53,20 +60,23 @@ final class ReadLease {
 
   /**
    * Renews the lease although the quorum and one follower have not responded, since one failure
-   * must not stop reads. Under a {@code minIsrSize} of 2 or more, that follower completes no
-   * deletion alone. Under 1 it can, so its failure must also explain the quorum's.
+   * must not stop reads. That follower completes no deletion alone, by {@link
+   * #mayHaveRenewingHolder}. A sole follower, or any under a {@code minIsrSize} of 1, must also
+   * explain the quorum's failure.
    */
   void recordPartialConfirmation(long startMs, List<Integer> supporterIds, int minIsrSize) {
     int[] missingIds =
         Arrays.stream(replicaIds)
             .filter(id -> id != broker.getId() && !supporterIds.contains(id))
             .toArray();
-    if (missingIds.length == 1 && (minIsrSize > 1 || mayBeRequiredVoter(missingIds[0]))) {
+    if (missingIds.length == 1
+        && ((minIsrSize > 1 && replicaIds.length > 2) || mayBeRequiredVoter(missingIds[0]))) {
       recordConfirmation(startMs);
     }
   }
 
   void recordFirstFetch() {
+    lacksFirstFetch = false;
     // Epoch 0 has no former leader.
     if (leaderEpoch > 0) {
       formerConfirmationMs = broker.getScheduler().getNowMs();
@@ -83,8 +93,27 @@ final class ReadLease {
    * @param isFollowedByAll whether every assigned replica has followed the deletion
    */
   boolean mayHaveFormerHolder(boolean isFollowedByAll) {
-    return isWithinDuration(formerConfirmationMs)
-        && (!isFollowedByAll || isWithinDuration(replicaRemovalMs));
+    return mayHaveRenewingHolder()
+        || (isWithinDuration(formerConfirmationMs)
+            && (!isFollowedByAll || isWithinDuration(replicaRemovalMs)));
+  }
+
+  /**
+   * Returns whether all other replicas may still run under a former leader, which then renews its
+   * lease without this one, under whichever minimum ISR it knows.
+   */
+  boolean mayHaveRenewingHolder() {
+    return lacksFirstFetch
+        && replicaIds.length > 1
+        && (replicaIds.length > 2 || mayBeRequiredVoter(broker.getId()))
+        && Arrays.stream(replicaIds).allMatch(id -> id == broker.getId() || mayBeCutOff(id));
+  }
+
+  private boolean mayBeCutOff(int brokerId) {
+    Broker registration = broker.getImage().getBroker(brokerId);
+    return registration != null
+        && registration.isFenced()
+        && !registration.isInControlledShutdown();
   }
 
   /** Whether the quorum may have no majority without {@code nodeId}. */

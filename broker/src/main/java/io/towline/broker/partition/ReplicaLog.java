@@ -255,7 +255,8 @@ public final class ReplicaLog {
   /** See {@link RecordDeleter#advanceStartOffset}. */
   public void advanceStartOffset(long offset) {
     if (offset > log.getLogStartOffset()) {
-      Objects.requireNonNull(deleter, "The log is not attached to a replica").advanceStartOffset(offset);
+      Objects.requireNonNull(deleter, "The log is not attached to a replica")
+          .advanceStartOffset(offset);
     }
   }
 

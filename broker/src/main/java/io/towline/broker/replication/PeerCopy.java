@@ -24,7 +24,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
 /** Reads one partition from another broker, whether that leads or follows it, for a repair. */
-public record PeerCopy(Peers peers, Broker peer, PartitionId partitionId, boolean hasReliableGaps) implements RemoteCopy {
+public record PeerCopy(Peers peers, Broker peer, PartitionId partitionId, boolean hasReliableGaps)
+    implements RemoteCopy {
   private static final int MAX_BYTES = 1 << 20;
   private static final int TIMEOUT_MS = 5_000;
 

@@ -13,6 +13,7 @@ import io.towline.protocol.metadata.BrokerRegistrationChangeRecord;
 import io.towline.protocol.metadata.BrokerRegistrationChangeRecordBuilder;
 import io.towline.protocol.metadata.PartitionChangeRecordBuilder;
 import io.towline.protocol.metadata.RegisterControllerRecord;
+import io.towline.protocol.metadata.UnregisterBrokerRecord;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -43,9 +44,7 @@ class ReadLeaseTest {
     formerLeader.isIsolated = true;
     var election = cluster.buildChange().setLeader(2).setIsr(new int[] {2, 3});
     if (isReassigned) {
-      election
-          .setReplicas(new int[] {2, 3})
-          .setDirectories(cluster.getPartition().directories().subList(1, 3));
+      assignReplicas(election, 2, 3);
     }
     deposeLeader(election);
     cluster.runFor(ScriptedCluster.EXCHANGE_MS);
@@ -126,21 +125,77 @@ class ReadLeaseTest {
         .isEqualTo(ErrorCode.NOT_LEADER_OR_FOLLOWER.code());
   }
 
+  @Test
+  void soleSuccessorCompletesNoDeletionUntilAFollowerHasLeftTheFormerLeader() {
+    deposeLeaderWithAFollower();
+    cluster.setTopicConfig("min.insync.replicas", "1");
+    cluster.runFor(TIMEOUT_MS / 2);
+    assertThat(runUntilDone(deleteFirstRecord())).isEqualTo(ErrorCode.REQUEST_TIMED_OUT);
+
+    cluster.getBroker(3).isMetadataDelayed = false;
+    cluster.publishImage();
+    cluster.runFor(ScriptedCluster.FETCH_TIMEOUT_MS);
+    assertThat(runUntilDone(deleteFirstRecord())).isEqualTo(ErrorCode.NONE);
+    cluster.controller.isUnreachable = true;
+    assertThat(fetchFromFormerLeader().errorCode()).isNotZero();
+  }
+
+  @Test
+  void soleSuccessorCompletesADeletionOnceAReplicaIsUnregistered() {
+    deposeLeaderWithAFollower();
+    cluster.setTopicConfig("min.insync.replicas", "1");
+    cluster.applyRecord(new UnregisterBrokerRecord(3, getBrokerEpoch(3)));
+
+    assertThat(runUntilDone(deleteFirstRecord())).isEqualTo(ErrorCode.NONE);
+  }
+
+  /** Exactly one of the two waits: the former leader for its lease, or the successor's deletion. */
+  @ParameterizedTest
+  @CsvSource({"2, true", "7 8 9, false"})
+  void formerLeaderOfTwoReplicasServesNoDeletedRecord(String controllerIds, boolean isServed) {
+    Arrays.stream(controllerIds.split(" ")).forEach(this::registerController);
+    cluster.applyRecord(
+        assignReplicas(cluster.buildChange(), 1, 2).setIsr(new int[] {1, 2}).build());
+    cluster.runFor(ScriptedCluster.FETCH_TIMEOUT_MS);
+    formerLeader.isIsolated = true;
+    deposeLeader(cluster.buildChange().setLeader(2).setIsr(new int[] {2}));
+    cluster.setTopicConfig("min.insync.replicas", "1");
+    cluster.runFor(TIMEOUT_MS / 2);
+
+    assertThat(runUntilDone(deleteFirstRecord()))
+        .isEqualTo(isServed ? ErrorCode.REQUEST_TIMED_OUT : ErrorCode.NONE);
+    cluster.controller.isUnreachable = true;
+    assertThat(fetchFromFormerLeader().errorCode() == 0).isEqualTo(isServed);
+  }
+
   /** Expected to fail: journal/bugs/replication/R-580-one-failure-stops-reads.md. */
   @Test
-  void formerLeaderWithAFollowerServesNoDeletedRecordAfterTheMinimumIsrIsLowered() {
-    cluster.getBroker(3).isMetadataDelayed = true;
-    deposeLeader(cluster.buildChange().setLeader(2).setIsr(new int[] {2}));
-    fenceBroker(3);
-    cluster.setTopicConfig("min.insync.replicas", "1");
-    CompletableFuture<ErrorCode> deletion = deleteFirstRecord();
-    cluster.runFor(TIMEOUT_MS / 2);
-    assertThat(deletion).isCompletedWithValue(ErrorCode.NONE);
+  void formerLeaderWithAFollowerServesNoDeletedRecordAfterAReassignment() {
+    deposeLeaderWithAFollower();
+    cluster.applyRecord(assignReplicas(cluster.buildChange(), 2).build());
+    assertThat(runUntilDone(deleteFirstRecord())).isEqualTo(ErrorCode.NONE);
     cluster.controller.isUnreachable = true;
 
     short errorCode = fetchFromFormerLeader().errorCode();
 
     assertThatThrownBy(() -> assertThat(errorCode).isNotZero()).isInstanceOf(AssertionError.class);
+  }
+
+  private PartitionChangeRecordBuilder assignReplicas(
+      PartitionChangeRecordBuilder change, int... brokerIds) {
+    return change
+        .setReplicas(brokerIds)
+        .setDirectories(
+            cluster
+                .getPartition()
+                .directories()
+                .subList(brokerIds[0] - 1, brokerIds[brokerIds.length - 1]));
+  }
+
+  private void deposeLeaderWithAFollower() {
+    cluster.getBroker(3).isMetadataDelayed = true;
+    deposeLeader(cluster.buildChange().setLeader(2).setIsr(new int[] {2}));
+    fenceBroker(3);
   }
 
   private void registerController(String id) {
@@ -158,17 +213,20 @@ class ReadLeaseTest {
     cluster.applyRecord(
         new BrokerRegistrationChangeRecordBuilder()
             .setBrokerId(brokerId)
-            .setBrokerEpoch(
-                cluster
-                    .getBroker(2)
-                    .getPlane()
-                    .getReplicas()
-                    .getBroker()
-                    .getImage()
-                    .getBroker(brokerId)
-                    .epoch())
+            .setBrokerEpoch(getBrokerEpoch(brokerId))
             .setFenced(BrokerRegistrationChangeRecord.FENCE)
             .build());
+  }
+
+  private long getBrokerEpoch(int brokerId) {
+    return cluster
+        .getBroker(2)
+        .getPlane()
+        .getReplicas()
+        .getBroker()
+        .getImage()
+        .getBroker(brokerId)
+        .epoch();
   }
 
   private FetchResponse.Partition fetchFromFormerLeader() {

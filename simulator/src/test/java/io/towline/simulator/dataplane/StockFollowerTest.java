@@ -364,7 +364,10 @@ class StockFollowerTest {
         StockFiles.getPath(log.getDirectory(), 0, ".log"), 8L * (2 * lastBatch.remaining() - 1));
     assertThat(sendFetch(1).errorCode()).isEqualTo(ErrorCode.KAFKA_STORAGE_ERROR.code());
     // The other replica has compacted all but the last batch.
-    leader.getReplica(0).getStore().setCopyFinder(_ -> List.of(new ReliableCopy(_ -> lastBatch.duplicate())));
+    leader
+        .getReplica(0)
+        .getStore()
+        .setCopyFinder(_ -> List.of(new ReliableCopy(_ -> lastBatch.duplicate())));
     leader.getReplica(0).getStore().repairSegments();
 
     assertThat(fetchAsFollower(1).divergingEpoch().endOffset()).isZero();

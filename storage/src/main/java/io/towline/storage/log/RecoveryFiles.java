@@ -151,7 +151,8 @@ public final class RecoveryFiles {
       }
       boolean hasStartState = changes != null && log.getStartState().writeFile();
       boolean hasPrefix = changes != null && log.getRemotePrefix().writeFile();
-      return new PendingCheckpoint(log, changes, state, removalVersion, saveCount, hasStartState || hasPrefix);
+      return new PendingCheckpoint(
+          log, changes, state, removalVersion, saveCount, hasStartState || hasPrefix);
     } finally {
       isCheckpointing = false;
       log.writeLock.unlock();

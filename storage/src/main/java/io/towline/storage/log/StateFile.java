@@ -9,7 +9,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
 
-/** A log's latest {@link StateSnapshot}. A checkpoint does not sync it, since the log can replace it. */
+/**
+ * A log's latest {@link StateSnapshot}. A checkpoint does not sync it, since the log can replace
+ * it.
+ */
 public final class StateFile {
   private static final String NAME = "towline-state";
 

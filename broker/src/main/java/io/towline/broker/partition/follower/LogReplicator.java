@@ -201,15 +201,13 @@ public final class LogReplicator {
     return FetchOutcome.APPLIED;
   }
 
-  private void applyLeaderOffsets(
-      FetchResponse.Partition response, int leaderEpoch) {
+  private void applyLeaderOffsets(FetchResponse.Partition response, int leaderEpoch) {
     logCopy.recordProgress(log.getEndOffset(), response.highWatermark());
     long highWatermark = Math.min(response.highWatermark(), log.getEndOffset());
     if (highWatermark > log.getHighWatermark()) {
       log.setHighWatermark(highWatermark);
     }
-    replicaLog.advanceStartOffset(
-        Math.min(response.logStartOffset(), log.getHighWatermark()));
+    replicaLog.advanceStartOffset(Math.min(response.logStartOffset(), log.getHighWatermark()));
     strays.recordProgress(leaderEpoch, response.highWatermark());
   }
 
@@ -356,7 +354,8 @@ public final class LogReplicator {
         offset,
         offset == commonEndOffset
             ? "its leader lacks them"
-            : "its leader lacks those from offset %d on, which compaction may have preferred to earlier ones".formatted(commonEndOffset))) {
+            : "its leader lacks those from offset %d on, which compaction may have preferred to earlier ones"
+                .formatted(commonEndOffset))) {
       return false;
     }
     discarded = null;
