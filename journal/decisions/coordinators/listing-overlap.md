@@ -1,5 +1,7 @@
 # A listing never omits an entry
 
+[A later decision](listing-delegation.md) removes the duplicates after a single broker's return.
+
 ## Problem
 
 A default Java admin client listed 0 of 5 groups without an error, in three ways ([T-147](../../bugs/transactions/T-147-listing-lacks-a-coordinator.md)). Two more omissions were known for clients that share an id.

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** Stores the broker list of each connection's latest Metadata response. Thread-safe. */
 public final class BrokerLists {
   /** Twice the default refresh interval of librdkafka, kafka-python and the Java client. */
-  private static final long MAX_AGE_MS = 600_000;
+  public static final long MAX_AGE_MS = 600_000;
 
   private static final AttributeKey<SentList> SENT_LIST =
       AttributeKey.valueOf(BrokerLists.class, "sentList");

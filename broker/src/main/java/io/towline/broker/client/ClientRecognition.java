@@ -264,6 +264,12 @@ public final class ClientRecognition {
         && handshake.software != Software.JAVA;
   }
 
+  /** Whether the client repeats a listing's lost request at the same broker for up to a minute. */
+  public static boolean retriesListings(Connection connection) {
+    Handshake handshake = connection.attributes().attr(HANDSHAKE).get();
+    return handshake != null && handshake.software == Software.JAVA;
+  }
+
   /** Whether the first batch of {@code request}, before its append, has {@code leaderEpoch}. */
   private static boolean hasBatchLeaderEpoch(ProduceRequest request, int leaderEpoch) {
     for (ProduceRequest.Topic topic : request.topicData()) {

@@ -23,10 +23,15 @@ import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Response;
 import io.towline.protocol.acl.AclOperation;
 import io.towline.protocol.extension.IncarnationIds;
+import io.towline.protocol.extension.ListingDelegation;
 import io.towline.protocol.extension.ListingSelectors;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
@@ -42,8 +47,12 @@ import org.jspecify.annotations.Nullable;
  * answered before its election. This broker therefore also lists the partitions that {@link
  * CoordinatorMoves} selects, with entries that it gets from their current coordinator. That one
  * withholds them only if the client knows it, and it has answered no recent request with that
- * client id without them. See journal/decisions/coordinators/listing-overlap.md. Confined to {@code
- * scheduler}; any thread may call the public methods.
+ * client id without them.
+ *
+ * <p>A returned coordinator may be unknown to the client, so its predecessor lists its partitions
+ * too. The coordinator omits those whose delegation the predecessor accepts during the request. See
+ * listing-overlap.md and listing-delegation.md in journal/decisions/coordinators. Confined to
+ * {@code scheduler}; any thread may call the public methods.
  *
  * @param <S> the state of one partition
  */
@@ -52,8 +61,14 @@ public final class CoordinatorListings<S extends Shard> {
   private static final int BARRIER_TIMEOUT_MS = 1_000;
   private static final int PEER_TIMEOUT_MS = 2 * LeadershipConfirmer.TIMEOUT_MS;
 
-  /** The sender of a listing, with the hash of its client id. */
-  private record Client(int hash, IntPredicate isUnknownBroker) {}
+  /**
+   * The sender of a listing, with the hash of its client id.
+   *
+   * @param needsCoordinator whether each coordinator must list its own entries
+   * @param retriesRequests whether a response that this broker has sent may be requested again
+   */
+  private record Client(
+      int hash, IntPredicate isUnknownBroker, boolean needsCoordinator, boolean retriesRequests) {}
 
   private final Coordinator<S> coordinator;
   private final LocalBroker broker;
@@ -82,7 +97,8 @@ public final class CoordinatorListings<S extends Shard> {
   /** Returns whether another broker has sent the state filter {@code states}. */
   public static boolean isPeerRequest(Caller caller, List<String> states) {
     return caller.isAllowedOnCluster(AclOperation.CLUSTER_ACTION)
-        && !ListingSelectors.decode(states).partitionIndexes().isEmpty();
+        && !(ListingSelectors.decode(states).partitionIndexes().isEmpty()
+            && ListingDelegation.decodeAll(states).isEmpty());
   }
 
   /** Call it when the broker starts to accept connections. */
@@ -97,19 +113,30 @@ public final class CoordinatorListings<S extends Shard> {
   public <T, R extends Response> CompletableFuture<List<T>> listForClient(
       Exchange<?, R> exchange, ListingQuery<S, T, R> query) {
     // Clients of version 0 describe each group at the broker that has listed it.
+    boolean needsCoordinator = exchange.api() == ApiKey.LIST_GROUPS && exchange.version() == 0;
     boolean usesCachedList =
-        (exchange.api() != ApiKey.LIST_GROUPS || exchange.version() > 0)
-            && ClientRecognition.listsWithCachedBrokers(exchange.connection());
+        !needsCoordinator && ClientRecognition.listsWithCachedBrokers(exchange.connection());
     var client =
         new Client(
             Math.floorMod(Objects.hashCode(exchange.clientId()), CLIENT_HASH_BOUND),
-            usesCachedList ? BrokerLists.selectOmittedIds(exchange.connection()) : _ -> false);
+            usesCachedList ? BrokerLists.selectOmittedIds(exchange.connection()) : _ -> false,
+            needsCoordinator,
+            ClientRecognition.retriesListings(exchange.connection()));
     return waitForMetadata().thenComposeAsync(_ -> listShare(client, query), scheduler);
   }
 
   /** Answers another broker, whose state filter is {@code states}. */
   public <T, R extends Response> CompletableFuture<List<T>> listForPeer(
       List<String> states, ListingQuery<S, T, R> query) {
+    List<ListingDelegation> delegations = ListingDelegation.decodeAll(states);
+    if (!delegations.isEmpty()) {
+      // Without the barrier, this broker may not know of its own fencing.
+      return waitForMetadata()
+          .thenApplyAsync(
+              isCurrent ->
+                  isCurrent ? acceptDelegations(delegations, query.entryFactory()) : List.<T>of(),
+              scheduler);
+    }
     return CompletableFuture.completedFuture(ListingSelectors.decode(states))
         .thenComposeAsync(selectors -> listOmitted(selectors, query.localEntries()), scheduler);
   }
@@ -129,35 +156,126 @@ public final class CoordinatorListings<S extends Shard> {
       Client client, ListingQuery<S, T, R> query) {
     handleMetadata(broker.getImage());
     long nowMs = scheduler.getNowMs();
-    CoordinatorMoves.Selection selection = moves.selectPartitions(client.isUnknownBroker(), nowMs);
-    history.recordListing(
-        client.hash(),
-        selection.indexesByLeader().getOrDefault(broker.getId(), List.of()),
-        selection.partitionCount(),
-        nowMs);
+    // A client can lack an established broker if that has joined before the topic's creation.
+    IntPredicate isRequired =
+        index ->
+            history.hasAccepted(client.hash(), index, nowMs)
+                || moves.findDelegate(index, nowMs).stream().anyMatch(client.isUnknownBroker());
+    CoordinatorMoves.Selection selection =
+        moves.selectPartitions(client.isUnknownBroker(), isRequired, nowMs);
+    var listedIndexes = new HashSet<Integer>();
+    var shares = new ArrayList<CompletableFuture<List<T>>>();
     // A partition without a leader fails the listing, which would otherwise omit its entries.
+    selection
+        .indexesByLeader()
+        .forEach((leaderId, indexes) -> {
+          if (leaderId != broker.getId()) {
+            boolean needsAll =
+                client.isUnknownBroker().test(leaderId)
+                    || moves.hasRecentlyReturned(leaderId, nowMs)
+                    || indexes.stream().anyMatch(isRequired::test);
+            if (needsAll) {
+              listedIndexes.addAll(indexes);
+            }
+            shares.add(
+                queryCoordinator(
+                    leaderId, new ListingSelectors(indexes, client.hash(), needsAll), query));
+          }
+        });
+    List<Integer> ledIndexes = selection.indexesByLeader().getOrDefault(broker.getId(), List.of());
+    listedIndexes.addAll(ledIndexes);
+    history.recordRequest(client.hash(), listedIndexes, selection.partitionCount(), nowMs);
+    CompletableFuture<List<Integer>> keptIndexes = delegatePartitions(client, ledIndexes, query);
+    shares.add(
+        keptIndexes.thenCompose(indexes -> coordinator.collectAll(indexes, query.localEntries())));
+    return Responses.mapAll(shares, share -> share)
+        .thenApplyAsync(
+            entries -> {
+              if (!client.retriesRequests()
+                  && !moves.hasRecentlyReturned(broker.getId(), scheduler.getNowMs())) {
+                history.recordResponse(client.hash(), keptIndexes.join());
+              }
+              return entries.stream().flatMap(List::stream).toList();
+            },
+            scheduler);
+  }
+
+  /**
+   * Returns those of {@code ledIndexes} that this broker must list itself. A delegate lists a
+   * partition for the overlap period, so a delegation continues until the client id is idle.
+   */
+  private <T, R extends Response> CompletableFuture<List<Integer>> delegatePartitions(
+      Client client, List<Integer> ledIndexes, ListingQuery<S, T, R> query) {
+    long nowMs = scheduler.getNowMs();
+    boolean hasReturned = moves.hasRecentlyReturned(broker.getId(), nowMs);
+    Map<Integer, List<ListingDelegation>> delegationsByBroker = new TreeMap<>();
+    for (int index : ledIndexes) {
+      if (!client.needsCoordinator()
+          && (hasReturned || history.hasDelegated(client.hash(), index, nowMs))
+          && !history.hasAccepted(client.hash(), index, nowMs)) {
+        moves.findDelegate(index, nowMs).stream()
+            .filter(id -> knowsSelectors(id) && !client.isUnknownBroker().test(id))
+            .forEach(id ->
+                delegationsByBroker
+                    .computeIfAbsent(id, _ -> new ArrayList<>())
+                    .add(history.createDelegation(client.hash(), index)));
+      }
+    }
     return Responses.mapAll(
-            List.copyOf(selection.indexesByLeader().entrySet()),
-            entry ->
-                entry.getKey() == broker.getId()
-                    ? coordinator.collectAll(entry.getValue(), query.localEntries())
-                    : queryCoordinator(client, entry.getKey(), entry.getValue(), query))
-        .thenApply(shares -> shares.stream().flatMap(List::stream).toList());
+            List.copyOf(delegationsByBroker.entrySet()),
+            entry -> requestDelegations(entry.getKey(), entry.getValue(), query))
+        .thenApplyAsync(
+            results -> {
+              var keptIndexes = new ArrayList<>(ledIndexes);
+              results.stream()
+                  .flatMap(List::stream)
+                  .forEach(accepted -> {
+                    history.recordDelegation(
+                        accepted, moves.getPartitionCount(), scheduler.getNowMs());
+                    keptIndexes.remove(Integer.valueOf(accepted.partitionIndex()));
+                  });
+              return keptIndexes;
+            },
+            scheduler);
+  }
+
+  /** Returns those of {@code delegations} that the broker has accepted. A failure accepts none. */
+  private <T, R extends Response> CompletableFuture<List<ListingDelegation>> requestDelegations(
+      int delegateId, List<ListingDelegation> delegations, ListingQuery<S, T, R> query) {
+    List<String> states = delegations.stream().map(ListingDelegation::encode).toList();
+    return Responses.recover(
+            queryPeer(senders.findSender(delegateId), states, query), _ -> List.of())
+        .thenApply(entries -> {
+          Set<String> ids = entries.stream().map(query.entryKey()).collect(Collectors.toSet());
+          return delegations.stream()
+              .filter(delegation -> ids.contains(delegation.encode()))
+              .toList();
+        });
+  }
+
+  private <T> List<T> acceptDelegations(
+      List<ListingDelegation> delegations, Function<String, T> entryFactory) {
+    handleMetadata(broker.getImage());
+    long nowMs = scheduler.getNowMs();
+    var entries = new ArrayList<T>();
+    for (ListingDelegation delegation : delegations) {
+      if (moves.isEstablished(broker.getId(), nowMs)
+          && history.acceptDelegation(delegation, moves.getPartitionCount(), nowMs)) {
+        entries.add(entryFactory.apply(delegation.encode()));
+      }
+    }
+    return entries;
   }
 
   private <T, R extends Response> CompletableFuture<List<T>> queryCoordinator(
-      Client client, int leaderId, List<Integer> indexes, ListingQuery<S, T, R> query) {
-    if (!knowsSelectors(leaderId)) {
-      return requireLoaded(leaderId, indexes)
-          .thenComposeAsync(
-              _ -> queryPeer(senders.findSender(leaderId), List.of(), query), scheduler)
-          .thenApply(entries -> filterEntries(entries, query.entryKey(), indexes));
+      int leaderId, ListingSelectors selectors, ListingQuery<S, T, R> query) {
+    if (knowsSelectors(leaderId)) {
+      return queryPeer(senders.findSender(leaderId), selectors.encode(), query);
     }
-    boolean mayBeUnknown =
-        client.isUnknownBroker().test(leaderId)
-            || moves.hasRecentlyReturned(leaderId, scheduler.getNowMs());
-    var selectors = new ListingSelectors(indexes, client.hash(), mayBeUnknown);
-    return queryPeer(senders.findSender(leaderId), selectors.encode(), query);
+    return requireLoaded(leaderId, selectors.partitionIndexes())
+        .thenComposeAsync(_ -> queryPeer(senders.findSender(leaderId), List.of(), query), scheduler)
+        .thenApply(
+            entries -> filterEntries(entries, query.entryKey(), selectors.partitionIndexes()));
   }
 
   /**

@@ -2,6 +2,7 @@ package io.towline.broker.coordinator;
 
 import static io.towline.broker.coordinator.ListingHistory.OVERLAP_MS;
 
+import io.towline.broker.client.BrokerLists;
 import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataChanges;
 import io.towline.metadata.MetadataImage;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 
@@ -30,6 +32,9 @@ final class CoordinatorMoves {
 
   /** By partition index, the time at which each former leader was replaced. */
   private final Map<Integer, Map<Integer, Long>> resignationTimesMs = new HashMap<>();
+
+  /** By partition index, the leader before the current one. */
+  private final Map<Integer, Integer> predecessorIds = new HashMap<>();
 
   /** By broker id, the latest unfencing after the creation of the topic. */
   private final Map<Integer, Long> returnTimesMs = new HashMap<>();
@@ -76,11 +81,32 @@ final class CoordinatorMoves {
     return returnTimesMs.getOrDefault(brokerId, Long.MIN_VALUE) > nowMs - OVERLAP_MS;
   }
 
+  /** Returns whether {@code brokerId} is unfenced, and has not returned since any list in use. */
+  synchronized boolean isEstablished(int brokerId, long nowMs) {
+    return isUnfenced(image, brokerId)
+        && returnTimesMs.getOrDefault(brokerId, Long.MIN_VALUE) <= nowMs - BrokerLists.MAX_AGE_MS;
+  }
+
+  /** Returns the previous leader of partition {@code index}, if it is established. */
+  synchronized OptionalInt findDelegate(int index, long nowMs) {
+    int predecessorId = predecessorIds.getOrDefault(index, UNKNOWN_LEADER);
+    return isEstablished(predecessorId, nowMs)
+        ? OptionalInt.of(predecessorId)
+        : OptionalInt.empty();
+  }
+
+  synchronized int getPartitionCount() {
+    Topic topic = image.getTopic(topicName);
+    return topic == null ? 0 : topic.partitionCount();
+  }
+
   /**
-   * Returns the partitions that had one of these leaders within the overlap period: this broker,
-   * none, or an unfenced broker that the client does not know.
+   * Returns the partitions whose index {@code isRequired}, and those that had one of these leaders
+   * within the overlap period: this broker, none, or an unfenced broker that the client does not
+   * know.
    */
-  synchronized Selection selectPartitions(IntPredicate isUnknownToClient, long nowMs) {
+  synchronized Selection selectPartitions(
+      IntPredicate isUnknownToClient, IntPredicate isRequired, long nowMs) {
     IntPredicate isListedHere =
         id ->
             id == localId
@@ -91,13 +117,14 @@ final class CoordinatorMoves {
     for (int index = 0; topic != null && index < topic.partitionCount(); index++) {
       int leaderId = topic.requirePartition(index).leader();
       if (isListedHere.test(leaderId)
+          || isRequired.test(index)
           || resignationTimesMs.getOrDefault(index, Map.of()).entrySet().stream()
               .anyMatch(former ->
                   former.getValue() > nowMs - OVERLAP_MS && isListedHere.test(former.getKey()))) {
         indexesByLeader.computeIfAbsent(leaderId, _ -> new ArrayList<>()).add(index);
       }
     }
-    return new Selection(indexesByLeader, topic == null ? 0 : topic.partitionCount());
+    return new Selection(indexesByLeader, getPartitionCount());
   }
 
   private void recordReturns(MetadataImage next, long nowMs) {
@@ -119,6 +146,7 @@ final class CoordinatorMoves {
       Partition current = topic.requirePartition(index);
       if (current.leader() != previous.leader()) {
         recordResignation(index, previous.leader(), nowMs);
+        predecessorIds.put(index, previous.leader());
         if (current.leaderEpoch() > previous.leaderEpoch() + 1) {
           recordResignation(index, UNKNOWN_LEADER, nowMs);
         }

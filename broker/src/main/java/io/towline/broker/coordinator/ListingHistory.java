@@ -1,13 +1,16 @@
 package io.towline.broker.coordinator;
 
 import io.towline.config.resource.BoundedMap;
+import io.towline.protocol.extension.ListingDelegation;
 import java.util.Arrays;
-import java.util.List;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
- * Which partitions this broker has omitted from each client id's recent listings, because it did
- * not lead them. Clients share ids, so a request never shows that a listing has a partition. Not
- * thread-safe.
+ * Which partitions this broker has omitted from each client id's recent listings, and which it must
+ * list in their coordinator's place. Clients share ids, so a request never shows that a listing has
+ * a partition. Not thread-safe.
  */
 final class ListingHistory {
   /** The longest default timeout of a client's listing or request. */
@@ -15,37 +18,72 @@ final class ListingHistory {
 
   static final int MAX_CLIENT_COUNT = 1_000;
 
-  /**
-   * The latest listing with a client id.
-   *
-   * @param omissionTimesMs by partition index, also of earlier listings
-   */
-  private record Listing(long timeMs, long[] omissionTimesMs) {
-    long getOmissionTimeMs(int index) {
-      return index < omissionTimesMs.length ? omissionTimesMs[index] : timeMs;
+  /** The listings of one client id since it was last idle for the overlap period. */
+  private static final class Listings {
+    /** By partition index, the time of the latest omission. */
+    final long[] omissionTimesMs;
+
+    /** By partition index, {@code requestCount} after the latest omission. */
+    final int[] omissionRequestCounts;
+
+    /** By partition index, {@code responseCount} after the latest response with its entries. */
+    final int[] inclusionResponseCounts;
+
+    /** By partition index, the time at which another broker last accepted its delegation. */
+    final Map<Integer, Long> delegationTimesMs = new HashMap<>();
+
+    /** By partition index, the time at which this broker last accepted its delegation. */
+    final Map<Integer, Long> acceptanceTimesMs = new HashMap<>();
+
+    long timeMs;
+    int requestCount;
+    int responseCount;
+
+    Listings(int partitionCount) {
+      omissionTimesMs = new long[partitionCount];
+      Arrays.fill(omissionTimesMs, Long.MIN_VALUE);
+      omissionRequestCounts = new int[partitionCount];
+      inclusionResponseCounts = new int[partitionCount];
+    }
+
+    void recordOmission(int index, long nowMs) {
+      omissionTimesMs[index] = nowMs;
+      omissionRequestCounts[index] = requestCount;
     }
   }
 
   /** By the hash of the client id, the oldest first. */
-  private final BoundedMap<Integer, Listing> listings = new BoundedMap<>(MAX_CLIENT_COUNT);
+  private final BoundedMap<Integer, Listings> listingsByClient = new BoundedMap<>(MAX_CLIENT_COUNT);
 
-  /** Up to this time, a listing that is not in {@code listings} may have omitted entries. */
+  /** By partition index, the latest acceptance for an id that {@code listingsByClient} has lost. */
+  private final Map<Integer, Long> evictedAcceptanceTimesMs = new HashMap<>();
+
+  /** Up to this time, an id that {@code listingsByClient} has lost may have lacked entries. */
   private long unknownUntilMs = Long.MIN_VALUE;
 
-  void recordListing(int clientHash, List<Integer> ledIndexes, int partitionCount, long nowMs) {
+  /** The response to this request is sure to have only the partitions {@code listedIndexes}. */
+  void recordRequest(
+      int clientHash, Collection<Integer> listedIndexes, int partitionCount, long nowMs) {
     if (partitionCount == 0) {
       return;
     }
-    Listing previous = listings.get(clientHash);
-    var omissionTimesMs = new long[partitionCount];
-    Arrays.fill(omissionTimesMs, nowMs);
-    for (int index : ledIndexes) {
-      omissionTimesMs[index] =
-          previous == null ? Long.MIN_VALUE : previous.getOmissionTimeMs(index);
+    Listings listings = renewListings(clientHash, partitionCount, nowMs);
+    listings.requestCount++;
+    for (int index = 0; index < partitionCount; index++) {
+      if (!listedIndexes.contains(index)) {
+        listings.recordOmission(index, nowMs);
+      }
     }
-    Listing evicted = listings.putAndEvict(clientHash, new Listing(nowMs, omissionTimesMs));
-    if (evicted != null) {
-      unknownUntilMs = Math.max(unknownUntilMs, evicted.timeMs);
+  }
+
+  /** Counts a successful response that has the partitions {@code ledIndexes}. */
+  void recordResponse(int clientHash, Collection<Integer> ledIndexes) {
+    Listings listings = listingsByClient.get(clientHash);
+    if (listings != null) {
+      listings.responseCount++;
+      ledIndexes.stream()
+          .filter(index -> index < listings.inclusionResponseCounts.length)
+          .forEach(index -> listings.inclusionResponseCounts[index] = listings.responseCount);
     }
   }
 
@@ -54,8 +92,95 @@ final class ListingHistory {
    * broker. A later listing does not show that an earlier one has ended, since they can overlap.
    */
   boolean mayBeOmitted(int clientHash, int index, long nowMs) {
-    Listing listing = listings.get(clientHash);
-    return unknownUntilMs > nowMs - OVERLAP_MS
-        || (listing != null && listing.getOmissionTimeMs(index) > nowMs - OVERLAP_MS);
+    Listings listings = listingsByClient.get(clientHash);
+    return isRecent(unknownUntilMs, nowMs)
+        || (listings != null
+            && isRecent(
+                index < listings.omissionTimesMs.length
+                    ? listings.omissionTimesMs[index]
+                    : listings.timeMs,
+                nowMs));
+  }
+
+  ListingDelegation createDelegation(int clientHash, int index) {
+    Listings listings = listingsByClient.get(clientHash);
+    return new ListingDelegation(
+        clientHash,
+        index,
+        listings == null || index >= listings.inclusionResponseCounts.length
+            ? 0
+            : listings.inclusionResponseCounts[index]);
+  }
+
+  /** Another broker has accepted {@code delegation}, so this one omits its partition. */
+  void recordDelegation(ListingDelegation delegation, int partitionCount, long nowMs) {
+    Listings listings = renewListings(delegation.clientHash(), partitionCount, nowMs);
+    listings.recordOmission(delegation.partitionIndex(), nowMs);
+    listings.delegationTimesMs.put(delegation.partitionIndex(), nowMs);
+  }
+
+  boolean hasDelegated(int clientHash, int index, long nowMs) {
+    Listings listings = listingsByClient.get(clientHash);
+    return listings != null && isRecent(listings.delegationTimesMs, index, nowMs);
+  }
+
+  /**
+   * Obliges this broker to list the partition to the client id for the overlap period. It refuses
+   * if a running listing may have asked it in vain, unless the sender has answered as many.
+   */
+  boolean acceptDelegation(ListingDelegation delegation, int partitionCount, long nowMs) {
+    int index = delegation.partitionIndex();
+    if (index >= partitionCount) {
+      return false;
+    }
+    Listings listings = renewListings(delegation.clientHash(), partitionCount, nowMs);
+    boolean isAccepted =
+        !isRecent(unknownUntilMs, nowMs)
+            && (!isRecent(listings.omissionTimesMs[index], nowMs)
+                || (delegation.responseCount() > 0
+                    && delegation.responseCount() == listings.omissionRequestCounts[index]));
+    if (isAccepted) {
+      listings.acceptanceTimesMs.put(index, nowMs);
+    }
+    return isAccepted;
+  }
+
+  /** Returns whether a running listing with the client id may rely on this broker's acceptance. */
+  boolean hasAccepted(int clientHash, int index, long nowMs) {
+    Listings listings = listingsByClient.get(clientHash);
+    return isRecent(evictedAcceptanceTimesMs, index, nowMs)
+        || (listings != null && isRecent(listings.acceptanceTimesMs, index, nowMs));
+  }
+
+  private Listings renewListings(int clientHash, int partitionCount, long nowMs) {
+    Listings listings = listingsByClient.get(clientHash);
+    if (listings == null
+        || !isRecent(listings.timeMs, nowMs)
+        || listings.omissionTimesMs.length != partitionCount) {
+      if (listings != null) {
+        recordEviction(listings);
+      }
+      listings = new Listings(partitionCount);
+    }
+    listings.timeMs = nowMs;
+    Listings evicted = listingsByClient.putAndEvict(clientHash, listings);
+    if (evicted != null) {
+      recordEviction(evicted);
+    }
+    return listings;
+  }
+
+  private void recordEviction(Listings evicted) {
+    unknownUntilMs = Math.max(unknownUntilMs, evicted.timeMs);
+    evicted.acceptanceTimesMs.forEach(
+        (index, timeMs) -> evictedAcceptanceTimesMs.merge(index, timeMs, Math::max));
+  }
+
+  private static boolean isRecent(Map<Integer, Long> timesMs, int index, long nowMs) {
+    return isRecent(timesMs.getOrDefault(index, Long.MIN_VALUE), nowMs);
+  }
+
+  private static boolean isRecent(long timeMs, long nowMs) {
+    return timeMs > nowMs - OVERLAP_MS;
   }
 }

@@ -13,6 +13,7 @@ import java.util.function.ToIntFunction;
  * @param peerRequest builds the request to another broker, with the given selectors in its state
  *     filter
  * @param entryKey returns an entry's group id or transactional id
+ * @param entryFactory creates an entry that has only the given id
  * @param <S> the state of one partition
  * @param <T> an entry
  */
@@ -21,7 +22,8 @@ public record ListingQuery<S, T, R extends Response>(
     Function<List<String>, Request<R>> peerRequest,
     ToIntFunction<R> peerErrorCode,
     Function<R, List<T>> peerEntries,
-    Function<T, String> entryKey) {
+    Function<T, String> entryKey,
+    Function<String, T> entryFactory) {
   /** Returns the query whose entries count toward the memory of {@code exchange}. */
   public ListingQuery<S, T, R> countResults(Exchange<?, ?> exchange) {
     return new ListingQuery<>(
@@ -29,6 +31,7 @@ public record ListingQuery<S, T, R extends Response>(
         peerRequest,
         peerErrorCode,
         Responses.countResult(exchange, peerEntries),
-        entryKey);
+        entryKey,
+        entryFactory);
   }
 }

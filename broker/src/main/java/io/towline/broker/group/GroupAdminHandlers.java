@@ -41,7 +41,8 @@ record GroupAdminHandlers(GroupRequests requests, CoordinatorListings<GroupShard
               selectors -> new ListGroupsRequest(selectors, List.of()),
               ListGroupsResponse::errorCode,
               ListGroupsResponse::groups,
-              ListGroupsResponse.Group::groupId);
+              ListGroupsResponse.Group::groupId,
+              id -> new ListGroupsResponse.Group(id, "", "", ""));
 
   void registerApis(ApiRegistry registry) {
     registry.register(ListGroupsRequest.class, this::handleList);

@@ -77,7 +77,8 @@ record ListTransactionsHandler(
                 .build(),
         ListTransactionsResponse::errorCode,
         ListTransactionsResponse::transactionStates,
-        ListTransactionsResponse.Transaction::transactionalId);
+        ListTransactionsResponse.Transaction::transactionalId,
+        id -> new ListTransactionsResponse.Transaction(id, -1, ""));
   }
 
   private static List<ListTransactionsResponse.Transaction> filterVisible(

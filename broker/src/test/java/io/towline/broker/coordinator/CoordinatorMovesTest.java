@@ -3,6 +3,7 @@ package io.towline.broker.coordinator;
 import static io.towline.broker.coordinator.ListingHistory.OVERLAP_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.towline.broker.client.BrokerLists;
 import io.towline.coordinator.GroupCoordinator;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.MetadataImageBuilder;
@@ -74,10 +75,12 @@ class CoordinatorMovesTest {
 
   @Test
   void listsThePartitionsOfABrokerThatTheClientDoesNotKnow() {
-    assertThat(moves.selectPartitions(id -> id == 2, 0).indexesByLeader()).containsOnlyKeys(2);
+    assertThat(moves.selectPartitions(id -> id == 2, _ -> false, 0).indexesByLeader())
+        .containsOnlyKeys(2);
 
     electLeaders(3);
-    assertThat(moves.selectPartitions(id -> id == 2, 0).indexesByLeader()).containsOnlyKeys(3);
+    assertThat(moves.selectPartitions(id -> id == 2, _ -> false, 0).indexesByLeader())
+        .containsOnlyKeys(3);
   }
 
   @Test
@@ -91,8 +94,21 @@ class CoordinatorMovesTest {
     assertThat(moves.hasRecentlyReturned(2, OVERLAP_MS)).isFalse();
   }
 
+  @Test
+  void delegatesOnlyToAPredecessorThatEveryBrokerListHas() {
+    assertThat(moves.findDelegate(0, 0)).isEmpty();
+    electLeaders(3);
+    assertThat(moves.findDelegate(0, 0)).hasValue(2);
+
+    registerBroker(2);
+    moves.applyImage(buildImage(), 0);
+
+    assertThat(moves.findDelegate(0, BrokerLists.MAX_AGE_MS - 1)).isEmpty();
+    assertThat(moves.findDelegate(0, BrokerLists.MAX_AGE_MS)).hasValue(2);
+  }
+
   private Map<Integer, List<Integer>> selectPartitions(long nowMs) {
-    return moves.selectPartitions(_ -> false, nowMs).indexesByLeader();
+    return moves.selectPartitions(_ -> false, _ -> false, nowMs).indexesByLeader();
   }
 
   private void registerBroker(int brokerId) {

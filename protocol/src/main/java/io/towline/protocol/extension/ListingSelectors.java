@@ -12,7 +12,7 @@ import java.util.List;
  */
 public record ListingSelectors(
     List<Integer> partitionIndexes, int clientHash, boolean mayReceiverBeUnknown) {
-  private static final String PREFIX = "towline-partition-";
+  static final String PREFIX = "towline-partition-";
   private static final String CLIENT_PREFIX = PREFIX + "client-";
   private static final String RETURNED = PREFIX + "returned";
 

@@ -98,6 +98,11 @@ class GroupReadTest {
       assertThat(listIdsOf(cluster, topic, 101)).containsAll(ids);
       listedIds.addAll(listIdsOf(cluster, topic, 102, 103));
       assertThat(listedIds).containsAll(ids);
+
+      // Expected to fail: journal/bugs/transactions/T-022-inexact-listings.md
+      List<String> laterIds = listIdsOf(cluster, topic, 101, 102, 103);
+      assertThatThrownBy(() -> assertThat(laterIds).doesNotHaveDuplicates())
+          .isInstanceOf(AssertionError.class);
     }
   }
 
@@ -129,18 +134,31 @@ class GroupReadTest {
       cluster.getNode(101).start();
       cluster.waitUntilServing();
       electCoordinator(cluster, TransactionCoordinator.TOPIC, List.of(101, 102, 103));
-      try (Admin lister =
-          Admin.create(Map.of("bootstrap.servers", cluster.getBootstrapServers()))) {
-        List<String> listedIds =
-            lister.listTransactions().all().get().stream()
-                .map(TransactionListing::transactionalId)
-                .toList();
-        assertThat(listedIds).hasSameElementsAs(ids);
-        // Expected to fail after a restart: journal/bugs/transactions/T-022-inexact-listings.md
-        assertThatThrownBy(() -> assertThat(listedIds).doesNotHaveDuplicates())
-            .isInstanceOf(AssertionError.class);
-      }
+      assertDelegation(cluster, TransactionCoordinator.TOPIC, 101, 102, ids);
     }
+  }
+
+  /** A delegation that times out leaves duplicates, so each attempt has a new client id. */
+  private static void assertDelegation(
+      Cluster cluster, String topic, int returnedId, int delegateId, List<String> expectedIds) {
+    cluster.waitUntil(
+        "a listing that broker %d delegates to broker %d".formatted(returnedId, delegateId),
+        () -> {
+          try (var returned = new WireConnection(cluster.getNode(returnedId));
+              var delegate = new WireConnection(cluster.getNode(delegateId))) {
+            String clientId = "lister-" + System.nanoTime();
+            returned.setClientId(clientId);
+            delegate.setClientId(clientId);
+            var ids = new ArrayList<String>();
+            if (!addListedIds(returned, topic, ids)
+                || !ids.isEmpty()
+                || !addListedIds(delegate, topic, ids)) {
+              return false;
+            }
+            assertThat(ids).containsExactlyInAnyOrderElementsOf(expectedIds);
+            return true;
+          }
+        });
   }
 
   @Test
@@ -170,17 +188,12 @@ class GroupReadTest {
   void listsEveryGroupAfterAPauseWhetherOrNotTheClientKnowsTheBroker() throws Exception {
     try (Cluster cluster = describeCluster().start()) {
       List<String> ids = createGroups(cluster);
+      electCoordinator(cluster, GroupCoordinator.TOPIC, List.of(101, 102, 103));
       listIdsOf(cluster, GroupCoordinator.TOPIC, 101, 102, 103);
       pauseAndElectThirdBroker(cluster);
-      assertThat(listIdsOf(cluster, GroupCoordinator.TOPIC, 103))
-          .containsExactlyInAnyOrderElementsOf(ids);
+      assertDelegation(cluster, GroupCoordinator.TOPIC, 103, 101, ids);
+      assertThat(listIdsOf(cluster, GroupCoordinator.TOPIC, 101, 102, 103)).hasSameElementsAs(ids);
       assertThat(listIdsOf(cluster, GroupCoordinator.TOPIC, 101, 102)).hasSameElementsAs(ids);
-
-      List<String> listedIds = listIdsOf(cluster, GroupCoordinator.TOPIC, 101, 102, 103);
-      assertThat(listedIds).hasSameElementsAs(ids);
-      // Expected to fail: journal/bugs/transactions/T-022-inexact-listings.md
-      assertThatThrownBy(() -> assertThat(listedIds).doesNotHaveDuplicates())
-          .isInstanceOf(AssertionError.class);
 
       cluster.getNode(101).terminate();
       cluster.waitUntil(
@@ -189,6 +202,20 @@ class GroupReadTest {
               cluster.getAdmin().describeCluster().nodes().get().stream()
                   .noneMatch(node -> node.id() == 101));
       assertThat(listIdsOf(cluster, GroupCoordinator.TOPIC, 102, 103)).containsAll(ids);
+    }
+  }
+
+  /** The other brokers have answered before they took over, so they refuse the delegation. */
+  @Test
+  void listsGroupsToAListingThatReachesTheirCoordinatorOnlyAfterItsReturn() throws Exception {
+    try (Cluster cluster = describeCluster().start()) {
+      List<String> ids = createGroups(cluster);
+      List<String> listedIds = listIdsOf(cluster, GroupCoordinator.TOPIC, 101, 102);
+      pauseAndElectThirdBroker(cluster);
+
+      listedIds.addAll(listIdsOf(cluster, GroupCoordinator.TOPIC, 103));
+
+      assertThat(listedIds).containsAll(ids);
     }
   }
 

@@ -1,0 +1,96 @@
+package io.towline.broker.coordinator;
+
+import static io.towline.broker.coordinator.ListingHistory.OVERLAP_MS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.towline.protocol.extension.ListingDelegation;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The delegation of the only partition, which the coordinator led before its absence. */
+class ListingHistoryTest {
+  private static final int CLIENT_HASH = 123_456_789;
+
+  private final ListingHistory coordinator = new ListingHistory();
+  private final ListingHistory delegate = new ListingHistory();
+
+  @Test
+  void obligesTheDelegateForOneOverlapPeriod() {
+    assertThat(delegatePartition(0)).isTrue();
+
+    assertThat(delegate.hasAccepted(CLIENT_HASH, 0, OVERLAP_MS - 1)).isTrue();
+    assertThat(delegate.hasAccepted(CLIENT_HASH, 0, OVERLAP_MS)).isFalse();
+    assertThat(delegate.hasAccepted(CLIENT_HASH + 1, 0, 0)).isFalse();
+    assertThat(coordinator.mayBeOmitted(CLIENT_HASH, 0, OVERLAP_MS - 1)).isTrue();
+    assertThat(coordinator.hasDelegated(CLIENT_HASH, 0, OVERLAP_MS - 1)).isTrue();
+    assertThat(coordinator.hasDelegated(CLIENT_HASH, 0, OVERLAP_MS)).isFalse();
+  }
+
+  @Test
+  void acceptsAfterListingsThatBothBrokersHaveAnswered() {
+    for (int count = 0; count < 3; count++) {
+      askDelegate();
+      askCoordinator();
+    }
+
+    assertThat(delegatePartition(1_000)).isTrue();
+  }
+
+  @Test
+  void refusesWhileAListingMayHaveAskedOnlyTheDelegate() {
+    askDelegate();
+    askCoordinator();
+    askDelegate();
+
+    assertThat(delegatePartition(OVERLAP_MS - 1)).isFalse();
+    assertThat(delegatePartition(OVERLAP_MS)).isTrue();
+  }
+
+  // Expected to fail: journal/bugs/transactions/T-022-inexact-listings.md
+  @Test
+  void refusesIfAnotherClientWithTheIdHasAskedOnlyTheCoordinator() {
+    askCoordinator();
+    askDelegate();
+
+    boolean isAccepted = delegatePartition(1_000);
+
+    assertThatThrownBy(() -> assertThat(isAccepted).isFalse()).isInstanceOf(AssertionError.class);
+  }
+
+  @Test
+  void keepsAnObligationAndAcceptsNoOtherAfterAnEviction() {
+    assertThat(delegatePartition(0)).isTrue();
+
+    for (int hash = 0; hash < ListingHistory.MAX_CLIENT_COUNT; hash++) {
+      delegate.recordRequest(hash, List.of(), 1, 0);
+    }
+
+    assertThat(delegate.hasAccepted(CLIENT_HASH, 0, OVERLAP_MS - 1)).isTrue();
+    assertThat(delegatePartition(OVERLAP_MS - 1)).isFalse();
+  }
+
+  @Test
+  void refusesAPartitionThatTheTopicLacks() {
+    assertThat(delegate.acceptDelegation(new ListingDelegation(CLIENT_HASH, 1, 0), 1, 0)).isFalse();
+  }
+
+  private void askDelegate() {
+    delegate.recordRequest(CLIENT_HASH, List.of(), 1, 0);
+  }
+
+  private void askCoordinator() {
+    coordinator.recordRequest(CLIENT_HASH, List.of(0), 1, 0);
+    coordinator.recordResponse(CLIENT_HASH, List.of(0));
+  }
+
+  private boolean delegatePartition(long nowMs) {
+    String state = coordinator.createDelegation(CLIENT_HASH, 0).encode();
+    ListingDelegation delegation = ListingDelegation.decodeAll(List.of(state)).getFirst();
+    boolean isAccepted = delegate.acceptDelegation(delegation, 1, nowMs);
+    if (isAccepted) {
+      coordinator.recordDelegation(delegation, 1, nowMs);
+    }
+    return isAccepted;
+  }
+}
