@@ -118,6 +118,7 @@ time at which it was written. [docs/](../docs) describes today's product.
 - [Requests that arrive after their own retry](decisions/coordinators/delayed-requests.md)
 - [Keeping coordinator state consistent with its log](decisions/coordinators/group-coordinator.md)
 - [A listing never omits an entry](decisions/coordinators/listing-overlap.md)
+- [A returned coordinator delegates its listing](decisions/coordinators/listing-delegation.md)
 - [Who lists the partitions of a returned broker](decisions/coordinators/listing-claims.md)
 - [Listings of a client whose broker list lacks a coordinator](decisions/coordinators/listing-forwarding.md)
 - [Pairing the requests of a listing](decisions/coordinators/listing-pairs.md)
@@ -125,6 +126,7 @@ time at which it was written. [docs/](../docs) describes today's product.
 - [Isolating the last attempts of share records](decisions/coordinators/isolated-share-deliveries.md)
 - [Share groups](decisions/coordinators/share-groups.md)
 - [The order of a share group's state](decisions/coordinators/share-state-order.md)
+- [Identifying the log of a share group's position](decisions/coordinators/share-log-epochs.md)
 - [The read-ahead of share partitions](decisions/coordinators/share-read-ahead.md)
 - [Features that only stock brokers serve](decisions/coordinators/stock-broker-features.md)
 - [Streams groups](decisions/coordinators/streams-groups.md)

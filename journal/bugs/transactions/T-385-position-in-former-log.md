@@ -6,9 +6,9 @@
 - **Fix:** a leader that loads a position beyond its log's end, or beyond the start of an unclean epoch that is later than the state's, confirms its leadership and restarts the state where the stored leader epoch ends in its log (`FormerLogs`).
 - **Cost:** a load after epoch 0 takes one more round trip. [T-540](T-540-restart-of-share-position.md) corrects the restart after a reset and after a leader's later epochs.
 - **Test:** `ShareLeaderStateTest.deliversTheRecordsThatReplaceLostOnes` and `keepsAResetIntoTheCurrentEpochAfterACleanElection`.
-- **Open, of the same kind:** a broker knows only the unclean elections since its start. If the group first fetches from a leader that has not seen the election, and the log has grown past the position, it skips those records.
-  The log's epochs cannot decide that. Take a state with leader epoch 5 at offset 100, and a log whose epoch 6 starts at 50. Either epoch 6 lost 50 records, or one leader continued from epoch 5 to 6, as stock and 0.4.0 do without storing the new epoch.
-  The second is plain use, in which a restart at 50 repeats confirmed records. A stock share coordinator's reset, which stores the epoch 0, is ambiguous in the same way. A fix needs the elections in durable storage, for which stock's records have no field.
-  Expected to fail: `ShareLeaderStateTest.deliversTheRecordsThatReplaceLostOnesAfterARestart`.
-- **Also open:** after two alternating unclean elections, the returned first leader delivered only the last 50 of its 100 records, as in 0.4.0. By reading, `FormerLogs.findValidEndOffset` ignores that the log lacks the stored epoch.
-  No fix was attempted, and that case has no test of its own.
+- **Of the same kind:** a leader that had not seen the election skipped those records once its log had grown past the position. After two alternating unclean elections, the returned first leader delivered only the last 50 of its 100 records.
+  A restart also repeated the accepted records above a locked one. Each write now [stores the log's epochs](../../decisions/coordinators/share-log-epochs.md), which that page's cost covers.
+  Tests: `FormerLogsTest`, `ShareStateTest`, and in `ShareLeaderStateTest`, `deliversTheRecordsThatReplaceLostOnesAfterARestart`, `deliversTheRecordsOfALogThatASecondUncleanElectionRestores` and `keepsTheAcknowledgementsOfRecordsThatSurviveAnUncleanElection`.
+- **Open: a reset that no fetch has followed.** Only a leader knows the log's epochs, so such a position still needs a leader that has seen the election. The reset's own epoch is no evidence: it comes from the share coordinator's metadata,
+  which can lag behind a clean election. Trusting it would undo a valid reset, and repeat confirmed records in a cluster that has lost none. An exact reset would have to ask the leader, and fail while the partition is offline. That was not built.
+  Expected to fail: `ShareLeaderStateTest.deliversTheRecordsBelowAResetThatPrecedesAnUncleanElectionAndARestart`.

@@ -39,7 +39,7 @@ The rule replaced the unstored initial offset by which 0.4.0 recognized a repeti
 - **A lost partition** is recognized by epochs alone. A recovery raises each leader epoch and partition epoch by at least 1,000, also in the coordinators' topics, and a partition that is added afterwards starts with a raised leader epoch
   and the partition epoch 0. The batch of a stored position has the epoch of its time. The leader epoch in a commit is optional, and a timestamp would depend on clocks.
 - **A former log** needs the leader. Comparing the stored leader epoch with the log's epochs, as a consumer does, would repeat confirmed records in plain use.
-  [T-385](../../bugs/transactions/T-385-position-in-former-log.md) has the argument and the case that remains. [T-540](../../bugs/transactions/T-540-restart-of-share-position.md) keeps the stored epoch current, also at a reset.
+  [A later decision](share-log-epochs.md) stores the log's epochs instead. [T-540](../../bugs/transactions/T-540-restart-of-share-position.md) keeps the stored epoch current, also at a reset.
 
 ## Checks
 

@@ -11,6 +11,7 @@ import io.towline.coordinator.sharestate.ShareStateShard;
 import io.towline.coordinator.sharestate.StateBatches;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
+import io.towline.protocol.extension.ShareLogEpochs;
 import io.towline.protocol.message.share.InitializeShareGroupStateRequest;
 import io.towline.protocol.message.share.ReadShareGroupStateRequest;
 import io.towline.protocol.message.share.ReadShareGroupStateResponse;
@@ -64,6 +65,55 @@ class ShareStateTest {
 
     assertThat(read(idleKey, 0).join().startOffset()).isEqualTo(77);
     assertThat(harness.getBatches()).hasSizeLessThan(40);
+  }
+
+  @Test
+  void keepsTheLogEpochsThroughPruningAndFailoversButInNoSnapshot() {
+    for (int offset = 1; offset < 100; offset++) {
+      assertThat(writeWithEpochs(offset, createEpochs(offset + 1))).isCompleted();
+      assertThat(read(KEY, 0).join().stateBatches())
+          .containsExactly(new StateBatch(1, offset, StateBatch.ACKNOWLEDGED, (short) 1));
+      if (offset % 40 == 0) {
+        failOver();
+      }
+      assertThat(readEpochs()).isEqualTo(createEpochs(offset + 1));
+    }
+    assertThat(read(KEY, 5)).isCompleted();
+    failOver();
+
+    assertThat(readEpochs()).isEqualTo(createEpochs(100));
+    assertThat(run(shard -> shard.readSummary(KEY, false)).join().errorMessage()).isNull();
+    assertThat(harness.readValues(RecordType.SHARE_SNAPSHOT))
+        .flatMap(state -> state.stateBatches())
+        .allMatch(batch -> batch.firstOffset() >= 0);
+  }
+
+  @Test
+  void ignoresTheLogEpochsOfADelayedWriteAndForgetsThemAtAWriteWithoutAny() {
+    assertThat(writeWithEpochs(5, createEpochs(6))).isCompleted();
+    assertThat(writeWithEpochs(2, createEpochs(3))).isCompleted();
+    assertThat(readEpochs()).isEqualTo(createEpochs(6));
+
+    assertThat(writeWithEpochs(9, ShareLogEpochs.UNKNOWN)).isCompleted();
+    failOver();
+
+    assertThat(readEpochs()).isEqualTo(ShareLogEpochs.UNKNOWN);
+  }
+
+  private static ShareLogEpochs createEpochs(long endOffset) {
+    return new ShareLogEpochs(
+        List.of(new ShareLogEpochs.EpochStart(0, 0), new ShareLogEpochs.EpochStart(4, 1)),
+        endOffset);
+  }
+
+  private CompletableFuture<StateOutcome> writeWithEpochs(long offset, ShareLogEpochs epochs) {
+    var batch = new StateBatch(offset, offset, StateBatch.ACKNOWLEDGED, (short) 1);
+    return write(3, 0, epochs.prependTo(List.of(batch)).toArray(StateBatch[]::new));
+  }
+
+  private ShareLogEpochs readEpochs() {
+    return ShareLogEpochs.decodeMessage(
+        run(shard -> shard.readSummary(KEY, true)).join().errorMessage());
   }
 
   @Test

@@ -5,9 +5,11 @@ import io.towline.broker.partition.PartitionReplica;
 import io.towline.metadata.MetadataChanges;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Partition;
+import io.towline.protocol.extension.ShareLogEpochs;
 import io.towline.storage.EpochCache;
 import io.towline.storage.log.PartitionLog;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.OptionalLong;
@@ -54,16 +56,22 @@ final class FormerLogs {
   /**
    * Returns the offset below which a stored state is still valid, if it describes lost records.
    *
-   * <p>A loss needs evidence: an offset beyond the log's end, or beyond the start of an unclean
-   * epoch after {@code storedEpoch}. The log's epochs alone are none, since a stock leader keeps
-   * {@code storedEpoch} while it continues in later epochs. The valid records end with {@code
-   * storedEpoch}, since this broker may have missed an earlier election.
+   * <p>Without {@code logEpochs}, a loss needs other evidence: an offset beyond the log's end, or
+   * beyond the start of an unclean epoch after {@code storedEpoch}. The log's epochs alone are
+   * none, since a stock leader keeps {@code storedEpoch} while it continues in later epochs. The
+   * valid records end with {@code storedEpoch}, since this broker may have missed an earlier
+   * election.
    *
    * @param endOffset the offset after the last one that the state describes
    * @param storedEpoch the leader epoch of the state's latest read or reset, or -1 if unknown
    */
-  OptionalLong findValidEndOffset(PartitionReplica replica, long endOffset, int storedEpoch) {
+  OptionalLong findValidEndOffset(
+      PartitionReplica replica, long endOffset, int storedEpoch, ShareLogEpochs logEpochs) {
     PartitionLog log = replica.getLog();
+    if (logEpochs.coversOffsetsBelow(endOffset)) {
+      long commonEndOffset = findCommonEnd(log.getEpochHistory(), log.getEndOffset(), logEpochs);
+      return endOffset > commonEndOffset ? OptionalLong.of(commonEndOffset) : OptionalLong.empty();
+    }
     Integer uncleanEpoch =
         uncleanEpochs
             .getOrDefault(replica.getId(), Collections.emptyNavigableSet())
@@ -76,6 +84,37 @@ final class FormerLogs {
     return endOffset > electionOffset
         ? OptionalLong.of(findEpochEnd(log, storedEpoch))
         : OptionalLong.empty();
+  }
+
+  /** Returns the latest epochs of the records below {@code endOffset}. */
+  static ShareLogEpochs describeEpochs(EpochCache history, long endOffset) {
+    List<EpochCache.Entry> entries = history.truncateFromEnd(endOffset).entries();
+    return new ShareLogEpochs(
+        entries.stream()
+            .skip(Math.max(0, entries.size() - ShareLogEpochs.MAX_EPOCH_COUNT))
+            .map(entry -> new ShareLogEpochs.EpochStart(entry.epoch(), entry.startOffset()))
+            .toList(),
+        endOffset);
+  }
+
+  /**
+   * Returns the offset up to which a log equals the one of {@code stored}. Two logs that have a
+   * record of one epoch at one offset are equal up to it.
+   */
+  static long findCommonEnd(EpochCache history, long logEndOffset, ShareLogEpochs stored) {
+    long commonEndOffset = Math.min(stored.endOffset(), logEndOffset);
+    for (ShareLogEpochs.EpochStart start : stored.starts().reversed()) {
+      EpochCache.EpochEnd end =
+          history
+              .findEnd(start.epoch(), logEndOffset)
+              .orElse(new EpochCache.EpochEnd(start.epoch(), logEndOffset));
+      commonEndOffset = Math.min(commonEndOffset, end.endOffset());
+      if (end.epoch() == start.epoch()) {
+        break;
+      }
+      commonEndOffset = Math.min(commonEndOffset, start.startOffset());
+    }
+    return commonEndOffset;
   }
 
   private static long findEpochEnd(PartitionLog log, int epoch) {

@@ -89,6 +89,11 @@ final class InFlightRecords {
     return startOffset;
   }
 
+  /** Returns the offset from which no record has been delivered or skipped. */
+  long getEndOffset() {
+    return endOffset;
+  }
+
   int getCompleteCount() {
     return (int) Math.min(Integer.MAX_VALUE, countOffsets(State.COMPLETE));
   }

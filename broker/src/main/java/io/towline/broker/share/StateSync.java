@@ -9,6 +9,7 @@ import io.towline.coordinator.sharestate.StateBatches;
 import io.towline.coordinator.sharestate.StoredLeaderEpochs;
 import io.towline.network.Futures;
 import io.towline.protocol.ErrorCode;
+import io.towline.protocol.extension.ShareLogEpochs;
 import io.towline.protocol.message.share.StateBatch;
 import io.towline.protocol.message.share.StateMessages;
 import io.towline.protocol.message.share.WriteShareGroupStateRequest;
@@ -55,6 +56,11 @@ final class StateSync {
     int getLeaderEpoch();
   }
 
+  /** What a summary has told about the log that the state of {@code stateEpoch} refers to. */
+  private record Origin(int stateEpoch, int leaderEpoch, ShareLogEpochs logEpochs) {
+    static final Origin UNKNOWN = new Origin(UNKNOWN_EPOCH, UNKNOWN_EPOCH, ShareLogEpochs.UNKNOWN);
+  }
+
   private final ShareContext context;
   private final ShareKey key;
   private final PartitionReplica replica;
@@ -68,6 +74,10 @@ final class StateSync {
   private long requestedSequence;
   private long confirmedSequence;
   private long latestRoundTimeMs;
+
+  /** Whether the state lacks the log's epochs, and this leader has not sent them. */
+  private boolean needsLogEpochs;
+
   private boolean isRoundActive = true;
   private final Backoff backoff = new Backoff(MIN_RETRY_DELAY_MS, MAX_RETRY_DELAY_MS);
   private boolean isClosed;
@@ -88,55 +98,69 @@ final class StateSync {
   /** A read replaces the stored leader epoch, so a summary precedes it if there was another. */
   void loadState() {
     if (leaderEpoch == 0) {
-      readState(UNKNOWN_EPOCH, UNKNOWN_EPOCH);
+      readState(Origin.UNKNOWN, List.of());
       return;
     }
     awaitResult(
         context.states.inspectState(key),
         this::loadState,
         summary -> {
-          if (!restartIfLost(
-              summary.stateEpoch(), summary.startOffset(), List.of(), summary.leaderEpoch())) {
-            readState(summary.stateEpoch(), summary.leaderEpoch());
+          var origin =
+              new Origin(
+                  summary.stateEpoch(),
+                  summary.leaderEpoch(),
+                  ShareLogEpochs.decodeMessage(summary.errorMessage()));
+          if (!restartIfLost(summary.stateEpoch(), summary.startOffset(), List.of(), origin)) {
+            readState(origin, List.of());
           }
         });
   }
 
-  /** {@code storedEpoch} is the leader epoch in the state of {@code inspectedStateEpoch}. */
-  private void readState(int inspectedStateEpoch, int storedEpoch) {
+  /**
+   * {@code keptBatches} are those that a restart has discarded although the log has their records.
+   */
+  private void readState(Origin inspected, List<StateBatch> keptBatches) {
     long sequence = context.takeSequence();
     awaitResult(
         context.states.readState(key, leaderEpoch),
-        () -> readState(inspectedStateEpoch, storedEpoch),
+        () -> readState(inspected, keptBatches),
         state -> {
+          Origin origin = state.stateEpoch() == inspected.stateEpoch() ? inspected : Origin.UNKNOWN;
           if (restartIfLost(
-              state.stateEpoch(),
-              state.startOffset(),
-              state.stateBatches(),
-              state.stateEpoch() == inspectedStateEpoch ? storedEpoch : UNKNOWN_EPOCH)) {
+              state.stateEpoch(), state.startOffset(), state.stateBatches(), origin)) {
             return;
           }
           stateEpoch = state.stateEpoch();
           storedStartOffset = state.startOffset();
           // A start offset that this leader chooses must be stored before a record is delivered.
           confirmedSequence = storedStartOffset < 0 ? 0 : sequence;
-          listener.handleLoad(storedStartOffset, state.stateBatches());
+          needsLogEpochs = !origin.logEpochs().isKnown();
+          unstoredChanges = state.stateEpoch() == inspected.stateEpoch() ? keptBatches : List.of();
+          listener.handleLoad(
+              storedStartOffset,
+              StateBatches.mergeBatches(state.stateBatches(), unstoredChanges, storedStartOffset));
         });
   }
 
   /** Returns whether the state describes records that the log has lost, and is being replaced. */
   private boolean restartIfLost(
-      int lostStateEpoch, long startOffset, List<StateBatch> batches, int storedEpoch) {
-    long endOffset = batches.isEmpty() ? startOffset : batches.getLast().lastOffset() + 1;
+      int lostStateEpoch, long startOffset, List<StateBatch> batches, Origin origin) {
+    long endOffset = StateBatches.getEndOffset(startOffset, batches);
     OptionalLong validEndOffset =
-        context.formerLogs.findValidEndOffset(replica, endOffset, storedEpoch);
-    validEndOffset.ifPresent(
-        offset -> restartState(lostStateEpoch, endOffset, Math.min(startOffset, offset)));
+        context.formerLogs.findValidEndOffset(
+            replica, endOffset, origin.leaderEpoch(), origin.logEpochs());
+    validEndOffset.ifPresent(offset ->
+        restartState(
+            lostStateEpoch,
+            endOffset,
+            Math.min(startOffset, offset),
+            StateBatches.truncateBatches(batches, offset)));
     return validEndOffset.isPresent();
   }
 
   /** A deposed leader's log is merely behind, so each attempt confirms the leadership first. */
-  private void restartState(int lostStateEpoch, long endOffset, long restartOffset) {
+  private void restartState(
+      int lostStateEpoch, long endOffset, long restartOffset, List<StateBatch> keptBatches) {
     context
         .replicas
         .getConfirmer()
@@ -150,14 +174,16 @@ final class StateSync {
               }
               awaitResult(
                   context.states.restartState(key, lostStateEpoch, restartOffset),
-                  () -> restartState(lostStateEpoch, endOffset, restartOffset),
+                  () -> restartState(lostStateEpoch, endOffset, restartOffset, keptBatches),
                   _ -> {
                     LOG.warn(
                         "The state of {} reached offset {} in records that the log lacks. It restarts at offset {}.",
                         key,
                         endOffset,
                         restartOffset);
-                    readState(UNKNOWN_EPOCH, UNKNOWN_EPOCH);
+                    readState(
+                        new Origin(lostStateEpoch, UNKNOWN_EPOCH, ShareLogEpochs.UNKNOWN),
+                        keptBatches);
                   });
             });
   }
@@ -220,7 +246,11 @@ final class StateSync {
     unstoredChanges =
         StateBatches.mergeBatches(unstoredChanges, current.takeChanges(), startOffset);
     unstoredLetters.addAll(current.takeDeadLetters());
-    if (unstoredChanges.isEmpty() && startOffset == storedStartOffset) {
+    ShareLogEpochs logEpochs =
+        FormerLogs.describeEpochs(replica.getLog().getEpochHistory(), current.getEndOffset());
+    if (unstoredChanges.isEmpty()
+        && startOffset == storedStartOffset
+        && !(needsLogEpochs && logEpochs.isKnown())) {
       verifyStoredState(this::runRound, () -> completeRound(sequence, startOffset));
     } else {
       var change =
@@ -230,7 +260,7 @@ final class StateSync {
               leaderEpoch,
               startOffset,
               current.getCompleteCount(),
-              unstoredChanges);
+              logEpochs.prependTo(unstoredChanges));
       awaitResult(
           context.states.writeState(key, change),
           this::runRound,
@@ -259,6 +289,7 @@ final class StateSync {
   private void completeRound(long sequence, long startOffset) {
     confirmedSequence = sequence;
     storedStartOffset = startOffset;
+    needsLogEpochs = false;
     unstoredChanges = List.of();
     List<DeadLetter> letters = List.copyOf(unstoredLetters);
     unstoredLetters.clear();

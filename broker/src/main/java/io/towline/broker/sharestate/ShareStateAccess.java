@@ -1,6 +1,7 @@
 package io.towline.broker.sharestate;
 
 import io.towline.coordinator.record.ShareKey;
+import io.towline.protocol.extension.ShareLogEpochs;
 import io.towline.protocol.message.share.ReadShareGroupStateResponse;
 import io.towline.protocol.message.share.ReadShareGroupStateSummaryResponse;
 import io.towline.protocol.message.share.StateOutcome;
@@ -16,7 +17,8 @@ public interface ShareStateAccess {
 
   /**
    * Unlike {@link #readState}, it fences no leader, and returns the leader epoch of the state's
-   * latest read or reset, or -1 if that is unknown.
+   * latest read or reset, or -1 if that is unknown. Its error message has the state's {@link
+   * ShareLogEpochs}.
    */
   CompletableFuture<ReadShareGroupStateSummaryResponse.Partition> inspectState(ShareKey key);
 

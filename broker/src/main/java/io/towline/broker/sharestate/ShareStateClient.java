@@ -22,6 +22,7 @@ import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
 import io.towline.protocol.extension.PeerVersion;
+import io.towline.protocol.extension.ShareLogEpochs;
 import io.towline.protocol.message.share.DeleteShareGroupStateRequest;
 import io.towline.protocol.message.share.InitializeShareGroupStateRequest;
 import io.towline.protocol.message.share.ReadShareGroupStateRequest;
@@ -32,6 +33,7 @@ import io.towline.protocol.message.share.ReadShareGroupStateSummaryResponseBuild
 import io.towline.protocol.message.share.StateMessages;
 import io.towline.protocol.message.share.StateOutcome;
 import io.towline.protocol.message.share.WriteShareGroupStateRequest;
+import io.towline.protocol.message.share.WriteShareGroupStateRequestBuilder;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -138,7 +140,10 @@ public final class ShareStateClient implements ShareStateStore, ShareStateAccess
   public CompletableFuture<ReadShareGroupStateSummaryResponse.Partition> inspectState(
       ShareKey key) {
     return summaries
-        .sendOnce(key, new ReadShareGroupStateSummaryRequest.Partition(key.partition(), 0))
+        .sendOnce(
+            key,
+            new ReadShareGroupStateSummaryRequest.Partition(
+                key.partition(), hasStockCoordinator(key) ? 0 : ShareLogEpochs.QUERY_EPOCH))
         .thenApply(summary ->
             new ReadShareGroupStateSummaryResponseBuilder.Partition(summary)
                 .setLeaderEpoch(
@@ -173,7 +178,14 @@ public final class ShareStateClient implements ShareStateStore, ShareStateAccess
   @Override
   public CompletableFuture<StateOutcome> writeState(
       ShareKey key, WriteShareGroupStateRequest.Partition change) {
-    return writes.sendOnce(key, change);
+    // Stock refuses a batch with negative offsets.
+    return writes.sendOnce(
+        key,
+        hasStockCoordinator(key)
+            ? new WriteShareGroupStateRequestBuilder.Partition(change)
+                .setStateBatches(ShareLogEpochs.removeFrom(change.stateBatches()))
+                .build()
+            : change);
   }
 
   private final class Route<

@@ -15,6 +15,7 @@ import io.towline.protocol.Request;
 import io.towline.protocol.Response;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.acl.AclOperation;
+import io.towline.protocol.extension.ShareLogEpochs;
 import io.towline.protocol.message.share.DeleteShareGroupStateRequest;
 import io.towline.protocol.message.share.DeleteShareGroupStateResponse;
 import io.towline.protocol.message.share.InitializeShareGroupStateRequest;
@@ -142,7 +143,8 @@ record StateApi<
           new StateApi<>(
               ReadShareGroupStateSummaryRequest.class,
               Coordinator.Access.READ,
-              (shard, key, _, _) -> shard.readSummary(key),
+              (shard, key, entry, _) ->
+                  shard.readSummary(key, entry.leaderEpoch() == ShareLogEpochs.QUERY_EPOCH),
               (groupId, topics) ->
                   new ReadShareGroupStateSummaryRequest(
                       groupId, listTopics(topics, ReadShareGroupStateSummaryRequest.Topic::new)),

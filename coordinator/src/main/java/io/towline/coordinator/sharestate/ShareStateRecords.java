@@ -4,9 +4,15 @@ import io.towline.coordinator.record.LatestRecords;
 import io.towline.coordinator.record.RecordType;
 import io.towline.coordinator.record.ShareKey;
 import io.towline.coordinator.record.ShareSnapshotValue;
+import io.towline.coordinator.record.ShareSnapshotValueBuilder;
+import io.towline.coordinator.record.ShareUpdateValue;
+import io.towline.protocol.extension.ShareLogEpochs;
 import java.nio.ByteBuffer;
 
-/** Loads a partition of the state topic, and applies each update to the snapshot before it. */
+/**
+ * Loads a partition of the state topic, and applies each update to the snapshot before it. The
+ * resulting batches start with the {@link ShareLogEpochs} of the last record.
+ */
 final class ShareStateRecords extends LatestRecords {
   @Override
   protected void putRecord(ByteBuffer key, ByteBuffer value) {
@@ -18,10 +24,16 @@ final class ShareStateRecords extends LatestRecords {
     ShareSnapshotValue state = find(RecordType.SHARE_SNAPSHOT, shareKey);
     // Pruning removes a snapshot only if a later one or a tombstone follows this update.
     if (state != null) {
+      ShareUpdateValue update = RecordType.SHARE_UPDATE.decodeValue(value);
+      ShareSnapshotValue merged = StateBatches.applyUpdate(state, update);
       super.putRecord(
           RecordType.SHARE_SNAPSHOT.encodeKey(shareKey),
           RecordType.SHARE_SNAPSHOT.encodeValue(
-              StateBatches.applyUpdate(state, RecordType.SHARE_UPDATE.decodeValue(value))));
+              new ShareSnapshotValueBuilder(merged)
+                  .setStateBatches(
+                      ShareLogEpochs.decodeBatches(update.stateBatches())
+                          .prependTo(merged.stateBatches()))
+                  .build()));
     }
   }
 

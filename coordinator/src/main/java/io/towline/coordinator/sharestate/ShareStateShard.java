@@ -18,6 +18,7 @@ import io.towline.metadata.Partition;
 import io.towline.metadata.Topic;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
+import io.towline.protocol.extension.ShareLogEpochs;
 import io.towline.protocol.message.share.InitializeShareGroupStateRequest;
 import io.towline.protocol.message.share.ReadShareGroupStateRequest;
 import io.towline.protocol.message.share.ReadShareGroupStateResponse;
@@ -44,7 +45,7 @@ import org.jspecify.annotations.Nullable;
 public final class ShareStateShard implements Shard {
   public static final long UNKNOWN_OFFSET = -1;
 
-  private static final int ENTRY_BYTES = 256;
+  private static final int ENTRY_BYTES = 416;
   private static final int BATCH_BYTES = 48;
 
   /** A snapshot replaces an update unless it is longer by more batches than this. */
@@ -55,6 +56,9 @@ public final class ShareStateShard implements Shard {
   private static final class Entry {
     ShareSnapshotValue state;
     int updateCount;
+
+    /** Only an update can store them, since stock passes a snapshot's batches to the leader. */
+    ShareLogEpochs logEpochs = ShareLogEpochs.UNKNOWN;
 
     /** The sender whose next request may discard {@code state}. */
     @Nullable Object orderedSender;
@@ -83,7 +87,13 @@ public final class ShareStateShard implements Shard {
           if (LostPartitions.isLost(context, topic, key.partition(), logEpoch)) {
             context.runWhenWritable(() -> deleteUnloaded(key));
           } else {
-            entries.put(key, new Entry(value));
+            var entry =
+                new Entry(
+                    new ShareSnapshotValueBuilder(value)
+                        .setStateBatches(ShareLogEpochs.removeFrom(value.stateBatches()))
+                        .build());
+            entry.logEpochs = ShareLogEpochs.decodeBatches(value.stateBatches());
+            entries.put(key, entry);
           }
         });
     recordCount = records.getRecordCount();
@@ -144,7 +154,8 @@ public final class ShareStateShard implements Shard {
               request.leaderEpoch(),
               state.startOffset(),
               state.deliveryCompleteCount(),
-              List.of()));
+              List.of()),
+          entry.logEpochs);
     }
     return new ReadShareGroupStateResponse.Partition(
         key.partition(),
@@ -175,11 +186,17 @@ public final class ShareStateShard implements Shard {
             state.startOffset() == startOffset ? state.deliveryCompleteCount() : -1);
     List<StateBatch> batches =
         StateBatches.mergeBatches(List.of(), request.stateBatches(), startOffset);
+    ShareLogEpochs logEpochs = ShareLogEpochs.decodeBatches(request.stateBatches());
+    // A delayed write has the epochs of fewer offsets than the state describes.
+    boolean isDelayed =
+        logEpochs.isKnown()
+            && logEpochs.endOffset() < StateBatches.getEndOffset(startOffset, state.stateBatches());
     storeUpdate(
         key,
         entry,
         new ShareUpdateValue(
-            state.snapshotEpoch(), state.leaderEpoch(), startOffset, completeCount, batches));
+            state.snapshotEpoch(), state.leaderEpoch(), startOffset, completeCount, batches),
+        isDelayed ? entry.logEpochs : logEpochs);
     return createSuccess(key);
   }
 
@@ -193,7 +210,8 @@ public final class ShareStateShard implements Shard {
     return createSuccess(key);
   }
 
-  public ReadShareGroupStateSummaryResponse.Partition readSummary(ShareKey key) {
+  public ReadShareGroupStateSummaryResponse.Partition readSummary(
+      ShareKey key, boolean includesLogEpochs) {
     requirePartition(key);
     var summary =
         new ReadShareGroupStateSummaryResponseBuilder.Partition()
@@ -202,6 +220,7 @@ public final class ShareStateShard implements Shard {
     Entry entry = entries.get(key);
     if (entry != null) {
       summary
+          .setErrorMessage(includesLogEpochs ? entry.logEpochs.encodeMessage() : null)
           .setStateEpoch(entry.state.stateEpoch())
           .setLeaderEpoch(entry.state.leaderEpoch())
           .setStartOffset(entry.state.startOffset())
@@ -261,19 +280,20 @@ public final class ShareStateShard implements Shard {
     }
   }
 
-  private void storeUpdate(ShareKey key, Entry entry, ShareUpdateValue update) {
+  private void storeUpdate(
+      ShareKey key, Entry entry, ShareUpdateValue update, ShareLogEpochs logEpochs) {
     ShareSnapshotValue state = StateBatches.applyUpdate(entry.state, update);
     int batchCount = state.stateBatches().size();
     context
         .getMemory()
         .reserveGrowth((long) BATCH_BYTES * (batchCount - entry.state.stateBatches().size()));
     entry.state = state;
-    if (batchCount <= update.stateBatches().size() + MAX_EXTRA_BATCH_COUNT
+    entry.logEpochs = logEpochs;
+    if ((!logEpochs.isKnown() && batchCount <= update.stateBatches().size() + MAX_EXTRA_BATCH_COUNT)
         || entry.updateCount >= context.getNumber(ShareSettings.UPDATES_PER_SNAPSHOT)) {
       writeSnapshot(key, entry);
     } else {
-      entry.updateCount++;
-      context.write(RecordType.SHARE_UPDATE, key, update);
+      writeUpdate(key, entry, update.stateBatches());
     }
     countRecord();
   }
@@ -286,6 +306,23 @@ public final class ShareStateShard implements Shard {
             .setWriteTimestamp(context.getWallClockMs())
             .build();
     context.write(RecordType.SHARE_SNAPSHOT, key, entry.state);
+    if (entry.logEpochs.isKnown()) {
+      writeUpdate(key, entry, List.of());
+    }
+  }
+
+  private void writeUpdate(ShareKey key, Entry entry, List<StateBatch> changes) {
+    ShareSnapshotValue state = entry.state;
+    entry.updateCount++;
+    context.write(
+        RecordType.SHARE_UPDATE,
+        key,
+        new ShareUpdateValue(
+            state.snapshotEpoch(),
+            state.leaderEpoch(),
+            state.startOffset(),
+            state.deliveryCompleteCount(),
+            entry.logEpochs.prependTo(changes)));
   }
 
   /**

@@ -63,6 +63,23 @@ public final class StateBatches {
             mergedFirstOffset, lastOffset, state.deliveryState(), state.deliveryCount()));
   }
 
+  /** Returns the offset after the last one that the state describes. */
+  public static long getEndOffset(long startOffset, List<StateBatch> batches) {
+    return batches.isEmpty() ? startOffset : batches.getLast().lastOffset() + 1;
+  }
+
+  /** Returns the parts of {@code batches} below {@code endOffset}. */
+  public static List<StateBatch> truncateBatches(List<StateBatch> batches, long endOffset) {
+    var truncated = new ArrayList<StateBatch>();
+    for (StateBatch batch : batches) {
+      if (batch.firstOffset() < endOffset) {
+        appendRange(
+            truncated, batch.firstOffset(), Math.min(batch.lastOffset(), endOffset - 1), batch);
+      }
+    }
+    return truncated;
+  }
+
   static ShareSnapshotValue applyUpdate(ShareSnapshotValue state, ShareUpdateValue update) {
     long startOffset = update.startOffset() == -1 ? state.startOffset() : update.startOffset();
     return new ShareSnapshotValue(

@@ -100,17 +100,64 @@ class ShareLeaderStateTest {
         .isEqualTo(LongStream.range(100, 100 + newRecordCount).boxed().toList());
   }
 
-  // Expected to fail: journal/bugs/transactions/T-385-position-in-former-log.md
+  /** T-385: no running broker has seen the election. */
   @Test
   void deliversTheRecordsThatReplaceLostOnesAfterARestart() {
     replaceConsumedRecords(5);
     fixture.scheduler.runFor(10_000);
     fixture.restartBrokers();
 
-    List<Long> values = waitForValues("second");
+    assertThat(waitForValues("second")).containsExactly(100L, 101L, 102L, 103L, 104L);
+  }
 
-    assertThatThrownBy(() -> assertThat(values).containsExactly(100L, 101L, 102L, 103L, 104L))
-        .isInstanceOf(AssertionError.class);
+  /** T-385: the first leader's log lacks the epoch in which the group has consumed. */
+  @Test
+  void deliversTheRecordsOfALogThatASecondUncleanElectionRestores() {
+    fixture.scheduler.runFor(1_000);
+    cluster.getQuorum().getNode(FOLLOWER_ID).kill();
+    produceValues(3, 4);
+    resetGroup(GROUP, 3);
+    fixture.scheduler.runFor(10_000);
+    replaceLeader(FIRST_LEADER_ID, FOLLOWER_ID);
+    produceValues(100, 1);
+    assertThat(waitForValues("first")).containsExactly(100L);
+    acceptRange(3, 3);
+
+    replaceLeader(FOLLOWER_ID, FIRST_LEADER_ID);
+
+    assertThat(waitForValues("second")).containsExactly(3L, 4L, 5L, 6L);
+  }
+
+  /** The record at offset 1 is still locked when the election loses the one at offset 3. */
+  @Test
+  void keepsTheAcknowledgementsOfRecordsThatSurviveAnUncleanElection() {
+    fixture.scheduler.runFor(1_000);
+    cluster.getQuorum().getNode(FOLLOWER_ID).kill();
+    produceValues(3, 1);
+    resetGroup(GROUP, 1);
+    assertThat(waitForValues("first")).containsExactly(1L, 2L, 3L);
+    acceptRange(2, 3);
+    electFollower();
+    produceValues(100, 1);
+
+    var lockedOffsets = new ArrayList<Long>();
+    for (int attempt = 0; attempt < 10; attempt++) {
+      call(connectLeader(), createFetch(GROUP, "member-" + attempt, 0)).responses().stream()
+          .flatMap(topic -> topic.partitions().stream())
+          .flatMap(result -> result.acquiredRecords().stream())
+          .forEach(range ->
+              LongStream.rangeClosed(range.firstOffset(), range.lastOffset())
+                  .forEach(lockedOffsets::add));
+    }
+
+    assertThat(lockedOffsets).containsExactly(1L, 3L);
+  }
+
+  /** The successor is down, and outside the ISR when it returns. */
+  private void replaceLeader(int leaderId, int successorId) {
+    cluster.getQuorum().getNode(leaderId).kill();
+    cluster.getQuorum().getNode(successorId).start();
+    fixture.waitUntil(() -> getPartition().leader() == successorId);
   }
 
   /** An unclean election loses the three records below the group's position. */
@@ -128,9 +175,7 @@ class ShareLeaderStateTest {
   /** The follower is down, and outside the ISR when it returns. */
   private void electFollower() {
     fixture.scheduler.runFor(10_000);
-    cluster.getQuorum().getNode(FIRST_LEADER_ID).kill();
-    cluster.getQuorum().getNode(FOLLOWER_ID).start();
-    fixture.waitUntil(() -> getPartition().leader() == FOLLOWER_ID);
+    replaceLeader(FIRST_LEADER_ID, FOLLOWER_ID);
     cluster.getQuorum().getNode(FIRST_LEADER_ID).start();
   }
 
@@ -164,14 +209,31 @@ class ShareLeaderStateTest {
   /** T-540: no leader has read the state between the reset and the election. */
   @Test
   void deliversTheRecordsBelowAResetThatPrecedesAnUncleanElection() {
+    replaceRecordsBelowReset();
+
+    assertThat(waitForValues("first")).containsExactly(100L, 101L, 102L);
+  }
+
+  // Expected to fail: journal/bugs/transactions/T-385-position-in-former-log.md
+  @Test
+  void deliversTheRecordsBelowAResetThatPrecedesAnUncleanElectionAndARestart() {
+    replaceRecordsBelowReset();
+    fixture.scheduler.runFor(10_000);
+    fixture.restartBrokers();
+
+    List<Long> values = waitForValues("first");
+
+    assertThatThrownBy(() -> assertThat(values).containsExactly(100L, 101L, 102L))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  private void replaceRecordsBelowReset() {
     fixture.scheduler.runFor(1_000);
     cluster.getQuorum().getNode(FOLLOWER_ID).kill();
     produceValues(3, 2);
     resetGroup(GROUP, 5);
     electFollower();
     produceValues(100, 3);
-
-    assertThat(waitForValues("first")).containsExactly(100L, 101L, 102L);
   }
 
   @Test
@@ -214,6 +276,11 @@ class ShareLeaderStateTest {
   /** Accepts one response, whose values equal their offsets, and returns the next offset. */
   private long acceptRecords(long firstOffset) {
     long lastOffset = waitForValues("first").getLast();
+    acceptRange(firstOffset, lastOffset);
+    return lastOffset + 1;
+  }
+
+  private void acceptRange(long firstOffset, long lastOffset) {
     var acceptance =
         new AcknowledgementBatch(firstOffset, lastOffset, new byte[] {AcknowledgementBatch.ACCEPT});
     var topic =
@@ -223,7 +290,6 @@ class ShareLeaderStateTest {
         call(
             connectLeader(), new ShareAcknowledgeRequest(GROUP, "first", 1, false, List.of(topic)));
     assertThat(response.responses().getFirst().partitions().getFirst().errorCode()).isZero();
-    return lastOffset + 1;
   }
 
   @Test
