@@ -79,6 +79,7 @@ final class ZoneCluster {
   final ControllerCore core;
   final ManualLog log = new ManualLog();
   IntPredicate isUnresponsive = _ -> false;
+  BrokerCondition condition = BrokerCondition.NORMAL;
   IntPredicate isShuttingDown = _ -> false;
 
   /** How long after its commit the heartbeats report a record as applied. */
@@ -313,7 +314,7 @@ final class ZoneCluster {
                     committedOffsetsByTimeMs.floorEntry(getNowMs() - applyDelayMs).getValue() - 1)
                 .setOfflineLogDirs(
                     new HandoverApproval(HandoverRequests.findRequestId(image, brokerId))
-                        .appendTo(BrokerCondition.NORMAL.appendTo(List.of())))
+                        .appendTo(condition.appendTo(List.of())))
                 .build());
       }
     }

@@ -7,6 +7,7 @@ import io.towline.controller.suspicion.FailureDetector;
 import io.towline.metadata.Broker;
 import io.towline.metadata.PartitionCondition;
 import io.towline.metadata.PartitionEntry;
+import io.towline.protocol.extension.BrokerCondition;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -14,6 +15,7 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rack 0 of 30 brokers fails. Its 30,000 replicas need several steps. */
@@ -243,6 +245,22 @@ class ZoneFailureTest {
     cluster.isUnresponsive = brokerId -> brokerId == 1;
     cluster.runFor(700);
     assertThat(cluster.core.getFailureDetector().getSuspicions()).containsOnlyKeys(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"CPU_BOUND, 0", "NORMAL, 1"})
+  void suspectsABrokerWithAVeryLongGapUnlessProcessorsExplainTheOthers(
+      BrokerCondition condition, long expectedCount) {
+    cluster.condition = condition;
+    for (int remainder : new int[] {0, 1, 2, 3}) {
+      cluster.isUnresponsive = brokerId -> brokerId % 4 == remainder;
+      cluster.runFor(400);
+    }
+
+    cluster.isUnresponsive = brokerId -> brokerId == 1;
+    cluster.runFor(7_000);
+
+    assertThat(cluster.core.getFailureDetector().getSuspicionCount()).isEqualTo(expectedCount);
   }
 
   @Test

@@ -310,7 +310,7 @@ public final class FailureDetector implements Suspects {
             .toList(),
         brokerCount,
         nowMs);
-    long silenceTimeoutMs = lateHeartbeats.computeTimeoutMs(abnormal, brokerCount, nowMs);
+    lateHeartbeats.updateTimeouts(abnormal, brokerCount, nowMs);
     var current = new TreeMap<Integer, Suspicion>();
     for (BrokerHealth health : abnormal) {
       // A suspicion that precedes the exemption continues until the readmission.
@@ -318,7 +318,7 @@ public final class FailureDetector implements Suspects {
         updateSuspicion(
             health,
             isReliable,
-            health.isInRack(failedRack) ? timeoutMs : silenceTimeoutMs,
+            health.isInRack(failedRack) ? timeoutMs : lateHeartbeats.getTimeoutMs(health),
             minRemovalCount,
             nowMs);
       }

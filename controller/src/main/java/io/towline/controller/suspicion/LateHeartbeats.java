@@ -1,11 +1,12 @@
 package io.towline.controller.suspicion;
 
+import static java.util.stream.Collectors.groupingBy;
+
 import io.towline.protocol.extension.BrokerCondition;
-import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,8 +20,15 @@ final class LateHeartbeats {
   /** The gaps of a starved process have a long tail. */
   private static final int TIMEOUT_GAP_RATIO = 4;
 
+  /**
+   * With this many late and CPU-bound brokers, one of them soon exceeds any multiple of the others'
+   * gaps. Only the session timeout then applies to such brokers.
+   */
+  private static final int MIN_STARVED_COUNT = 10;
+
   private final long minTimeoutMs;
   private long timeoutMs;
+  private boolean isClusterStarved;
 
   LateHeartbeats(long minTimeoutMs) {
     this.minTimeoutMs = minTimeoutMs;
@@ -36,44 +44,64 @@ final class LateHeartbeats {
   }
 
   /**
-   * Returns the silence after which one of {@code brokerCount} brokers is suspected.
+   * Updates the timeouts of a cluster of {@code brokerCount}.
    *
    * @param brokers at least those that are late or have recently been
    */
-  long computeTimeoutMs(List<BrokerHealth> brokers, int brokerCount, long nowMs) {
-    Map<Object, List<Long>> gapsByRack = new HashMap<>();
-    for (BrokerHealth health : brokers) {
-      long gapMs = health.getRecentGapMs(nowMs);
-      if (health.condition == BrokerCondition.CPU_BOUND
-          && nowMs - health.heartbeatMs > minTimeoutMs / 2) {
-        // At the start of an overload no gap has ended yet. This broker may also have failed.
-        gapMs = Math.max(gapMs, minTimeoutMs);
-      }
-      if (gapMs > 0) {
-        gapsByRack
-            .computeIfAbsent(
-                health.rack == null ? health.brokerId : health.rack, _ -> new ArrayList<>())
-            .add(gapMs);
-      }
-    }
-    // The rack with the most gaps may have a fault of its own.
-    List<Long> gapsMs =
-        gapsByRack.values().stream()
-            .sorted(Comparator.comparingInt(gaps -> -gaps.size()))
-            .skip(1)
-            .flatMap(List::stream)
-            .toList();
+  void updateTimeouts(List<BrokerHealth> brokers, int brokerCount, long nowMs) {
+    int faultLimit = ClusterOverload.getFaultLimit(brokerCount);
+    List<BrokerHealth> late =
+        listOutsideWorstRack(brokers, health -> estimateGapMs(health, nowMs) > 0);
     long previousMs = timeoutMs;
     timeoutMs = minTimeoutMs;
-    if (gapsMs.size() >= ClusterOverload.getFaultLimit(brokerCount)) {
+    if (late.size() >= faultLimit) {
       timeoutMs =
-          TIMEOUT_GAP_RATIO * gapsMs.stream().mapToLong(Long::longValue).max().orElseThrow();
+          TIMEOUT_GAP_RATIO
+              * late.stream().mapToLong(health -> estimateGapMs(health, nowMs)).max().orElseThrow();
       if (previousMs == minTimeoutMs) {
         LOG.warn(
             "Waiting at least {} ms for silent brokers: heartbeats are late in several racks, which indicates overload",
             timeoutMs);
       }
     }
-    return timeoutMs;
+    boolean wasStarved = isClusterStarved;
+    isClusterStarved =
+        listOutsideWorstRack(
+                    brokers, health -> isCpuBound(health) && health.getRecentGapMs(nowMs) > 0)
+                .size()
+            >= Math.max(MIN_STARVED_COUNT, faultLimit);
+    if (isClusterStarved && !wasStarved) {
+      LOG.warn(
+          "Suspecting no CPU-bound broker as silent: many of them send late heartbeats, which indicates overload");
+    }
+  }
+
+  /** Returns the silence after which the broker of {@code health} is suspected. */
+  long getTimeoutMs(BrokerHealth health) {
+    return isClusterStarved && isCpuBound(health) ? Long.MAX_VALUE : timeoutMs;
+  }
+
+  private long estimateGapMs(BrokerHealth health, long nowMs) {
+    // At the start of an overload no gap has ended yet. This broker may also have failed.
+    boolean hasOpenGap = isCpuBound(health) && nowMs - health.heartbeatMs > minTimeoutMs / 2;
+    return Math.max(health.getRecentGapMs(nowMs), hasOpenGap ? minTimeoutMs : 0);
+  }
+
+  private static boolean isCpuBound(BrokerHealth health) {
+    return health.condition == BrokerCondition.CPU_BOUND;
+  }
+
+  /** The rack with the most matching brokers may have a fault of its own. */
+  private static List<BrokerHealth> listOutsideWorstRack(
+      List<BrokerHealth> brokers, Predicate<BrokerHealth> filter) {
+    Map<Object, List<BrokerHealth>> brokersByRack =
+        brokers.stream()
+            .filter(filter)
+            .collect(groupingBy(health -> health.rack == null ? health.brokerId : health.rack));
+    return brokersByRack.values().stream()
+        .sorted(Comparator.comparingInt(members -> -members.size()))
+        .skip(1)
+        .flatMap(List::stream)
+        .toList();
   }
 }
