@@ -29,6 +29,16 @@ class CommandLineTest {
         .containsPattern("acknowledged +([1-9][\\d,]*)\\Rfound +\\1\\Rlost +0\\R");
   }
 
+  /** The JVM would run that code on a processor that lacks the training machine's instructions. */
+  @Test
+  void loadsNoMachineCodeFromTheStartUpCache() {
+    ProcessBuilder command = Distribution.TOWLINE.createCommand("server", "--help");
+    command.environment().put("TOWLINE_JAVA_OPTS", "-XX:+PrintFlagsFinal");
+    assertThat(ChildProcess.run(command, directory).requireSuccess())
+        .containsPattern("AOTAdapterCaching += false .*command line")
+        .containsPattern("AOTStubCaching += false .*command line");
+  }
+
   @Test
   void stopsEveryNodeAndKeepsDataForNextRunOfUp() throws Exception {
     try (var ports = PortBlock.reserve();
