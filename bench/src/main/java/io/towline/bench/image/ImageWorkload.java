@@ -48,32 +48,8 @@ record ImageWorkload(
 
   static ImageWorkload generate(int brokerCount, int topicCount, int partitionsPerTopic) {
     var random = new SplittableRandom(1);
-    MetadataImageBuilder builder = MetadataImage.EMPTY.toBuilder();
-    BootstrapRecords.create(VERSION, Map.of(), List.of()).forEach(builder::apply);
-    for (int brokerId = 0; brokerId < brokerCount; brokerId++) {
-      builder.apply(
-          new RegisterBrokerRecordBuilder()
-              .setBrokerId(brokerId)
-              .setLogDirs(listDirectories(brokerId))
-              .build());
-    }
     List<Uuid> topicIds = Stream.generate(() -> Uuid.generate(random)).limit(topicCount).toList();
-    for (Uuid topicId : topicIds) {
-      builder.apply(new TopicRecord("topic-" + builder.topicCount(), topicId));
-      for (int index = 0; index < partitionsPerTopic; index++) {
-        int[] replicas = random.ints(0, brokerCount).distinct().limit(REPLICATION_FACTOR).toArray();
-        builder.apply(
-            new PartitionRecordBuilder()
-                .setTopicId(topicId)
-                .setPartitionId(index)
-                .setReplicas(replicas)
-                .setIsr(replicas)
-                .setLeader(replicas[0])
-                .setDirectories(listDirectories(replicas))
-                .build());
-      }
-    }
-    MetadataImage image = builder.build();
+    MetadataImage image = createImage(brokerCount, topicIds, partitionsPerTopic, random);
     List<ByteBuffer> snapshot = new ArrayList<>();
     new SnapshotBatches(image, 0).forEachRemaining(snapshot::add);
 
@@ -105,6 +81,51 @@ record ImageWorkload(
         encode(1, Stream.generate(picker).limit(1_000).map(ImageWorkload::removeLeader)));
   }
 
+  /** Returns an image with one replica of each partition in each zone. */
+  static MetadataImage createImage(
+      int brokerCount, List<Uuid> topicIds, int partitionsPerTopic, RandomGenerator random) {
+    MetadataImageBuilder builder = MetadataImage.EMPTY.toBuilder();
+    BootstrapRecords.create(VERSION, Map.of(), List.of()).forEach(builder::apply);
+    for (int brokerId = 0; brokerId < brokerCount; brokerId++) {
+      builder.apply(
+          new RegisterBrokerRecordBuilder()
+              .setBrokerId(brokerId)
+              .setLogDirs(listDirectories(brokerId))
+              .build());
+    }
+    for (Uuid topicId : topicIds) {
+      builder.apply(new TopicRecord("topic-" + builder.topicCount(), topicId));
+      for (int index = 0; index < partitionsPerTopic; index++) {
+        int[] replicas = placeReplicas(brokerCount, random);
+        builder.apply(
+            new PartitionRecordBuilder()
+                .setTopicId(topicId)
+                .setPartitionId(index)
+                .setReplicas(replicas)
+                .setIsr(replicas)
+                .setLeader(replicas[0])
+                .setDirectories(listDirectories(replicas))
+                .build());
+      }
+    }
+    return builder.build();
+  }
+
+  static int getZone(int brokerId) {
+    return brokerId % REPLICATION_FACTOR;
+  }
+
+  static int pickBroker(int zone, int brokerCount, RandomGenerator random) {
+    return zone + REPLICATION_FACTOR * random.nextInt(brokerCount / REPLICATION_FACTOR);
+  }
+
+  private static int[] placeReplicas(int brokerCount, RandomGenerator random) {
+    int firstZone = random.nextInt(REPLICATION_FACTOR);
+    return IntStream.range(firstZone, firstZone + REPLICATION_FACTOR)
+        .map(zone -> pickBroker(zone % REPLICATION_FACTOR, brokerCount, random))
+        .toArray();
+  }
+
   private static List<ByteBuffer> encode(int recordsPerBatch, Stream<MetadataRecord> records) {
     return records
         .gather(Gatherers.windowFixed(recordsPerBatch))
@@ -134,13 +155,13 @@ record ImageWorkload(
     return beginChange(entry).setIsr(isr).setLeader(isr[0]).build();
   }
 
-  private static PartitionChangeRecordBuilder beginChange(PartitionEntry entry) {
+  static PartitionChangeRecordBuilder beginChange(PartitionEntry entry) {
     return new PartitionChangeRecordBuilder()
         .setTopicId(entry.topic().id())
         .setPartitionId(entry.index());
   }
 
-  private static List<Uuid> listDirectories(int... brokerIds) {
-    return IntStream.of(brokerIds).mapToObj(brokerId -> new Uuid(1, brokerId)).toList();
+  static List<Uuid> listDirectories(int... brokerIds) {
+    return IntStream.of(brokerIds).mapToObj(brokerId -> Uuid.generate(new SplittableRandom(brokerId))).toList();
   }
 }
