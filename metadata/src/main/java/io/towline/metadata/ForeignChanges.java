@@ -16,6 +16,7 @@ public final class ForeignChanges {
 
   private final EncodedChange[] changes = new EncodedChange[MAX_RECORD_COUNT];
   private final boolean[] isParsed = new boolean[MAX_RECORD_COUNT];
+  private final int[] slots = new int[MAX_RECORD_COUNT];
   private final @Nullable Topic[] topics = new Topic[MAX_RECORD_COUNT];
 
   /** Keeps the compiler from removing the reads of {@link #prepareRecords}. */
@@ -35,15 +36,40 @@ public final class ForeignChanges {
       }
       isParsed[index] = isEnabled && changes[index].tryParse(values.get(index));
     }
-    for (int index = 0; index < values.size(); index++) {
-      topics[index] = isParsed[index] ? table.getTopic(changes[index].getTopicId()) : null;
+    if (isEnabled) {
+      touchPartitions(table, values.size());
     }
-    for (int index = 0; index < values.size(); index++) {
+  }
+
+  /** Each loop follows one or two references for every record, and branches on no loaded value. */
+  private void touchPartitions(TopicTable table, int recordCount) {
+    for (int index = 0; index < recordCount; index++) {
+      slots[index] =
+          isParsed[index] ? table.findProbableSlot(changes[index].getTopicId()) : SlotHints.NO_SLOT;
+    }
+    for (int index = 0; index < recordCount; index++) {
+      topics[index] = table.topicsBySlot().get(slots[index]);
+    }
+    int sum = 0;
+    for (int index = 0; index < recordCount; index++) {
       Topic topic = topics[index];
       if (topic != null) {
-        readSum += topic.partitions().touch(changes[index].getIndex());
+        sum += (int) topic.id().high() + topic.partitions().getIndexLimit();
       }
     }
+    for (int index = 0; index < recordCount; index++) {
+      Topic topic = topics[index];
+      if (topic != null) {
+        sum += topic.partitions().touchPosition(changes[index].getIndex());
+      }
+    }
+    for (int index = 0; index < recordCount; index++) {
+      Topic topic = topics[index];
+      if (topic != null) {
+        sum += topic.partitions().touch(changes[index].getIndex());
+      }
+    }
+    readSum = sum;
   }
 
   /** Replays the prepared record at {@code index}, or returns false and changes nothing. */

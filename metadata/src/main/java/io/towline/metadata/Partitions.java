@@ -60,6 +60,11 @@ public final class Partitions implements Iterable<Partition> {
     return entry != null && PartitionEncoding.isFullyReplicated(entry);
   }
 
+  /** Loads what {@link #touch} reads first, and returns a meaningless number. */
+  int touchPosition(int index) {
+    return entries.touchPosition(index);
+  }
+
   /** Loads a partition into the processor's cache, and returns a meaningless number. */
   int touch(int index) {
     return entries.touch(index);

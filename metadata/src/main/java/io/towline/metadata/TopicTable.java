@@ -34,9 +34,6 @@ final class TopicTable {
    */
   private static final int MAX_SORTED_DIVISOR = 8;
 
-  /** With fewer hints for each topic, many would collide. */
-  private static final int HINTS_PER_TOPIC = 4;
-
   private final PartitionIndexes indexes;
   private Owner owner = new Owner();
   private IntTrie<Topic> topicsBySlot = IntTrie.createEmpty();
@@ -46,11 +43,8 @@ final class TopicTable {
   /** Names that contain a period, by their form with underscores. */
   private HashTrie<String, List<String>> periodNames = HashTrie.createEmpty();
 
-  /**
-   * The slot last found for each hash of a topic id, which spares the cache misses of {@code
-   * slotsById}. Tables and threads share it without a lock, since each hint is checked.
-   */
-  private int[] slotHints = new int[1];
+  /** Spares the cache misses of {@code slotsById}. */
+  private SlotHints slotHints = new SlotHints(0);
 
   /** What each new topic starts with, or null before the first. */
   private @Nullable Partitions noPartitions;
@@ -120,8 +114,7 @@ final class TopicTable {
   }
 
   @Nullable Topic getTopic(Uuid id) {
-    int hintIndex = id.hashCode() & (slotHints.length - 1);
-    Topic hinted = topicsBySlot.get(slotHints[hintIndex]);
+    Topic hinted = topicsBySlot.get(slotHints.findSlot(id));
     if (hinted != null && hinted.id().equals(id)) {
       return hinted;
     }
@@ -129,8 +122,13 @@ final class TopicTable {
     if (slot == null) {
       return null;
     }
-    slotHints[hintIndex] = slot;
+    slotHints.addSlot(id, slot);
     return topicsBySlot.get(slot);
+  }
+
+  /** See {@link SlotHints#findSlot}. */
+  int findProbableSlot(Uuid id) {
+    return slotHints.findSlot(id);
   }
 
   @Nullable Topic getTopic(String name) {
@@ -254,10 +252,12 @@ final class TopicTable {
       noPartitions = Partitions.createEmpty(new DirectoryCodes());
     }
     setTopic(slot, new Topic(record.name(), record.topicId(), slot, noPartitions));
-    if (topicsBySlot.size() * HINTS_PER_TOPIC > slotHints.length) {
-      slotHints = new int[2 * slotHints.length];
+    if (slotHints.hasCapacity(topicsBySlot.size())) {
+      slotHints.addSlot(record.topicId(), slot);
+    } else {
+      slotHints = new SlotHints(topicsBySlot.size());
+      topicsBySlot.forEach(topic -> slotHints.addSlot(topic.id(), topic.slot()));
     }
-    slotHints[record.topicId().hashCode() & (slotHints.length - 1)] = slot;
     slotsById = slotsById.with(owner, record.topicId(), slot);
     slotsByName = slotsByName.with(owner, record.name(), slot);
     updatePeriodNames(record.name(), true);

@@ -162,6 +162,8 @@ record ImageWorkload(
   }
 
   static List<Uuid> listDirectories(int... brokerIds) {
-    return IntStream.of(brokerIds).mapToObj(brokerId -> Uuid.generate(new SplittableRandom(brokerId))).toList();
+    return IntStream.of(brokerIds)
+        .mapToObj(brokerId -> Uuid.generate(new SplittableRandom(brokerId)))
+        .toList();
   }
 }

@@ -129,7 +129,8 @@ public final class ReplayBenchmark {
       }
       if (batch.recordCount() == RECORDS_PER_BATCH
           || (position == partitionIndexes.length - 1 && batch.recordCount() > 0)) {
-        batches.add(RecordBatch.wrap(batch.build()).recompress(Compression.ZSTD, Integer.MAX_VALUE));
+        batches.add(
+            RecordBatch.wrap(batch.build()).recompress(Compression.ZSTD, Integer.MAX_VALUE));
       }
     }
     return batches;
@@ -168,7 +169,8 @@ public final class ReplayBenchmark {
   }
 
   private static MetadataRecord removeZone(PartitionEntry entry) {
-    int[] isr = IntStream.of(entry.partition().isr()).filter(id -> getZone(id) != LOST_ZONE).toArray();
+    int[] isr =
+        IntStream.of(entry.partition().isr()).filter(id -> getZone(id) != LOST_ZONE).toArray();
     var change = beginChange(entry).setIsr(isr);
     return getZone(entry.partition().leader()) == LOST_ZONE
         ? change.setLeader(isr[0]).build()
@@ -197,7 +199,8 @@ public final class ReplayBenchmark {
 
   private void verifyImage() {
     for (Topic topic : expected.getTopics()) {
-      if (!listPartitions(topic).equals(listPartitions(requireNonNull(image.getTopic(topic.id()))))) {
+      if (!listPartitions(topic)
+          .equals(listPartitions(requireNonNull(image.getTopic(topic.id()))))) {
         throw new IllegalStateException("The replayed partitions of " + topic.name() + " differ");
       }
     }

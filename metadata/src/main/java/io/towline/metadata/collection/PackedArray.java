@@ -64,6 +64,13 @@ public final class PackedArray {
     return seekValue(index, entry) < 0 ? null : entry;
   }
 
+  /** Reads the memory that {@link #touch} needs first, and returns a meaningless number. */
+  public int touchPosition(int index) {
+    return index < 0 || index >= getIndexLimit()
+        ? 0
+        : storage.positions[index] + storage.bytes.length;
+  }
+
   /** Reads the memory that an update of {@code index} needs, and returns a meaningless number. */
   public int touch(int index) {
     byte[] bytes = storage.bytes;
