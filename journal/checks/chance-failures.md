@@ -54,6 +54,8 @@ These causes come from reading, and none was seen to fail.
 | `MonitoringTest` | A follower can register before the leader. A client that sees this list asks again only after 5 minutes ([N-28](../bugs/network/N-028-admin-client-without-leader.md)) | The testkit's client, whose metadata expires |
 | `KnownStockListingBugsTest` | The former coordinator may not have applied the move, and then lists its own state | `waitUntilBrokersCaughtUp` |
 | `GroupReadTest.listsEachTransactionOnceAfterAMove` | It waited 50 ms for a move, and a listing that spans one has duplicates | It waits for the new leaders on every broker |
+| `S3StoreTest` | A move can interrupt an upload, as the swap did in `TieredSwapTest` | The same copy timeout |
+| `ShareConsumerTest` | A suspicion would move the partition, which fails an acknowledgement and changes the delivery counts | `disableBrokerTimeouts` |
 | `KnownBugsTest` | Fixed ports, which two checkouts share. A failure left no node's log | A `PortBlock`, and the logs stay in the test's directory |
 
 ## What can still fail

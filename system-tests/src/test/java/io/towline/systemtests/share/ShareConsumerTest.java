@@ -54,6 +54,7 @@ class ShareConsumerTest {
     try (Cluster cluster =
         ShareFixture.describeCluster(directory, Distribution.TOWLINE, 3, Distribution.TOWLINE)
             .enableSecurity()
+            .disableBrokerTimeouts()
             .setProperty("errors.deadletterqueue.auto.create.topics.enable", "true")
             .start()) {
       var jobs =

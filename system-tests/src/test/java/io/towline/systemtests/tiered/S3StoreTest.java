@@ -26,6 +26,8 @@ class S3StoreTest {
               .setProperty("transaction.state.log.num.partitions", "1")
               .setProperty("transaction.state.log.replication.factor", "1")
               .setProperty("transaction.state.log.min.isr", "1")
+              // The move can interrupt an upload, whose objects stay for four copy timeouts.
+              .setProperty("towline.remote.log.copy.timeout.ms", "15000")
               .setProperty("towline.remote.log.chunk.bytes", "5000");
       s3.configureCluster(builder);
       try (Cluster cluster = builder.format()) {
