@@ -49,6 +49,9 @@ public final class ControllerEngine {
 
   private static final long MAX_MASS_SHRINK_DELAY_MS = 200;
 
+  /** The longest interval between bulk operations while other work takes the whole thread. */
+  static final long MAX_BULK_INTERVAL_MS = 100;
+
   private static final int MAX_UNPACED_BROKER_COUNT = 100;
   private static final int BROKERS_PER_NO_OP_DELAY_MS = 20;
 
@@ -79,6 +82,7 @@ public final class ControllerEngine {
   private @Nullable WritePipeline pipeline;
   private boolean hasCompletionBacklog;
   private long lastPollMs;
+  private long bulkDeadlineMs = Long.MIN_VALUE;
   private @Nullable AdmissionControl admission;
 
   public ControllerEngine(
@@ -246,7 +250,15 @@ public final class ControllerEngine {
       active.write(changes, time);
     }
     active.flush(time);
-    if ((admitsBulkBatch && appendBulkBatch(active, time)) || hasSmallWork) {
+    // Each move returns as an ISR change, so bulk work would fill the queue of small changes.
+    if (hasSmallWork && !bulkQueue.isEmpty() && nowMs < bulkDeadlineMs) {
+      return nowMs;
+    }
+    if (admitsBulkBatch && appendBulkBatch(active, time)) {
+      bulkDeadlineMs = nowMs + MAX_BULK_INTERVAL_MS;
+      return nowMs;
+    }
+    if (hasSmallWork) {
       return nowMs;
     }
     // Nothing signals the observers' progress, so paced work polls for it.
