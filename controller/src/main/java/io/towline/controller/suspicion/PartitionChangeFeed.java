@@ -1,8 +1,10 @@
 package io.towline.controller.suspicion;
 
 import io.towline.controller.operation.ChangeSet;
+import io.towline.metadata.BrokerIds;
 import io.towline.metadata.ConfigResource;
 import io.towline.metadata.MetadataView;
+import io.towline.metadata.Partition;
 import io.towline.metadata.PartitionEntry;
 import io.towline.metadata.Topic;
 import io.towline.metadata.config.TopicConfigs;
@@ -24,12 +26,15 @@ record PartitionChangeFeed(
   @Override
   public void accept(ChangeSet changes) {
     MetadataView image = changes.getImage();
-    boolean mayRemoveReplicas = false;
+    boolean removesTopic = false;
     for (MetadataRecord record : changes.getRecords()) {
       switch (record) {
         case PartitionChangeRecord change -> {
           recordChange(image, image.getTopic(change.topicId()), change.partitionId());
-          mayRemoveReplicas |= change.replicas() != null;
+          if (change.replicas() != null) {
+            recordFormerReplicas(
+                changes.getPreviousImage().getPartition(change.topicId(), change.partitionId()));
+          }
         }
         case PartitionRecord created ->
             recordChange(image, image.getTopic(created.topicId()), created.partitionId());
@@ -39,12 +44,21 @@ record PartitionChangeFeed(
                 && brokers.containsKey(change.brokerId()) ->
             brokers.get(change.brokerId()).recordFence();
         case FeatureLevelRecord _ -> exclusion.recordClusterChange();
-        case RemoveTopicRecord _ -> mayRemoveReplicas = true;
+        case RemoveTopicRecord _ -> removesTopic = true;
         default -> {}
       }
     }
-    if (mayRemoveReplicas) {
+    if (removesTopic) {
       brokers.values().forEach(health -> health.hasChangedPartitions = true);
+    }
+  }
+
+  private void recordFormerReplicas(@Nullable Partition previous) {
+    for (int brokerId : previous == null ? BrokerIds.NONE : previous.replicas()) {
+      BrokerHealth health = brokers.get(brokerId);
+      if (health != null) {
+        health.hasChangedPartitions = true;
+      }
     }
   }
 
