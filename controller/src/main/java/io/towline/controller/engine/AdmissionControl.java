@@ -74,6 +74,9 @@ final class AdmissionControl {
   /** The same for the slow Towline brokers. It admits a second step. */
   private static final int MASS_SHRINK_BACKLOG = 5_000;
 
+  /** Reading this many observers' offsets takes up to 40 microseconds of the controller thread. */
+  private static final int OBSERVERS_PER_CACHE_MS = 250;
+
   private final ReplicatedLog log;
   private final WritePipeline pipeline;
   private final CommitHistory commits;
@@ -97,8 +100,10 @@ final class AdmissionControl {
   private long updateMs = Long.MIN_VALUE;
   private int replyIntervalMicros;
 
-  /** Read from the log at most once in an update, and only if a window has writes. */
+  /** Read from the log only if a window has writes. */
   private long @Nullable [] observerOffsets;
+
+  private long observerOffsetsExpiryMs;
 
   AdmissionControl(Config config, ReplicatedLog log, WritePipeline pipeline) {
     this.log = log;
@@ -153,11 +158,13 @@ final class AdmissionControl {
         .recordDelay(nowMs, brokerId, commits.findAgeMs(nowMs, appliedEndOffset));
   }
 
-  /** Reads the brokers' offsets. That inspects every broker, so it happens once a millisecond. */
+  /** Moves the windows to the brokers' offsets, once a millisecond and after each commit. */
   void updateWindows(long nowMs) {
     if (nowMs > updateMs) {
       updateMs = nowMs;
-      observerOffsets = null;
+      if (nowMs >= observerOffsetsExpiryMs) {
+        observerOffsets = null;
+      }
       unfetchedBulk.releaseWrites(nowMs);
       updateAllowances();
       applyWindows.forEach(window -> window.releaseWrites(nowMs));
@@ -288,6 +295,7 @@ final class AdmissionControl {
   private long getFetchOffset(int ignoredPercent) {
     if (observerOffsets == null) {
       observerOffsets = log.getObserverOffsets();
+      observerOffsetsExpiryMs = updateMs + observerOffsets.length / OBSERVERS_PER_CACHE_MS;
     }
     int count = observerOffsets.length;
     return count <= pipeline.getBrokerCount() * IGNORED_PERCENT / 100
