@@ -50,7 +50,7 @@ public final class ControllerEngine {
   private static final long MAX_MASS_SHRINK_DELAY_MS = 200;
 
   /** The longest interval between bulk operations while other work takes the whole thread. */
-  static final long MAX_BULK_INTERVAL_MS = 100;
+  private static final long MAX_BULK_INTERVAL_MS = 100;
 
   private static final int MAX_UNPACED_BROKER_COUNT = 100;
   private static final int BROKERS_PER_NO_OP_DELAY_MS = 20;
