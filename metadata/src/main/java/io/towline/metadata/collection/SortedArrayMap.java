@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * An immutable map with string keys, for up to some thousand entries. A change copies one or two
  * arrays, where the copy of a tree would allocate a node for each entry.
  */
+@SuppressWarnings("JdkObsolete") // The image exposes SortedMap, and no caller navigates it.
 public final class SortedArrayMap<V> extends AbstractMap<String, V>
     implements SortedMap<String, V> {
   private final String[] keys;
