@@ -94,8 +94,11 @@ final class MetadataLimit {
     long committedMaxCount = (maxBytes - committed.estimateSizeBytes()) / REPLICA_BYTES;
     for (Broker broker : next.cluster().brokers()) {
       int count = next.countPartitionsOfBroker(broker.id());
+      if (count <= maxCount) {
+        continue;
+      }
       int committedCount = committed.countPartitionsOfBroker(broker.id());
-      if (count > maxCount && (count > committedCount || committedCount <= committedMaxCount)) {
+      if (count > committedCount || committedCount <= committedMaxCount) {
         throw createRefusal(
             "Broker %d would have %d replicas beside %d bytes of metadata"
                 .formatted(broker.id(), count, next.estimateSizeBytes()),

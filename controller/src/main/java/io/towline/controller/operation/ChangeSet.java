@@ -20,7 +20,6 @@ public final class ChangeSet {
   public static final int MAX_ATOMIC_RECORD_COUNT = 10_000;
 
   private final MetadataImageBuilder builder;
-  private final MetadataImage previousImage;
   private final MetadataImage committedImage;
   private final Instants time;
   private final RandomGenerator random;
@@ -37,7 +36,6 @@ public final class ChangeSet {
       Instants time,
       RandomGenerator random) {
     this.builder = pendingImage.toBuilder();
-    previousImage = pendingImage;
     this.committedImage = committedImage;
     this.time = time;
     this.random = random;
@@ -46,11 +44,6 @@ public final class ChangeSet {
   /** Returns a live view of the newest state, which includes every record appended so far. */
   public MetadataView getImage() {
     return builder;
-  }
-
-  /** Returns the state before the first record. */
-  public MetadataImage getPreviousImage() {
-    return previousImage;
   }
 
   public MetadataImage getCommittedImage() {

@@ -82,6 +82,7 @@ public final class FailureDetector implements Suspects {
   private final SuspectPartitions partitions;
   private final LeaderHandovers handovers;
   private final Int2ObjectMap<BrokerHealth> brokers = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectMap<BrokerHealth> scannedBrokers = new Int2ObjectOpenHashMap<>();
   private final LongAdder suspicionCount = new LongAdder();
   private ControllerHealth controller = new ControllerHealth(0, 0);
   private ReplicaBursts bursts = new ReplicaBursts();
@@ -109,7 +110,7 @@ public final class FailureDetector implements Suspects {
     returns = new LeadershipReturns(engine, partitions);
     exclusion = new SuspectExclusion(engine, partitions, returns);
     if (timeoutMs > 0) {
-      engine.setWriteListener(new PartitionChangeFeed(brokers, exclusion, returns));
+      engine.setWriteListener(new PartitionChangeFeed(brokers, scannedBrokers, exclusion, returns));
       engine.scheduleTask(
           () -> Task.ofSingleStep("check responsiveness", Priority.URGENT, this::checkBrokers),
           Math.ceilDiv(timeoutMs, CHECKS_PER_TIMEOUT));
@@ -149,6 +150,7 @@ public final class FailureDetector implements Suspects {
   /** Discards all state, at the start and the end of a term. */
   public void resetState(long nowMs) {
     brokers.clear();
+    scannedBrokers.clear();
     monitoredBrokers = null;
     exclusion.clear();
     returns.clear();
@@ -357,6 +359,7 @@ public final class FailureDetector implements Suspects {
     for (int replicaCount = 0; replicaCount < MAX_SCANNED_REPLICA_COUNT && waiting.hasNext(); ) {
       BrokerHealth health = waiting.next();
       health.scanPartitions(image, nowMs);
+      scannedBrokers.put(health.brokerId, health);
       replicaCount += image.countPartitionsOfBroker(health.brokerId);
     }
   }

@@ -60,6 +60,10 @@ final class LeadershipReturns {
     round.clear();
   }
 
+  boolean isEmpty() {
+    return movedByBrokerId.isEmpty();
+  }
+
   int countLeaderships(int brokerId) {
     Moved moved = movedByBrokerId.get(brokerId);
     return moved == null ? 0 : moved.preferredLeaderIds.size();

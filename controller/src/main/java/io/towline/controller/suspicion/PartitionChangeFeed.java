@@ -1,10 +1,8 @@
 package io.towline.controller.suspicion;
 
 import io.towline.controller.operation.ChangeSet;
-import io.towline.metadata.BrokerIds;
 import io.towline.metadata.ConfigResource;
 import io.towline.metadata.MetadataView;
-import io.towline.metadata.Partition;
 import io.towline.metadata.PartitionEntry;
 import io.towline.metadata.Topic;
 import io.towline.metadata.config.TopicConfigs;
@@ -19,24 +17,31 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Tells the failure detector's parts what each operation has changed, so that none rescans. */
+/**
+ * Tells the failure detector's parts what each operation has changed, so that none rescans.
+ *
+ * @param scannedBrokers those whose partitions have not changed since their scan, by id
+ */
 record PartitionChangeFeed(
-    Int2ObjectMap<BrokerHealth> brokers, SuspectExclusion exclusion, LeadershipReturns returns)
+    Int2ObjectMap<BrokerHealth> brokers,
+    Int2ObjectMap<BrokerHealth> scannedBrokers,
+    SuspectExclusion exclusion,
+    LeadershipReturns returns)
     implements Consumer<ChangeSet> {
   @Override
   public void accept(ChangeSet changes) {
     MetadataView image = changes.getImage();
-    boolean removesTopic = false;
+    // In a healthy cluster, no part tracks a partition.
+    boolean needsPartitions =
+        !scannedBrokers.isEmpty() || !exclusion.isEmpty() || !returns.isEmpty();
+    boolean mayRemoveReplicas = false;
     for (MetadataRecord record : changes.getRecords()) {
       switch (record) {
-        case PartitionChangeRecord change -> {
+        case PartitionChangeRecord change when needsPartitions -> {
           recordChange(image, image.getTopic(change.topicId()), change.partitionId());
-          if (change.replicas() != null) {
-            recordFormerReplicas(
-                changes.getPreviousImage().getPartition(change.topicId(), change.partitionId()));
-          }
+          mayRemoveReplicas |= change.replicas() != null;
         }
-        case PartitionRecord created ->
+        case PartitionRecord created when needsPartitions ->
             recordChange(image, image.getTopic(created.topicId()), created.partitionId());
         case ConfigRecord config -> recordConfig(image, config);
         case BrokerRegistrationChangeRecord change
@@ -44,21 +49,13 @@ record PartitionChangeFeed(
                 && brokers.containsKey(change.brokerId()) ->
             brokers.get(change.brokerId()).recordFence();
         case FeatureLevelRecord _ -> exclusion.recordClusterChange();
-        case RemoveTopicRecord _ -> removesTopic = true;
+        case RemoveTopicRecord _ -> mayRemoveReplicas = true;
         default -> {}
       }
     }
-    if (removesTopic) {
-      brokers.values().forEach(health -> health.hasChangedPartitions = true);
-    }
-  }
-
-  private void recordFormerReplicas(@Nullable Partition previous) {
-    for (int brokerId : previous == null ? BrokerIds.NONE : previous.replicas()) {
-      BrokerHealth health = brokers.get(brokerId);
-      if (health != null) {
-        health.hasChangedPartitions = true;
-      }
+    if (mayRemoveReplicas && !scannedBrokers.isEmpty()) {
+      scannedBrokers.values().forEach(health -> health.hasChangedPartitions = true);
+      scannedBrokers.clear();
     }
   }
 
@@ -82,11 +79,11 @@ record PartitionChangeFeed(
     }
     var entry = new PartitionEntry(topic, index, topic.requirePartition(index));
     for (int brokerId : entry.partition().replicas()) {
-      BrokerHealth health = brokers.get(brokerId);
+      BrokerHealth health = scannedBrokers.remove(brokerId);
       if (health != null) {
         health.hasChangedPartitions = true;
-        returns.recordChange(brokerId, entry);
       }
+      returns.recordChange(brokerId, entry);
     }
     exclusion.recordChange(image, entry);
   }
