@@ -149,6 +149,21 @@ class BacklogMarkTest {
         .isInstanceOf(AssertionError.class);
   }
 
+  @Test
+  void leaderWithoutABacklogIsNotAwaitedAfterARestartOfTheCluster() {
+    controller.killBrokers(3, 2);
+    controller.startNewEpoch();
+    controller.runFor(12_000);
+    startBrokers(1);
+    controller.call(controller.beginHeartbeat(1).setWantShutDown(true).build());
+    controller.killBrokers(1);
+
+    startBrokers(2);
+    controller.runFor(60_000, 2);
+
+    assertThat(getPartition().leader()).isEqualTo(2);
+  }
+
   // Expected to fail: journal/bugs/replication/R-604-quorum-ends-before-mark.md
   @Test
   void quorumThatEndsBeforeTheMarkKeepsTheBacklog() {
