@@ -104,12 +104,13 @@ class RetryComparisonTest {
     assertRetriesAreIdentified(cluster.getBroker(2), /* isReadable= */ false);
   }
 
-  @Test
-  void followersReportADeletionThatHasWaitedForItsReads() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, BATCH_COUNT})
+  void followersReportADeletionThatHasWaitedForItsReads(int firstOffset) {
     writeBatches();
     cluster.runFor(ScriptedCluster.FETCH_TIMEOUT_MS);
     PartitionReplica leader = first.getReplica(0);
-    leader.deleteRecords(1);
+    leader.deleteRecords(firstOffset);
     leader.deleteRecords(BATCH_COUNT);
     leader.deleteRecords(2);
     cluster.runFor(4 * ScriptedCluster.EXCHANGE_MS);
