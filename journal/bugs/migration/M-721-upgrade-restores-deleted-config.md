@@ -7,4 +7,4 @@
 - **Cost:** An upgrade no longer repairs a copy that lost the config under 0.4.0.
 - **Tests:** `UnknownValuesTest.dropsAGroupConfigThatAnotherReleaseHasOnlyCopied`, and `StockSnapshotTest` for the real snapshots.
 - **Open:** A copy that lost a config under 0.4.0 still lacks it. A deleted one still returns at `metadata.version` 3.3, which has no such record, or if that copy returns to 3.9 before its upgrade.
-  The two histories leave equal snapshots, so only a new copy from a healthy node could fix both; that is not built. Expected to fail: `UnknownValuesTest.copiedGroupConfigMatchesTheLog`.
+  The two histories leave equal snapshots, so only a new copy from a healthy node could fix both; that is not built. A node cannot tell whether its source is healthy, because an upgraded source has dropped the UNKNOWN record too, and a voter would have to discard committed metadata for it. Expected to fail: `UnknownValuesTest.copiedGroupConfigMatchesTheLog`.

@@ -26,7 +26,7 @@ Tests: `SharedClockTest`, `ClusterClocksTest` and `RetentionTest.compactsNothing
 Tests: `ClockStepsTest`, and `SharedClockTest` with a step of all clocks.
 
 **No fix exists** for a clock that is already fast when the broker starts, if no other host runs a Towline node that reports its clock. No request that a broker may send returns a stock node's time, and stored timestamps cannot tell a fast clock
-from an outage. Expected to fail: `ClusterClocksTest.boundsAFastClockBesideOnlyStockPeers`.
+from an outage: both leave the same disk and the same messages, and after an outage the records must expire. Only a restart without a reboot could be told apart, by a stored boot id and uptime, which is not built. Expected to fail: `ClusterClocksTest.boundsAFastClockBesideOnlyStockPeers`.
 
 **Found by the test of this fix:** A leader of release 0.2.0 does not announce the new start offset of an idle partition, so its follower kept
 the expired records. A follower of 0.3.0 therefore lists all its partitions every 5 s for a leader of another build. That was removed with the

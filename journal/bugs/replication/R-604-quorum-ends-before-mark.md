@@ -5,4 +5,8 @@
 - **Cause:** The leader acknowledged them at the minimum ISR, where they need no mark. It proposes one only after it has applied the shrink.
 - **Why it is open:** The shrink's record would have to carry the mark, but the controller writes it without knowing of a backlog. Marking every shrink makes partitions with only `acks=all` wait for their last leader,
   which was the first regression of [R-31](R-031-shutdown-elects-eligible-replica.md). Holding a follower's shutdown for the leader's mark does not hold a separate controller's.
+- **Tried:** The controller marked a partition when it removed a sole ISR member that had sent no heartbeat in its term. That passed the test below. But it cannot know whether that leader has a backlog, and the mark stays until the ISR has its minimum.
+  So a partition without any `acks=1` record stayed offline without limit, once that leader had started alone and stopped again (`BacklogMarkTest.leaderWithoutABacklogIsNotAwaitedAfterARestartOfTheCluster`). That withholds `acks=all` records, so it was undone.
+  A wait without a stored mark was not built. It would delay by 30 s each start of a cluster that lacks one such leader.
+- **How narrow it is:** A follower keeps fetching during its controlled shutdown, so it must also lag or be killed.
 - **Test, expected to fail:** `BacklogMarkTest.quorumThatEndsBeforeTheMarkKeepsTheBacklog`

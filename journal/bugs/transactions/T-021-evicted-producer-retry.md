@@ -14,4 +14,7 @@
   one partition now covers about 400,000 producers instead of 120,000, by calculation; the case with 200,000 passes.
 - **Not built: refusing new producers** retriably until the oldest has been idle for 15 minutes. kafkajs has lost records after such refusals in [T-2](T-002-expired-producer-refused.md) and
   [T-3](T-003-partial-refusal.md), so it would replace a duplicate after two faults with a loss after one. One application that leaks producers would also stop all new ones, which `ManyProducersTest` forbids.
+- **Not built: an exact bitmap of the evicted ids,** at 2 bytes or less each. It has no false match, but also no sequence, so it cannot tell a retry from an idle producer's next batch. A refusal would fail such batches without any fault.
+  A search of the log reads at most 64 MiB, and the first attempt lies behind the batches of several hundred thousand other producers. It would also only raise the limit.
+- **Not built: positions on the disk.** That is the only exact design. It needs a new file for each log, which a new replica, a move and a truncation must all carry along.
 - **Tests.** `ProducerStateTest.storesNoRenewedRetryOfARecentlyEvictedProducer`. Expected to fail: `.storesNoRenewedRetryOfAProducerWhosePositionIsEvicted`.
