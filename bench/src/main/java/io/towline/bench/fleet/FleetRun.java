@@ -8,7 +8,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 record FleetRun(Target target, @Nullable LocalNodes nodes, Path directory) {
   private static final long POLL_INTERVAL_MS = 500;
+  private static final int MARKER_TIMEOUT_MS = 10_000;
 
   void run() throws Exception {
     var topics = new LoadTopics(target, "fleet-", target.workload.getInt("topic.count"));
@@ -121,12 +124,15 @@ record FleetRun(Target target, @Nullable LocalNodes nodes, Path directory) {
   }
 
   private void waitForMarker(String name) throws ExecutionException, InterruptedException {
+    // An idle admin client waits for a silent broker until the call's deadline.
+    var options = new DescribeTopicsOptions().timeoutMs(MARKER_TIMEOUT_MS);
     while (true) {
       try {
-        target.admin.describeTopics(List.of(getMarkerTopic(name))).allTopicNames().get();
+        target.admin.describeTopics(List.of(getMarkerTopic(name)), options).allTopicNames().get();
         return;
       } catch (ExecutionException e) {
-        if (!(e.getCause() instanceof UnknownTopicOrPartitionException)) {
+        if (!(e.getCause() instanceof UnknownTopicOrPartitionException
+            || e.getCause() instanceof TimeoutException)) {
           throw e;
         }
       }
