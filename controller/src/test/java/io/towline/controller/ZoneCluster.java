@@ -1,5 +1,7 @@
 package io.towline.controller;
 
+import io.towline.metadata.feature.Feature;
+import java.util.concurrent.CompletableFuture;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.config.Config;
@@ -81,6 +83,7 @@ final class ZoneCluster {
   IntPredicate isUnresponsive = _ -> false;
   BrokerCondition condition = BrokerCondition.NORMAL;
   IntPredicate isShuttingDown = _ -> false;
+  IntPredicate hasFailedDirectory = _ -> false;
 
   /** How long after its commit the heartbeats report a record as applied. */
   long applyDelayMs;
@@ -93,16 +96,24 @@ final class ZoneCluster {
 
   long cpuNanos;
   long longestPollNanos;
+  final WorkMeter work = new WorkMeter();
   MetadataImage image = MetadataImage.EMPTY.withEndOffset(1);
   private final ScriptedLogs brokerLogs = new ScriptedLogs();
   private final SplittableRandom random = new SplittableRandom(1);
   private final long[] heartbeatTimesMs;
   private final Consumer<RecordBatch> commitListener;
   private final NavigableMap<Long, Long> committedOffsetsByTimeMs = new TreeMap<>(Map.of(0L, 1L));
+  private final boolean hasStockBrokers;
+  private int epoch = 1;
   private long nowNanos;
   private long committedOffset = 1;
 
   ZoneCluster(int brokerCount, int topicCount) {
+    this(brokerCount, topicCount, /* hasStockBrokers= */ false);
+  }
+
+  ZoneCluster(int brokerCount, int topicCount, boolean hasStockBrokers) {
+    this.hasStockBrokers = hasStockBrokers;
     this(brokerCount, topicCount, _ -> {});
   }
 
@@ -132,7 +143,7 @@ final class ZoneCluster {
                 bootstrap::duplicate,
                 () -> 0),
             brokerLogs,
-            BackgroundWork.INLINE,
+            work,
             random);
     core.handleLeaderChange(NODE_ID, 1, image, getTime());
     for (int brokerId = 0; brokerId < brokerCount; brokerId++) {
@@ -153,14 +164,36 @@ final class ZoneCluster {
         new BrokerRegistrationRequestBuilder()
             .setBrokerId(brokerId)
             .setClusterId(ControllerFixture.CLUSTER_ID)
-            .setIncarnationId(IncarnationIds.generateWithLeases(random))
+            .setIncarnationId(hasStockBrokers ? Uuid.generate(random) : IncarnationIds.generateWithLeases(random))
             .setPreviousBrokerEpoch(RegistrationOrder.encodeObservedEpoch(image.endOffset()))
             .setRack("rack" + brokerId % 3)
             .setLogDirs(List.of(ControllerFixture.getDirectoryId(brokerId, 0)))
             .setListeners(
                 List.of(new RegisteredEndpoint("PLAINTEXT", "localhost", 9092, (short) 0)))
-            .setFeatures(PeerCapabilities.listBrokerFeatures())
+            .setFeatures(hasStockBrokers ? Feature.getSupportedRanges() : PeerCapabilities.listBrokerFeatures())
             .build());
+  }
+
+  /** Makes the controller begin a new term, as a successor would. */
+  void startNewEpoch() {
+    image = image.withEndOffset(++committedOffset);
+    work.measureStep(() -> core.handleLeaderChange(NODE_ID, ++epoch, image, getTime()));
+  }
+
+  /** Runs until {@code handler} has answered {@code request}. */
+  <Q extends Request<R>, R extends Response> R callHandler(
+      RequestHandler<Q, R> handler, Request<R> request) {
+    var future = new CompletableFuture<R>();
+    core.getEngine()
+        .submit(
+            new RequestOperation<>(
+                handler,
+                handler.getRequestType().cast(request),
+                CONTEXT,
+                (response, _) -> future.complete(response)),
+            getNowMs());
+    runUntil(future::isDone, 60_000);
+    return future.resultNow();
   }
 
   long getNowMs() {
@@ -314,7 +347,7 @@ final class ZoneCluster {
                     committedOffsetsByTimeMs.floorEntry(getNowMs() - applyDelayMs).getValue() - 1)
                 .setOfflineLogDirs(
                     new HandoverApproval(HandoverRequests.findRequestId(image, brokerId))
-                        .appendTo(condition.appendTo(List.of())))
+                        .appendTo(condition.appendTo(hasFailedDirectory.test(brokerId) ? broker.logDirs().subList(0, 1) : List.of())))
                 .build());
       }
     }
@@ -323,7 +356,7 @@ final class ZoneCluster {
   private void poll() {
     long startOffset = committedOffset;
     long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
-    core.getEngine().poll(getTime());
+    work.measureStep(() -> core.getEngine().poll(getTime()));
     var batches = new ArrayList<RecordBatch>();
     while (!log.uncommittedBatches.isEmpty()) {
       RecordBatch batch = RecordBatch.wrap(log.uncommittedBatches.remove());
@@ -331,7 +364,7 @@ final class ZoneCluster {
       batch.setBaseOffset(committedOffset);
       committedOffset = batch.endOffset();
       committedOffsetsByTimeMs.put(getNowMs(), committedOffset);
-      core.getEngine().handleBatchCommit(1, committedOffset, getNowMs());
+      core.getEngine().handleBatchCommit(epoch, committedOffset, getNowMs());
     }
     long pollNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos;
     batches.forEach(commitListener);
@@ -351,15 +384,17 @@ final class ZoneCluster {
       RequestHandler<Q, R> handler, Request<R> request) {
     Q typedRequest = handler.getRequestType().cast(request);
     handler.handleArrival(typedRequest, CONTEXT, getNowMs());
+    long arrivalBytes = work.getTotalBytes();
     core.getEngine()
         .submit(
             new RequestOperation<>(
-                handler, typedRequest, CONTEXT, (response, _) -> recordResponse(response)),
+                handler, typedRequest, CONTEXT, (response, _) -> recordResponse(response, arrivalBytes)),
             getNowMs());
   }
 
-  private void recordResponse(Response response) {
+  private void recordResponse(Response response, long arrivalBytes) {
     if (response instanceof BrokerHeartbeatResponse heartbeat) {
+      work.recordHeartbeatWait(arrivalBytes);
       isMassFailoverAnnounced = MassFailoverNotice.decode(heartbeat).isInProgress();
     }
   }

@@ -109,7 +109,8 @@ final class BalanceTerm {
       collector.sendRequests(
           changes.getCommittedImage(),
           nowMs,
-          isBusy ? capDelay(BUSY_SAMPLE_INTERVAL_MS) : IDLE_SAMPLE_INTERVAL_MS);
+          isBusy ? capDelay(BUSY_SAMPLE_INTERVAL_MS) : IDLE_SAMPLE_INTERVAL_MS,
+          nowMs < watchEndMs);
     }
     if (computedPlan != null) {
       acceptPlan(changes, computedPlan);

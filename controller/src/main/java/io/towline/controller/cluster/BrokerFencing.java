@@ -30,6 +30,12 @@ public final class BrokerFencing {
   /** A longer gap between two checks means that this process was paused or its thread blocked. */
   private static final long MAX_CHECK_GAP_MS = 3 * CHECK_INTERVAL_MS;
 
+  /**
+   * Gaps between which heartbeats are read extend no session, provided that it spans this many of
+   * them. After a single gap, a live broker's heartbeat may be the one that is still unread.
+   */
+  private static final int MIN_READS_PER_SESSION = 3;
+
   private record Failure(long brokerEpoch, String reason) {}
 
   private final BrokerSessions sessions;
@@ -44,6 +50,9 @@ public final class BrokerFencing {
 
   private final String expiryReason;
   private long lastCheckMs;
+
+  /** Whether any broker's heartbeat has been handled since the last check. */
+  private boolean hasReadHeartbeat;
 
   public BrokerFencing(
       BrokerSessions sessions, LeaderElections elections, ControllerEngine engine) {
@@ -64,14 +73,21 @@ public final class BrokerFencing {
     sweeps.clear();
   }
 
+  void recordHeartbeat() {
+    hasReadHeartbeat = true;
+  }
+
   /** Starts to fence every unfenced broker whose lease has ended. */
   public void checkLeases(ChangeSet changes) {
     long nowMs = changes.getMonotonicMs();
-    if (nowMs - lastCheckMs > MAX_CHECK_GAP_MS) {
+    long gapMs = nowMs - lastCheckMs;
+    if (gapMs > MAX_CHECK_GAP_MS
+        && (!hasReadHeartbeat || gapMs > sessions.getSessionTimeoutMs() / MIN_READS_PER_SESSION)) {
       // Heartbeats of that time may still be unread in the sockets.
-      sessions.extendLeases(nowMs - lastCheckMs, nowMs);
+      sessions.extendLeases(gapMs, nowMs);
     }
     lastCheckMs = nowMs;
+    hasReadHeartbeat = false;
     for (Broker broker : changes.getImage().cluster().brokers()) {
       if (!broker.isFenced() && !sessions.hasLease(broker, nowMs)) {
         addFailure(broker, expiryReason);

@@ -96,6 +96,7 @@ public final class BrokerHeartbeatHandler
         Lookups.requireBroker(changes.getImage(), request.brokerId(), request.brokerEpoch());
     BrokerSession session = sessions.getSession(broker);
     session.renewLease(changes.getMonotonicMs());
+    fencing.recordHeartbeat();
     session.appliedOffset = request.currentMetadataOffset();
     session.highestAppliedOffset = Math.max(session.highestAppliedOffset, session.appliedOffset);
     session.hasExited = false;

@@ -81,6 +81,10 @@ public final class ControllerEngine {
   private Consumer<ChangeSet> writeListener = _ -> {};
   private @Nullable WritePipeline pipeline;
   private boolean hasCompletionBacklog;
+
+  /** Whether a step has left work for a further one. It has then used a poll's share of work. */
+  private boolean hasExecutedFullStep;
+
   private long lastPollMs;
   private long bulkDeadlineMs = Long.MIN_VALUE;
   private @Nullable AdmissionControl admission;
@@ -288,11 +292,13 @@ public final class ControllerEngine {
   /** Returns whether more operations could execute at once. */
   private boolean executeSmallOperations(WritePipeline active, Instants time) {
     boolean hasRegistrations = executeFirst(active, registrationQueue, time);
-    if (repeatWithinLimits(active, () -> executeFirst(active, urgentQueue, time))) {
-      return true;
-    }
+    boolean hasUrgentWork =
+        repeatWithinLimits(active, () -> executeFirst(active, urgentQueue, time));
     // One step a poll lets small changes pass while a whole zone is being fenced.
     boolean hasFailoverWork = !isQuorumBehind(active) && executeFirst(active, failoverQueue, time);
+    if (hasUrgentWork) {
+      return true;
+    }
     hasFailoverWork |= !isQuorumBehind(active) && executeMassStep(active, time);
     return repeatWithinLimits(active, () -> executeNormalOperation(active, time))
         || hasFailoverWork
@@ -314,10 +320,11 @@ public final class ControllerEngine {
   }
 
   /** Runs {@code step} until it returns false, and returns whether a limit ended that earlier. */
-  private static boolean repeatWithinLimits(WritePipeline active, BooleanSupplier step) {
+  private boolean repeatWithinLimits(WritePipeline active, BooleanSupplier step) {
+    hasExecutedFullStep = false;
     long endOffsetLimit = active.getPendingEndOffset() + MAX_RECORDS_PER_POLL;
     for (int count = 0;
-        count < MAX_OPERATIONS_PER_POLL && active.getPendingEndOffset() < endOffsetLimit;
+        count < MAX_OPERATIONS_PER_POLL && active.getPendingEndOffset() < endOffsetLimit && !hasExecutedFullStep;
         count++) {
       if (!step.getAsBoolean()) {
         return false;
@@ -460,6 +467,7 @@ public final class ControllerEngine {
       delayedSteps.add(
           new QueuedOperation(operation, nextStep, time.monotonicMs() + STEP_DELAY_MS));
     } else if (nextStep != null) {
+      hasExecutedFullStep |= !changes.isCompletion();
       getQueue(changes.isCompletion() ? Priority.COMPLETION : operation.getPriority())
           .add(new QueuedOperation(operation, nextStep, time.monotonicMs()));
     } else if (changes.getRecordCount() > 0 || changes.needsConfirmation()) {

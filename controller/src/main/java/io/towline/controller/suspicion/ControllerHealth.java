@@ -10,11 +10,19 @@ final class ControllerHealth {
   /** A check is late after this fraction of {@link #maxDelayMs}, which is two periods. */
   private static final int TIMELY_CHECK_DIVISOR = 5;
 
+  private static final long NO_CHECK = Long.MIN_VALUE;
+
   private final long maxDelayMs;
   private long lastCheckMs;
   private long awaitedEndOffset;
   private long awaitedSinceMs;
   private long reliableFromMs;
+
+  /** A late check, since which most brokers have been responsive at every check. */
+  private long unconfirmedCheckMs = NO_CHECK;
+
+  /** The latest such check whose heartbeats have had {@link #maxDelayMs} to arrive. */
+  private long confirmedCheckMs = NO_CHECK;
 
   /** The sum of the delays of late checks. */
   private long pausedMs;
@@ -56,8 +64,32 @@ final class ControllerHealth {
       // The heartbeats of that time may still be unread, or on their way.
       reliableFromMs = nowMs + maxDelayMs;
     }
+    confirmLateChecks(nowMs, !isHalfUnresponsive && isCommitting(nowMs));
     pausedMs += getCheckDelayMs(nowMs);
     lastCheckMs = nowMs;
     return nowMs >= reliableFromMs;
+  }
+
+  /**
+   * Returns whether a silence since {@code heartbeatMs} had exceeded {@code timeoutMs} at an earlier
+   * late check, although most brokers were heard then and later. So a series of long steps, in which
+   * no check is reliable, delays a suspicion but does not prevent it.
+   */
+  boolean isSilenceConfirmed(long heartbeatMs, long timeoutMs) {
+    return confirmedCheckMs > heartbeatMs + timeoutMs;
+  }
+
+  private void confirmLateChecks(long nowMs, boolean areMostResponsive) {
+    if (!areMostResponsive) {
+      unconfirmedCheckMs = NO_CHECK;
+      return;
+    }
+    if (unconfirmedCheckMs != NO_CHECK && nowMs - unconfirmedCheckMs >= maxDelayMs) {
+      confirmedCheckMs = unconfirmedCheckMs;
+      unconfirmedCheckMs = NO_CHECK;
+    }
+    if (unconfirmedCheckMs == NO_CHECK && nowMs - lastCheckMs > maxDelayMs) {
+      unconfirmedCheckMs = nowMs;
+    }
   }
 }

@@ -388,6 +388,7 @@ public final class FailureDetector implements Suspects {
     Responsiveness state = health.getResponsiveness();
     if (nowMs - health.heartbeatMs > timeoutMs) {
       if ((isReliable && nowMs - health.heartbeatMs > silenceTimeoutMs)
+          || controller.isSilenceConfirmed(health.heartbeatMs, silenceTimeoutMs)
           || state == Responsiveness.UNRESPONSIVE) {
         suspectBroker(health, silence, nowMs);
       }

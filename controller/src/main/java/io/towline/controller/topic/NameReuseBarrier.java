@@ -1,5 +1,7 @@
 package io.towline.controller.topic;
 
+import java.util.Collections;
+import java.util.Iterator;
 import io.towline.controller.cluster.BrokerSessions;
 import io.towline.controller.engine.Task;
 import io.towline.controller.operation.ChangeSet;
@@ -35,7 +37,10 @@ public final class NameReuseBarrier {
   /** The period of {@link #createCleanupTask}. */
   public static final long CLEANUP_INTERVAL_MS = 1_000;
 
-  private static final int MAX_REMOVALS_PER_STEP = 500;
+  private static final int MAX_VISITS_PER_STEP = 500;
+
+  /** A step takes no further tombstone after this many characters of ISRs. */
+  private static final int MAX_VALUE_LENGTH_PER_STEP = 100_000;
 
   /** The required offset of a deletion or fencing that has not committed. */
   private static final long UNCOMMITTED = Long.MAX_VALUE;
@@ -58,6 +63,9 @@ public final class NameReuseBarrier {
   /** By the id of a fenced broker, a committed offset at or after its fencing. */
   private final Map<Integer, Long> fencingOffsets = new HashMap<>();
 
+  /** The names that the current pass of the cleanup has yet to visit. */
+  private Iterator<String> unvisitedNames = Collections.emptyIterator();
+
   private boolean mayHaveTombstones;
 
   public NameReuseBarrier(BrokerSessions sessions) {
@@ -72,6 +80,7 @@ public final class NameReuseBarrier {
   public void activate() {
     requiredOffsets.clear();
     fencingOffsets.clear();
+    unvisitedNames = Collections.emptyIterator();
     mayHaveTombstones = true;
   }
 
@@ -82,6 +91,10 @@ public final class NameReuseBarrier {
 
   /** Appends the tombstone of {@code topic}, which must precede its RemoveTopicRecord. */
   void appendTombstone(ChangeSet changes, Topic topic) {
+    TopicTombstone previous = TopicTombstone.findByName(changes.getImage(), topic.name());
+    if (previous != null) {
+      requiredOffsets.remove(previous);
+    }
     changes.append(TopicTombstone.fromTopic(topic).createRecord());
     mayHaveTombstones = true;
   }
@@ -188,24 +201,43 @@ public final class NameReuseBarrier {
                 !broker.isFenced() || sessions.hasLease(broker, changes.getMonotonicMs())));
   }
 
-  /** Returns whether more tombstones can be removed. */
+  /**
+   * Visits the next tombstones, and returns whether to continue at once. After a step without
+   * progress the pass waits for the next period, so blocked tombstones cost one step a period.
+   */
   private boolean removeTombstones(ChangeSet changes) {
-    if (!mayHaveTombstones) {
-      return false;
-    }
     MetadataView image = changes.getImage();
-    List<TopicTombstone> tombstones = TopicTombstone.streamAll(image).toList();
-    mayHaveTombstones = !tombstones.isEmpty();
+    if (!unvisitedNames.hasNext() && mayHaveTombstones) {
+      unvisitedNames = TopicTombstone.streamNames(image).iterator();
+      mayHaveTombstones = unvisitedNames.hasNext();
+    }
+    List<TopicTombstone> tombstones = takeTombstones(image);
+    int previousOffsetCount = requiredOffsets.size();
     Map<String, Blocker> blockers =
         findBlockers(changes, tombstones.stream().map(TopicTombstone::name));
-    tombstones.stream()
-        .filter(tombstone -> !blockers.containsKey(tombstone.name()))
-        .limit(MAX_REMOVALS_PER_STEP)
-        .forEach(tombstone -> changes.append(tombstone.createRemovalRecord()));
-    requiredOffsets
-        .keySet()
-        .removeIf(
-            tombstone -> !tombstone.equals(TopicTombstone.findByName(image, tombstone.name())));
-    return changes.getRecordCount() == MAX_REMOVALS_PER_STEP;
+    boolean hasNewOffsets = requiredOffsets.size() > previousOffsetCount;
+    for (TopicTombstone tombstone : tombstones) {
+      if (!blockers.containsKey(tombstone.name())) {
+        changes.append(tombstone.createRemovalRecord());
+        requiredOffsets.remove(tombstone);
+      }
+    }
+    return unvisitedNames.hasNext() && (hasNewOffsets || changes.getRecordCount() > 0);
+  }
+
+  private List<TopicTombstone> takeTombstones(MetadataView image) {
+    var tombstones = new ArrayList<TopicTombstone>();
+    int valueLength = 0;
+    while (tombstones.size() < MAX_VISITS_PER_STEP
+        && valueLength < MAX_VALUE_LENGTH_PER_STEP
+        && unvisitedNames.hasNext()) {
+      // The name may have been created and deleted again since the pass began.
+      TopicTombstone tombstone = TopicTombstone.findByName(image, unvisitedNames.next());
+      if (tombstone != null) {
+        tombstones.add(tombstone);
+        valueLength += tombstone.value().length();
+      }
+    }
+    return tombstones;
   }
 }

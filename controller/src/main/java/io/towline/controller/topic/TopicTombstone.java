@@ -1,5 +1,6 @@
 package io.towline.controller.topic;
 
+import java.util.Map;
 import static java.util.stream.Collectors.joining;
 
 import io.towline.metadata.MetadataView;
@@ -37,10 +38,9 @@ record TopicTombstone(String name, String value) {
     return value == null ? null : new TopicTombstone(name, value);
   }
 
-  static Stream<TopicTombstone> streamAll(MetadataView image) {
-    return STORE
-        .streamEntries(image)
-        .flatMap(entry -> Stream.ofNullable(findByName(image, entry.getKey())));
+  /** Returns the names that have a tombstone. Later records do not affect the stream. */
+  static Stream<String> streamNames(MetadataView image) {
+    return STORE.streamEntries(image).map(Map.Entry::getKey);
   }
 
   /**

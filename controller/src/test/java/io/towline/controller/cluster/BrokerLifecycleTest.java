@@ -204,6 +204,27 @@ class BrokerLifecycleTest {
   }
 
   @Test
+  void fencesASilentBrokerBetweenLongSteps() {
+    runLongSteps(12, 800, 2, 3);
+
+    assertThat(getFencedIds()).containsExactly(1);
+  }
+
+  @Test
+  void fencesNobodyWhoseHeartbeatIsReadLastAfterLongPauses() {
+    runLongSteps(3, 10_000, 2, 3);
+
+    assertThat(getFencedIds()).isEmpty();
+  }
+
+  private void runLongSteps(int stepCount, long durationMs, int... liveIds) {
+    for (int step = 0; step < stepCount; step++) {
+      controller.pause(durationMs);
+      IntStream.of(liveIds).forEach(id -> controller.call(controller.beginHeartbeat(id).build()));
+    }
+  }
+
+  @Test
   void tellsATowlineBrokerThatItsPreviousProcessAwaitsTheFence() {
     BrokerRegistrationRequestBuilder towline =
         controller

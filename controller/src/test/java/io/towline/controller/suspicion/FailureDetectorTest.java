@@ -98,6 +98,23 @@ class FailureDetectorTest {
   }
 
   @Test
+  void suspectsABrokerThatIsSilentAfterTwoLongSteps() {
+    runLongStep();
+    assertThat(detector.getSuspicions()).isEmpty();
+
+    runLongStep();
+    assertThat(detector.getSuspicions()).containsOnlyKeys(1);
+  }
+
+  private void runLongStep() {
+    controller.pause(800);
+    for (int brokerId : OTHER_IDS) {
+      var _ = controller.submit(controller.beginHeartbeat(brokerId).build());
+    }
+    controller.runUntilIdle();
+  }
+
+  @Test
   void shrinksNoIsrWhoseMinimumIsOnlyInTheBrokersFiles() {
     controller.commitRecords(
         new FeatureLevelRecord(Feature.ELR.featureName(), (short) 0),

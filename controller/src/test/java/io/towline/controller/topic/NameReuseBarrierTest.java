@@ -192,7 +192,7 @@ class NameReuseBarrierTest {
     var laggingHeartbeat = controller.beginHeartbeat(1).build();
     deleteTopic();
     controller.runFor(3_000, 2, 3, 4);
-    assertThat(TopicTombstone.streamAll(controller.getImage())).isEmpty();
+    assertThat(TopicTombstone.streamNames(controller.getImage())).isEmpty();
     if (hasFailover) {
       controller.startNewEpoch();
     }
@@ -215,7 +215,7 @@ class NameReuseBarrierTest {
     controller.runFor(3_000, 2, 3, 4);
 
     assertThat(controller.call(secondHeartbeat).isFenced()).isFalse();
-    assertThat(TopicTombstone.streamAll(controller.getImage())).hasSize(1);
+    assertThat(TopicTombstone.streamNames(controller.getImage())).hasSize(1);
   }
 
   @Test
@@ -257,7 +257,7 @@ class NameReuseBarrierTest {
     var initialConfigs = controller.getImage().configs().byResource().size();
     deleteTopic();
     controller.runFor(3_000, 2, 3, 4);
-    assertThat(TopicTombstone.streamAll(controller.getImage())).hasSize(1);
+    assertThat(TopicTombstone.streamNames(controller.getImage())).hasSize(1);
 
     controller.runFor(3_000, 1, 2, 3, 4);
 
@@ -272,7 +272,7 @@ class NameReuseBarrierTest {
     controller.startNewEpoch(new TopicRecord(NAME, new Uuid(7, 7)));
     controller.runFor(2_000);
 
-    assertThat(TopicTombstone.streamAll(controller.getImage())).isEmpty();
+    assertThat(TopicTombstone.streamNames(controller.getImage())).isEmpty();
   }
 
   @Test
@@ -320,7 +320,7 @@ class NameReuseBarrierTest {
 
     assertThat(deletion.resultNow().responses()).allMatch(topic -> topic.errorCode() == 0);
     assertThat(controller.getImage().topicCount()).isZero();
-    assertThat(TopicTombstone.streamAll(controller.getImage())).isEmpty();
+    assertThat(TopicTombstone.streamNames(controller.getImage())).isEmpty();
   }
 
   private static DeleteTopicsRequest buildDeletion(List<String> names) {

@@ -26,7 +26,10 @@ final class BalanceSession implements AutoCloseable {
   static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(10);
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
-  private static final Duration MEASUREMENT_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration MIN_MEASUREMENT_TIMEOUT = Duration.ofMinutes(2);
+
+  /** The controller measures the brokers in turn. One of release 0.4.0 needs 0.35 s for each. */
+  private static final Duration MEASUREMENT_TIMEOUT_PER_BROKER = Duration.ofMillis(500);
 
   /** A restart of a broker blocks its partitions for less than this. */
   private static final Duration BLOCKED_TIMEOUT = Duration.ofSeconds(15);
@@ -48,8 +51,14 @@ final class BalanceSession implements AutoCloseable {
 
   /** Prints what {@code command} would do, followed by {@code notes}. */
   void printPlan(BalanceCommand command, List<String> notes) throws IOException {
-    BalancePlan plan =
-        waitForMeasurement(() -> client.computePlan(command), BalancePlan::isLoadComplete);
+    // The first plan reports an invalid command at once. Unlike a status, it is costly to repeat.
+    BalancePlan plan = client.computePlan(command);
+    long startNanos = System.nanoTime();
+    while (!plan.isLoadComplete()) {
+      Retry.sleep(POLL_INTERVAL);
+      waitForMeasurement(startNanos);
+      plan = client.computePlan(command);
+    }
     printResult(plan, BalanceText.formatPlan(plan));
     if (!printsJson) {
       notes.forEach(System.out::println);
@@ -57,7 +66,7 @@ final class BalanceSession implements AutoCloseable {
   }
 
   BalanceStatus readMeasuredStatus() throws IOException {
-    return waitForMeasurement(client::getStatus, BalanceStatus::isLoadComplete);
+    return waitForMeasurement(System.nanoTime());
   }
 
   void printResult(Record report, List<String> lines) {
@@ -105,19 +114,20 @@ final class BalanceSession implements AutoCloseable {
     }
   }
 
-  private <T> T waitForMeasurement(Retry.Attempt<T> query, Predicate<T> isComplete)
-      throws IOException {
-    long startNanos = System.nanoTime();
+  private BalanceStatus waitForMeasurement(long startNanos) throws IOException {
     try (ProgressLine line = createProgressLine()) {
       while (true) {
-        T report = query.run();
-        if (isComplete.test(report)) {
-          return report;
+        BalanceStatus status = client.getStatus();
+        if (status.isLoadComplete()) {
+          return status;
         }
-        if (System.nanoTime() - startNanos > MEASUREMENT_TIMEOUT.toNanos()) {
+        Duration timeout =
+            MIN_MEASUREMENT_TIMEOUT.plus(
+                MEASUREMENT_TIMEOUT_PER_BROKER.multipliedBy(status.brokers().size()));
+        if (System.nanoTime() - startNanos > timeout.toNanos()) {
           throw new CommandException(
               "The active controller has not measured every broker within %d s. See its log."
-                  .formatted(MEASUREMENT_TIMEOUT.toSeconds()));
+                  .formatted(timeout.toSeconds()));
         }
         line.showText("Measuring the brokers' load");
         Retry.sleep(POLL_INTERVAL);

@@ -29,6 +29,12 @@ public final class LoadCollector {
   /** A replica takes about 25 bytes of a response. */
   private static final int MAX_REPLICAS_PER_SECOND = 20_000;
 
+  /** The budget is this many times larger for the first samples of a broker while a tool waits. */
+  private static final int AWAITED_RATE_FACTOR = 10;
+
+  /** A write rate needs this many samples. */
+  private static final int MIN_SAMPLE_COUNT = 2;
+
   /** The share of the budget that a connection costs, in replicas. */
   private static final int REQUEST_COST = 1_000;
 
@@ -122,15 +128,17 @@ public final class LoadCollector {
           Source source = sources.get(broker.id());
           return source != null
               && source.attemptMs >= sinceMs
-              && source.attemptCount >= (image.countPartitionsOfBroker(broker.id()) == 0 ? 1 : 2);
+              && source.attemptCount >= (image.countPartitionsOfBroker(broker.id()) == 0 ? 1 : MIN_SAMPLE_COUNT);
         });
   }
 
   /**
    * Sends the requests that are due and fit the budget, to the longest unasked brokers first. All
    * are due at the multiples of {@code intervalMs}, so that their rates cover the same time.
+   *
+   * @param isAwaited whether a tool waits for {@link #isComplete}
    */
-  public void sendRequests(MetadataImage image, long nowMs, long intervalMs) {
+  public void sendRequests(MetadataImage image, long nowMs, long intervalMs, boolean isAwaited) {
     sources
         .entrySet()
         .removeIf(entry -> {
@@ -165,7 +173,9 @@ public final class LoadCollector {
     for (Broker broker : due) {
       if (budgetTimeMs < nowMs) {
         long cost = REQUEST_COST + (long) image.countPartitionsOfBroker(broker.id());
-        budgetTimeMs += cost * 1_000 / MAX_REPLICAS_PER_SECOND;
+        boolean isUrgent = isAwaited && getOrCreateSource(broker).attemptCount < MIN_SAMPLE_COUNT;
+        budgetTimeMs +=
+            cost * 1_000 / MAX_REPLICAS_PER_SECOND / (isUrgent ? AWAITED_RATE_FACTOR : 1);
         sendRequest(image, broker, nowMs);
       }
     }
