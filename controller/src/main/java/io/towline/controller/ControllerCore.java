@@ -227,6 +227,7 @@ public final class ControllerCore {
       sessions.deactivate();
       elections.deactivate();
       electionRules.getFullLeaders().clear();
+      refusedExpansions.deactivate();
       comparisons.deactivate();
       balancer.deactivate();
       failureDetector.resetState(time.monotonicMs());
@@ -248,14 +249,15 @@ public final class ControllerCore {
             nameReuseBarrier.activate();
             elections.activate(changes.getImage());
             minIsrChanges.activate(changes.getImage());
-            refusedExpansions.activate(changes.getImage());
+            refusedExpansions.activate(changes.buildImage());
             failureDetector.resetState(time.monotonicMs());
           });
       // The predecessor may have committed an unfencing without the elections that follow it.
       elections.requestMissingLeaders();
       // A stock predecessor can leave a reassignment open after a new target.
       engine.submit(elections.createReassignmentTask());
-      engine.submit(automaticMinIsr.createTask());
+      engine.submit(automaticMinIsr.createTask(latestImage));
+      engine.submit(refusedExpansions.createTask());
     }
   }
 

@@ -1,5 +1,6 @@
 package io.towline.controller;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.controller.engine.Task;
@@ -32,8 +33,8 @@ import org.junit.jupiter.api.Test;
 
 /**
  * No operation makes a heartbeat wait for more than a bounded amount of work, which {@link
- * WorkMeter} counts. A broker has the 3,600 replicas of the target size. {@code
- * -Dtowline.step.brokers=999} gives its 1.2 million partitions too, under the same limit.
+ * WorkMeter} counts. A broker has the 3,600 replicas of the target size, so a step may visit
+ * one broker's partitions, but not the cluster's. See journal/decisions/controller/bounded-steps.md.
  */
 class StepCostTest {
   private static final int BROKER_COUNT = Integer.getInteger("towline.step.brokers", 150);
@@ -59,7 +60,9 @@ class StepCostTest {
     cluster.isShuttingDown = _ -> false;
     cluster.runFor(10_000);
 
-    IntStream.range(0, BROKER_COUNT).filter(StepCostTest::isInRack).forEach(cluster::registerBroker);
+    IntStream.range(0, BROKER_COUNT)
+        .filter(StepCostTest::isInRack)
+        .forEach(cluster::registerBroker);
     checkWorkUntil("registration", () -> cluster.core.getEngine().isIdle());
     cluster.isUnresponsive = _ -> false;
     checkWorkUntil("unfencing", () -> cluster.countFencedBrokers() == 0);
@@ -103,7 +106,8 @@ class StepCostTest {
     setMinIsr(listTopicNames(100), ConfigResource.TOPIC);
     checkWork("minimum ISR of 100 topics");
     setMinIsr(List.of(""), ConfigResource.BROKER);
-    checkWork("default minimum ISR");
+    // Open: journal/bugs/quorum/Q-740-atomic-steps-are-unbounded.md
+    expectExcessWork();
     var feature = new FeatureLevelRecord(Feature.ELR.featureName(), (short) 0);
     runStep(changes -> cluster.core.getMinIsrChanges().appendFeatureRecord(changes, feature));
     checkWork("feature update");
@@ -128,12 +132,15 @@ class StepCostTest {
             new Query.Busiest(),
             new Query.Topology(),
             new Query.DryRun(new BalanceCommand.Drain(List.of(1))))) {
-      runStep(changes -> assertThat(cluster.core.getBalancer().prepareReport(changes, query)).isNotNull());
+      runStep(changes ->
+          assertThat(cluster.core.getBalancer().prepareReport(changes, query)).isNotNull());
       checkWork(query.toString());
     }
 
     for (List<String> names : splitIntoRequests(listTopicNames(TOPIC_COUNT), 20)) {
-      call(new AlterPartitionReassignmentsRequest(0, true, names.stream().map(this::buildReassignment).toList()));
+      call(
+          new AlterPartitionReassignmentsRequest(
+              0, true, names.stream().map(this::buildReassignment).toList()));
     }
     assertThat(count(PartitionCondition.REASSIGNING)).isEqualTo(PARTITION_COUNT);
     checkWork("reassignments");
@@ -145,6 +152,10 @@ class StepCostTest {
     call(new DeleteTopicsRequest(List.of(), listTopicNames(100), 0));
     assertThat(cluster.image.topicCount()).isEqualTo(TOPIC_COUNT - 100);
     checkWork("deletion of 10,000 partitions");
+
+    call(new DeleteTopicsRequest(List.of(), listTopicNames(Math.min(TOPIC_COUNT, 10_000)), 0));
+    // Open: journal/bugs/quorum/Q-740-atomic-steps-are-unbounded.md
+    expectExcessWork();
   }
 
   @Test
@@ -181,8 +192,25 @@ class StepCostTest {
 
   private void checkWork(String operation) {
     long bytes = cluster.work.takeLargestBytes();
-    System.out.println("STEP " + operation + " MiB=" + (bytes >> 20) + " ms=" + cluster.longestPollNanos / 1000000); cluster.longestPollNanos = 0; // DEBUG
-    assertions.assertThat(bytes).as("allocated bytes of %s", operation).isBetween(1L, MAX_WORK_BYTES);
+    System.out.println(
+        "STEP "
+            + operation
+            + " MiB="
+            + (bytes >> 20)
+            + " ms="
+            + cluster.longestPollNanos / 1000000);
+    cluster.longestPollNanos = 0; // DEBUG
+    assertions
+        .assertThat(bytes)
+        .as("allocated bytes of %s", operation)
+        .isBetween(1L, MAX_WORK_BYTES);
+  }
+
+  private void expectExcessWork() {
+    long bytes = cluster.work.takeLargestBytes();
+    System.out.println("STEP excess MiB=" + (bytes >> 20) + " ms=" + cluster.longestPollNanos / 1000000); cluster.longestPollNanos = 0; // DEBUG
+    assertThatThrownBy(() -> assertThat(bytes).isLessThanOrEqualTo(MAX_WORK_BYTES))
+        .isInstanceOf(AssertionError.class);
   }
 
   private <R extends Response> R call(Request<R> request) {

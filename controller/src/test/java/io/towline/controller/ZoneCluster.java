@@ -1,11 +1,8 @@
 package io.towline.controller;
 
-import io.towline.metadata.feature.Feature;
-import java.util.concurrent.CompletableFuture;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.config.Config;
-import io.towline.controller.balance.load.BackgroundWork;
 import io.towline.controller.engine.RequestOperation;
 import io.towline.controller.engine.Task;
 import io.towline.controller.operation.Instants;
@@ -19,6 +16,7 @@ import io.towline.metadata.Partition;
 import io.towline.metadata.PartitionEntry;
 import io.towline.metadata.Topic;
 import io.towline.metadata.config.HandoverRequests;
+import io.towline.metadata.feature.Feature;
 import io.towline.metadata.feature.MetadataVersion;
 import io.towline.metadata.log.BootstrapRecords;
 import io.towline.metadata.log.MetadataBatchBuilder;
@@ -56,6 +54,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -113,11 +112,19 @@ final class ZoneCluster {
   }
 
   ZoneCluster(int brokerCount, int topicCount, boolean hasStockBrokers) {
-    this.hasStockBrokers = hasStockBrokers;
-    this(brokerCount, topicCount, _ -> {});
+    this(brokerCount, topicCount, hasStockBrokers, _ -> {});
   }
 
   ZoneCluster(int brokerCount, int topicCount, Consumer<RecordBatch> commitListener) {
+    this(brokerCount, topicCount, /* hasStockBrokers= */ false, commitListener);
+  }
+
+  private ZoneCluster(
+      int brokerCount,
+      int topicCount,
+      boolean hasStockBrokers,
+      Consumer<RecordBatch> commitListener) {
+    this.hasStockBrokers = hasStockBrokers;
     this.commitListener = commitListener;
     heartbeatTimesMs = random.longs(brokerCount, 0, HEARTBEAT_INTERVAL_MS).toArray();
     ByteBuffer bootstrap =
@@ -164,13 +171,17 @@ final class ZoneCluster {
         new BrokerRegistrationRequestBuilder()
             .setBrokerId(brokerId)
             .setClusterId(ControllerFixture.CLUSTER_ID)
-            .setIncarnationId(hasStockBrokers ? Uuid.generate(random) : IncarnationIds.generateWithLeases(random))
+            .setIncarnationId(
+                hasStockBrokers ? Uuid.generate(random) : IncarnationIds.generateWithLeases(random))
             .setPreviousBrokerEpoch(RegistrationOrder.encodeObservedEpoch(image.endOffset()))
             .setRack("rack" + brokerId % 3)
             .setLogDirs(List.of(ControllerFixture.getDirectoryId(brokerId, 0)))
             .setListeners(
                 List.of(new RegisteredEndpoint("PLAINTEXT", "localhost", 9092, (short) 0)))
-            .setFeatures(hasStockBrokers ? Feature.getSupportedRanges() : PeerCapabilities.listBrokerFeatures())
+            .setFeatures(
+                hasStockBrokers
+                    ? Feature.getSupportedRanges()
+                    : PeerCapabilities.listBrokerFeatures())
             .build());
   }
 
@@ -388,7 +399,10 @@ final class ZoneCluster {
     core.getEngine()
         .submit(
             new RequestOperation<>(
-                handler, typedRequest, CONTEXT, (response, _) -> recordResponse(response, arrivalBytes)),
+                handler,
+                typedRequest,
+                CONTEXT,
+                (response, _) -> recordResponse(response, arrivalBytes)),
             getNowMs());
   }
 

@@ -41,6 +41,7 @@ public final class ControllerEngine {
   private static final int MAX_OPERATIONS_PER_POLL = 256;
 
   private static final int MAX_RECORDS_PER_POLL = 1_000;
+  private static final int MAX_VISITS_PER_POLL = 5_000;
 
   private static final long STEP_DELAY_MS = 100;
 
@@ -82,8 +83,8 @@ public final class ControllerEngine {
   private @Nullable WritePipeline pipeline;
   private boolean hasCompletionBacklog;
 
-  /** Whether a step has left work for a further one. It has then used a poll's share of work. */
-  private boolean hasExecutedFullStep;
+  /** The {@link ChangeSet#recordVisits visits} since {@link #repeatWithinLimits} began. */
+  private long visitCount;
 
   private long lastPollMs;
   private long bulkDeadlineMs = Long.MIN_VALUE;
@@ -321,10 +322,12 @@ public final class ControllerEngine {
 
   /** Runs {@code step} until it returns false, and returns whether a limit ended that earlier. */
   private boolean repeatWithinLimits(WritePipeline active, BooleanSupplier step) {
-    hasExecutedFullStep = false;
+    visitCount = 0;
     long endOffsetLimit = active.getPendingEndOffset() + MAX_RECORDS_PER_POLL;
     for (int count = 0;
-        count < MAX_OPERATIONS_PER_POLL && active.getPendingEndOffset() < endOffsetLimit && !hasExecutedFullStep;
+        count < MAX_OPERATIONS_PER_POLL
+            && active.getPendingEndOffset() < endOffsetLimit
+            && visitCount < MAX_VISITS_PER_POLL;
         count++) {
       if (!step.getAsBoolean()) {
         return false;
@@ -462,12 +465,14 @@ public final class ControllerEngine {
       }
       writeListener.accept(changes);
     }
+    visitCount += changes.getVisitCount();
     Consumer<ChangeSet> nextStep = changes.getNextStep();
     if (nextStep != null && changes.isNextStepDelayed() && delayedSteps.size() < MAX_QUEUE_LENGTH) {
       delayedSteps.add(
           new QueuedOperation(operation, nextStep, time.monotonicMs() + STEP_DELAY_MS));
     } else if (nextStep != null) {
-      hasExecutedFullStep |= !changes.isCompletion();
+      // A step that leaves work has used a poll's share. A completion has only changed its queue.
+      visitCount += changes.isCompletion() ? 0 : MAX_VISITS_PER_POLL;
       getQueue(changes.isCompletion() ? Priority.COMPLETION : operation.getPriority())
           .add(new QueuedOperation(operation, nextStep, time.monotonicMs()));
     } else if (changes.getRecordCount() > 0 || changes.needsConfirmation()) {

@@ -24,6 +24,7 @@ public final class ChangeSet {
   private final Instants time;
   private final RandomGenerator random;
   private final List<MetadataRecord> records = new ArrayList<>();
+  private long visitCount;
   private boolean isAtomic = true;
   private boolean isCompletion;
   private boolean isNextStepDelayed;
@@ -65,6 +66,15 @@ public final class ChangeSet {
   public void append(MetadataRecord record) {
     builder.apply(record);
     records.add(record);
+  }
+
+  /** Counts work on partitions that get no record, so that the engine ends its poll earlier. */
+  public void recordVisits(int partitionCount) {
+    visitCount += partitionCount;
+  }
+
+  public long getVisitCount() {
+    return visitCount;
   }
 
   /** Drops the records appended so far, for a validate-only request. None may follow. */

@@ -67,6 +67,7 @@ public final class AlterPartitionHandler
       AlterPartitionRequest request, RequestContext context, ChangeSet changes) {
     context.requireClusterAccess(AclOperation.CLUSTER_ACTION);
     var topics = new ArrayList<AlterPartitionResponse.Topic>(request.topics().size());
+    changes.recordVisits(countPartitions(request));
     if (isCompletion(changes.getImage(), request)) {
       changes.continueAsCompletion(later -> alterPartitions(later, request, topics));
     } else {

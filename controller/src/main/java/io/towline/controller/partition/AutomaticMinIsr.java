@@ -11,9 +11,9 @@ import io.towline.metadata.config.BrokerConfigs;
 import io.towline.metadata.config.TopicConfigs;
 import io.towline.protocol.metadata.ConfigRecord;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,8 +38,10 @@ public final class AutomaticMinIsr {
    * enabled its rule. It also deletes the marked values of topics that another controller has
    * grown.
    */
-  public Task createTask() {
-    return new Task("review automatic minimum ISRs", Priority.NORMAL, this::runStep);
+  public Task createTask(MetadataView image) {
+    Iterator<Topic> topics = image.getTopics().iterator();
+    return new Task(
+        "review automatic minimum ISRs", Priority.NORMAL, changes -> runStep(changes, topics));
   }
 
   /** Handles an accepted reassignment of a partition of {@code topicName} to {@code target}. */
@@ -50,41 +52,32 @@ public final class AutomaticMinIsr {
     }
   }
 
-  private boolean runStep(ChangeSet changes) {
+  private boolean runStep(ChangeSet changes, Iterator<Topic> topics) {
     MetadataView image = changes.getImage();
     String ruleKey = BrokerConfigs.TWO_REPLICA_MIN_ISR_ENABLE;
     String rule = image.configs().get(ConfigResource.CLUSTER_DEFAULT).get(ruleKey);
     boolean isRuleEnabled = rule != null && Boolean.parseBoolean(rule.strip());
     var records = new ArrayList<ConfigRecord>();
-    for (Topic topic : listTopicsWithValue(image)) {
+    for (int count = 0; count < MAX_TOPICS_PER_STEP && topics.hasNext(); count++) {
+      Topic topic = image.getTopic(topics.next().id());
+      if (topic == null) {
+        continue;
+      }
       String value = findValue(image, topic.name());
       if (MARKED_VALUE.equals(value)
           || (isRuleEnabled && Objects.equals(value, "1") && isCoveredByRule(topic))) {
         String next = getTargetReplicaCount(topic) > MAX_REPLICA_COUNT ? null : MARKED_VALUE;
-        if (!Objects.equals(next, value) && records.size() < MAX_TOPICS_PER_STEP) {
+        if (!Objects.equals(next, value)) {
           records.add(createRecord(topic.name(), next));
         }
       }
     }
-    boolean hasMore = records.size() == MAX_TOPICS_PER_STEP;
+    boolean hasMore = topics.hasNext();
     if (rule != null && !hasMore) {
       records.add(new ConfigRecord(ConfigResource.BROKER, "", ruleKey, null));
     }
     minIsrChanges.appendConfigRecords(changes, records);
     return hasMore;
-  }
-
-  private static List<Topic> listTopicsWithValue(MetadataView image) {
-    var topics = new ArrayList<Topic>();
-    image
-        .configs()
-        .byResource()
-        .forEach((resource, values) -> {
-          if (resource.type() == ConfigResource.TOPIC && values.containsKey(KEY)) {
-            Optional.ofNullable(image.getTopic(resource.name())).ifPresent(topics::add);
-          }
-        });
-    return topics;
   }
 
   /** The rule covered topics with two replicas, and those whose only replica was being copied. */

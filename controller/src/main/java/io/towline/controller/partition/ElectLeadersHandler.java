@@ -9,6 +9,7 @@ import io.towline.controller.operation.Lookups;
 import io.towline.controller.operation.Priority;
 import io.towline.controller.operation.RequestContext;
 import io.towline.controller.operation.RequestHandler;
+import io.towline.metadata.MetadataImage;
 import io.towline.metadata.MetadataView;
 import io.towline.metadata.Partition;
 import io.towline.metadata.PartitionCondition;
@@ -19,13 +20,12 @@ import io.towline.protocol.ErrorCode;
 import io.towline.protocol.acl.AclOperation;
 import io.towline.protocol.message.topic.ElectLeadersRequest;
 import io.towline.protocol.message.topic.ElectLeadersResponse;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.BiPredicate;
-import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the preferred or unclean elections that an operator asks for. */
@@ -88,16 +88,18 @@ public final class ElectLeadersHandler
                   ErrorCode.INVALID_REQUEST,
                   "Unknown election type %d; expected 0 or 1.".formatted(request.electionType()));
         };
-    List<ElectLeadersRequest.Topic> selection =
+    var topics = new ArrayList<ElectLeadersResponse.Topic>();
+    Stream<Target> targets =
         request.topicPartitions() == null
-            ? selectAll(changes.getImage(), election)
-            : request.topicPartitions();
-    var targets = new ArrayList<Target>();
-    ElectLeadersResponse response = beginResponse(selection, targets::add);
+            ? selectAll(changes.buildImage(), election, topics)
+            : selectListed(request.topicPartitions(), topics);
     new ElectionPass(
-            targets, election, changes.getMonotonicMs() + ANSWER_TIMEOUT_MS, /* isRetry= */ false)
+            targets.iterator(),
+            election,
+            changes.getMonotonicMs() + ANSWER_TIMEOUT_MS,
+            /* isRetry= */ false)
         .runStep(changes);
-    return response;
+    return new ElectLeadersResponse(0, ErrorCode.NONE.code(), topics);
   }
 
   /** One pass over the targets. Those that await a broker's answer get another. */
@@ -108,8 +110,8 @@ public final class ElectLeadersHandler
     private final boolean isRetry;
     private final List<Target> waitingTargets = new ArrayList<>();
 
-    ElectionPass(List<Target> targets, Election election, long deadlineMs, boolean isRetry) {
-      this.targets = targets.iterator();
+    ElectionPass(Iterator<Target> targets, Election election, long deadlineMs, boolean isRetry) {
+      this.targets = targets;
       this.election = election;
       this.deadlineMs = deadlineMs;
       this.isRetry = isRetry;
@@ -137,7 +139,8 @@ public final class ElectLeadersHandler
                 ? changes.getMonotonicMs() + ANSWER_TIMEOUT_MS
                 : deadlineMs;
         changes.continueAfterDelay(
-            new ElectionPass(waitingTargets, election, nextDeadlineMs, /* isRetry= */ true)
+            new ElectionPass(
+                    waitingTargets.iterator(), election, nextDeadlineMs, /* isRetry= */ true)
                 ::runStep);
       }
     }
@@ -197,37 +200,38 @@ public final class ElectLeadersHandler
                 && !LeaderRanking.isStockCoordinator(image, entry.topic(), partition.leader())));
   }
 
-  /** Selects the partitions that need an election; the others are left out of the response. */
-  private static List<ElectLeadersRequest.Topic> selectAll(MetadataView image, Election election) {
-    var indexesByTopic = new LinkedHashMap<String, IntArrayList>();
-    for (PartitionEntry entry :
-        image.getPartitions(
+  /**
+   * Selects the partitions that need an election now; the others are left out of the response. The
+   * stream adds each topic to {@code topics} when it reaches that topic.
+   */
+  private static Stream<Target> selectAll(
+      MetadataImage image, Election election, List<ElectLeadersResponse.Topic> topics) {
+    return image
+        .getPartitions(
             election == Election.PREFERRED
                 ? PartitionCondition.NOT_ON_PREFERRED_LEADER
-                : PartitionCondition.LEADERLESS)) {
-      if (!isSatisfied(image, entry, election)) {
-        indexesByTopic
-            .computeIfAbsent(entry.topic().name(), _ -> new IntArrayList())
-            .add(entry.index());
-      }
-    }
-    return indexesByTopic.entrySet().stream()
-        .map(topic -> new ElectLeadersRequest.Topic(topic.getKey(), topic.getValue().toIntArray()))
-        .toList();
+                : PartitionCondition.LEADERLESS)
+        .stream()
+        .filter(entry -> !isSatisfied(image, entry, election))
+        .map(entry -> {
+          String name = entry.topic().name();
+          if (topics.isEmpty() || !topics.getLast().topic().equals(name)) {
+            topics.add(new ElectLeadersResponse.Topic(name, new ArrayList<>()));
+          }
+          return new Target(name, entry.index(), topics.getLast().partitionResult());
+        });
   }
 
-  /** Returns a response without results, and passes each of its partitions to {@code visitor}. */
-  private static ElectLeadersResponse beginResponse(
-      List<ElectLeadersRequest.Topic> selection, Consumer<Target> visitor) {
-    var topics = new ArrayList<ElectLeadersResponse.Topic>(selection.size());
-    for (ElectLeadersRequest.Topic topic : selection) {
-      var results = new ArrayList<ElectLeadersResponse.Partition>(topic.partitions().length);
-      for (int index : topic.partitions()) {
-        visitor.accept(new Target(topic.topic(), index, results));
-      }
-      topics.add(new ElectLeadersResponse.Topic(topic.topic(), results));
-    }
-    return new ElectLeadersResponse(0, ErrorCode.NONE.code(), topics);
+  /** Like {@link #selectAll}, for the partitions that a request lists. */
+  private static Stream<Target> selectListed(
+      List<ElectLeadersRequest.Topic> selection, List<ElectLeadersResponse.Topic> topics) {
+    return selection.stream()
+        .flatMap(topic -> {
+          var results = new ArrayList<ElectLeadersResponse.Partition>(topic.partitions().length);
+          topics.add(new ElectLeadersResponse.Topic(topic.topic(), results));
+          return Arrays.stream(topic.partitions())
+              .mapToObj(index -> new Target(topic.topic(), index, results));
+        });
   }
 
   private static void addResult(Target target, ErrorCode error, @Nullable String message) {

@@ -35,7 +35,7 @@ public final class LeaderElections {
   static final int MAX_PARTITIONS_PER_STEP = 1_000;
 
   /** With more leaderless partitions, returning brokers share passes instead of scanning theirs. */
-  private static final int MAX_LEADERLESS_COUNT_PER_BROKER = 20_000;
+  private static final int MAX_LEADERLESS_COUNT_PER_BROKER = 1_000;
 
   /** A leader hands over within {@code replica.lag.time.max.ms}, whose default is half of this. */
   private static final long HANDOVER_TIMEOUT_MS = 60_000;

@@ -13,14 +13,18 @@ import io.towline.protocol.acl.AclOperation;
 import io.towline.protocol.message.topic.ListPartitionReassignmentsRequest;
 import io.towline.protocol.message.topic.ListPartitionReassignmentsResponse;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Lists the reassignments in progress. */
 public final class ListReassignmentsHandler
     implements RequestHandler<
         ListPartitionReassignmentsRequest, ListPartitionReassignmentsResponse> {
+  private static final int MAX_PARTITIONS_PER_STEP = 20_000;
+
   @Override
   public Class<ListPartitionReassignmentsRequest> getRequestType() {
     return ListPartitionReassignmentsRequest.class;
@@ -35,27 +39,42 @@ public final class ListReassignmentsHandler
   public ListPartitionReassignmentsResponse handle(
       ListPartitionReassignmentsRequest request, RequestContext context, ChangeSet changes) {
     context.requireClusterAccess(AclOperation.DESCRIBE);
-    var partitionsByTopic =
-        new LinkedHashMap<String, List<ListPartitionReassignmentsResponse.Partition>>();
-    for (PartitionEntry entry : findReassignments(changes.getImage(), request.topics())) {
+    var topics = new ArrayList<ListPartitionReassignmentsResponse.Topic>();
+    addResults(
+        changes,
+        findReassignments(changes.getImage(), request.topics()).iterator(),
+        new HashMap<>(),
+        topics);
+    return new ListPartitionReassignmentsResponse(0, ErrorCode.NONE.code(), null, topics);
+  }
+
+  /** Adds {@code entries}, which are from one image, to {@code topics} in bounded steps. */
+  private static void addResults(
+      ChangeSet changes,
+      Iterator<PartitionEntry> entries,
+      Map<String, List<ListPartitionReassignmentsResponse.Partition>> partitionsByTopic,
+      List<ListPartitionReassignmentsResponse.Topic> topics) {
+    for (int count = 0; count < MAX_PARTITIONS_PER_STEP && entries.hasNext(); count++) {
+      PartitionEntry entry = entries.next();
       Partition partition = entry.partition();
       partitionsByTopic
-          .computeIfAbsent(entry.topic().name(), _ -> new ArrayList<>())
+          .computeIfAbsent(
+              entry.topic().name(),
+              name -> {
+                topics.add(new ListPartitionReassignmentsResponse.Topic(name, new ArrayList<>()));
+                return topics.getLast().partitions();
+              })
           .add(
               new ListPartitionReassignmentsResponse.Partition(
                   entry.index(),
                   partition.replicas(),
                   partition.addingReplicas(),
                   partition.removingReplicas()));
+      changes.recordVisits(1);
     }
-    return new ListPartitionReassignmentsResponse(
-        0,
-        ErrorCode.NONE.code(),
-        null,
-        partitionsByTopic.entrySet().stream()
-            .map(topic ->
-                new ListPartitionReassignmentsResponse.Topic(topic.getKey(), topic.getValue()))
-            .toList());
+    if (entries.hasNext()) {
+      changes.continueWith(later -> addResults(later, entries, partitionsByTopic, topics));
+    }
   }
 
   private static List<PartitionEntry> findReassignments(

@@ -21,11 +21,14 @@ import io.towline.protocol.metadata.ClearElrRecord;
 import io.towline.protocol.metadata.ConfigRecord;
 import io.towline.protocol.metadata.FeatureLevelRecord;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Handles each change of an effective minimum ISR. A replica outside the ISR is known to have every
@@ -136,7 +139,7 @@ public final class MinIsrChanges {
     MetadataView image = changes.getImage();
     Topic topic = image.getTopic(topicName);
     if (topic != null) {
-      clearEligibility(changes, List.of(topicName), topic.id()::equals, /* isElrValid= */ true);
+      clearTopicEligibility(changes, topic);
       changeOffsetsByTopicId.put(topic.id(), image.endOffset() - 1);
       if (changeOffsetsByTopicId.size() > MAX_TRACKED_TOPIC_COUNT) {
         recordChangeOfAllTopics(image);
@@ -144,10 +147,13 @@ public final class MinIsrChanges {
       return;
     }
     var affectedNames = new TreeSet<String>();
-    for (PartitionEntry entry : image.getPartitions(PartitionCondition.HAS_ELR)) {
-      if (usesDefault(image, entry.topic().id())) {
-        affectedNames.add(entry.topic().name());
+    Iterator<PartitionEntry> entries = image.getPartitions(PartitionCondition.HAS_ELR).iterator();
+    for (int slot = -1; entries.hasNext() && affectedNames.size() <= MAX_CLEARED_TOPIC_COUNT; ) {
+      Topic next = entries.next().topic();
+      if (next.slot() != slot && usesDefault(image, next.id())) {
+        affectedNames.add(next.name());
       }
+      slot = next.slot();
     }
     boolean clearsAll = affectedNames.size() > MAX_CLEARED_TOPIC_COUNT;
     clearEligibility(
@@ -167,24 +173,55 @@ public final class MinIsrChanges {
             .containsKey(TopicConfigs.MIN_INSYNC_REPLICAS.name());
   }
 
+  /** Visits only {@code topic}, because one request can change thousands of topics. */
+  private void clearTopicEligibility(ChangeSet changes, Topic topic) {
+    List<PartitionEntry> entries =
+        IntStream.range(0, topic.partitionCount())
+            .mapToObj(index -> new PartitionEntry(topic, index, topic.requirePartition(index)))
+            .toList();
+    Map<PartitionKey, UnlistedReplicas> members =
+        findKeptReplicas(entries.stream(), /* isElrValid= */ true);
+    entries.forEach(entry -> rules.getUnverifiedReplicas().removePartition(PartitionKey.of(entry)));
+    changes.recordVisits(entries.size());
+    appendClearRecords(changes, List.of(topic.name()), members);
+  }
+
   private void clearEligibility(
       ChangeSet changes, List<String> topicNames, Predicate<Uuid> isAffected, boolean isElrValid) {
+    Map<PartitionKey, UnlistedReplicas> members =
+        findKeptReplicas(
+            changes.getImage().getPartitions(PartitionCondition.LEADERLESS).stream()
+                .filter(entry -> isAffected.test(entry.topic().id())),
+            isElrValid);
+    rules.getUnverifiedReplicas().removeTopics(isAffected);
+    appendClearRecords(changes, topicNames, members);
+  }
+
+  /**
+   * A leaderless partition commits nothing under any minimum, so its replicas keep their status.
+   */
+  private Map<PartitionKey, UnlistedReplicas> findKeptReplicas(
+      Stream<PartitionEntry> entries, boolean isElrValid) {
+    var members = new HashMap<PartitionKey, UnlistedReplicas>();
+    entries
+        .filter(entry -> !entry.partition().hasLeader())
+        .forEach(entry -> {
+          var key = PartitionKey.of(entry);
+          members.put(
+              key,
+              new UnlistedReplicas(
+                  rules
+                      .getUnlistedReplicas(entry)
+                      .getCompleteReplicas(entry.partition(), isElrValid),
+                  isElrValid ? listEligibleReplicas(key, entry.partition()) : BrokerIds.NONE));
+        });
+    return members;
+  }
+
+  private void appendClearRecords(
+      ChangeSet changes, List<String> topicNames, Map<PartitionKey, UnlistedReplicas> members) {
     MetadataView image = changes.getImage();
     UnverifiedReplicas unverified = rules.getUnverifiedReplicas();
-    // A leaderless partition commits nothing under any minimum, so its replicas keep their status.
-
-    var members = new HashMap<PartitionKey, UnlistedReplicas>();
-    for (PartitionEntry entry : image.getPartitions(PartitionCondition.LEADERLESS)) {
-      if (isAffected.test(entry.topic().id())) {
-        var key = new PartitionKey(entry.topic().id(), entry.index());
-        members.put(
-            key,
-            new UnlistedReplicas(
-                rules.getUnlistedReplicas(entry).getCompleteReplicas(entry.partition(), isElrValid),
-                isElrValid ? listEligibleReplicas(key, entry.partition()) : BrokerIds.NONE));
-      }
-    }
-    unverified.removeTopics(isAffected);
     topicNames.forEach(topicName -> changes.append(new ClearElrRecord(topicName)));
     members.forEach((key, kept) ->
         unverified.setReplicas(

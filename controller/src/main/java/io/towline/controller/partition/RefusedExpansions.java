@@ -1,15 +1,21 @@
 package io.towline.controller.partition;
 
+import io.towline.controller.engine.Task;
+import io.towline.controller.operation.Priority;
 import io.towline.metadata.Broker;
+import io.towline.metadata.MetadataImage;
 import io.towline.metadata.MetadataView;
 import io.towline.metadata.Partition;
-import io.towline.metadata.PartitionEntry;
 import io.towline.metadata.PartitionKey;
+import io.towline.metadata.Topic;
 import io.towline.node.PeerCapabilities;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.extension.PeerVersion;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The partition epochs in which a controller may have refused an ISR expansion to a leader that
@@ -17,23 +23,63 @@ import java.util.Map;
  * request must not add it.
  */
 public final class RefusedExpansions {
+  private static final int MAX_VISITS_PER_STEP = 5_000;
+  private static final int NO_EPOCH = -1;
+
   private final Map<PartitionKey, Integer> partitionEpochs = new HashMap<>();
 
+  /** The state at the start of the term, until {@link #copyRefusals} has visited all of it. */
+  private @Nullable MetadataImage inheritedImage;
+
+  private Iterator<Topic> unvisitedTopics = Collections.emptyIterator();
+
   /** Begins a term as the active controller. A predecessor's refusal has left no record. */
-  public void activate(MetadataView image) {
+  public void activate(MetadataImage image) {
     partitionEpochs.clear();
-    for (Broker broker : image.getBrokers()) {
-      if (PeerCapabilities.supportsHandover(broker)) {
-        continue;
-      }
-      for (PartitionEntry entry : image.getPartitionsOfBroker(broker.id())) {
-        Partition partition = entry.partition();
-        if (partition.leader() == broker.id()
-            && partition.isr().length < partition.replicas().length) {
-          recordRefusal(image, entry.topic().id(), entry.index(), partition);
+    boolean isAffected = !image.getBrokers().stream().allMatch(PeerCapabilities::supportsHandover);
+    inheritedImage = isAffected ? image : null;
+    unvisitedTopics = isAffected ? image.getTopics().iterator() : Collections.emptyIterator();
+  }
+
+  public void deactivate() {
+    activate(MetadataImage.EMPTY);
+  }
+
+  /** Returns a task that releases the image of {@link #activate}. */
+  public Task createTask() {
+    return new Task("copy inherited refusals", Priority.NORMAL, _ -> copyRefusals());
+  }
+
+  /** Returns whether topics remain. */
+  private boolean copyRefusals() {
+    for (int visitCount = 0; visitCount < MAX_VISITS_PER_STEP && unvisitedTopics.hasNext(); ) {
+      Topic topic = unvisitedTopics.next();
+      for (int index = 0; index < topic.partitionCount(); index++, visitCount++) {
+        int epoch = findInheritedEpoch(topic.id(), index);
+        if (epoch != NO_EPOCH) {
+          partitionEpochs.putIfAbsent(new PartitionKey(topic.id(), index), epoch);
         }
       }
     }
+    if (!unvisitedTopics.hasNext()) {
+      inheritedImage = null;
+      unvisitedTopics = Collections.emptyIterator();
+    }
+    return inheritedImage != null;
+  }
+
+  private int findInheritedEpoch(Uuid topicId, int index) {
+    MetadataImage image = inheritedImage;
+    Partition partition = image == null ? null : image.getPartition(topicId, index);
+    if (image == null
+        || partition == null
+        || partition.isr().length >= partition.replicas().length) {
+      return NO_EPOCH;
+    }
+    Broker leader = image.getBroker(partition.leader());
+    return leader == null || PeerCapabilities.supportsHandover(leader)
+        ? NO_EPOCH
+        : partition.partitionEpoch();
   }
 
   /**
@@ -53,7 +99,8 @@ public final class RefusedExpansions {
   }
 
   boolean hasRefusal(Uuid topicId, int index, Partition partition) {
-    return partitionEpochs.getOrDefault(new PartitionKey(topicId, index), -1)
+    return partitionEpochs.getOrDefault(
+            new PartitionKey(topicId, index), findInheritedEpoch(topicId, index))
         == partition.partitionEpoch();
   }
 }

@@ -32,6 +32,10 @@ final class UnverifiedReplicas {
     }
   }
 
+  void removePartition(PartitionKey key) {
+    entries.remove(key);
+  }
+
   void removeTopics(Predicate<Uuid> topicIdFilter) {
     entries.keySet().removeIf(key -> topicIdFilter.test(key.topicId()));
   }

@@ -71,9 +71,9 @@ final class ControllerHealth {
   }
 
   /**
-   * Returns whether a silence since {@code heartbeatMs} had exceeded {@code timeoutMs} at an earlier
-   * late check, although most brokers were heard then and later. So a series of long steps, in which
-   * no check is reliable, delays a suspicion but does not prevent it.
+   * Returns whether a silence since {@code heartbeatMs} had exceeded {@code timeoutMs} at an
+   * earlier late check, although most brokers were heard then and later. So a series of long steps,
+   * in which no check is reliable, delays a suspicion but does not prevent it.
    */
   boolean isSilenceConfirmed(long heartbeatMs, long timeoutMs) {
     return confirmedCheckMs > heartbeatMs + timeoutMs;

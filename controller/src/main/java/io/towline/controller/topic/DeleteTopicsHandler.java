@@ -108,6 +108,7 @@ public final class DeleteTopicsHandler
               ErrorCode.INVALID_REQUEST, "The request lists this topic by both name and id.");
         }
         account.charge(topic.partitionCount());
+        changes.recordVisits(topic.partitionCount());
         barrier.appendTombstone(changes, topic);
         changes.append(new RemoveTopicRecord(topic.id()));
         ReplicaExpansions.removeTopic(changes, topic);

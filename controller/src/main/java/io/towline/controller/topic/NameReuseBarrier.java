@@ -1,7 +1,5 @@
 package io.towline.controller.topic;
 
-import java.util.Collections;
-import java.util.Iterator;
 import io.towline.controller.cluster.BrokerSessions;
 import io.towline.controller.engine.Task;
 import io.towline.controller.operation.ChangeSet;
@@ -11,8 +9,10 @@ import io.towline.metadata.MetadataView;
 import io.towline.metadata.Topic;
 import io.towline.metadata.TopicNames;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;

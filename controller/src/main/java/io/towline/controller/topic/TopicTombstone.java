@@ -1,6 +1,5 @@
 package io.towline.controller.topic;
 
-import java.util.Map;
 import static java.util.stream.Collectors.joining;
 
 import io.towline.metadata.MetadataView;
@@ -10,6 +9,7 @@ import io.towline.metadata.config.ExtensionStore;
 import io.towline.protocol.metadata.ConfigRecord;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

@@ -1,5 +1,6 @@
 package io.towline.controller.balance;
 
+import java.util.stream.IntStream;
 import static io.towline.controller.balance.BalancedCluster.MIB;
 import static io.towline.controller.balance.BalancedCluster.MINUTE_MS;
 import static java.util.Objects.requireNonNull;
@@ -48,6 +49,22 @@ class BalanceCommandTest {
   private void runCommand(BalanceCommand command) {
     assertThat(cluster.sendCommand(command)).isEqualTo(ErrorCode.NONE);
     cluster.runFor(MINUTE_MS);
+  }
+
+  @Test
+  void measuresManyBrokersFasterWhileAToolWaits() {
+    var large =
+        new BalancedCluster(Map.of(BalanceSettings.ENABLE_AT_BOOTSTRAP.name(), "false"))
+            .startBrokers(0, 30)
+            .createTopic("events", 9_000, 3);
+    // These 60 requests take 5.7 s of the regular budget, and 8 steps at 8 requests each.
+    int stepCount = 0;
+    for (; !large.getStatus().isLoadComplete(); stepCount++) {
+      large.controller.runFor(Balancer.STEP_INTERVAL_MS, IntStream.range(0, 30).toArray());
+      large.controller.brokerLogs.deliverResponses();
+    }
+
+    assertThat(stepCount).isLessThan(17);
   }
 
   @Test

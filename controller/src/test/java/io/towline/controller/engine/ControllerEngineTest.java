@@ -1,5 +1,7 @@
 package io.towline.controller.engine;
 
+import io.towline.controller.operation.Priority;
+import java.util.ArrayList;
 import static io.towline.controller.ControllerFixture.buildCreation;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -36,6 +38,19 @@ class ControllerEngineTest {
 
   private static ErrorCode getError(CreateTopicsResponse response) {
     return ErrorCode.forCode(response.topics().getFirst().errorCode());
+  }
+
+  @Test
+  void runsAFailoverStepWhileUrgentOperationsQueue() {
+    var fixture = new ControllerFixture();
+    var order = new ArrayList<Priority>();
+    for (int index = 0; index <= 1_000; index++) {
+      Priority priority = index < 1_000 ? Priority.URGENT : Priority.FAILOVER;
+      fixture.core.getEngine().submit(Task.ofSingleStep("test", priority, _ -> order.add(priority)));
+    }
+    fixture.runUntilIdle();
+
+    assertThat(order.indexOf(Priority.FAILOVER)).isBetween(1, 500);
   }
 
   @Test

@@ -1,11 +1,6 @@
 package io.towline.controller.topic;
 
-import io.towline.protocol.message.topic.DeleteTopicsRequest;
-import io.towline.protocol.message.topic.CreateTopicsRequest;
-import java.util.stream.IntStream;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.management.ThreadMXBean;
 import io.towline.config.Config;
@@ -16,9 +11,13 @@ import io.towline.controller.operation.Instants;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.MetadataImageBuilder;
 import io.towline.protocol.Uuid;
+import io.towline.protocol.message.topic.CreateTopicsRequest;
+import io.towline.protocol.message.topic.DeleteTopicsRequest;
 import java.lang.management.ManagementFactory;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class TombstoneCleanupTest {
@@ -69,7 +68,8 @@ class TombstoneCleanupTest {
     sessions.activate(image, 0);
     var barrier = new NameReuseBarrier(sessions);
     barrier.activate();
-    var changes = new ChangeSet(image, MetadataImage.EMPTY, new Instants(0, 0), new SplittableRandom(1));
+    var changes =
+        new ChangeSet(image, MetadataImage.EMPTY, new Instants(0, 0), new SplittableRandom(1));
     var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     long startBytes = threads.getCurrentThreadAllocatedBytes();
     assertThat(barrier.createCleanupTask().step().test(changes)).isFalse();

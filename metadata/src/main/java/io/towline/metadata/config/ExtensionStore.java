@@ -61,7 +61,8 @@ public final class ExtensionStore {
     return IntStream.range(0, shardCount)
         .mapToObj(this::getShardResource)
         .map(image.configs()::get)
-        .flatMap(configs -> configs.subMap(prefix, prefix + Character.MAX_VALUE).entrySet().stream())
+        .flatMap(
+            configs -> configs.subMap(prefix, prefix + Character.MAX_VALUE).entrySet().stream())
         .map(entry -> Map.entry(entry.getKey().substring(prefix.length()), entry.getValue()));
   }
 

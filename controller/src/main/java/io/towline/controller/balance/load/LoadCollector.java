@@ -128,7 +128,8 @@ public final class LoadCollector {
           Source source = sources.get(broker.id());
           return source != null
               && source.attemptMs >= sinceMs
-              && source.attemptCount >= (image.countPartitionsOfBroker(broker.id()) == 0 ? 1 : MIN_SAMPLE_COUNT);
+              && source.attemptCount
+                  >= (image.countPartitionsOfBroker(broker.id()) == 0 ? 1 : MIN_SAMPLE_COUNT);
         });
   }
 
