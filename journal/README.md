@@ -55,6 +55,7 @@ time at which it was written. [docs/](../docs) describes today's product.
 - [The order of a stock broker's Envelopes](decisions/controller/envelope-order.md)
 - [A forwarded change takes effect at most once](decisions/controller/forwarding-at-most-once.md)
 - [One rule for replacing a live leader](decisions/controller/leader-handover.md)
+- [A bound on each step of the controller thread](decisions/controller/bounded-steps.md)
 - [How long a partition waits for its `acks=1` backlog](decisions/controller/backlog-wait.md)
 - [Comparing logs instead of trusting a disk](decisions/controller/log-comparison.md)
 - [Each replica syncs the epoch in which its log matched](decisions/controller/matched-epoch.md)

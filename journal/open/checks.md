@@ -47,7 +47,6 @@ The `leads-*.md` files have the verdicts on the other suspicions, and [changed-t
 ## Outages at the limits without a test
 
 - [Q-643](../bugs/quorum/Q-643-zone-loss-at-scale.md): a zone's loss and return at 1,008 brokers, the stall at 300, and leaderships that overload moves. None was traced.
-- [R-642](../bugs/replication/R-642-balance-commands-time-out.md): the balancer's commands time out at 1.2 million partitions.
 - [R-660](../bugs/replication/R-660-uneven-leaders-after-failover.md): uneven leader traffic after a failover during a rebalance, which was not traced.
 - [D-652](../bugs/storage/D-652-no-free-inodes.md): a volume without free inodes. The simulated disk has no such limit.
 - [D-661](../bugs/storage/D-661-one-directory-delays-others.md): a stalled or full directory delays the others.

@@ -1,7 +1,7 @@
 package io.towline.controller;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.controller.engine.Task;
 import io.towline.controller.operation.ChangeSet;
@@ -33,8 +33,8 @@ import org.junit.jupiter.api.Test;
 
 /**
  * No operation makes a heartbeat wait for more than a bounded amount of work, which {@link
- * WorkMeter} counts. A broker has the 3,600 replicas of the target size, so a step may visit
- * one broker's partitions, but not the cluster's. See journal/decisions/controller/bounded-steps.md.
+ * WorkMeter} counts. A broker has the 3,600 replicas of the target size, so a step may visit one
+ * broker's partitions, but not the cluster's. See journal/decisions/controller/bounded-steps.md.
  */
 class StepCostTest {
   private static final int BROKER_COUNT = Integer.getInteger("towline.step.brokers", 150);
@@ -192,14 +192,6 @@ class StepCostTest {
 
   private void checkWork(String operation) {
     long bytes = cluster.work.takeLargestBytes();
-    System.out.println(
-        "STEP "
-            + operation
-            + " MiB="
-            + (bytes >> 20)
-            + " ms="
-            + cluster.longestPollNanos / 1000000);
-    cluster.longestPollNanos = 0; // DEBUG
     assertions
         .assertThat(bytes)
         .as("allocated bytes of %s", operation)
@@ -208,7 +200,6 @@ class StepCostTest {
 
   private void expectExcessWork() {
     long bytes = cluster.work.takeLargestBytes();
-    System.out.println("STEP excess MiB=" + (bytes >> 20) + " ms=" + cluster.longestPollNanos / 1000000); cluster.longestPollNanos = 0; // DEBUG
     assertThatThrownBy(() -> assertThat(bytes).isLessThanOrEqualTo(MAX_WORK_BYTES))
         .isInstanceOf(AssertionError.class);
   }

@@ -358,7 +358,11 @@ final class ZoneCluster {
                     committedOffsetsByTimeMs.floorEntry(getNowMs() - applyDelayMs).getValue() - 1)
                 .setOfflineLogDirs(
                     new HandoverApproval(HandoverRequests.findRequestId(image, brokerId))
-                        .appendTo(condition.appendTo(hasFailedDirectory.test(brokerId) ? broker.logDirs().subList(0, 1) : List.of())))
+                        .appendTo(
+                            condition.appendTo(
+                                hasFailedDirectory.test(brokerId)
+                                    ? broker.logDirs().subList(0, 1)
+                                    : List.of())))
                 .build());
       }
     }

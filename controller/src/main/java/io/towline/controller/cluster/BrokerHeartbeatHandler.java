@@ -86,7 +86,8 @@ public final class BrokerHeartbeatHandler
   public BrokerHeartbeatResponse handle(
       BrokerHeartbeatRequest request, RequestContext context, ChangeSet changes) {
     context.requireClusterAccess(AclOperation.CLUSTER_ACTION);
-    if (RelayClientId.isRelayed(context.clientId()) && !isRenewal(changes.getImage(), request)) {
+    boolean isRelayed = RelayClientId.isRelayed(context.clientId());
+    if (isRelayed && !isRenewal(changes.getImage(), request)) {
       // The broker then sends it directly.
       changes.skipConfirmation();
       return createErrorResponse(request, ErrorCode.NOT_CONTROLLER, null);
@@ -101,7 +102,7 @@ public final class BrokerHeartbeatHandler
     session.highestAppliedOffset = Math.max(session.highestAppliedOffset, session.appliedOffset);
     session.hasExited = false;
     session.hasStopped &= request.wantShutDown();
-    if (!RelayClientId.isRelayed(context.clientId())) {
+    if (!isRelayed) {
       session.directHeartbeat = request;
     }
     elections.recordHeartbeat(changes, broker, request);

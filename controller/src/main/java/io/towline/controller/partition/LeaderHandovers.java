@@ -7,6 +7,7 @@ import io.towline.metadata.MetadataView;
 import io.towline.metadata.Topic;
 import io.towline.metadata.config.HandoverRequests;
 import io.towline.node.PeerCapabilities;
+import io.towline.protocol.Uuid;
 import io.towline.protocol.extension.ExemptTopics;
 import io.towline.protocol.extension.HandoverApproval;
 import io.towline.protocol.extension.IncarnationIds;
@@ -15,6 +16,7 @@ import io.towline.protocol.message.cluster.BrokerHeartbeatRequest;
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.List;
 
 /**
  * Asks brokers to hand over, and keeps what their heartbeats say about losing leaderships. One
@@ -27,7 +29,11 @@ public final class LeaderHandovers {
    */
   private static final long IDLE_TIMEOUT_MS = 2_000;
 
-  private record Report(boolean isExempt, ExemptTopics exemptTopics, HandoverApproval approval) {}
+  private record Report(
+      List<Uuid> encodedIds,
+      boolean isExempt,
+      ExemptTopics exemptTopics,
+      HandoverApproval approval) {}
 
   private final Int2ObjectMap<Report> reports = new Int2ObjectOpenHashMap<>();
 
@@ -51,9 +57,14 @@ public final class LeaderHandovers {
   }
 
   void recordHeartbeat(BrokerHeartbeatRequest request) {
+    Report previous = reports.get(request.brokerId());
+    if (previous != null && previous.encodedIds().equals(request.offlineLogDirs())) {
+      return;
+    }
     reports.put(
         request.brokerId(),
         new Report(
+            request.offlineLogDirs(),
             SuspicionExemption.SENDER.isReportedIn(request.offlineLogDirs()),
             ExemptTopics.findIn(request.offlineLogDirs()),
             HandoverApproval.findIn(request.offlineLogDirs())));

@@ -1,6 +1,5 @@
 package io.towline.controller.balance;
 
-import java.util.stream.IntStream;
 import static io.towline.controller.balance.BalancedCluster.MIB;
 import static io.towline.controller.balance.BalancedCluster.MINUTE_MS;
 import static java.util.Objects.requireNonNull;
@@ -29,6 +28,7 @@ import io.towline.protocol.metadata.UserScramCredentialRecord;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

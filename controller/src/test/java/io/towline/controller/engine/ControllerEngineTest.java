@@ -1,11 +1,10 @@
 package io.towline.controller.engine;
 
-import io.towline.controller.operation.Priority;
-import java.util.ArrayList;
 import static io.towline.controller.ControllerFixture.buildCreation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.controller.ControllerFixture;
+import io.towline.controller.operation.Priority;
 import io.towline.metadata.feature.MetadataVersion;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
@@ -24,6 +23,7 @@ import io.towline.protocol.metadata.RemoveTopicRecord;
 import io.towline.protocol.metadata.TopicRecord;
 import io.towline.protocol.record.Compression;
 import io.towline.raft.QuorumSettings;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -46,7 +46,10 @@ class ControllerEngineTest {
     var order = new ArrayList<Priority>();
     for (int index = 0; index <= 1_000; index++) {
       Priority priority = index < 1_000 ? Priority.URGENT : Priority.FAILOVER;
-      fixture.core.getEngine().submit(Task.ofSingleStep("test", priority, _ -> order.add(priority)));
+      fixture
+          .core
+          .getEngine()
+          .submit(Task.ofSingleStep("test", priority, _ -> order.add(priority)));
     }
     fixture.runUntilIdle();
 
