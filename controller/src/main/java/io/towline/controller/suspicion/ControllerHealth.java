@@ -76,7 +76,7 @@ final class ControllerHealth {
    * in which no check is reliable, delays a suspicion but does not prevent it.
    */
   boolean isSilenceConfirmed(long heartbeatMs, long timeoutMs) {
-    return confirmedCheckMs > heartbeatMs + timeoutMs;
+    return confirmedCheckMs != NO_CHECK && confirmedCheckMs - heartbeatMs > timeoutMs;
   }
 
   private void confirmLateChecks(long nowMs, boolean areMostResponsive) {

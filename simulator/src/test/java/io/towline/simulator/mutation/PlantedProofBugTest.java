@@ -2,6 +2,7 @@ package io.towline.simulator.mutation;
 
 import io.towline.controller.cluster.BrokerHeartbeatHandler;
 import io.towline.controller.cluster.BrokerSessions;
+import io.towline.controller.cluster.ControlledShutdowns;
 import io.towline.simulator.cluster.RecreationScenario;
 import io.towline.testkit.Mutation;
 import java.nio.file.Path;
@@ -39,7 +40,7 @@ class PlantedProofBugTest {
                 "release a leader that lacks its resignation",
                 "Name reuse: broker",
                 new Mutation(
-                    BrokerHeartbeatHandler.class,
+                    ControlledShutdowns.class,
                     "session.appliedOffset < session.shutdownOffset",
                     "false")),
             new PlantedBug(
