@@ -1,5 +1,6 @@
 package io.towline.controller;
 
+import io.towline.protocol.extension.RelayClientId;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.metadata.ForeignChanges;
@@ -64,6 +65,7 @@ public final class ZoneBenchmark {
     measurePhase("unfencing", () -> cluster.countFencedBrokers() == 0, TIMEOUT_MS);
     List<List<AlterPartitionRequest.Topic>> proposals =
         IntStream.range(0, brokerCount).mapToObj(cluster::listFullIsrProposals).toList();
+    cluster.relayProposals(RelayClientId.Lane.EXPANSIONS);
     if (Boolean.getBoolean("shuffleProposals")) {
       proposals.forEach(Collections::shuffle);
     }

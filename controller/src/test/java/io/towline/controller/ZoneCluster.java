@@ -1,5 +1,6 @@
 package io.towline.controller;
 
+import io.towline.protocol.extension.RelayClientId;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.config.Config;
@@ -69,13 +70,7 @@ final class ZoneCluster {
   static final int PARTITIONS_PER_TOPIC = 100;
   private static final int HEARTBEAT_INTERVAL_MS = 120;
   private static final int NODE_ID = 100_000;
-  private static final RequestContext CONTEXT =
-      new RequestContext(
-          new Caller(Principal.ANONYMOUS, InetAddress.getLoopbackAddress(), Authorizer.DISABLED),
-          (short) 1,
-          "test",
-          new Endpoint("CONTROLLER", "localhost", 9093, SecurityProtocol.PLAINTEXT),
-          false);
+  private static final RequestContext CONTEXT = createContext("test");
 
   final ControllerCore core;
   final ManualLog log = new ManualLog();
@@ -104,6 +99,7 @@ final class ZoneCluster {
   private final NavigableMap<Long, Long> committedOffsetsByTimeMs = new TreeMap<>(Map.of(0L, 1L));
   private final boolean hasStockBrokers;
   private int epoch = 1;
+  private RequestContext proposalContext = CONTEXT;
   private long nowNanos;
   private long committedOffset = 1;
 
@@ -205,6 +201,21 @@ final class ZoneCluster {
             getNowMs());
     runUntil(future::isDone, 60_000);
     return future.resultNow();
+  }
+
+  /** Makes all further ISR proposals arrive through a relay's connection of {@code lane}. */
+  void relayProposals(RelayClientId.Lane lane) {
+    proposalContext =
+        createContext(new RelayClientId(epoch, RelayClientId.Hop.RELAY, lane).encode(1));
+  }
+
+  private static RequestContext createContext(String clientId) {
+    return new RequestContext(
+        new Caller(Principal.ANONYMOUS, InetAddress.getLoopbackAddress(), Authorizer.DISABLED),
+        (short) 1,
+        clientId,
+        new Endpoint("CONTROLLER", "localhost", 9093, SecurityProtocol.PLAINTEXT),
+        false);
   }
 
   long getNowMs() {
@@ -398,14 +409,15 @@ final class ZoneCluster {
   private <Q extends Request<R>, R extends Response> void submitRequest(
       RequestHandler<Q, R> handler, Request<R> request) {
     Q typedRequest = handler.getRequestType().cast(request);
-    handler.handleArrival(typedRequest, CONTEXT, getNowMs());
+    RequestContext context = request instanceof AlterPartitionRequest ? proposalContext : CONTEXT;
+    handler.handleArrival(typedRequest, context, getNowMs());
     long arrivalBytes = work.getTotalBytes();
     core.getEngine()
         .submit(
             new RequestOperation<>(
                 handler,
                 typedRequest,
-                CONTEXT,
+                context,
                 (response, _) -> recordResponse(response, arrivalBytes)),
             getNowMs());
   }

@@ -1,5 +1,6 @@
 package io.towline.controller;
 
+import io.towline.protocol.extension.RelayClientId;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -151,9 +152,13 @@ class ZoneFailureTest {
     assertThat(detector.getSuspicions()).isEmpty();
   }
 
-  @Test
-  void pacesTheSmallExpansionsOfAReturningRack() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void pacesTheSmallExpansionsOfAReturningRack(boolean isRelayed) {
     var large = new ZoneCluster(BROKER_COUNT, 2 * TOPIC_COUNT);
+    if (isRelayed) {
+      large.relayProposals(RelayClientId.Lane.EXPANSIONS);
+    }
     large.isUnresponsive = ZoneFailureTest::isInRack;
     large.runUntil(() -> large.countFencedBrokers() == BROKER_COUNT / 3, TIMEOUT_MS);
     large.applyDelayMs = 1_000;

@@ -1,5 +1,7 @@
 package io.towline.metadata;
 
+import io.towline.metadata.collection.Varints;
+import java.util.function.IntPredicate;
 import io.towline.metadata.collection.HashTrie;
 import io.towline.metadata.feature.MetadataVersion;
 import io.towline.protocol.Uuid;
@@ -191,6 +193,22 @@ public abstract sealed class MetadataView permits MetadataImage, MetadataImageBu
    */
   public final @Nullable PartitionEntry findEntry(long key) {
     return topicTable.findEntry(key);
+  }
+
+  /**
+   * Returns whether the partition with {@code key} exists and has a leader that matches {@code
+   * filter}. Unlike {@link #findEntry}, it decodes nothing else.
+   */
+  public final boolean hasLeader(long key, IntPredicate filter) {
+    Varints entry = topicTable.findEncodedPartition(key);
+    int leaderId = entry == null ? Partition.NO_LEADER : PartitionEncoding.readLeader(entry);
+    return leaderId != Partition.NO_LEADER && filter.test(leaderId);
+  }
+
+  /** Like {@link #hasLeader}, for any member of the ISR. */
+  public final boolean hasIsrMember(long key, IntPredicate filter) {
+    Varints entry = topicTable.findEncodedPartition(key);
+    return entry != null && PartitionEncoding.hasIsrMember(entry, filter);
   }
 
   public final int countPartitions(PartitionCondition condition) {

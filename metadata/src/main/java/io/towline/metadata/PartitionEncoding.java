@@ -1,5 +1,6 @@
 package io.towline.metadata;
 
+import java.util.function.IntPredicate;
 import io.towline.metadata.collection.Varints;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.metadata.PartitionChangeRecord;
@@ -75,10 +76,30 @@ final class PartitionEncoding {
       return false;
     }
     skipNumbers(source, replicaCount);
+    return readLeaderAfterIsr(source) != Partition.NO_LEADER;
+  }
+
+  static boolean hasIsrMember(Varints source, IntPredicate filter) {
+    skipNumbers(source, 2 * source.read());
+    for (int count = source.read(); count > 0; count--) {
+      if (filter.test(source.read())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  static int readLeader(Varints source) {
+    skipNumbers(source, 2 * source.read());
+    skipNumbers(source, source.read());
+    return readLeaderAfterIsr(source);
+  }
+
+  private static int readLeaderAfterIsr(Varints source) {
     for (int list = 0; list < LIST_COUNT_AFTER_ISR; list++) {
       skipNumbers(source, source.read());
     }
-    return source.read() + Partition.NO_LEADER != Partition.NO_LEADER;
+    return source.read() + Partition.NO_LEADER;
   }
 
   /**

@@ -48,6 +48,11 @@ public final class Partitions implements Iterable<Partition> {
     return entry == null ? null : PartitionEncoding.decode(entry, directories);
   }
 
+  /** Returns a cursor at the partition's {@link PartitionEncoding}, or null if it is absent. */
+  @Nullable Varints findEncoded(int index) {
+    return entries.find(index);
+  }
+
   /** Returns whether a partition has a replica on {@code brokerId}, without decoding the rest. */
   boolean hasReplica(int index, int brokerId) {
     Varints entry = entries.find(index);

@@ -162,6 +162,11 @@ final class TopicTable {
     return (long) slot << Integer.SIZE | Integer.toUnsignedLong(index);
   }
 
+  @Nullable Varints findEncodedPartition(long key) {
+    Topic topic = topicsBySlot.get((int) (key >>> Integer.SIZE));
+    return topic == null ? null : topic.partitions().findEncoded((int) key);
+  }
+
   @Nullable PartitionEntry findEntry(long key) {
     Topic topic = topicsBySlot.get((int) (key >>> Integer.SIZE));
     Partition partition = topic == null ? null : topic.getPartition((int) key);

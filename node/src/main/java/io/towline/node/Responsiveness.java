@@ -32,9 +32,14 @@ public enum Responsiveness {
     if (this == NORMAL) {
       return false;
     }
-    int[] betterIds =
-        Arrays.stream(isr).filter(id -> members.apply(id).isBetterThan(this)).toArray();
-    return betterIds.length >= Math.max(MIN_COPY_COUNT, minIsrSize)
-        && !RackDiversity.addsSecondRack(image, brokerId, betterIds);
+    var betterIds = new int[isr.length];
+    int betterCount = 0;
+    for (int memberId : isr) {
+      if (members.apply(memberId).isBetterThan(this)) {
+        betterIds[betterCount++] = memberId;
+      }
+    }
+    return betterCount >= Math.max(MIN_COPY_COUNT, minIsrSize)
+        && !RackDiversity.addsSecondRack(image, brokerId, Arrays.copyOf(betterIds, betterCount));
   }
 }

@@ -1,5 +1,7 @@
 package io.towline.controller.partition;
 
+import static java.util.Objects.requireNonNull;
+import java.util.function.IntPredicate;
 import io.towline.controller.engine.CoalescedTask;
 import io.towline.controller.engine.ControllerEngine;
 import io.towline.controller.operation.ChangeSet;
@@ -20,7 +22,7 @@ public final class BrokerSweeps {
   public interface Visitor {
     boolean isFailed(MetadataView image, int brokerId);
 
-    /** Changes {@code entry} for every broker that {@link #isFailed}. */
+    /** Changes {@code entry} for every ISR member that {@link #isFailed}. */
     void visitPartition(ChangeSet changes, PartitionEntry entry);
 
     /** Makes all changes for a broker that takes no part in the passes. */
@@ -59,13 +61,13 @@ public final class BrokerSweeps {
         waitingIds.clear();
         keys = changes.getImage().listPartitionKeys(runningIds);
       }
+      MetadataView image = changes.getImage();
+      IntPredicate isFailed = brokerId -> visitor.isFailed(image, brokerId);
       int endPosition = Math.min(keys.length, position + MAX_VISITS_PER_STEP);
       while (position < endPosition && changes.getRecordCount() < MAX_RECORDS_PER_STEP) {
-        PartitionEntry entry = changes.getImage().findEntry(keys[position++]);
-        if (entry != null
-            && (!isForLeaders
-                || visitor.isFailed(changes.getImage(), entry.partition().leader()))) {
-          visitor.visitPartition(changes, entry);
+        long key = keys[position++];
+        if (isForLeaders ? image.hasLeader(key, isFailed) : image.hasIsrMember(key, isFailed)) {
+          visitor.visitPartition(changes, requireNonNull(image.findEntry(key)));
         }
       }
       if (position == keys.length) {

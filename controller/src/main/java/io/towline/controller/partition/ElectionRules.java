@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The configuration and the state outside the log that elections depend on, and their counters. */
 public final class ElectionRules implements ElectionInputs {
-  private final EffectiveConfigs topicConfigs;
+  private final ElectionConfigCache topicConfigs;
   private final boolean electsLastKnownLeader;
   private final LongAdder uncleanElectionCount = new LongAdder();
   private final LongAdder elrElectionCount = new LongAdder();
@@ -40,12 +40,9 @@ public final class ElectionRules implements ElectionInputs {
       (_, _) -> Partition.NO_LEADER;
   private IntFunction<Responsiveness> responsiveness = _ -> Responsiveness.NORMAL;
   private BiPredicate<Topic, Integer> hasAppliedMinIsr = (_, _) -> true;
-  private @Nullable Configs cachedConfigs;
-  private String cachedTopicName = "";
-  private int cachedMinIsr;
 
   public ElectionRules(Config config, EffectiveConfigs topicConfigs) {
-    this.topicConfigs = topicConfigs;
+    this.topicConfigs = new ElectionConfigCache(topicConfigs);
     electsLastKnownLeader = config.get(PartitionSettings.ELECT_LAST_KNOWN_LEADER);
   }
 
@@ -180,22 +177,13 @@ public final class ElectionRules implements ElectionInputs {
     return electsLastKnownLeader;
   }
 
-  /** Consecutive changes mostly concern one topic, so the last answer is kept. */
   @Override
-  @SuppressWarnings("ReferenceEquality") // Configs.equals would compare the configs of every topic.
   public int getMinIsr(MetadataView image, Topic topic) {
-    if (image.configs() != cachedConfigs || !topic.name().equals(cachedTopicName)) {
-      cachedConfigs = image.configs();
-      cachedTopicName = topic.name();
-      cachedMinIsr =
-          topicConfigs.getTopicValue(image, topic.name(), TopicConfigs.MIN_INSYNC_REPLICAS);
-    }
-    return cachedMinIsr;
+    return topicConfigs.getValues(image, topic).minIsr();
   }
 
   @Override
   public boolean allowsUncleanElection(MetadataView image, Topic topic) {
-    return topicConfigs.getTopicValue(
-        image, topic.name(), TopicConfigs.UNCLEAN_LEADER_ELECTION_ENABLE);
+    return topicConfigs.getValues(image, topic).allowsUncleanElection();
   }
 }

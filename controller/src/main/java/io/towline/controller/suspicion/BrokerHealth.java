@@ -43,6 +43,10 @@ final class BrokerHealth {
   private static final long SETTLING_AFTER_REMOVAL_MS = 3_000;
 
   private static final long MIN_SCAN_INTERVAL_MS = 250;
+
+  /** Limits the scans of a suspect, which recur for as long as other ISR members change. */
+  private static final int REPLICAS_PER_MS = 2;
+
   private static final long NEVER_MS = Long.MIN_VALUE / 2;
 
   final int brokerId;
@@ -99,6 +103,7 @@ final class BrokerHealth {
   private IntSet excludingLeaderIds = IntSets.emptySet();
 
   private @Nullable Suspicion suspicion;
+  private long suspectScanIntervalMs = MIN_SCAN_INTERVAL_MS;
   private long reportMs = NEVER_MS;
   private long readmissionDelayMs;
 
@@ -197,7 +202,7 @@ final class BrokerHealth {
   /** Returns whether a decision about this broker may depend on {@link #scanPartitions}. */
   boolean needsScan(int minRemovalCount, long nowMs) {
     return hasChangedPartitions
-        && nowMs - scanMs >= MIN_SCAN_INTERVAL_MS
+        && nowMs - scanMs >= (suspicion == null ? MIN_SCAN_INTERVAL_MS : suspectScanIntervalMs)
         && (suspicion == null ? removalTimesMs.size() >= minRemovalCount : hasPassedDelay(nowMs));
   }
 
@@ -212,6 +217,8 @@ final class BrokerHealth {
     removalTimesMs.keySet().retainAll(excludingLeaderIds);
     hasChangedPartitions = false;
     scanMs = nowMs;
+    suspectScanIntervalMs =
+        Math.max(MIN_SCAN_INTERVAL_MS, image.countPartitionsOfBroker(brokerId) / REPLICAS_PER_MS);
   }
 
   /** Starts or continues a suspicion. The readmission delay counts from the last call. */

@@ -78,7 +78,7 @@ final class LateHeartbeats {
 
   /** Returns the silence after which the broker of {@code health} is suspected. */
   long getTimeoutMs(BrokerHealth health) {
-    return isClusterStarved && isCpuBound(health) ? Long.MAX_VALUE : timeoutMs;
+    return isClusterStarved && isCpuBound(health) ? Integer.MAX_VALUE : timeoutMs;
   }
 
   private long estimateGapMs(BrokerHealth health, long nowMs) {

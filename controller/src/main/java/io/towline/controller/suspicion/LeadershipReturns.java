@@ -16,7 +16,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.List;
 
@@ -35,7 +35,7 @@ final class LeadershipReturns {
     final Long2IntMap preferredLeaderIds = new Long2IntOpenHashMap();
 
     /** The partitions that have changed since their last visit. */
-    final LongRBTreeSet changedKeys = new LongRBTreeSet();
+    final LongLinkedOpenHashSet changedKeys = new LongLinkedOpenHashSet();
 
     boolean needsPreferredScan;
   }
@@ -161,8 +161,7 @@ final class LeadershipReturns {
     int visitCount = 0;
     var waitingKeys = new LongArrayList();
     for (; !moved.changedKeys.isEmpty() && remainingCount > 0; visitCount++) {
-      long key = moved.changedKeys.firstLong();
-      moved.changedKeys.remove(key);
+      long key = moved.changedKeys.removeFirstLong();
       PartitionEntry entry = changes.getImage().findEntry(key);
       if (entry == null
           || isSuperseded(entry.partition(), health.brokerId, moved.preferredLeaderIds.get(key))) {
