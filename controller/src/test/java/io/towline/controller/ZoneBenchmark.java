@@ -1,6 +1,5 @@
 package io.towline.controller;
 
-import io.towline.protocol.extension.RelayClientId;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.metadata.ForeignChanges;
@@ -8,6 +7,7 @@ import io.towline.metadata.MetadataImage;
 import io.towline.metadata.MetadataImageBuilder;
 import io.towline.metadata.PartitionCondition;
 import io.towline.metadata.log.BatchReplay;
+import io.towline.protocol.extension.RelayClientId;
 import io.towline.protocol.message.cluster.AlterPartitionRequest;
 import io.towline.protocol.record.RecordBatch;
 import java.lang.management.ManagementFactory;

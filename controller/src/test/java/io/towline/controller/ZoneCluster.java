@@ -1,6 +1,5 @@
 package io.towline.controller;
 
-import io.towline.protocol.extension.RelayClientId;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.config.Config;
@@ -35,6 +34,7 @@ import io.towline.protocol.extension.HandoverApproval;
 import io.towline.protocol.extension.IncarnationIds;
 import io.towline.protocol.extension.MassFailoverNotice;
 import io.towline.protocol.extension.RegistrationOrder;
+import io.towline.protocol.extension.RelayClientId;
 import io.towline.protocol.extension.ReservedValues;
 import io.towline.protocol.message.cluster.AlterPartitionRequest;
 import io.towline.protocol.message.cluster.BrokerHeartbeatRequestBuilder;

@@ -1,6 +1,5 @@
 package io.towline.controller;
 
-import io.towline.protocol.extension.RelayClientId;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +8,7 @@ import io.towline.metadata.Broker;
 import io.towline.metadata.PartitionCondition;
 import io.towline.metadata.PartitionEntry;
 import io.towline.protocol.extension.BrokerCondition;
+import io.towline.protocol.extension.RelayClientId;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -266,6 +266,19 @@ class ZoneFailureTest {
     cluster.runFor(7_000);
 
     assertThat(cluster.core.getFailureDetector().getSuspicionCount()).isEqualTo(expectedCount);
+  }
+
+  @Test
+  void waitsLongerForASilentBrokerWhileTheOthersAreCpuBound() {
+    cluster.condition = BrokerCondition.CPU_BOUND;
+    cluster.runFor(200);
+
+    cluster.isUnresponsive = brokerId -> brokerId == 1;
+    cluster.runFor(1_500);
+    assertThat(cluster.core.getFailureDetector().getSuspicions()).isEmpty();
+
+    cluster.runFor(400);
+    assertThat(cluster.core.getFailureDetector().getSuspicions()).containsOnlyKeys(1);
   }
 
   @Test

@@ -1,12 +1,12 @@
 package io.towline.metadata;
 
-import io.towline.metadata.collection.Varints;
-import java.util.function.IntPredicate;
 import io.towline.metadata.collection.HashTrie;
+import io.towline.metadata.collection.Varints;
 import io.towline.metadata.feature.MetadataVersion;
 import io.towline.protocol.Uuid;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**

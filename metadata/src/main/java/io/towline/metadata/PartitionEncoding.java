@@ -1,10 +1,10 @@
 package io.towline.metadata;
 
-import java.util.function.IntPredicate;
 import io.towline.metadata.collection.Varints;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.metadata.PartitionChangeRecord;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**

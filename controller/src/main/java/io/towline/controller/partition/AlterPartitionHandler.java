@@ -1,6 +1,5 @@
 package io.towline.controller.partition;
 
-import io.towline.protocol.extension.RelayClientId;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.controller.election.PartitionEvent;
@@ -20,6 +19,7 @@ import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.acl.AclOperation;
 import io.towline.protocol.extension.IncarnationIds;
+import io.towline.protocol.extension.RelayClientId;
 import io.towline.protocol.extension.ReservedValues;
 import io.towline.protocol.message.cluster.AlterPartitionRequest;
 import io.towline.protocol.message.cluster.AlterPartitionResponse;
@@ -95,7 +95,8 @@ public final class AlterPartitionHandler
    * Returns whether every proposal enlarges an ISR, for a reassignment or for a mass return, and no
    * {@code acks=all} write depends on it.
    */
-  private boolean isCompletion(MetadataView image, AlterPartitionRequest request, RequestContext context) {
+  private boolean isCompletion(
+      MetadataView image, AlterPartitionRequest request, RequestContext context) {
     boolean isLarge =
         countPartitions(request) >= MIN_BULK_EXPANSION_COUNT
             || image.countPartitions(PartitionCondition.NOT_ON_PREFERRED_LEADER)

@@ -1,7 +1,7 @@
 package io.towline.controller.partition;
 
 import static java.util.Objects.requireNonNull;
-import java.util.function.IntPredicate;
+
 import io.towline.controller.engine.CoalescedTask;
 import io.towline.controller.engine.ControllerEngine;
 import io.towline.controller.operation.ChangeSet;
@@ -11,6 +11,7 @@ import io.towline.metadata.PartitionEntry;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.function.IntPredicate;
 
 /**
  * Schedules the partition changes of failed brokers. One broker is handled in one step. Brokers

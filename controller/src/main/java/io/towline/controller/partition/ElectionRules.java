@@ -5,14 +5,12 @@ import io.towline.controller.election.ElectionInputs;
 import io.towline.controller.election.LeaderRelease;
 import io.towline.controller.election.UnlistedReplicas;
 import io.towline.metadata.Broker;
-import io.towline.metadata.Configs;
 import io.towline.metadata.MetadataView;
 import io.towline.metadata.Partition;
 import io.towline.metadata.PartitionEntry;
 import io.towline.metadata.PartitionKey;
 import io.towline.metadata.Topic;
 import io.towline.metadata.config.EffectiveConfigs;
-import io.towline.metadata.config.TopicConfigs;
 import io.towline.node.Responsiveness;
 import io.towline.protocol.extension.IncarnationIds;
 import java.util.HashSet;
@@ -21,7 +19,6 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiPredicate;
 import java.util.function.IntFunction;
 import java.util.function.ToIntBiFunction;
-import org.jspecify.annotations.Nullable;
 
 /** The configuration and the state outside the log that elections depend on, and their counters. */
 public final class ElectionRules implements ElectionInputs {

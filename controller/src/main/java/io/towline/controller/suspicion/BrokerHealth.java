@@ -122,7 +122,7 @@ final class BrokerHealth {
   boolean hasEvidence(long nowMs) {
     return suspicion != null
         || sweptState != Responsiveness.NORMAL
-        || condition == BrokerCondition.SLOW_DISK
+        || condition != BrokerCondition.NORMAL
         || getRecentGapMs(nowMs) > 0
         || !removalTimesMs.isEmpty();
   }

@@ -400,7 +400,7 @@ public final class FailureDetector implements Suspects {
     } else if (state == Responsiveness.NORMAL
         && isReliable
         && !overload.isOverloaded(nowMs)
-        && silenceTimeoutMs == timeoutMs
+        && !lateHeartbeats.areManyLate()
         && health.condition != BrokerCondition.CPU_BOUND
         && health.hasSlownessReport(minRemovalCount)) {
       List<Integer> leaderIds = health.listExcludingLeaders(bursts.hasRecentBurst(nowMs), nowMs);

@@ -11,8 +11,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Lengthens the timeout of silent brokers while live brokers in several racks send late heartbeats.
- * Silence then indicates overload, which moving leaderships would only increase.
+ * Lengthens the timeout of silent brokers while live brokers in several racks are CPU-bound or send
+ * late heartbeats. Silence then indicates overload, which moving leaderships would only increase.
  */
 final class LateHeartbeats {
   private static final Logger LOG = LoggerFactory.getLogger(LateHeartbeats.class);
@@ -26,8 +26,18 @@ final class LateHeartbeats {
    */
   private static final int MIN_STARVED_COUNT = 10;
 
+  /**
+   * CPU contention spreads through an overloaded cluster before many heartbeats are late, and stops
+   * single brokers for about a second.
+   */
+  private static final long MIN_CONTENDED_TIMEOUT_MS = 1_800;
+
+  /** A busy cluster always has some CPU-bound brokers. */
+  private static final int BROKERS_PER_CPU_BOUND_BROKER = 8;
+
   private final long minTimeoutMs;
   private long timeoutMs;
+  private boolean areManyLate;
   private boolean isClusterStarved;
 
   LateHeartbeats(long minTimeoutMs) {
@@ -46,23 +56,28 @@ final class LateHeartbeats {
   /**
    * Updates the timeouts of a cluster of {@code brokerCount}.
    *
-   * @param brokers at least those that are late or have recently been
+   * @param brokers at least those that are CPU-bound, late or recently late
    */
   void updateTimeouts(List<BrokerHealth> brokers, int brokerCount, long nowMs) {
     int faultLimit = ClusterOverload.getFaultLimit(brokerCount);
     List<BrokerHealth> late =
         listOutsideWorstRack(brokers, health -> estimateGapMs(health, nowMs) > 0);
     long previousMs = timeoutMs;
-    timeoutMs = minTimeoutMs;
-    if (late.size() >= faultLimit) {
-      timeoutMs =
-          TIMEOUT_GAP_RATIO
-              * late.stream().mapToLong(health -> estimateGapMs(health, nowMs)).max().orElseThrow();
-      if (previousMs == minTimeoutMs) {
-        LOG.warn(
-            "Waiting at least {} ms for silent brokers: heartbeats are late in several racks, which indicates overload",
-            timeoutMs);
+    boolean isContended =
+        listOutsideWorstRack(brokers, LateHeartbeats::isCpuBound).size()
+            >= Math.max(faultLimit, brokerCount / BROKERS_PER_CPU_BOUND_BROKER);
+    timeoutMs = isContended ? Math.max(MIN_CONTENDED_TIMEOUT_MS, minTimeoutMs) : minTimeoutMs;
+    areManyLate = late.size() >= faultLimit;
+    if (areManyLate) {
+      for (BrokerHealth health : late) {
+        timeoutMs = Math.max(timeoutMs, TIMEOUT_GAP_RATIO * estimateGapMs(health, nowMs));
       }
+    }
+    if (previousMs == minTimeoutMs && timeoutMs > minTimeoutMs) {
+      LOG.warn(
+          "Waiting at least {} ms for silent brokers: {} in several racks, which indicates overload",
+          timeoutMs,
+          areManyLate ? "heartbeats are late" : "brokers are CPU-bound");
     }
     boolean wasStarved = isClusterStarved;
     isClusterStarved =
@@ -79,6 +94,10 @@ final class LateHeartbeats {
   /** Returns the silence after which the broker of {@code health} is suspected. */
   long getTimeoutMs(BrokerHealth health) {
     return isClusterStarved && isCpuBound(health) ? Integer.MAX_VALUE : timeoutMs;
+  }
+
+  boolean areManyLate() {
+    return areManyLate;
   }
 
   private long estimateGapMs(BrokerHealth health, long nowMs) {
