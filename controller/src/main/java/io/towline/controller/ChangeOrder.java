@@ -10,7 +10,6 @@ import io.towline.protocol.ApiKey;
 import io.towline.protocol.Request;
 import io.towline.protocol.extension.EnvelopeSignals;
 import io.towline.protocol.extension.EpochFence;
-import io.towline.raft.MonotonicClock;
 import java.util.LinkedHashMap;
 import java.util.function.LongSupplier;
 
@@ -23,28 +22,33 @@ import java.util.function.LongSupplier;
  */
 final class ChangeOrder {
   static final int MAX_KEY_COUNT = 100_000;
-  static final long MIN_CONFIRMATION_TIMEOUT_MS = 500;
 
   private static final AttributeKey<Confirmation> CONFIRMATION =
       AttributeKey.valueOf(ChangeOrder.class, "confirmation");
 
   /** A connection's pending request for a confirmation. It has one change at a time. */
   static final class Confirmation {
-    private long deadlineMs = Long.MIN_VALUE;
-    private long timeoutMs = MIN_CONFIRMATION_TIMEOUT_MS;
+    /** The broker has polled its client after every arrival up to this one. */
+    private long confirmedSequence = -1;
+
     private long decidedRequestIndex = -1;
     private boolean isAdmitted;
   }
 
+  private record Arrival(long endOffset, long sequence) {}
+
   private final LongSupplier logEndOffset;
+
+  @GuardedBy("this")
+  private long arrivalCount;
 
   /** By a key of {@link ConflictKeys}, the log's end at its last change's arrival, oldest first. */
   @GuardedBy("this")
-  private final LinkedHashMap<Long, Long> arrivalOffsets = new LinkedHashMap<>();
+  private final LinkedHashMap<Long, Arrival> arrivalOffsets = new LinkedHashMap<>();
 
   /** An upper bound for the keys that {@code arrivalOffsets} lacks. */
   @GuardedBy("this")
-  private long evictedOffset = -1;
+  private Arrival evicted = new Arrival(-1, -1);
 
   ChangeOrder(LongSupplier logEndOffset) {
     this.logEndOffset = logEndOffset;
@@ -72,7 +76,7 @@ final class ChangeOrder {
             : Long.MAX_VALUE;
     confirmation.decidedRequestIndex = connection.getRequestIndex();
     confirmation.isAdmitted =
-        admitChange(request, brokerOffset, confirmation, MonotonicClock.getMs());
+        admitChange(request, brokerOffset, confirmation);
     return confirmation.isAdmitted;
   }
 
@@ -82,21 +86,15 @@ final class ChangeOrder {
   }
 
   /**
-   * Records the arrival of {@code change}, unless it needs a confirmation. A timely confirmation is
-   * always admitted, because a resource that many clients change has a conflict in every round
-   * trip.
+   * Records the arrival of {@code change}, unless it needs a confirmation.
    */
-  boolean admitChange(Request<?> change, long brokerOffset, Confirmation confirmation, long nowMs) {
+  boolean admitChange(Request<?> change, long brokerOffset, Confirmation confirmation) {
     ConflictKeys keys = ConflictKeys.fromRequest(change);
     synchronized (this) {
-      if (nowMs > confirmation.deadlineMs && hasConflict(keys, brokerOffset)) {
-        confirmation.deadlineMs = nowMs + confirmation.timeoutMs;
-        // A large request on a slow link eventually arrives in time.
-        confirmation.timeoutMs *= 2;
+      if (hasConflict(keys, brokerOffset, confirmation.confirmedSequence)) {
+        confirmation.confirmedSequence = arrivalCount;
         return false;
       }
-      confirmation.deadlineMs = Long.MIN_VALUE;
-      confirmation.timeoutMs = MIN_CONFIRMATION_TIMEOUT_MS;
       recordArrival(keys);
       return true;
     }
@@ -107,9 +105,10 @@ final class ChangeOrder {
   }
 
   @GuardedBy("this")
-  private boolean hasConflict(ConflictKeys keys, long brokerOffset) {
+  private boolean hasConflict(ConflictKeys keys, long brokerOffset, long confirmedSequence) {
     for (Long key : keys.checkedKeys()) {
-      if (arrivalOffsets.getOrDefault(key, evictedOffset) >= brokerOffset) {
+      Arrival arrival = arrivalOffsets.getOrDefault(key, evicted);
+      if (arrival.endOffset >= brokerOffset && arrival.sequence > confirmedSequence) {
         return true;
       }
     }
@@ -118,11 +117,12 @@ final class ChangeOrder {
 
   @GuardedBy("this")
   private void recordArrival(ConflictKeys keys) {
-    Long endOffset = logEndOffset.getAsLong();
+    var arrival = new Arrival(logEndOffset.getAsLong(), ++arrivalCount);
     for (Long key : keys.recordedKeys()) {
-      arrivalOffsets.putLast(key, endOffset);
+      arrivalOffsets.putLast(key, arrival);
       if (arrivalOffsets.size() > MAX_KEY_COUNT) {
-        evictedOffset = Math.max(evictedOffset, arrivalOffsets.pollFirstEntry().getValue());
+        Arrival oldest = arrivalOffsets.pollFirstEntry().getValue();
+        evicted = new Arrival(Math.max(evicted.endOffset, oldest.endOffset), oldest.sequence);
       }
     }
   }
