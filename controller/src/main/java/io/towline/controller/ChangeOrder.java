@@ -10,6 +10,7 @@ import io.towline.protocol.ApiKey;
 import io.towline.protocol.Request;
 import io.towline.protocol.extension.EnvelopeSignals;
 import io.towline.protocol.extension.EpochFence;
+import io.towline.raft.MonotonicClock;
 import java.util.LinkedHashMap;
 import java.util.function.LongSupplier;
 
@@ -22,33 +23,28 @@ import java.util.function.LongSupplier;
  */
 final class ChangeOrder {
   static final int MAX_KEY_COUNT = 100_000;
+  static final long MIN_CONFIRMATION_TIMEOUT_MS = 500;
 
   private static final AttributeKey<Confirmation> CONFIRMATION =
       AttributeKey.valueOf(ChangeOrder.class, "confirmation");
 
   /** A connection's pending request for a confirmation. It has one change at a time. */
   static final class Confirmation {
-    /** The broker has polled its client after every arrival up to this one. */
-    private long confirmedSequence = -1;
-
+    private long deadlineMs = Long.MIN_VALUE;
+    private long timeoutMs = MIN_CONFIRMATION_TIMEOUT_MS;
     private long decidedRequestIndex = -1;
     private boolean isAdmitted;
   }
 
-  private record Arrival(long endOffset, long sequence) {}
-
   private final LongSupplier logEndOffset;
-
-  @GuardedBy("this")
-  private long arrivalCount;
 
   /** By a key of {@link ConflictKeys}, the log's end at its last change's arrival, oldest first. */
   @GuardedBy("this")
-  private final LinkedHashMap<Long, Arrival> arrivalOffsets = new LinkedHashMap<>();
+  private final LinkedHashMap<Long, Long> arrivalOffsets = new LinkedHashMap<>();
 
   /** An upper bound for the keys that {@code arrivalOffsets} lacks. */
   @GuardedBy("this")
-  private Arrival evicted = new Arrival(-1, -1);
+  private long evictedOffset = -1;
 
   ChangeOrder(LongSupplier logEndOffset) {
     this.logEndOffset = logEndOffset;
@@ -76,7 +72,7 @@ final class ChangeOrder {
             : Long.MAX_VALUE;
     confirmation.decidedRequestIndex = connection.getRequestIndex();
     confirmation.isAdmitted =
-        admitChange(request, brokerOffset, confirmation);
+        admitChange(request, brokerOffset, confirmation, MonotonicClock.getMs());
     return confirmation.isAdmitted;
   }
 
@@ -86,15 +82,21 @@ final class ChangeOrder {
   }
 
   /**
-   * Records the arrival of {@code change}, unless it needs a confirmation.
+   * Records the arrival of {@code change}, unless it needs a confirmation. A timely confirmation is
+   * always admitted, because a resource that many clients change has a conflict in every round
+   * trip.
    */
-  boolean admitChange(Request<?> change, long brokerOffset, Confirmation confirmation) {
+  boolean admitChange(Request<?> change, long brokerOffset, Confirmation confirmation, long nowMs) {
     ConflictKeys keys = ConflictKeys.fromRequest(change);
     synchronized (this) {
-      if (hasConflict(keys, brokerOffset, confirmation.confirmedSequence)) {
-        confirmation.confirmedSequence = arrivalCount;
+      if (nowMs > confirmation.deadlineMs && hasConflict(keys, brokerOffset)) {
+        confirmation.deadlineMs = nowMs + confirmation.timeoutMs;
+        // A large request on a slow link eventually arrives in time.
+        confirmation.timeoutMs *= 2;
         return false;
       }
+      confirmation.deadlineMs = Long.MIN_VALUE;
+      confirmation.timeoutMs = MIN_CONFIRMATION_TIMEOUT_MS;
       recordArrival(keys);
       return true;
     }
@@ -105,10 +107,9 @@ final class ChangeOrder {
   }
 
   @GuardedBy("this")
-  private boolean hasConflict(ConflictKeys keys, long brokerOffset, long confirmedSequence) {
+  private boolean hasConflict(ConflictKeys keys, long brokerOffset) {
     for (Long key : keys.checkedKeys()) {
-      Arrival arrival = arrivalOffsets.getOrDefault(key, evicted);
-      if (arrival.endOffset >= brokerOffset && arrival.sequence > confirmedSequence) {
+      if (arrivalOffsets.getOrDefault(key, evictedOffset) >= brokerOffset) {
         return true;
       }
     }
@@ -117,12 +118,11 @@ final class ChangeOrder {
 
   @GuardedBy("this")
   private void recordArrival(ConflictKeys keys) {
-    var arrival = new Arrival(logEndOffset.getAsLong(), ++arrivalCount);
+    Long endOffset = logEndOffset.getAsLong();
     for (Long key : keys.recordedKeys()) {
-      arrivalOffsets.putLast(key, arrival);
+      arrivalOffsets.putLast(key, endOffset);
       if (arrivalOffsets.size() > MAX_KEY_COUNT) {
-        Arrival oldest = arrivalOffsets.pollFirstEntry().getValue();
-        evicted = new Arrival(Math.max(evicted.endOffset, oldest.endOffset), oldest.sequence);
+        evictedOffset = Math.max(evictedOffset, arrivalOffsets.pollFirstEntry().getValue());
       }
     }
   }
