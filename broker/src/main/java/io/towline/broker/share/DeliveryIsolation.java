@@ -53,14 +53,6 @@ final class DeliveryIsolation {
   /** Whether the current fetch has requested the lease. */
   private boolean hasRequested;
 
-  /** Whether the other brokers were told to stop their deliveries, which a last attempt needs. */
-  private boolean hasBlocked;
-
-  /** Whether they have all confirmed that the member holds no lock there. */
-  private boolean isExclusive;
-
-  private boolean hasRequestedBlock;
-
   private @Nullable SharePartition isolatedPartition;
 
   DeliveryIsolation(ShareSession session, IsolationLeases leases, Scheduler scheduler) {
@@ -86,17 +78,13 @@ final class DeliveryIsolation {
 
   void handleFetchEnd() {
     hasRequested = false;
-    hasRequestedBlock = false;
-    // The member can return its other locks only with its next requests.
-    if (!hasBlocked) {
-      releaseUnusedLease();
-    }
+    releaseUnusedLease();
   }
 
   /** The first of {@code partitions} that has records decides whether the fetch isolates. */
   Selection selectPartitions(
       List<SharePartition> partitions, Predicate<SharePartition> hasRecords) {
-    if (isolatedPartition != null || leases.isBlocked(session)) {
+    if (isolatedPartition != null) {
       return new Selection(List.of(), Mode.DEFERRED);
     }
     if (partitions.stream().noneMatch(SharePartition::needsIsolation)) {
@@ -121,12 +109,6 @@ final class DeliveryIsolation {
     }
     if (hasRequested && isRequestInFlight) {
       return new Selection(List.of(), Mode.ACQUIRING);
-    }
-    if (lease != null && !isExclusive && partitions.stream().anyMatch(SharePartition::isAtLastAttempt)) {
-      if (!hasRequestedBlock && !isRequestInFlight) {
-        requestBlock(lease);
-      }
-      return new Selection(List.of(), isRequestInFlight ? Mode.ACQUIRING : Mode.DEFERRED);
     }
     var selected = new ArrayList<SharePartition>();
     if (lease != null) {
@@ -156,30 +138,12 @@ final class DeliveryIsolation {
         });
   }
 
-  private void requestBlock(IsolationLeaseSignal acquisition) {
-    hasBlocked = true;
-    hasRequestedBlock = true;
-    isRequestInFlight = true;
-    leases.sendBlock(
-        acquisition,
-        isGranted -> {
-          isRequestInFlight = false;
-          isExclusive = isGranted && acquisition.equals(lease);
-          if (session.pendingFetch != null) {
-            session.pendingFetch.handleChange();
-          }
-        });
-  }
-
   private void scheduleRenewal(IsolationLeaseSignal acquisition) {
     renewalCancellation =
         scheduler.schedule(
             () -> {
-              if (isolatedPartition == null ? !session.isClosed : isolatedPartition.hasLocksOf(session.memberId)) {
+              if (isolatedPartition == null || isolatedPartition.hasLocksOf(session.memberId)) {
                 leases.sendSignal(acquisition, _ -> {});
-                if (hasBlocked) {
-                  leases.sendBlock(acquisition, _ -> {});
-                }
                 scheduleRenewal(acquisition);
               }
             },
@@ -190,12 +154,6 @@ final class DeliveryIsolation {
     if (lease != null && isolatedPartition == null) {
       renewalCancellation.run();
       leases.sendSignal(lease.toRelease(), _ -> {});
-      if (hasBlocked) {
-        leases.sendBlock(lease.toRelease(), _ -> {});
-      }
-      hasBlocked = false;
-      isExclusive = false;
-      hasRequestedBlock = false;
       lease = null;
       hasRequested = false;
     }

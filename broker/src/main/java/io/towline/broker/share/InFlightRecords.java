@@ -149,11 +149,6 @@ final class InFlightRecords {
         && needsIsolation(getFirstAvailableRange());
   }
 
-  /** Returns whether a failure of the next isolated delivery archives its record. */
-  boolean isAtLastAttempt() {
-    return needsIsolation() && getFirstAvailableRange().deliveryCount + 1 >= policies.get().deliveryLimit();
-  }
-
   private boolean needsIsolation(Range range) {
     return range.wasAbandoned && isSuspect(range);
   }

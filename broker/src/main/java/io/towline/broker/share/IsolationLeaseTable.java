@@ -21,11 +21,6 @@ final class IsolationLeaseTable {
     return ((long) signal.groupId().hashCode() << Integer.SIZE) + signal.memberId().hashCode();
   }
 
-  boolean hasLease(IsolationLeaseSignal signal, long nowMs) {
-    Lease lease = leasesByMemberHash.get(hashMember(signal));
-    return lease != null && lease.deadlineMs > nowMs;
-  }
-
   /** Returns false if it refuses an acquisition. */
   boolean applySignal(IsolationLeaseSignal signal, long nowMs) {
     while (!leasesByMemberHash.isEmpty()

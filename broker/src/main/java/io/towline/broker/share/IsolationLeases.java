@@ -12,8 +12,6 @@ import io.towline.protocol.extension.PeerVersion;
 import io.towline.protocol.message.share.ShareAcknowledgeResponse;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Comparator;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** Routes each member's lease requests to one broker, its arbiter, and serves those of others. */
@@ -22,7 +20,6 @@ final class IsolationLeases {
 
   private final ShareContext context;
   private final IsolationLeaseTable table = new IsolationLeaseTable();
-  private final IsolationLeaseTable blocks = new IsolationLeaseTable();
   private final PeerClient<IsolationLeaseSignal, ShareAcknowledgeResponse> client;
 
   IsolationLeases(ShareContext context, Peers peers) {
@@ -66,25 +63,9 @@ final class IsolationLeases {
                     : ErrorCode.forCode(response.errorCode())));
   }
 
-  /** Calls back with whether no other broker has a lock of the member, or will grant it one. */
-  void sendBlock(IsolationLeaseSignal signal, Consumer<Boolean> callback) {
-    List<CompletableFuture<Boolean>> results =
-        context.getImage().getBrokers().stream()
-            .filter(broker -> !broker.isFenced() && broker.id() != getLocalId() && PeerCapabilities.getBrokerVersion(broker).isAtLeast(PeerVersion.RELEASE_0_4))
-            .map(broker -> client.sendAlone(broker.id(), signal.toBlock()).handle((response, _) -> response != null && isGranted(ErrorCode.forCode(response.errorCode()))))
-            .toList();
-    Futures.handleResult(
-        CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new)),
-        (_, _) -> context.scheduler.execute(() -> callback.accept(results.stream().allMatch(CompletableFuture::join))));
-  }
-
-  boolean isBlocked(ShareSession session) {
-    return blocks.hasLease(new IsolationLeaseSignal(session.groupId, session.memberId, /* isRelease= */ false, 0, 0), context.scheduler.getNowMs());
-  }
-
   /** Serves {@code signal} as its member's arbiter. */
   ErrorCode applySignal(IsolationLeaseSignal signal) {
-    return (signal.isBlock() ? blocks : table).applySignal(signal, context.scheduler.getNowMs())
+    return table.applySignal(signal, context.scheduler.getNowMs())
         ? ErrorCode.NONE
         : IsolationLeaseSignal.REFUSAL;
   }

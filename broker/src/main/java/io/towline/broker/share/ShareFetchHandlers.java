@@ -189,9 +189,6 @@ final class ShareFetchHandlers {
           exchange.caller().authorizeCluster(AclOperation.CLUSTER_ACTION)
               ? leases.applySignal(signal)
               : ErrorCode.CLUSTER_AUTHORIZATION_FAILED;
-      if (error == ErrorCode.NONE && signal.isBlock() && sessions.hasLocks(signal.groupId(), signal.memberId())) {
-        error = IsolationLeaseSignal.REFUSAL;
-      }
       exchange.sendResponse(
           new ShareAcknowledgeResponse(0, error.code(), null, 0, List.of(), List.of()));
       return;

@@ -175,10 +175,6 @@ final class SharePartition implements StateSync.Listener, ReplicaWatcher {
     return !isClosed && !sync.isFailing() && records != null && records.needsIsolation();
   }
 
-  boolean isAtLastAttempt() {
-    return needsIsolation() && requireNonNull(records).isAtLastAttempt();
-  }
-
   boolean hasLocksOf(String memberId) {
     return !isClosed && records != null && records.hasLocksOf(memberId);
   }

@@ -65,11 +65,6 @@ final class ShareSessions {
     return session;
   }
 
-  boolean hasLocks(String groupId, String memberId) {
-    ShareSession session = sessions.get(new Key(groupId, memberId));
-    return session != null && session.attached.stream().anyMatch(partition -> partition.hasLocksOf(memberId));
-  }
-
   /** Returns the session of a later request, and advances its epoch. */
   ShareSession continueSession(String groupId, String memberId, int epoch, long connectionTimeMs) {
     ShareSession session = sessions.get(new Key(groupId, memberId));

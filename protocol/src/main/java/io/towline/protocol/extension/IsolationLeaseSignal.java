@@ -47,15 +47,6 @@ public record IsolationLeaseSignal(
         List.of(new AcknowledgedTopic(new Uuid(leaderId, sequence), List.of())));
   }
 
-  /** Returns the signal that stops, or resumes, the receiver's own deliveries to the member. */
-  public IsolationLeaseSignal toBlock() {
-    return new IsolationLeaseSignal(groupId, memberId, isRelease, leaderId, ~sequence);
-  }
-
-  public boolean isBlock() {
-    return sequence < 0;
-  }
-
   public IsolationLeaseSignal toRelease() {
     return new IsolationLeaseSignal(groupId, memberId, /* isRelease= */ true, leaderId, sequence);
   }
