@@ -6,4 +6,6 @@
 - **Fix:** [One order for all forwarded changes](../../decisions/controller/abandoned-changes.md). The broker also resets the connection of a cancelled change, and the controller drops a queued request of such a connection.
 - **Cost:** Two hand-offs between threads for each forwarded request, up to 100,000 keys on the controller, and one more round trip after a conflict. A client that closes its connection before the response now usually loses its change.
 - **Tests:** `ForwardedChangeTest.abandonedDeletionDoesNotFollowLaterChanges`, `ChangeOrderTest` and `ForwarderTest`.
-- **Open:** See that decision. Expected to fail: `ChangeOrderTest.refusesAResendThatALaterChangeHasPassedWithinTheConfirmationTimeout`.
+- **Of the same kind:** A controller ran the request of a direct client whose FIN it had not yet read. It now polls that socket after a conflict, which costs two turns of the event loop.
+  Test: `ForwardedChangeTest.dropsAConflictingChangeThatADirectClientHasAbandoned`.
+- **Open:** No fix exists while the client's FIN has not arrived, since a waiting client looks the same. The attempt to close the resend's window starved slower brokers. That decision has both. Expected to fail: `ChangeOrderTest.refusesAResendThatALaterChangeHasPassedWithinTheConfirmationTimeout`.

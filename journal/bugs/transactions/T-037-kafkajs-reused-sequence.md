@@ -16,5 +16,7 @@
   [later records are accepted](../migration/M-035-refused-retry-repeats.md).
 - **No fix is possible** if the new `send` has exactly the records of the failed one. It equals the retry, and its records are stored once. A later test of clients showed on real processes that a key then keeps another producer's value.
   kafkajs renews the timestamps of a retry too, so they decide nothing. Expected to fail: `RestartedSequenceTest.storesANewSendOfKafkajsThatEqualsAFailedOne`.
+  An error would be true for both, but the application's repetition is again that batch, and gets it again. It must then replace its producer, which stores the records twice, after every lost response.
+  Refusing only if another producer has written since changes little, since that is usual on a shared partition. Neither was built.
 - **Test.** `RestartedSequenceTest`: `storesOtherRecordsOfKafkajsThatReuseItsLastSequence`, `refusesARetryWithFurtherRecords`, `refusesTheSequenceOfADeletedBatchOfKafkajs` and
   `comparesLargeBatchesOfKafkajs`; `TransactionalAppendTest.storesTheRepetitionOfAnAbortedBatchOfKafkajsButNoDelayedRetry`.

@@ -9,4 +9,6 @@
 - **Test:** `ShareIsolationTest.archivesOnlyTheFatalRecord`.
 - **Open:** the lease does not stop other brokers' ordinary deliveries. A last attempt still fails with a fatal record of another broker that is no suspect yet. With a limit above 3, the record must already have failed an isolated attempt.
   Two suspect records can meet if a leader or the arbiter is stock or of release 0.4.0, or if a lease is lost with its arbiter, its leader or their link.
+- **Failed:** [blocking the member on every broker](../../decisions/coordinators/isolated-share-deliveries.md#blocking-the-member) during a last attempt. It fixed this case, but one failed link stopped all of the member's consumption.
+  No fix covers every crash: a leader sees only that the session has ended, also if another group's record or a kill has ended the process, and the limit must bound the deliveries.
 - **Expected to fail:** `ShareIsolationTest.keepsARecordWhoseLastAttemptCrossesANewFatalRecordOfAnotherBroker`.

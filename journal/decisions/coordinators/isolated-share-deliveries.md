@@ -15,7 +15,7 @@ A consumer's crash counts against every record that it holds. Leaders on differe
 | The group coordinator assigns only that partition to a member | Not built. It takes a heartbeat interval for each record, and a signal that stock's requests lack |
 | Brokers take turns of 300 ms by the wall clock | Built in 24d99d6c, and replaced. [The wait grew with the cluster](../../bugs/transactions/T-520-suspect-records-wait-for-every-broker.md), and a prefetch or a clock's error broke the isolation |
 | After a failed last attempt, ask the other leaders whether the member held locks there, and count it only if not | Not built. On a busy topic the member usually holds some, so a fatal record's attempts have no bound unless they are blocked as in the next two rows |
-| The leader blocks the member on all other brokers | Not built. It is exact, but a leader does not know the member's other leaders. Each attempt would take a request to every broker, and wait for the slowest |
+| The leader blocks the member on all other brokers | Built for last attempts in "Block a share member on every broker during a last attempt", and removed. It is exact, but a leader does not know the member's other leaders, so [it depends on every broker](#blocking-the-member) |
 | Every session registers with the member's arbiter, which blocks the registered leaders | Not built. It is exact while the arbiter keeps its state, but the first delivery of every session would depend on another broker, also in groups in which nothing fails |
 | An arbiter leases the member to one leader at a time, for suspect records only | Chosen |
 
@@ -47,3 +47,17 @@ In the simulator, a consumer crashed three times with 500 records, and the next 
 |---|---|---|
 | Turns | 52 | 396 |
 | Lease | 10 | 10 |
+
+## Blocking the member
+
+Before a last attempt, the leader told every Towline broker to stop its deliveries to the member, and waited until none had a lock of it. That passed the expected-to-fail test of T-466.
+In the simulator, a member then took 100 last attempts from one broker, while another had a new record for each of its polls. Times are simulated.
+
+| Brokers | Lease | Lease and block |
+|---|---|---|
+| 4 | 9.7 s and 200 signals | 14.9 s and 946 signals |
+| 24 | 5.5 s and 200 signals | 20.1 s and 7,053 signals |
+| 24, and one that leads neither partition gets no signal | 5.5 s for all 199 records | 1 record in 60 s |
+
+One failed link between two brokers thus stopped the member on all of them. Counting a timeout as consent would end the exactness, and still stop it for 5 s at each attempt.
+With a delivery limit of 2, every abandoned record is a last attempt, so one crash with 500 records would take 300,000 signals at 300 brokers.

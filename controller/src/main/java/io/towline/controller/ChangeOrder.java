@@ -19,7 +19,8 @@ import java.util.function.LongSupplier;
  * one. The broker reads its metadata offset, confirms that the client is connected, and sends that
  * offset. The client was therefore still waiting after the arrival of every change that arrived
  * while the log ended below it. If a conflicting change arrived later, the broker must confirm
- * again. Thread-safe. See journal/decisions/controller/abandoned-changes.md.
+ * again. For a client that connects directly, this controller confirms. Thread-safe. See
+ * journal/decisions/controller/abandoned-changes.md.
  */
 final class ChangeOrder {
   static final int MAX_KEY_COUNT = 100_000;
@@ -50,7 +51,9 @@ final class ChangeOrder {
     this.logEndOffset = logEndOffset;
   }
 
-  /** Returns false if the broker of {@code exchange} must confirm that its client is connected. */
+  /**
+   * Returns false if it must first be confirmed that the client of {@code exchange} is connected.
+   */
   boolean admitRequest(Exchange<?, ?> exchange) {
     Request<?> request = exchange.request();
     ApiKey api = Api.forRequest(request).key();
@@ -61,6 +64,10 @@ final class ChangeOrder {
     }
     Connection connection = exchange.connection();
     Confirmation confirmation = connection.getOrCreateAttribute(CONFIRMATION, Confirmation::new);
+    if (!exchange.isForwarded()) {
+      // The request has no offset, so it may be older than any recorded arrival.
+      return admitChange(request, 0, confirmation, MonotonicClock.getMs());
+    }
     // An authorizer plug-in can divide a request. The decision on its first part holds for all.
     boolean isLaterPart = connection.getRequestIndex() == confirmation.decidedRequestIndex;
     if (isLaterPart && !confirmation.isAdmitted) {

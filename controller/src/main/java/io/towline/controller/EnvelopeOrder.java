@@ -2,6 +2,7 @@ package io.towline.controller;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.network.ApiRegistry;
+import io.towline.network.Connection;
 import io.towline.network.Exchange;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
@@ -51,14 +52,32 @@ final class EnvelopeOrder {
             exchange -> {
               if (!admitRequest(exchange)) {
                 exchange.closeConnection();
-              } else if (changeOrder.admitRequest(exchange)) {
-                handler.accept(exchange);
               } else {
-                exchange.sendConflictRefusal();
+                handleInOrder(exchange, changeOrder, () -> handler.accept(exchange));
               }
             });
       }
     };
+  }
+
+  private static void handleInOrder(
+      Exchange<?, ?> exchange, ChangeOrder changeOrder, Runnable handler) {
+    if (changeOrder.admitRequest(exchange)) {
+      handler.run();
+    } else if (exchange.isForwarded()) {
+      exchange.sendConflictRefusal();
+    } else {
+      Connection connection = exchange.connection();
+      connection.pauseUntil(
+          connection.confirmOpen(),
+          (isOpen, _) -> {
+            if (Boolean.TRUE.equals(isOpen)) {
+              handleInOrder(exchange, changeOrder, handler);
+            } else {
+              exchange.closeConnection();
+            }
+          });
+    }
   }
 
   /** Returns whether the request of {@code exchange} may execute now. */

@@ -122,6 +122,34 @@ class ForwardedChangeTest {
     }
   }
 
+  /** The controller reads the request together with the end of its connection. */
+  @Test
+  void dropsAConflictingChangeThatADirectClientHasAbandoned() throws Exception {
+    try (Cluster cluster =
+        new ClusterBuilder(directory)
+            .addControllers(1, Distribution.TOWLINE)
+            .addBrokers(1, Distribution.TOWLINE)
+            .disableBrokerTimeouts()
+            .start()) {
+      Node leader = cluster.findLeader();
+      assertThat(createTopic(leader)).isEqualTo(ErrorCode.NONE);
+      var deletion = new DeleteTopicsRequest(List.of(), List.of(TOPIC), 60_000);
+      leader.pause();
+      try (var client = new WireConnection(leader)) {
+        var frame = new WireWriter();
+        Api.forRequest(deletion).writeRequest(frame, (short) 5, 1, "client", deletion);
+        client.writeFrame(frame.toBuffer());
+      } finally {
+        leader.resume();
+      }
+      // No response shows that the controller has read the request.
+      Waits.sleep(Duration.ofSeconds(1));
+
+      assertThat(createTopic(leader)).isEqualTo(ErrorCode.TOPIC_ALREADY_EXISTS);
+      assertThat(deleteTopic(leader).get()).isEqualTo(ErrorCode.NONE);
+    }
+  }
+
   /** An Envelope that was sent in one epoch reaches a controller that leads a later one. */
   private static void verifyDelayedCopyIsRefused(Cluster cluster) throws IOException {
     var deletion = new DeleteTopicsRequest(List.of(), List.of(TOPIC), 60_000);
