@@ -139,6 +139,8 @@ class ShareLeaderStateTest {
     acceptRange(2, 3);
     electFollower();
     produceValues(100, 1);
+    // The preferred leader's return would end the locks.
+    fixture.scheduler.runFor(30_000);
 
     var lockedOffsets = new ArrayList<Long>();
     for (int attempt = 0; attempt < 10; attempt++) {
