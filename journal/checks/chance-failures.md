@@ -58,6 +58,9 @@ These causes come from reading, and none was seen to fail.
 | `ShareConsumerTest` | A suspicion would move the partition, which fails an acknowledgement and changes the delivery counts | `disableBrokerTimeouts` |
 | `KnownBugsTest` | Fixed ports, which two checkouts share. A failure left no node's log | A `PortBlock`, and the logs stay in the test's directory |
 
+`FullStateOverloadTest` waited until its groups used less than 60% of their memory. Its remaining groups took 58.8%, and 60.7% once a share partition's state had grown.
+It now measures those groups, and allows 1% more.
+
 ## What can still fail
 
 - Some tests promise that nothing moves with the default timeouts: `PausedVoterTest`, `StalledDiskTest`, the leader epochs of `ControllerSwapTest`, and

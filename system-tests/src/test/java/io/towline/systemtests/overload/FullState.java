@@ -59,6 +59,9 @@ final class FullState {
   private final Cluster cluster;
   private final Node broker;
 
+  /** The memory of the share groups and the large groups. */
+  private final long retainedGroupBytes;
+
   FullState(Cluster cluster) throws Exception {
     this.cluster = cluster;
     broker = cluster.getBrokers().getFirst();
@@ -72,9 +75,10 @@ final class FullState {
           connection,
           SHARE_GROUP_IDS,
           (target, id) -> createShareGroup(target, id, TOPIC, PARTITION_COUNT));
-      createAll(connection, CONSUMER_GROUP_IDS, FullState::joinConsumerGroup);
       createAll(
           connection, LARGE_GROUP_IDS, (target, id) -> commitOffsets(target, id, PARTITION_COUNT));
+      retainedGroupBytes = SmallCluster.readMemoryBytes(broker, "group_state", "used");
+      createAll(connection, CONSUMER_GROUP_IDS, FullState::joinConsumerGroup);
       writeBacklog(connection);
       while (createTopic(connection, "topic-" + topicNames.size()).errorCode()
           != ErrorCode.POLICY_VIOLATION.code()) {
@@ -86,13 +90,16 @@ final class FullState {
     cluster.waitUntilBrokersCaughtUp();
   }
 
-  /** Frees half of the groups' memory, without which no share session is admitted. */
+  /** Frees a third of the groups' memory, without which no share session is admitted. */
   void deleteSmallGroups() throws Exception {
     deleteGroups(smallGroupIds);
     long limitBytes = SmallCluster.readMemoryBytes(broker, "group_state", "limit");
-    cluster.waitUntil(
+    // The consumer groups' members expire, and only their empty groups remain.
+    Waits.waitUntilAsserted(
         "the groups' memory to be released",
-        () -> SmallCluster.readMemoryBytes(broker, "group_state", "used") < limitBytes * 0.6);
+        () ->
+            assertThat(SmallCluster.readMemoryBytes(broker, "group_state", "used"))
+                .isLessThan(retainedGroupBytes + limitBytes / 100));
   }
 
   void deleteOtherGroups() throws IOException {
