@@ -18,6 +18,7 @@ Such a peer looks the same as one whose gap had the tombstones of those keys, so
 
 - **Tests:** `CompactedRepairTest.followerRegainsTheValuesThatItHasCompactedForDiscardedRecords` and `.refusesAPeerWithUnreliableGapsThatLacksALastValue`.
 - **Cost:** After an unclean election, each such follower needs the space for a stray of the whole log, and copies it. Beside only stock replicas, a lost tombstone that they have expired leaves its range unreadable until an operator replaces the replica.
+- **A crash:** On real processes, a leader that was killed just after its pass still lost the key, because its saved high watermark was 5 s old. A round of compaction now saves that first, which costs one write of the checkpoint file.
 - **Tried:** Refusing every peer that lacks a last value. 6 of the 30 seeds of `CompactedRepairTest` then never repaired flipped bits, although no replica had lost anything.
-- **Open:** An in-sync Towline replica has copied the gap from stock, or has truncated under 0.4.0, or a crash has set its high watermark and `cleanOffset` back below the truncation.
+- **Open:** An in-sync Towline replica has copied the gap from stock, has truncated under 0.4.0, or was in the middle of a copy at the unclean election.
   Nothing that it stores then differs from a valid log, so only the refusal of every peer would cover it.

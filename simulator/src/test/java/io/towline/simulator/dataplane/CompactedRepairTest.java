@@ -139,17 +139,22 @@ class CompactedRepairTest {
     assertThat(readTable(2)).isEqualTo(expectedTable);
   }
 
-  /** A move resets {@code cleanOffset}. */
+  /** A move and a crash reset {@code cleanOffset}. */
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void followerRegainsTheValuesThatItHasCompactedForDiscardedRecords(boolean isMoved)
+  @ValueSource(strings = {"none", "move", "crash"})
+  void followerRegainsTheValuesThatItHasCompactedForDiscardedRecords(String event)
       throws IOException {
     compactForRecordThatBrokerTwoLacks();
-    if (isMoved) {
+    if (event.equals("move")) {
       moveLog(1);
+    } else if (event.equals("crash")) {
+      cluster.getBroker(1).losePower();
     }
     cluster.getBroker(2).isIsolated = false;
     cluster.electLeader(2, 2);
+    if (event.equals("crash")) {
+      cluster.start(1);
+    }
     cluster.runFor(3 * ScriptedCluster.MAX_LAG_MS);
     assertThat(cluster.getPartition().isr()).contains(1);
     assertThat(readTable(1)).isEqualTo(expectedTable);
