@@ -42,7 +42,7 @@ Their longest polls at 999 brokers took 28 to 199 ms. One broker's fence, regist
 | One stopping broker's heartbeat in each poll | Rejected by reading. It keeps the 10 s of scattered changes without pacing, and those heartbeats would time out |
 | Enter the controlled shutdown after the passes, as a fence does | Rejected by reading. Leaders would add the broker again, and a leaderless partition would record a failed leader |
 | Always use the passes | Ran in the simulator's scenarios and the unit tests. A broker that leads nothing then needs a second heartbeat, where stock releases it at once |
-| **The passes, above 100 partitions** | Chosen. 333 of 333 brokers were released after 12.5 s, no heartbeat response was over 272 ms apart, and another broker's failover took 0.3 s. That is one run, with 993 simulated brokers |
+| **The passes, above 100 partitions** | Chosen. 333 of 333 brokers were released after 12.5 and 13.9 s, heartbeat responses were at most 272 and 388 ms apart, and another broker's failover took 0.3 and 0.4 s. Those are two runs, with 993 simulated brokers |
 
 Once a broker is in controlled shutdown, any change of a partition replaces it as leader. So its topics with an `acks=1` backlog change in the same step as that record, after earlier stopping brokers have left their ISRs.
 The first reproduction passed without any pass, because its real brokers have only 30 replicas. The figures are from a copy that gives them 300, waits for the simulated ones, and kills another broker.
