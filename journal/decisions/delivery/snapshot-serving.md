@@ -64,3 +64,28 @@ writes that reply. The budget asked TCP at once, found nothing in flight, and le
 limited those replies to 4 KiB; it changed what a single FetchSnapshot returns, and was dropped.
 
 Observers that restore from a snapshot are left out of the backlog that paces changes. Otherwise they would be its median.
+
+## A backlog that no snapshot covers
+
+Large snapshots are deferred during bursts, so a broker could find 3 million records and no snapshot ([Q-182](../../bugs/quorum/Q-182-burst-defers-snapshot.md)).
+
+| Option | Result |
+|---|---|
+| Controllers never defer beyond a number of records | Not built. The leader would write 147 MB in every zone failure, although no broker needs it then |
+| Request a snapshot, and serve the log meanwhile | Not built. A stock broker would learn a high watermark, after which it [must not get a snapshot](../replication/stock-broker-safety.md) |
+| **Request a snapshot, and hold the broker** | Chosen |
+
+The rule applies if the broker's backlog after the latest snapshot, at 32 bytes a record, exceeds that snapshot by 16 MiB: 1 million records at 120,000 partitions, and 5 million at 1.2 million.
+So a zone that returns to 1.2 million partitions replays its few million records, which are smaller than the snapshot. A Fetch whose wait expires gets an empty response without a high watermark,
+as from a leader that has not committed yet. A relay refuses such a child, which then asks a follower.
+
+## Slow links
+
+A round of 32 MiB takes 2.7 s at 100 Mbit/s, and a reply of 1 MiB as long at 3 Mbit/s ([Q-644](../../bugs/quorum/Q-644-slow-link-never-catches-up.md)).
+
+| Option | Result |
+|---|---|
+| The broker halves its request after a timeout | Not built. It helps no stock broker, and each timeout closes the connection and restarts a follower's snapshot |
+| **The timeout restarts while bytes arrive** | Chosen. It covers any batch and a stock leader, but neither stock brokers nor the wait in the controller's queue |
+| Rounds from the send rate alone, without the 32 MiB | Not built. By calculation, the replies to a broker with a cycle over 180 ms would shrink to the minimum on an idle link |
+| **A limit for each connection, from its last reply** | Chosen. It starts at 32 KiB, grows fourfold at most, and aims at 1 s from request to request and 300 ms in the queue |

@@ -14,8 +14,8 @@ import java.util.function.BooleanSupplier;
 public interface RequestSender extends AutoCloseable {
   /**
    * Sends {@code request} in the highest common version. The future completes on the sender's event
-   * loop, and fails only with a {@link ConnectionException}. A timeout closes the connection,
-   * unless that is still being set up.
+   * loop, and fails only with a {@link ConnectionException}. The timeout restarts whenever a part
+   * of the response arrives. Its expiry closes the connection, unless that is still being set up.
    */
   default <R extends Response> CompletableFuture<R> send(Request<R> request, int timeoutMs) {
     return send(request, VersionRange.ALL, timeoutMs);

@@ -10,9 +10,12 @@ import io.towline.network.VersionRange;
 import io.towline.network.transport.client.Dialer;
 import io.towline.network.transport.client.NettyClient;
 import io.towline.protocol.message.client.MetadataRequestBuilder;
+import io.towline.protocol.message.common.ApiVersionsRequest;
 import io.towline.protocol.message.data.ProduceRequest;
 import io.towline.protocol.message.data.ProduceRequestBuilder;
 import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -111,6 +114,44 @@ final class SenderTest {
             .isEqualTo((short) 4);
       }
     }
+  }
+
+  @Test
+  void restartsTheTimeoutWhileTheResponseArrives() throws Exception {
+    try (var node = new TestNode(Map.of());
+        var server = new ServerSocket(node.port, 1, InetAddress.getLoopbackAddress())) {
+      RequestSender sender = node.createSender();
+      var first =
+          sender.send(ApiVersionsRequest.DEFAULT, new VersionRange(0, 0), TestNode.TIMEOUT_MS);
+      try (Socket socket = server.accept()) {
+        socket.setTcpNoDelay(true);
+        var input = new DataInputStream(socket.getInputStream());
+        OutputStream output = socket.getOutputStream();
+        for (int count = 0; count < 2; count++) {
+          output.write(answerApiVersions(input));
+        }
+        first.join();
+
+        var slow = sender.send(ApiVersionsRequest.DEFAULT, new VersionRange(0, 0), 2000);
+        // The 20 bytes take 3 s.
+        for (byte value : answerApiVersions(input)) {
+          output.write(value);
+          Thread.sleep(150);
+        }
+        assertThat(slow.join().errorCode()).isZero();
+      }
+    }
+  }
+
+  /** Reads an ApiVersions request, and returns the frame of its response. */
+  private static byte[] answerApiVersions(DataInputStream input) throws IOException {
+    var request = ByteBuffer.wrap(input.readNBytes(input.readInt()));
+    String body =
+        request.getShort(2) == 0
+            ? "0000" + "00000001" + "001200000004"
+            : "0000" + "02" + "00120000000400" + "00000000" + "00";
+    return HexFormat.of()
+        .parseHex("%08x%08x%s".formatted(4 + body.length() / 2, request.getInt(4), body));
   }
 
   @Test

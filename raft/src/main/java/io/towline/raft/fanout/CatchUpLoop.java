@@ -38,7 +38,8 @@ final class CatchUpLoop {
     void run() throws IOException;
   }
 
-  private record Entry(Exchange<?, ?> exchange, ObserverSession session, Transfer transfer) {}
+  private record Entry(
+      Exchange<?, ?> exchange, ObserverSession session, Transfer transfer, long requestMs) {}
 
   private final FanOutThread thread;
   private final SendBudget budget;
@@ -65,7 +66,7 @@ final class CatchUpLoop {
   /** Queues {@code transfer}. If it fails, the connection closes and the observer asks again. */
   void submit(Exchange<?, ?> exchange, ObserverSession session, Transfer transfer) {
     thread.execute(() -> {
-      queue.add(new Entry(exchange, session, transfer));
+      queue.add(new Entry(exchange, session, transfer, thread.getNowMs()));
       sendQueued();
     });
   }
@@ -102,9 +103,13 @@ final class CatchUpLoop {
     }
   }
 
-  private void sendReply(Entry entry, int maxBytes) throws IOException {
+  private void sendReply(Entry entry, int roundShareBytes) throws IOException {
     Executor writer = thread.isWriterOf(entry.exchange) ? null : entry.exchange.scheduler();
-    budget.addTransfer(entry.session, entry.transfer.send(maxBytes), thread.getNowMs());
+    ReplySizer sizer = entry.session.replySizer;
+    int limitBytes = sizer.updateLimitBytes(entry.requestMs, thread.getNowMs());
+    int sizeBytes = entry.transfer.send(Math.min(roundShareBytes, limitBytes));
+    sizer.recordReply(sizeBytes);
+    budget.addTransfer(entry.session, sizeBytes, thread.getNowMs());
     // A connection moves here only after its first reply, which its previous thread writes.
     if (writer != null) {
       entry.session.isReplyQueued = true;

@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.towline.config.concurrent.Scheduler;
 import io.towline.protocol.Records;
 import io.towline.protocol.message.fetch.FetchResponse;
+import io.towline.raft.core.fetch.FetchCall;
 import io.towline.raft.core.fetch.FetchDecision;
 import io.towline.raft.core.fetch.FetchPolicy;
 import io.towline.raft.core.model.LogTail;
@@ -29,7 +30,12 @@ final class FetchResponder implements ObserverLoop.Responder {
   /** A file region takes three TCP transmissions in place of one, which pays from this size on. */
   private static final int MIN_FILE_REGION_BYTES = 128 << 10;
 
-  /** An observer that is further behind on a new connection starts on a catch-up thread. */
+  /**
+   * An observer that is further behind on a new connection starts on a catch-up thread. The limit
+   * rises to {@link #MAX_JOINING_LAG_BYTES} as its link proves fast enough for such a reply.
+   */
+  private static final int MIN_JOINING_LAG_BYTES = 128 << 10;
+
   private static final int MAX_JOINING_LAG_BYTES = 1 << 20;
 
   private final FetchPolicy policy;
@@ -71,7 +77,11 @@ final class FetchResponder implements ObserverLoop.Responder {
     return !tail.contains(fetchOffset)
         || (!session.isLive
             && !isStrict
-            && tail.getSizeBytes(fetchOffset, view.highWatermark()) > MAX_JOINING_LAG_BYTES);
+            && tail.getSizeBytes(fetchOffset, view.highWatermark())
+                > Math.clamp(
+                    session.replySizer.getLimitBytes(),
+                    MIN_JOINING_LAG_BYTES,
+                    MAX_JOINING_LAG_BYTES));
   }
 
   void releaseUnusedBuffers() {
@@ -94,8 +104,16 @@ final class FetchResponder implements ObserverLoop.Responder {
       voterPath.submitRequest(fetch.exchange());
       return ObserverLoop.Outcome.ANSWERED;
     }
-    switch (source.decideFetch(
-        view, fetch.call(), fetch.session().lastSentHighWatermark, canWait)) {
+    FetchDecision decision =
+        source.decideFetch(view, fetch.call(), fetch.session().lastSentHighWatermark, canWait);
+    if (waitsForMissingSnapshot(view, fetch.call(), decision)) {
+      if (canWait) {
+        return ObserverLoop.Outcome.PARKED;
+      }
+      sendResponse(fetch, policy.buildWaitResponse(view, fetch.call()), -1);
+      return ObserverLoop.Outcome.ANSWERED;
+    }
+    switch (decision) {
       case FetchDecision.Park _ -> {
         return ObserverLoop.Outcome.PARKED;
       }
@@ -129,6 +147,14 @@ final class FetchResponder implements ObserverLoop.Responder {
     } else {
       sendBatches(fetch, view, Records.EMPTY);
     }
+  }
+
+  private boolean waitsForMissingSnapshot(QuorumView view, FetchCall call, FetchDecision decision) {
+    return policy.needsNewSnapshot(view, call)
+        && (decision instanceof FetchDecision.Serve
+            || (decision instanceof FetchDecision.Reply reply
+                && FetchPolicy.offersSnapshot(reply.response())))
+        && snapshotRefresh.deferCatchUp(view.log().findLatestSnapshot(), clock.getNowMs());
   }
 
   private boolean waitsForNewerSnapshot(QuorumView view, FetchDecision.Reply reply) {

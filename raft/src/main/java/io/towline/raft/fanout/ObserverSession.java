@@ -15,6 +15,8 @@ final class ObserverSession {
   /** A new request shows that the previous reply has arrived. */
   final AtomicInteger requestCount = new AtomicInteger();
 
+  final ReplySizer replySizer = new ReplySizer();
+
   /** Before Fetch v18 a request does not say which high watermark its sender has. */
   volatile long lastSentHighWatermark = -1;
 

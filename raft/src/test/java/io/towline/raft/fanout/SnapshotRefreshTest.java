@@ -29,6 +29,17 @@ class SnapshotRefreshTest {
     assertThat(requestCount).isZero();
   }
 
+  @Test
+  void catchUpWaitsForASnapshotOnlyUntilTheTimeout() {
+    assertThat(refresh.deferCatchUp(null, 0)).isTrue();
+    assertThat(refresh.deferCatchUp(null, SnapshotRefresh.PERIOD_MS - 1)).isTrue();
+    assertThat(requestCount).isOne();
+    assertThat(refresh.deferCatchUp(null, SnapshotRefresh.PERIOD_MS)).isTrue();
+    assertThat(requestCount).isEqualTo(2);
+    assertThat(refresh.deferCatchUp(null, SnapshotRefresh.MAX_WAIT_MS)).isFalse();
+    assertThat(refresh.deferCatchUp(SNAPSHOT, SnapshotRefresh.MAX_WAIT_MS)).isTrue();
+  }
+
   private long countImmediateOffers(long logBytes, long nowMs) {
     return IntStream.range(0, OBSERVER_COUNT)
         .filter(_ -> !refresh.deferOffer(SNAPSHOT, logBytes, nowMs))

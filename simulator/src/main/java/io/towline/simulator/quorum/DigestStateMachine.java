@@ -72,6 +72,11 @@ public final class DigestStateMachine implements RaftListener {
   }
 
   @Override
+  public void handleSnapshotRequest() {
+    writeSnapshot();
+  }
+
+  @Override
   public void handleCommit(ByteBuffer batches, long highWatermark) {
     for (RecordBatch batch : RecordBatch.split(batches)) {
       if (batch.leaderEpoch() != position.epoch()) {

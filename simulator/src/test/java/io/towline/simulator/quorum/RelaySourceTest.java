@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.protocol.extension.FetchKind;
 import io.towline.protocol.message.fetch.FetchRequest;
-import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.message.quorum.FetchSnapshotRequest;
 import io.towline.simulator.engine.SimulatedNetwork;
 import java.util.ArrayList;
@@ -235,7 +234,8 @@ class RelaySourceTest {
     long backlogOffset = quorum.commitRecord();
     var leaderRecordBytes = new ArrayList<Integer>();
     quorum.network.setExtraDelayUs(message -> {
-      int recordBytes = message.destinationId() == relay.getId() ? countRecordBytes(message) : 0;
+      int recordBytes =
+          message.destinationId() == relay.getId() ? CatchUpTest.countRecordBytes(message) : 0;
       if (recordBytes > 0 && message.sourceId() == quorum.getLeader().getId()) {
         leaderRecordBytes.add(recordBytes);
       }
@@ -252,16 +252,6 @@ class RelaySourceTest {
 
     assertThat(relay.getView().highWatermark()).isGreaterThanOrEqualTo(backlogOffset);
     assertThat(leaderRecordBytes).hasSize(1);
-  }
-
-  private static int countRecordBytes(SimulatedNetwork.Message message) {
-    return message.body() instanceof FetchResponse response
-        ? response.responses().stream()
-            .flatMap(topic -> topic.partitions().stream())
-            .mapToInt(
-                partition -> partition.records() == null ? 0 : partition.records().sizeBytes())
-            .sum()
-        : 0;
   }
 
   private void startQuorum(int voterCount) {

@@ -48,6 +48,10 @@ public final class ScriptedQuorum {
     waitUntil(() -> cluster.hasConverged(1));
   }
 
+  public static ScriptedQuorum createWithFanOut(ClusterSpec spec) {
+    return new ScriptedQuorum(spec, 0, false, _ -> {});
+  }
+
   public static ScriptedQuorum createWithRelays(ClusterSpec spec) {
     return new ScriptedQuorum(spec, 0, false, QuorumCluster::enableFixedRelayTree);
   }

@@ -21,9 +21,10 @@ final class Call<R extends Response> {
   private final Api<Request<R>, R> api;
   private final Request<R> request;
   private final VersionRange acceptedVersions;
-  private final long deadlineNanos;
+  private final long timeoutNanos;
   private final BooleanSupplier isCancelled;
   private final CompletableFuture<R> future = new CompletableFuture<>();
+  private long deadlineNanos;
   private short version;
   private int correlationId;
 
@@ -32,7 +33,12 @@ final class Call<R extends Response> {
     this.request = request;
     api = Api.forRequest(request);
     acceptedVersions = versions.intersect(new VersionRange(api.minVersion(), api.maxVersion()));
-    deadlineNanos = System.nanoTime() + MILLISECONDS.toNanos(timeoutMs);
+    timeoutNanos = MILLISECONDS.toNanos(timeoutMs);
+    deadlineNanos = System.nanoTime() + timeoutNanos;
+  }
+
+  void restartTimeout(long nowNanos) {
+    deadlineNanos = nowNanos + timeoutNanos;
   }
 
   boolean isCancelled() {

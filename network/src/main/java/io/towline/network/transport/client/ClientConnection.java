@@ -236,6 +236,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
           throw new MalformedInputException("a response to no request");
         } else if (frame != null) {
           complete(sentCalls.getFirst(), frame);
+        } else if (isReady && !sentCalls.isEmpty()) {
+          // A retry would transfer the same bytes over the same slow link.
+          sentCalls.getFirst().restartTimeout(lastReadNanos);
         }
       }
     } finally {

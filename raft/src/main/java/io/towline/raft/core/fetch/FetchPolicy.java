@@ -35,6 +35,9 @@ public final class FetchPolicy {
 
   private static final long MIN_SNAPSHOT_SAVING_BYTES = 1 << 20;
 
+  /** Pays for the write of a snapshot, and for its growth since the latest one. */
+  private static final long MIN_NEW_SNAPSHOT_SAVING_BYTES = 16 << 20;
+
   private final RaftConfig config;
 
   public FetchPolicy(RaftConfig config) {
@@ -84,6 +87,29 @@ public final class FetchPolicy {
   /** Returns whether a snapshot can be cheaper than the next {@code recordCount} records. */
   static boolean canSnapshotBeCheaper(long recordCount) {
     return recordCount * ESTIMATED_RECORD_BYTES > MIN_SNAPSHOT_SAVING_BYTES;
+  }
+
+  /**
+   * Returns whether a snapshot of the current state would be much cheaper for an observer than the
+   * log that no snapshot covers yet.
+   */
+  public boolean needsNewSnapshot(QuorumView view, FetchCall call) {
+    if (!acceptsEarlySnapshot(view, call) || call.replicaKey().nodeId() < 0) {
+      return false;
+    }
+    SnapshotFile latest = view.log().findLatestSnapshot();
+    long startOffset = Math.max(call.fetchOffset(), latest == null ? 0 : latest.id().endOffset());
+    return (view.highWatermark() - startOffset) * ESTIMATED_RECORD_BYTES
+        > (latest == null ? 0 : latest.sizeBytes()) + MIN_NEW_SNAPSHOT_SAVING_BYTES;
+  }
+
+  /**
+   * Returns the empty response to an observer that waits for a new snapshot. A stock broker must
+   * learn no high watermark from it: see {@link #prefersSnapshot}.
+   */
+  public FetchResponse buildWaitResponse(QuorumView view, FetchCall call) {
+    long highWatermark = call.kind() == FetchKind.REPLICA ? -1 : view.highWatermark();
+    return assembleResponse(view, call, ErrorCode.NONE, highWatermark, Records.EMPTY, null, null);
   }
 
   /** Returns the end of the records that {@code key} may read: observers get committed ones. */
@@ -285,7 +311,7 @@ public final class FetchPolicy {
    * sender qualifies. See journal/decisions/replication/stock-broker-safety.md.
    */
   private boolean prefersSnapshot(QuorumView view, FetchCall call) {
-    if (config.isStrict() || !call.reportsNoHighWatermark() || isVoter(view, call.replicaKey())) {
+    if (!acceptsEarlySnapshot(view, call)) {
       return false;
     }
     for (SnapshotFile snapshot : view.log().snapshots()) {
@@ -296,6 +322,10 @@ public final class FetchPolicy {
       }
     }
     return false;
+  }
+
+  private boolean acceptsEarlySnapshot(QuorumView view, FetchCall call) {
+    return !config.isStrict() && call.reportsNoHighWatermark() && !isVoter(view, call.replicaKey());
   }
 
   private static FetchDecision rejectRequest(ErrorCode error) {
@@ -317,6 +347,18 @@ public final class FetchPolicy {
       Records records,
       @Nullable LogPosition divergence,
       @Nullable LogPosition snapshotId) {
+    long highWatermark = error == ErrorCode.NONE ? view.highWatermark() : -1;
+    return assembleResponse(view, call, error, highWatermark, records, divergence, snapshotId);
+  }
+
+  private static FetchResponse assembleResponse(
+      QuorumView view,
+      FetchCall call,
+      ErrorCode error,
+      long highWatermark,
+      Records records,
+      @Nullable LogPosition divergence,
+      @Nullable LogPosition snapshotId) {
     RaftEndpoint leader = RaftEndpoint.find(view.leaderEndpoints(), call.listenerName());
     // A follower may know only the first listener, and stock halts on a leader without an address.
     int leaderId = leader == null && view.role() != RoleName.LEADER ? -1 : view.leaderId();
@@ -324,7 +366,7 @@ public final class FetchPolicy {
         new FetchResponse.Partition(
             MetadataPartition.INDEX,
             error.code(),
-            error == ErrorCode.NONE ? view.highWatermark() : -1,
+            highWatermark,
             /* lastStableOffset= */ -1,
             view.log().startOffset(),
             List.of(),

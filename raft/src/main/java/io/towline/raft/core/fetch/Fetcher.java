@@ -114,15 +114,14 @@ public final class Fetcher {
     }
   }
 
-  /**
-   * A large response on a slow link gets the whole fetch timeout, as long as bytes keep arriving.
-   */
+  /** A voter waits for a response that is arriving for the fetch timeout at most. */
   private boolean isResponseInTransit(Follower follower, int silenceTimeoutMs) {
     return effects.isReceivingFetchResponse(
             follower.getLeaderId(), context.getLeaderEndpoint(follower), silenceTimeoutMs)
-        && !context
-            .clock()
-            .hasExpired(follower.getSilenceDeadlineMs(context.config().timeouts().fetchMs()));
+        && !(context.isVoter()
+            && context
+                .clock()
+                .hasExpired(follower.getSilenceDeadlineMs(context.config().timeouts().fetchMs())));
   }
 
   private boolean canFetch() {

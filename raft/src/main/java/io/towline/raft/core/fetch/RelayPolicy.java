@@ -69,11 +69,11 @@ public final class RelayPolicy {
       return new FetchDecision.Reply(fetchPolicy.buildResponse(view, call, Records.EMPTY), true);
     }
     FetchResponse redirection = fetchPolicy.findRedirection(view, call);
-    if (redirection == null) {
+    if (redirection == null && (config.canVote() || !fetchPolicy.needsNewSnapshot(view, call))) {
       return new FetchDecision.Serve(view.highWatermark());
     }
     // A broker's listeners have no FetchSnapshot, so the sender continues with a voter.
-    return config.canVote() && FetchPolicy.offersSnapshot(redirection)
+    return config.canVote() && redirection != null && FetchPolicy.offersSnapshot(redirection)
         ? new FetchDecision.Reply(redirection, false)
         : FetchPolicy.rejectPartition(view, call, ErrorCode.OFFSET_OUT_OF_RANGE);
   }
