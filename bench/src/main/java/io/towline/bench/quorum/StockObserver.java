@@ -46,7 +46,7 @@ final class StockObserver extends Observer {
   private @Nullable Batch lastReceivedBatch;
   private int epoch;
   private long committedOffset;
-  private long highWatermark;
+  private long highWatermark = -1;
   private int committedEpoch;
   private int generation;
   private FetchSnapshotRequestData.@Nullable SnapshotId snapshotId;
@@ -79,12 +79,15 @@ final class StockObserver extends Observer {
     loop.execute(() -> sendRequest(leaderId >= 0 ? leaderId : selectOtherVoter(-1)));
   }
 
-  /** Closes the sockets and keeps the log, as a broker's shutdown does. */
+  /**
+   * Closes the sockets, keeps the log and forgets the high watermark, as a broker's shutdown does.
+   */
   void stop() {
     measured = false;
     loop.execute(() -> {
       caughtUpNanos = 0;
       generation++;
+      highWatermark = -1;
       connections.values().forEach(Connection::close);
     });
   }
@@ -141,7 +144,7 @@ final class StockObserver extends Observer {
             .setLastFetchedEpoch(
                 uncommittedBatches.isEmpty() ? committedEpoch : uncommittedBatches.getLast().epoch)
             .setReplicaDirectoryId(directoryId)
-            .setHighWatermark(committedOffset == 0 ? -1 : committedOffset);
+            .setHighWatermark(highWatermark < 0 ? -1 : committedOffset);
     var topic =
         new FetchRequestData.FetchTopic()
             .setTopicId(Uuid.METADATA_TOPIC_ID)
