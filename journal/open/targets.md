@@ -32,7 +32,7 @@ Figures at 300 brokers are medians of nine rebalances on three alternating clust
 | Within twice the limit of the hardware | Missed | 5 times at 300 brokers, and 11 times at 1,008 | 6cdf6b87, 1f051b35 |
 | A failed relay gives its children no gap, uncommitted record or lease, and gets none suspected | Met | The simulator, and [real processes](../checks/promise-check-0.4.0.md) with TLS and ACLs. On the last commit, overload made the check of suspicions inconclusive | 1f09ab7c |
 | It delays them by under 200 ms | Met in the simulator | Real processes were not timed | 2353b953 |
-| Fixture frames and the three scale failures, with and without relays | Missed for the third failure | The frames match in CI, and two failures pass at 300 simulated brokers. The lagging broker caught up in 0.3 s, but from the log ([Q-182](../bugs/quorum/Q-182-burst-defers-snapshot.md)) | 51317ace |
+| Fixture frames and the three scale failures, with and without relays | Met | The frames match in CI, and [all three pass](../measurements/scale-failures-with-relays.md) at 300 simulated brokers, on a busy machine | 8e4c9db6d |
 
 ## Zones, overload and disks
 
