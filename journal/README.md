@@ -71,6 +71,7 @@ time at which it was written. [docs/](../docs) describes today's product.
 - [The reply waits for its own change only](decisions/controller/reply-after-own-change.md)
 - [Silent and slow brokers](decisions/controller/silent-and-slow-brokers.md)
 - [The minimum ISR of topics with two replicas](decisions/controller/two-replica-topics.md)
+- [A zone's loss and return at 1,008 brokers](decisions/controller/zone-return.md)
 - [The order and pace of a zone's records](decisions/controller/zone-failure-order.md)
 - [A zone's failure as one event](decisions/controller/zone-failures.md)
 
