@@ -46,7 +46,7 @@ The `leads-*.md` files have the verdicts on the other suspicions, and [changed-t
 
 ## Outages at the limits without a test
 
-- [Q-643](../bugs/quorum/Q-643-zone-loss-at-scale.md): a zone's loss and return at 1,008 brokers, the stall at 300, and leaderships that overload moves. None was traced.
+- [Q-643](../bugs/quorum/Q-643-zone-loss-at-scale.md): the duration of a zone's return at 1,008 brokers, and a suspicion at the start of an overload. Both depend on real processors.
 - [R-660](../bugs/replication/R-660-uneven-leaders-after-failover.md): uneven leader traffic after a failover during a rebalance, which was not traced.
 - [D-652](../bugs/storage/D-652-no-free-inodes.md): a volume without free inodes. The simulated disk has no such limit.
 - [D-661](../bugs/storage/D-661-one-directory-delays-others.md): a stalled or full directory delays the others.

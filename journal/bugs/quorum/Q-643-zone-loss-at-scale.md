@@ -1,7 +1,9 @@
-# Q-643: a zone's loss at 1,008 brokers takes 25 s, and its return has never completed (open)
+# Q-643: a zone's loss at 1,008 brokers took 25 s, and its return had never completed (partly fixed)
 
 - **Found by:** an independent test of large clusters.
-- **Symptom:** In the [runs at scale](../../measurements/release-0.4.0-at-scale.md), a zone's leaderships took 25 s to move at 1,008 brokers, and the controller changed a second time. No run completed the zone's return or read the records back. At 300 brokers, a network partition and one kill stalled producers for 12.5 s, or 31 s with default timeouts. Overload of a whole cluster also moves leaderships.
-- **Cause:** Not traced. By reading, there are three candidates. A suspect needs proposals from three quarters of its leaders within 3 s, while each leader spends its 20 proposals on 333 suspects. Leaders with an idle poll look silent to `FailoverRequests`. A stall of the controller's thread makes relayed brokers look unreachable to `SuccessorChoice`.
-- **Fix, not built:** None is known. It needs a trace on real brokers.
-- **Test:** none yet; see the [open checks](../../open/checks.md).
+- **Symptom:** In the [runs at scale](../../measurements/release-0.4.0-at-scale.md), a zone's leaderships took 25 s to move at 1,008 brokers, and the controller changed a second time. No run completed the zone's return or read the records back. At 300 brokers, a network partition and one kill stalled producers for 12.5 s, or 31 s with default timeouts. Overload of a whole cluster also moved leaderships.
+- **Cause:** The 25 s and the second change did not recur in a [traced run](../../measurements/zone-loss-at-1008-brokers.md). Its return was limited by cache misses on the controller thread. Overload stops single brokers before many heartbeats are late. The stall at 300 brokers has two likely causes outside the servers.
+- **Fix:** Leaders queue their rejoins in a common order, and the controller looks up less. A silent rack is suspected whatever the others' delays, its records are paced by rate, and widespread CPU contention lengthens the timeout for silence. [zone-return.md](../../decisions/controller/zone-return.md) has the figures.
+- **Cost:** A silent broker of a busy cluster is replaced after 1.8 s instead of 0.6 s, and only at its fence in a starved one. A later failover can wait for 500 ms of a zone's records.
+- **Open:** Full ISRs within 20 s of the zone's start, of which a broker's own start takes 17 s. A broker that stalls at the very start of an overload is still suspected.
+- **Test:** `ZoneFailureTest`, `MassRejoinTest` and `FailoverRequestTest`. The open parts have none; see the [open checks](../../open/checks.md).

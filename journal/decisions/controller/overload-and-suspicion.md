@@ -92,3 +92,4 @@ These rules guarded only the suspicion of slow brokers. 81 starved brokers were 
 
 An overload that begins with a stall of over 600 ms, on fewer than half of the brokers and before any reports contention, still gets those brokers suspected.
 The fault limit now grows to 2% of a large cluster, where six slow machines are normal.
+[A later entry](zone-return.md#overload) adds two rules for CPU contention.
