@@ -34,7 +34,7 @@ link.shapes.load=false phases=snapshot_storm server.config.metadata.log.max.reco
 ## A zone's loss with the leader
 
 `voter.count=3 zone.includes.leader=true phases=zone_failure` with 300 Towline brokers under `auto`, one run: one election, after 0.5 s. The leaderships had moved after 2.3 s, and the zone's return
-took 11 s without another election. The slowest probe of the outage took 10 s, which was not examined.
+took 11 s without another election. About 5% of the outage's probes took 10 s, which matches the number that were sent to the paused leader before the election.
 
 ## An overload that also starves the controllers
 
