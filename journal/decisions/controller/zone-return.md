@@ -3,7 +3,7 @@
 ## Problem
 
 On release 0.4.0, a zone's leaderships took 25 s to move, and no return had completed ([Q-643](../../bugs/quorum/Q-643-zone-loss-at-scale.md)).
-A [run at 4f091752](../../measurements/zone-loss-at-1008-brokers.md), before the changes below, showed neither. Its leaderships moved in about 4 s, and all 1.2 million records took 14 s.
+A [run at 4f091752](../../measurements/zone-loss-at-1008-brokers.md), before the changes below, showed neither. Its leaderships had moved after about 5 s, and all 1.2 million records took 14 s.
 The return then added only 45,000 ISR members a second, with the controller thread at 92%. That thread limited both phases, and the brokers were half idle.
 
 ## The limit
@@ -63,7 +63,7 @@ Each has a test in process that fails without it. None of these limited the run 
 So an eighth of the brokers reporting it now raises the timeout to 1.8 s. Three alternating runs had 1, 1 and 2 suspicions before, and 0, 1 and 0 after. The remaining one preceded most reports.
 
 36 brokers on one core with 12 busy loops had one suspicion after 32 s, of a broker whose stall exceeded four times every other gap. With ten brokers both late and CPU-bound, such a broker is now left to its session.
-A second such run without the rule had no suspicion, so only the test in process shows its gain. In both runs the ISRs were full 1 s after the overload, and every acknowledged record was read back.
+A run of 45 brokers without the rule had no suspicion, so only the test in process shows its gain. In both runs the ISRs were full 1 s after the overload, and every acknowledged record was read back.
 With the controllers on that core too, the quorum kept changing its leader, and those runs were abandoned.
 
 The cost is that a silent broker of a busy cluster is replaced after 1.8 s, or after 9 s in a starved one. Lengthening the timeout after every burst of new replicas would cover the first stall, but was rejected:
@@ -71,7 +71,7 @@ it would delay each failover during a rebalance.
 
 ## Stalls that no server can shorten
 
-Both were traced on 18 brokers, with a paused rack and `request.timeout.ms=1000`. Either can explain the 12.5 s at 300 brokers, whose logs no longer exist.
+Both were traced on 18 brokers, with a paused rack and `request.timeout.ms=1000`. Either can explain the 12.5 s at 300 brokers, which was not run again.
 
 - **A second failure.** A broker of another rack was killed after 2 s, and started 4 s later. Its partitions lacked their minimum ISR, and their writes resumed 1 s after its start.
 - **A producer whose leaders are all in the rack.** The Java client prefers a node that it is connecting to for a Metadata request, and it always reconnects to one of its leaders. Its log shows no request to a live broker.
