@@ -201,12 +201,24 @@ final class TopicTable {
   long[] listKeys(int[] brokerIds) {
     long replicaCount = Arrays.stream(brokerIds).mapToLong(this::countPartitions).sum();
     if (replicaCount > partitionCount / MAX_SORTED_DIVISOR) {
-      return listKeys(null, _ -> true);
+      return listAllKeys();
     }
     var keys = new LongArrayList((int) replicaCount);
     Arrays.stream(brokerIds).forEach(brokerId -> keys.addElements(keys.size(), listKeys(brokerId)));
     keys.unstableSort(null);
     return keys.toLongArray();
+  }
+
+  /** Allocates once, since a growing list of a million keys would delay the caller's thread. */
+  private long[] listAllKeys() {
+    var keys = new long[partitionCount];
+    int keyCount = 0;
+    for (Topic topic : topicsBySlot) {
+      for (int index = 0; index < topic.partitionCount(); index++) {
+        keys[keyCount++] = createKey(topic.slot(), index);
+      }
+    }
+    return keys;
   }
 
   private long[] listKeys(int brokerId) {
