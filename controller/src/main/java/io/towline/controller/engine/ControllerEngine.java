@@ -81,6 +81,8 @@ public final class ControllerEngine {
   private final EngineStatistics statistics = new EngineStatistics();
   private Consumer<ChangeSet> writeListener = _ -> {};
   private @Nullable WritePipeline pipeline;
+
+  /** Whether the last bulk batch has left completions for the next one. */
   private boolean hasCompletionBacklog;
 
   /** The {@link ChangeSet#recordVisits visits} since {@link #repeatWithinLimits} began. */
@@ -408,14 +410,22 @@ public final class ControllerEngine {
         && (hasCompletionBacklog || !getAdmission().hasUnappliedBulkBatch());
   }
 
-  /** Appends waiting completions and one bulk operation, and returns whether it admitted any. */
+  /**
+   * Appends waiting completions and one bulk operation, and returns whether it admitted any.
+   * Towline brokers apply a further batch cheaply, so there the operation passes the completions
+   * once, and they execute while its client prepares the next request.
+   */
   private boolean appendBulkBatch(WritePipeline active, Instants time) {
     if (bulkQueue.isEmpty() && !areCompletionsDue()) {
       return false;
     }
     long startBytes = active.getWrittenBytes();
     long startOffset = active.getPendingEndOffset();
-    executeCompletions(active, time);
+    if (active.shouldCompress() && !bulkQueue.isEmpty() && !hasCompletionBacklog) {
+      hasCompletionBacklog = !completionQueue.isEmpty();
+    } else {
+      executeCompletions(active, time);
+    }
     executeFirst(active, bulkQueue, time);
     active.flush(time);
     getAdmission()

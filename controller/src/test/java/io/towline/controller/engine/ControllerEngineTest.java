@@ -507,6 +507,39 @@ class ControllerEngineTest {
   }
 
   @Test
+  void compressedBulkRequestPassesTheWaitingCompletionsOnce() {
+    ControllerFixture cluster = startCompressingController();
+    cluster.createTopic("moved", 1, 2);
+    cluster.reassignPartition("moved", 1, 3);
+    cluster.takeBatches();
+    var completion = cluster.submit(cluster.buildIsrChange("moved", 1, 2, 3));
+    var first = cluster.submit(buildCreation("first", 100, 3));
+    var second = cluster.submit(buildCreation("second", 100, 3));
+
+    cluster.poll();
+    cluster.commitBatch();
+    assertThat(first).isDone();
+    assertThat(completion).isNotDone();
+    cluster.commitBatch();
+    assertThat(List.of(completion, second)).allMatch(CompletableFuture::isDone);
+  }
+
+  @Test
+  void passedCompletionsNeedNoFurtherBulkRequest() {
+    ControllerFixture cluster = startCompressingController();
+    cluster.createTopic("moved", 1, 2);
+    cluster.reassignPartition("moved", 1, 3);
+    var completion = cluster.submit(cluster.buildIsrChange("moved", 1, 2, 3));
+    var _ = cluster.submit(buildCreation("bulk", 100, 3));
+    cluster.poll();
+    cluster.commitBatch();
+    assertThat(completion).isNotDone();
+    cluster.poll();
+    cluster.commitBatch();
+    assertThat(completion).isDone();
+  }
+
+  @Test
   void completionsWaitUntilTowlineBrokersHaveAppliedThePreviousOnes() {
     var cluster =
         new ControllerFixture(
