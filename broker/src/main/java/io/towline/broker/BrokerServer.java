@@ -126,6 +126,9 @@ public final class BrokerServer implements Closeable {
     Function<String, EventLoop> eventLoops = name -> network.createEventLoops(name, 1).next();
     EventLoop heartbeatLoop = eventLoops.apply("broker-heartbeat");
     heartbeatLoop.execute(MetadataPriority::applyToCurrentThread);
+    // On a thread of its own, so that no response waits behind produce traffic.
+    EventLoop forwarderLoop = eventLoops.apply("forwarder");
+    forwarderLoop.execute(MetadataPriority::applyToCurrentThread);
     RelayLevel relayLevel = RelaySettings.getRelayLevel(config, network.listeners());
     core =
         new BrokerCore(
@@ -150,8 +153,7 @@ public final class BrokerServer implements Closeable {
                     network.listeners().getAdvertised(Role.BROKER),
                     relayLevel),
                 expansionChannel,
-                // On a thread of its own, so that no response waits behind produce traffic.
-                new NetworkQuorumLink(network, raft, eventLoops.apply("forwarder")),
+                new NetworkQuorumLink(network, raft, forwarderLoop),
                 // The worker ends with the process, because the publisher outlives this server.
                 Executors.newSingleThreadExecutor(
                     Thread.ofPlatform()

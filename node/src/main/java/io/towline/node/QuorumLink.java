@@ -13,6 +13,7 @@ public interface QuorumLink extends Scheduler {
   /** The leader of {@code epoch}, and the unresolved address of its controller listener. */
   record Leader(int nodeId, int epoch, InetSocketAddress address) {}
 
+  /** Any thread may call it. */
   Optional<Leader> findLeader();
 
   /** Returns whether the leader answers this node's own requests for the metadata log. */

@@ -15,8 +15,10 @@ import io.towline.protocol.extension.EnvelopeSignals;
 import io.towline.protocol.message.common.EnvelopeRequest;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -58,9 +60,8 @@ final class ChangeChannel {
    */
   <R extends Response> CompletableFuture<R> send(Change<R> change) {
     var pending = new PendingChange<>(change);
-    if (!link.tryExecute(pending::start)) {
-      pending.failWithoutEffect(ConnectionException.Reason.CLOSED, "the network has stopped");
-    }
+    // The first check starts on the client's own event loop, which spares two thread hand-offs.
+    pending.checkClient(link.findLeader(), /* hasConflict= */ false, pending::start);
     return pending.result;
   }
 
@@ -118,9 +119,13 @@ final class ChangeChannel {
         return;
       }
       queue.remove(pending);
-      pending.confirmClient(lease, /* hasConflict= */ false);
+      pending.sendOnLease(lease);
     }
   }
+
+  /** A client's state after this broker knew {@code leader} and had reached {@code endOffset}. */
+  private record ClientState(
+      Optional<QuorumLink.Leader> leader, long endOffset, boolean isConnected) {}
 
   private final class PendingChange<R extends Response> {
     private final Change<R> change;
@@ -129,12 +134,15 @@ final class ChangeChannel {
     private @Nullable Attempt<R> currentAttempt;
     private boolean wasDisconnected;
 
+    /** Set only during {@link #start}, so that a change that has waited is checked again. */
+    private @Nullable ClientState initialState;
+
     PendingChange(Change<R> change) {
       this.change = change;
       queue = change.cost() == RequestCost.SMALL ? smallQueue : bulkQueue;
     }
 
-    void start() {
+    void start(ClientState client) {
       if (isClosed || smallQueue.size() + bulkQueue.size() >= MAX_PENDING_CHANGES) {
         failWithoutEffect(
             ConnectionException.Reason.CLOSED,
@@ -157,27 +165,56 @@ final class ChangeChannel {
                 }
               }));
       queue.add(this);
+      initialState = client;
       sendQueued();
+      initialState = null;
+    }
+
+    void sendOnLease(ConnectionPool.Lease lease) {
+      ClientState client = initialState;
+      initialState = null;
+      if (client != null && client.leader().equals(Optional.of(lease.leader()))) {
+        sendIfConnected(lease, client);
+      } else {
+        confirmClient(lease, /* hasConflict= */ false);
+      }
     }
 
     /**
-     * Sends the change if its client is still connected. The offset is read first, so that the
-     * client has not abandoned the change before any record below it was written.
+     * Passes the client's state to {@code handler} on the link's thread. The offset is read first,
+     * so that the client has not abandoned the change before any record below it was written. Any
+     * thread may call it.
      */
-    void confirmClient(ConnectionPool.Lease lease, boolean hasConflict) {
+    void checkClient(
+        Optional<QuorumLink.Leader> leader, boolean hasConflict, Consumer<ClientState> handler) {
       long endOffset = commits.getImage().endOffset();
       Futures.handleResult(
           change.clientCheck().confirmClient(hasConflict),
-          (isConnected, _) ->
-              link.tryExecute(() -> {
-                if (isClosed || !requireNonNull(isConnected)) {
-                  failWithoutEffect(
-                      ConnectionException.Reason.CLOSED,
-                      isClosed ? "the channel is closed" : "the client has disconnected");
-                }
-                startAttempt(lease, endOffset);
-                sendQueued();
-              }));
+          (isConnected, _) -> {
+            var client = new ClientState(leader, endOffset, requireNonNull(isConnected));
+            if (!link.tryExecute(() -> handler.accept(client))) {
+              failWithoutEffect(ConnectionException.Reason.CLOSED, "the network has stopped");
+            }
+          });
+    }
+
+    private void confirmClient(ConnectionPool.Lease lease, boolean hasConflict) {
+      checkClient(
+          Optional.of(lease.leader()),
+          hasConflict,
+          client -> {
+            sendIfConnected(lease, client);
+            sendQueued();
+          });
+    }
+
+    private void sendIfConnected(ConnectionPool.Lease lease, ClientState client) {
+      if (isClosed || !client.isConnected()) {
+        failWithoutEffect(
+            ConnectionException.Reason.CLOSED,
+            isClosed ? "the channel is closed" : "the client has disconnected");
+      }
+      startAttempt(lease, client.endOffset());
     }
 
     private void startAttempt(ConnectionPool.Lease lease, long endOffset) {

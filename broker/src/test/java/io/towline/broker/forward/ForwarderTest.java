@@ -85,6 +85,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -405,6 +406,54 @@ final class ForwarderTest {
 
     assertThat(link.takeRequests(0)).hasSize(isConnected ? 1 : 0);
     assertThat(response.isCompletedExceptionally()).isEqualTo(!isConnected);
+  }
+
+  @Test
+  void confirmsTheClientOnceBeforeItReachesTheLinksThread() {
+    var checkCount = new AtomicInteger();
+    forwardWithCountedChecks(checkCount);
+    assertThat(checkCount).hasValue(1);
+    takeRequest();
+    assertThat(checkCount).hasValue(1);
+  }
+
+  /** The controller of a later epoch does not know the changes that arrived in an earlier one. */
+  @Test
+  void confirmsTheClientAgainIfTheEpochHasChanged() {
+    var checkCount = new AtomicInteger();
+    forwardWithCountedChecks(checkCount);
+    electLeader(1, 2);
+    assertThat(EpochFence.parseEpoch(takeRequest().clientId())).isEqualTo(2);
+    assertThat(checkCount).hasValue(2);
+  }
+
+  @Test
+  void confirmsTheClientAgainAfterAWaitForAConnection() {
+    for (int index = 0; index < ConnectionPool.MAX_CONNECTIONS_PER_CLASS; index++) {
+      var _ = forwardRequest(DELETION);
+    }
+    var checkCount = new AtomicInteger();
+    forwardWithCountedChecks(checkCount);
+    byte[] frame = encodeResponse(DELETION, new DeleteTopicsResponse(0, List.of()));
+    takeEnvelopes()
+        .getFirst()
+        .response()
+        .complete(new EnvelopeResponse(frame, ErrorCode.NONE.code()));
+    takeRequest();
+    assertThat(checkCount).hasValue(2);
+  }
+
+  private void forwardWithCountedChecks(AtomicInteger checkCount) {
+    var _ =
+        forwarder.relayRequest(
+            DELETION,
+            (short) 6,
+            encodeFrame(DELETION),
+            CALLER,
+            _ -> {
+              checkCount.incrementAndGet();
+              return CompletableFuture.completedFuture(true);
+            });
   }
 
   @Test
