@@ -189,9 +189,8 @@ final class TopicTable {
             ? listKeys(condition)
             : listKeys(brokerId);
     return listPartitions(
-        Arrays.stream(keys)
-            .filter(key -> hasReplica(key, brokerId) && matches(key, condition.getCode()))
-            .toArray());
+        createFilter(key -> hasReplica(key, brokerId) && matches(key, condition.getCode()))
+            .filterKeys(keys));
   }
 
   long[] listKeys(PartitionCondition condition) {
@@ -228,7 +227,7 @@ final class TopicTable {
   /** Tests every partition if {@code index} is null. */
   private long[] listKeys(@Nullable KeyIndex index, LongPredicate isMember) {
     if (index != null) {
-      return index.toArray(isMember);
+      return index.toArray(createFilter(isMember));
     }
     var keys = new LongArrayList();
     for (Topic topic : topicsBySlot) {
@@ -247,6 +246,7 @@ final class TopicTable {
     return new AbstractList<>() {
       @Override
       public PartitionEntry get(int position) {
+        prefetchBlock(keys, position);
         return Objects.requireNonNull(findEntry(keys[position]));
       }
 
@@ -255,6 +255,31 @@ final class TopicTable {
         return keys.length;
       }
     };
+  }
+
+  /** Returns a filter that prefetches the partitions for {@code isMember}. */
+  KeyIndex.MemberFilter createFilter(LongPredicate isMember) {
+    return keys -> {
+      var members = new LongArrayList(keys.length);
+      for (int position = 0; position < keys.length; position++) {
+        prefetchBlock(keys, position);
+        if (isMember.test(keys[position])) {
+          members.add(keys[position]);
+        }
+      }
+      return members.toLongArray();
+    };
+  }
+
+  /** Prefetches the block of {@code keys} that starts at {@code position}, if one does. */
+  void prefetchBlock(long[] keys, int position) {
+    if (position % PartitionPrefetcher.BLOCK_KEY_COUNT == 0) {
+      PartitionPrefetcher.prefetchKeys(
+          topicsBySlot,
+          keys,
+          position,
+          Math.min(keys.length, position + PartitionPrefetcher.BLOCK_KEY_COUNT));
+    }
   }
 
   void replay(TopicRecord record) {

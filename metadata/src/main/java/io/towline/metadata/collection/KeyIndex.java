@@ -3,11 +3,10 @@ package io.towline.metadata.collection;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A persistent set of non-negative keys whose membership is recorded elsewhere, so that a predicate
+ * A persistent set of non-negative keys whose membership is recorded elsewhere, so that a filter
  * can tell it. An addition appends to an array and a removal only counts; stale entries are dropped
  * when the keys are read, or when they are many. Both take constant amortized time.
  *
@@ -15,6 +14,13 @@ import org.jspecify.annotations.Nullable;
  * version that finds an entry after its prefix continues in a copy.
  */
 public final class KeyIndex {
+  /** Tells the members from the stale entries. */
+  @FunctionalInterface
+  public interface MemberFilter {
+    /** Returns the members among the ascending {@code keys}, in order. */
+    long[] filterKeys(long[] keys);
+  }
+
   public static final KeyIndex EMPTY = new KeyIndex(null, new long[0], 0, 0);
 
   private static final VarHandle ENTRY = MethodHandles.arrayElementVarHandle(long[].class);
@@ -62,12 +68,12 @@ public final class KeyIndex {
   }
 
   /**
-   * Returns an index with one member fewer, which {@code isMember} must already reject.
+   * Returns an index with one member fewer, which {@code filter} must already reject.
    *
    * @param indexId staggers the compactions of indexes that change at the same rate, which would
    *     otherwise all fall into one rebalance
    */
-  public KeyIndex remove(Owner editor, int indexId, LongPredicate isMember) {
+  public KeyIndex remove(Owner editor, int indexId, MemberFilter filter) {
     if (size == 1) {
       return EMPTY;
     }
@@ -75,7 +81,7 @@ public final class KeyIndex {
     index.size--;
     long maxStalePercent = (long) MIN_STALE_PERCENT + Math.floorMod(indexId * STAGGER_STEP, 100);
     if (entryCount - index.size > index.size * maxStalePercent / 100 + MIN_SPARE_CAPACITY) {
-      long[] keys = index.toArray(isMember);
+      long[] keys = index.toArray(filter);
       Arrays.setAll(keys, position -> keys[position] + 1);
       index.entries = copyWithSpareCapacity(keys, keys.length);
       index.entryCount = keys.length;
@@ -84,20 +90,20 @@ public final class KeyIndex {
   }
 
   /** Returns the members in ascending order. */
-  public long[] toArray(LongPredicate isMember) {
+  public long[] toArray(MemberFilter filter) {
     long[] keys = Arrays.copyOf(entries, entryCount);
     Arrays.sort(keys);
-    boolean hasStaleEntries = entryCount > size;
     int keyCount = 0;
     long previousKey = -1;
     for (int position = 0; position < keys.length; position++) {
       long key = keys[position] - 1;
-      if (key != previousKey && (!hasStaleEntries || isMember.test(key))) {
+      if (key != previousKey) {
         keys[keyCount++] = key;
       }
       previousKey = key;
     }
-    return keyCount == keys.length ? keys : Arrays.copyOf(keys, keyCount);
+    long[] distinctKeys = keyCount == keys.length ? keys : Arrays.copyOf(keys, keyCount);
+    return entryCount > size ? filter.filterKeys(distinctKeys) : distinctKeys;
   }
 
   private KeyIndex makeEditable(Owner editor) {

@@ -2,6 +2,7 @@ package io.towline.metadata.collection;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -88,7 +89,7 @@ class CollectionModelTest {
         if (adds && model.add(key)) {
           index = index.add(owner, key);
         } else if (!adds && model.remove(key)) {
-          index = index.remove(owner, round, model::contains);
+          index = index.remove(owner, round, keys -> retainKeys(keys, model));
         }
       }
       versions.add(Map.entry(index, model));
@@ -97,7 +98,7 @@ class CollectionModelTest {
     for (var version : versions) {
       Set<Long> expected = version.getValue();
       assertThat(version.getKey().size()).isEqualTo(expected.size());
-      assertThat(version.getKey().toArray(expected::contains))
+      assertThat(version.getKey().toArray(keys -> retainKeys(keys, expected)))
           .isEqualTo(expected.stream().mapToLong(Long::longValue).toArray());
     }
   }
@@ -129,5 +130,9 @@ class CollectionModelTest {
       expectedKeys.removeIf(key -> Objects.equals(model.get(key), version.getValue().get(key)));
       assertThat(trie.findChangedKeys(version.getKey())).isEqualTo(expectedKeys);
     }
+  }
+
+  private static long[] retainKeys(long[] keys, Set<Long> members) {
+    return Arrays.stream(keys).filter(members::contains).toArray();
   }
 }
