@@ -98,7 +98,8 @@ public final class AdminApis implements AutoCloseable {
             request -> clusterId.equals(request.clusterId()) && request.nodeId() == brokerId);
     var gate = new LiveBrokerGate(images);
     var metadata = new MetadataHandler(config, clusterId, images, topicCreator, successors);
-    registry.register(
+    ApiRegistry reads = forwarder.delayReads(registry);
+    reads.register(
         MetadataRequest.class,
         exchange -> gate.runWhenOpen(exchange, () -> metadata.handle(exchange)));
     var clusters = new DescribeClusterHandler(brokerId, clusterId, images);
@@ -112,9 +113,9 @@ public final class AdminApis implements AutoCloseable {
           }
         });
 
-    registry.register(
+    reads.register(
         DescribeTopicPartitionsRequest.class, new TopicPartitionsHandler(config, images)::handle);
-    localAdmin.registerBrokerApis(registry);
+    localAdmin.registerBrokerApis(reads);
     registerCheckedApis(registry);
     for (ApiKey key : ApiKey.values()) {
       // AllocateProducerIds may travel in an Envelope, but clients cannot send it.
