@@ -98,8 +98,7 @@ public final class AdminApis implements AutoCloseable {
             request -> clusterId.equals(request.clusterId()) && request.nodeId() == brokerId);
     var gate = new LiveBrokerGate(images);
     var metadata = new MetadataHandler(config, clusterId, images, topicCreator, successors);
-    ApiRegistry reads = forwarder.delayReads(registry);
-    reads.register(
+    registry.register(
         MetadataRequest.class,
         exchange -> gate.runWhenOpen(exchange, () -> metadata.handle(exchange)));
     var clusters = new DescribeClusterHandler(brokerId, clusterId, images);
@@ -113,9 +112,9 @@ public final class AdminApis implements AutoCloseable {
           }
         });
 
-    reads.register(
+    registry.register(
         DescribeTopicPartitionsRequest.class, new TopicPartitionsHandler(config, images)::handle);
-    localAdmin.registerBrokerApis(reads);
+    localAdmin.registerBrokerApis(registry);
     registerCheckedApis(registry);
     for (ApiKey key : ApiKey.values()) {
       // AllocateProducerIds may travel in an Envelope, but clients cannot send it.

@@ -9,7 +9,6 @@ import io.towline.broker.lifecycle.WatchedImage;
 import io.towline.broker.metadata.HighWatermarkQuery;
 import io.towline.broker.metadata.MetadataConfirmer;
 import io.towline.broker.metadata.MetadataReadIndex;
-import io.towline.network.ApiRegistry;
 import io.towline.network.Caller;
 import io.towline.network.Connection;
 import io.towline.network.Envelopes;
@@ -32,19 +31,16 @@ import io.towline.protocol.WireReader;
 import io.towline.protocol.WireWriter;
 import io.towline.protocol.extension.ClientIds;
 import io.towline.protocol.extension.EnvelopeSignals;
-import io.towline.protocol.message.admin.IncrementalAlterConfigsRequest;
 import io.towline.protocol.message.common.ApiVersionsRequest;
 import io.towline.protocol.message.common.EnvelopeRequest;
 import io.towline.protocol.message.common.EnvelopeResponse;
 import io.towline.protocol.message.quorum.DescribeQuorumRequest;
-import io.towline.protocol.message.topic.AlterPartitionReassignmentsRequest;
 import io.towline.protocol.message.topic.ListPartitionReassignmentsRequest;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -72,9 +68,6 @@ public final class Forwarder implements AutoCloseable {
   private final QuorumLink link;
   private final MetadataApplier applier;
   private final int brokerId;
-
-  /** The end of the changes that were answered before this broker had them. */
-  private final AtomicLong answeredEndOffset = new AtomicLong();
 
   /** Null until a controller has answered. */
   private volatile @Nullable Map<ApiKey, VersionRange> controllerVersions;
@@ -108,31 +101,6 @@ public final class Forwarder implements AutoCloseable {
   /** Returns the listener that must receive the broker's committed log. */
   public MetadataListener getLogListener() {
     return commits;
-  }
-
-  /** Returns a view of {@code registry} whose handlers see every change that was answered here. */
-  public ApiRegistry delayReads(ApiRegistry registry) {
-    return new ApiRegistry() {
-      @Override
-      public <Q extends Request<R>, R extends Response> void register(
-          Class<Q> requestType, Consumer<Exchange<Q, R>> handler) {
-        registry.register(
-            requestType,
-            exchange -> {
-              long endOffset = answeredEndOffset.get();
-              WatchedImage received = applier.getReceivedImage();
-              if (received.getImage().endOffset() >= endOffset) {
-                handler.accept(exchange);
-              } else {
-                exchange
-                    .connection()
-                    .pauseUntil(
-                        readIndex.waitForOffset(received, endOffset, MetadataReadIndex.TIMEOUT_MS),
-                        (_, _) -> handler.accept(exchange));
-              }
-            });
-      }
-    };
   }
 
   /** Learns the active controller's API versions, which differ between releases. */
@@ -283,13 +251,6 @@ public final class Forwarder implements AutoCloseable {
   private CompletableFuture<Boolean> waitUntilVisible(Request<?> request, OptionalLong endOffset) {
     if (request instanceof DescribeQuorumRequest
         || request instanceof ListPartitionReassignmentsRequest) {
-      return CompletableFuture.completedFuture(true);
-    }
-    if (endOffset.isPresent()
-        && (request instanceof AlterPartitionReassignmentsRequest
-            || (request instanceof IncrementalAlterConfigsRequest
-                && !ReplicaDependence.affectsReplicas(request, commits.getImage(), brokerId)))) {
-      answeredEndOffset.accumulateAndGet(endOffset.getAsLong(), Math::max);
       return CompletableFuture.completedFuture(true);
     }
     return endOffset.isPresent()
