@@ -36,6 +36,7 @@ time at which it was written. [docs/](../docs) describes today's product.
 - [Compressing the metadata log](decisions/delivery/metadata-compression.md)
 - [Sending the log to 300 observers](decisions/delivery/observer-fan-out.md)
 - [Partitions are packed, and a broker indexes only its own](decisions/delivery/packed-image.md)
+- [The path of a rebalance's request and of a move](decisions/delivery/rebalance-path.md)
 - [Towline brokers fetch the metadata log through a tree](decisions/delivery/relay-tree.md)
 - [Serving a snapshot to every broker at once](decisions/delivery/snapshot-serving.md)
 - [Bursts and a returning zone without compression](decisions/delivery/uncompressed-bursts.md)

@@ -95,3 +95,24 @@ The machine's processors waited for its host for 34 to 585 s in a run, and the r
 |---|---|---|
 | 9e8db52d | 324 (97 to 521) | 1,003 (504 to 1,575) |
 | 86d529a0 | 226 (100 to 447) | 938 (380 to 1,715) |
+
+## Prefetching
+
+`bench/replay 1008 12000` replays compressed batches into one broker's image of 1.2 million partitions. The figures are CPU time for each record in ns: the median of the second and third round in three runs on an idle machine,
+whose ranges are up to 60% wide. The last three rows ran in alternation with the first three, not beside them. Each row from the third on changes the second alone.
+
+| Build | Moves' starts | Their completions, scattered | A zone's loss, in topic order | Its return, scattered |
+|---|---|---|---|---|
+| Before | 1,217 | 1,357 | 432 | 1,078 |
+| **Slot hints in buckets, and one loop for each level of references** (chosen) | 1,100 | 1,093 | 437 | 837 |
+| That, with varints that do not branch on their length | 1,209 | 1,119 | 508 | 880 |
+| That, with the directory ids in one array of longs | 1,218 | 1,202 | 422 | 899 |
+| That, with a compaction in one pass | 1,180 | 1,138 | 457 | 866 |
+| That, with buffers of twice the live size instead of 1.5 times | 1,246 | 1,124 | 395 | 800 |
+
+A sixth of the topics had shared a hint, and each mispredicted check ended the overlap of the misses. The larger buffers gain 4 to 10% in a zone's records for a third more heap in the partitions, so they are not kept.
+A record allocates 320 to 630 bytes, and adds under 20 ns of pauses. So the collector is no obstacle. Before the change, the lookups had 35% of the time, the merge 21%, compactions 13% and decompression 8%.
+
+The same loops now precede each scan of a broker's or a condition's index. In `bench/controller-thread 1008 1200000`, the restart of a zone fell from 199 to 135 us a record (medians of 18 and 9 rounds; ranges 129 to 289 and 102 to 263). The other shapes did not change beyond their noise.
+
+A real broker among 1,002 registered ones needed 2.5 us a record in its second rebalance, on a busy machine. The listeners had 18% of that, and the decoded records 8%. The floor of 0.33 us is still missed threefold in scattered order.

@@ -140,7 +140,8 @@ final class PartitionIndexes {
             code,
             isMember
                 ? keys.add(owner, key)
-                : keys.remove(owner, code, table.createFilter(other -> table.matches(other, code))));
+                : keys.remove(
+                    owner, code, table.createFilter(other -> table.matches(other, code))));
   }
 
   /** Adds or removes {@code key} for each of {@code brokerIds} that {@code excludedIds} lacks. */
@@ -158,7 +159,8 @@ final class PartitionIndexes {
       KeyIndex keys =
           isMember
               ? previous.add(owner, key)
-              : previous.remove(owner, brokerId, table.createFilter(other -> table.hasReplica(other, brokerId)));
+              : previous.remove(
+                  owner, brokerId, table.createFilter(other -> table.hasReplica(other, brokerId)));
       if (keys != previous) {
         keysByBroker = keysByBroker.with(owner, brokerId, keys.size() == 0 ? null : keys);
       }

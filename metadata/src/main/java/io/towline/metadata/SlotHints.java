@@ -9,7 +9,7 @@ import io.towline.protocol.Uuid;
 final class SlotHints {
   static final int NO_SLOT = -1;
 
-  /** A bucket fills half a cache line. Under 1% of the topics find theirs full. */
+  /** A bucket fills half a cache line. About 1% of the topics find theirs full. */
   private static final int BUCKET_SIZE = 4;
 
   private static final int MIN_HINTS_PER_TOPIC = 4;
