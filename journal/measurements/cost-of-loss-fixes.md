@@ -15,5 +15,5 @@ The small writes are `bench/data-load bench/workloads/data-small.properties OUTP
 | Brokers' CPU for each record, in microseconds | 214, 217 | 216, 208 | 200 | 247 |
 
 Small writes and the probe are unchanged. The rebalance's median is 21% longer in six samples each, with overlapping ranges, so a cost is likely but not shown.
-Candidates are the [matched epoch](../decisions/controller/matched-epoch.md), which adds a write-ahead log entry for each replica and election, and the two further thread hand-offs of a forwarded request. Neither was timed alone.
+Candidates are the [matched epoch](../decisions/controller/matched-epoch.md), which adds a write-ahead log entry for each replica and election, and the two further thread hand-offs of a forwarded request. Neither was timed alone. Those hand-offs [later proved too short](../decisions/delivery/rebalance-path.md#where-the-time-goes) to explain it, and are removed.
 Failover gaps, preferred elections and share groups were not timed.
