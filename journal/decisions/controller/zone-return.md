@@ -13,7 +13,7 @@ The return then added only 45,000 ISR members a second, with the controller thre
 | The log, before compression | 52 MB | 55 MB |
 | One broker's replay | 0.4 s | 0.8 to 1.3 s |
 | The controller thread, before | 4.4 to 4.9 s | 9.8 to 10.4 s |
-| The controller thread, after | 3.8 to 4.4 s | 4.8 to 5.3 s |
+| The controller thread, after | 3.8 to 4.4 s | 4.2 to 4.6 s |
 
 The virtual machines needed about twice as long. A record in topic order costs 3 µs, with a flat profile, so that is the floor of one thread. The rest of an expansion is cache misses.
 
@@ -32,6 +32,8 @@ Four processes ran at once, three times, on a machine with a load of 100 to 200.
   A queued follower's session also stops polling twice a second, which was 1,344 fetches a second for each returning broker by calculation.
 - **Fewer lookups.** A relay's lane tells the controller that a request has only expansions that can wait, so it no longer looks each partition up twice. That was 16% of the thread on real brokers.
   Topic configs are cached by slot (9%), and a large suspect is scanned less often (13%). These were not timed one by one.
+
+A request's partitions are also prefetched together. In three later runs, that took the ordered case from 5.4 to 5.6 s down to 4.2 to 4.6, and the random one from 7.1 to 8.0 s down to 5.3 to 5.9.
 
 A queued rejoin uses a position that may be seconds old. It needs the follower's broker epoch, and is dropped at any change of the partition. The conditions of a proposal are checked again when it leaves the queue.
 

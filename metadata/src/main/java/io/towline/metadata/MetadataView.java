@@ -211,6 +211,18 @@ public abstract sealed class MetadataView permits MetadataImage, MetadataImageBu
     return entry != null && PartitionEncoding.hasIsrMember(entry, filter);
   }
 
+  /** Returns a key for {@link #prefetchPartitions} only, since it may be that of another topic. */
+  public final long findProbableKey(Uuid topicId, int index) {
+    return TopicTable.createKey(topicTable.findProbableSlot(topicId), index);
+  }
+
+  /** Loads scattered partitions into the processor's cache, faster than their lookups would. */
+  public final void prefetchPartitions(long[] keys) {
+    for (int start = 0; start < keys.length; start += PartitionPrefetcher.BLOCK_KEY_COUNT) {
+      topicTable.prefetchBlock(keys, start);
+    }
+  }
+
   public final int countPartitions(PartitionCondition condition) {
     return topicTable.countPartitions(condition);
   }

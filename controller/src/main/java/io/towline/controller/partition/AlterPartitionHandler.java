@@ -129,6 +129,7 @@ public final class AlterPartitionHandler
       ChangeSet changes, AlterPartitionRequest request, List<AlterPartitionResponse.Topic> topics) {
     Lookups.requireBroker(changes.getImage(), request.brokerId(), request.brokerEpoch());
     changes.allowSplit();
+    prefetchPartitions(changes.getImage(), request);
     for (AlterPartitionRequest.Topic topic : request.topics()) {
       var results = new ArrayList<AlterPartitionResponse.Partition>(topic.partitions().size());
       for (AlterPartitionRequest.Partition proposal : topic.partitions()) {
@@ -136,6 +137,17 @@ public final class AlterPartitionHandler
       }
       topics.add(new AlterPartitionResponse.Topic(topic.topicId(), results));
     }
+  }
+
+  private static void prefetchPartitions(MetadataView image, AlterPartitionRequest request) {
+    var keys = new long[countPartitions(request)];
+    int keyCount = 0;
+    for (AlterPartitionRequest.Topic topic : request.topics()) {
+      for (AlterPartitionRequest.Partition proposal : topic.partitions()) {
+        keys[keyCount++] = image.findProbableKey(topic.topicId(), proposal.partitionIndex());
+      }
+    }
+    image.prefetchPartitions(keys);
   }
 
   private AlterPartitionResponse.Partition alterPartition(
