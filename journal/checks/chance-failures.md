@@ -61,6 +61,17 @@ These causes come from reading, and none was seen to fail.
 `FullStateOverloadTest` waited until its groups used less than 60% of their memory. Its remaining groups took 58.8%, and 60.7% once a share partition's state had grown.
 It now measures those groups, and allows 1% more.
 
+That was the only failure in four passes on 12 cores of a busy machine, with 6 to 9 clusters at a time. No script of `KnownBugsTest` was seen to need a second run.
+
+| Commit | Classes | Tests |
+|---|---|---|
+| 4f091752 | The changed ones and those with open bugs | 151 |
+| 4fdbf466 | All others | 297 |
+| 098e57f2 | The 51 that finished first, with `RandomFaultTest` and the long swap tests | Not counted |
+| 8e4c9db6 | All but 13, most of them long | 409 |
+
+A cause that fails one run in a hundred would probably not show in so few passes.
+
 ## What can still fail
 
 - Some tests promise that nothing moves with the default timeouts: `PausedVoterTest`, `StalledDiskTest`, the leader epochs of `ControllerSwapTest`, and
