@@ -49,6 +49,8 @@ time at which it was written. [docs/](../docs) describes today's product.
 - [The balancer](decisions/controller/balancer.md)
 - [Config rules of three stock releases](decisions/controller/config-comparison.md)
 - [One admission rule](decisions/controller/controller-admission.md)
+- [Which brokers pace bulk writes](decisions/controller/slow-broker-pacing.md)
+- [Small changes while a burst saturates the controller thread](decisions/controller/saturated-controller-thread.md)
 - [Bounding the backlog of small changes](decisions/controller/controller-backlog-limit.md)
 - [Pacing bulk writes, and the controller thread](decisions/controller/controller-bulk-pacing.md)
 - [Whom the controller may elect](decisions/controller/controller-elections.md)

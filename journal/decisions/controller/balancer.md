@@ -66,7 +66,7 @@ Usage was first `1 - usable / total`. A shared volume of 264 GB with 56 GB usabl
 
 ## Manual assignments
 
-One record for each manually assigned partition would add 50% to the records of a reassignment burst. One bit set for each topic and request adds about 2.4% with 100 partitions a topic (computed), and nothing once a topic is all manual.
+One record for each manually assigned partition would add 50% to the records of a reassignment burst. One bit set for each topic and request adds about 2.4% with 100 partitions a topic (computed), and nothing once a topic is all manual. Random moves among 40,000 topics [pay much more](saturated-controller-thread.md).
 
 ## Real processes
 

@@ -64,8 +64,8 @@ were read from stock's source, not profiled.
 | Urgent | Heartbeats | At once |
 | Failover | Fencing, one broker at a time; elections of missing leaders; ElectLeaders that is unclean or names fewer than 100 partitions; UnregisterBroker | Next, and never paced. Small changes pass between its steps |
 | Normal | Other AlterPartition requests; other requests with fewer than 100 items | At once, unless the typical broker lacks too many of them |
-| Completion | AlterPartition that only enlarges ISRs, of moving partitions or of at least 100, none below its minimum ISR | With compression, together in the next bulk batch, or once the slow Towline brokers have applied the previous one. Otherwise as fast as the brokers apply them |
-| Bulk | Larger requests, periodic preferred elections | As fast as the brokers fetch and apply them |
+| Completion | AlterPartition that only enlarges ISRs, of moving partitions or of at least 100, none below its minimum ISR | With compression, together in the next bulk batch, or once the median Towline broker has applied the previous one. Otherwise as fast as the brokers apply them |
+| Bulk | Larger requests, periodic preferred elections | As fast as the brokers fetch and apply them, and [after waiting small work](saturated-controller-thread.md) |
 
 A request for a full queue gets `REQUEST_TIMED_OUT`. The log is one queue, so a change waits for the records ahead of it. One rule
 bounds that wait: a class of writes is admitted while the part of it that the brokers lack fits a window, which is what they have
@@ -74,7 +74,9 @@ recently taken in two round trips plus a delay.
 | Writes | Brokers | Delay | Smallest window |
 |---|---|---|---|
 | Bulk, until fetched | All but the slowest tenth | `towline.controller.bulk.delay.ms` | 128 KiB, or 1,000 records |
-| Bulk and completions, until applied, as heartbeats report | The slowest, counted as at most twice as late as the next | `towline.controller.max.backlog.ms` | Twice that |
+| Bulk and completions, until applied, as heartbeats report | The slowest stock broker, counted as at most twice as late as the next | `towline.controller.max.backlog.ms` | 20 records for each broker, at least 2,000 |
+| The same | [The median Towline broker](slow-broker-pacing.md) | A tenth of that | The same, up to 10,000 |
+| The same | All Towline brokers but the slowest tenth | `towline.controller.max.backlog.ms` | 100 records for each broker, from 2,000 to 100,000 |
 | Normal, until fetched | All but the slowest tenth, or the slowest five if those are at most half | `towline.controller.max.backlog.ms` | 128 KiB |
 
 Brokers that have stopped or are catching up do not count, and neither does a write after 2 s, so writes proceed whatever the brokers

@@ -20,7 +20,7 @@ Two limits each fell to their minimum and stayed there.
 | While stock brokers lag behind bulk writes, a round of replies takes a third of their delay, up to 1 ms for each and 300 ms in all, and two batches may be undelivered | Each reply costs the leader packets, whatever its size. See [real brokers](#real-stock-brokers) |
 | Every stock broker paces, with the longest delay capped at twice the next | Ignoring the slowest 1% raised the p99 on real brokers |
 | The smallest window of unapplied writes is 20 records for each broker | A stock broker's cost is that of its own replicas |
-| Towline brokers have their own window: all but the slowest tenth, 50 ms | Behind relays, heartbeats are their only signal. In a mixed cluster they must not dilute the stock brokers' quantile |
+| Towline brokers have [their own windows](../controller/slow-broker-pacing.md). The runs below had one: all but the slowest tenth, 50 ms | Behind relays, heartbeats are their only signal. In a mixed cluster they must not dilute the stock brokers' quantile |
 | Direct fetchers do not pace if they are at most a tenth of the brokers | Otherwise one starting broker would pace a cluster with relays |
 | Completions wait for the next bulk batch if the last one took 100 ms to deliver | Heartbeats show a slow link later than fetches do |
 
