@@ -38,7 +38,7 @@ final class AdmissionControl {
    * because a broker's cost is that of its own replicas, until the replay of all records dominates.
    */
   private record Allowance(int recordsPerBroker, int maxRecordCount) {
-    static final Allowance STOCK = new Allowance(30, Integer.MAX_VALUE);
+    static final Allowance STOCK = new Allowance(20, Integer.MAX_VALUE);
 
     /** Its replay takes 15 to 55 ms, and it leaves half of a mass failover's backlog free. */
     static final Allowance MEDIAN_TOWLINE = new Allowance(20, 10_000);
@@ -88,9 +88,6 @@ final class AdmissionControl {
   /** A stock broker's backlog lasts seconds, so none is ignored. */
   private final AdmissionWindow unappliedByStock;
 
-  /** Sets the pace, because a quantile of many old reports varies less than their maximum. */
-  private final AdmissionWindow unappliedByMostStock;
-
   /**
    * Sets the pace. A starved broker's delay is mostly its wait for a processor, not its backlog.
    */
@@ -131,14 +128,7 @@ final class AdmissionControl {
     unappliedByMedianTowline =
         createApplyWindow(towlineDelays, MEDIAN_PERCENT, maxBacklogMs / MEDIAN_BACKLOG_DIVISOR);
     unappliedBySlowTowline = createApplyWindow(towlineDelays, IGNORED_PERCENT, maxBacklogMs);
-    unappliedByMostStock =
-        createApplyWindow(stockDelays, IGNORED_PERCENT, maxBacklogMs / MEDIAN_BACKLOG_DIVISOR);
-    applyWindows =
-        List.of(
-            unappliedByStock,
-            unappliedByMostStock,
-            unappliedByMedianTowline,
-            unappliedBySlowTowline);
+    applyWindows = List.of(unappliedByStock, unappliedByMedianTowline, unappliedBySlowTowline);
   }
 
   private AdmissionWindow createApplyWindow(
@@ -187,8 +177,6 @@ final class AdmissionControl {
 
   private void updateAllowances() {
     int brokerCount = pipeline.getBrokerCount();
-    unappliedByMostStock.setMinBytes(
-        Math.max(MIN_WINDOW_BYTES, 4L * brokerCount * MIN_BULK_RECORD_BYTES));
     unappliedByStock.setMinBytes(Allowance.STOCK.computeBytes(brokerCount));
     unappliedByMedianTowline.setMinBytes(Allowance.MEDIAN_TOWLINE.computeBytes(brokerCount));
     unappliedBySlowTowline.setMinBytes(Allowance.SLOW_TOWLINE.computeBytes(brokerCount));
