@@ -173,6 +173,7 @@ time at which it was written. [docs/](../docs) describes today's product.
 - [1,020 real brokers](measurements/1000-brokers.md)
 - [The baseline, and how it was measured](measurements/baseline.md)
 - [Measurements up to 51e5617](measurements/earlier-measurements.md)
+- [The speed gaps of early builds](measurements/early-speed-gaps.md)
 - [The runs on many machines](measurements/many-machines.md)
 - [Rooflines of the metadata path](measurements/metadata-path-rooflines.md)
 - [The cost of a small request in the network layer](measurements/network-cost-per-request.md)

@@ -41,7 +41,7 @@ second. Every run passed its checks.
 - Commit gaps include the generator's 50 ms retry backoff. Stock's RSS is its pre-touched heap, not its need.
 - The generator's busiest thread needs 140 ms of CPU for a burst. For both systems, its threads that time changes run in `SCHED_FIFO`,
   and so do its observer threads in the steady phase. The latter lowered Towline's propagation p99 from 9.7 to 7.5 ms with no change to the server.
-- [The journal](../open/speed-gaps.md) has the floor, the profile and the designs tried for each missed target.
+- [The journal](early-speed-gaps.md) has the floor, the profile and the designs tried for each missed target.
 
 ```sh
 bench/quorum-load bench/workloads/hollowmere.properties target/main repetitions=3 server.cpus=0-13 generator.cpus=14-31 \
@@ -263,5 +263,5 @@ The rebalance is the `rebalance` phase of `bench/fleet`.
 - The fault, catch-up and snapshot phases of `tenfold` beside stock. Towline alone passed every phase once at fb7660a, with the voters on 9
   cores. 1,000 snapshot downloads took 25 s. The return of 333 failed brokers took 35 s, and the probes' p99 in that phase was 17 s.
 - `tenfold`, the real broker and the other shapes on idle cores at a later commit than the one that each names.
-  [The journal](../open/speed-gaps.md#runs-on-an-overloaded-machine) has a few runs of abe5fc3 on an overloaded machine.
+  [The journal](early-speed-gaps.md#runs-on-an-overloaded-machine) has a few runs of abe5fc3 on an overloaded machine.
 - The broker figures and the full-scale run at a later commit than the one that each names.

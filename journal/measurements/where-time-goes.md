@@ -73,9 +73,9 @@ The median rebalance takes 5 times that limit at 300 brokers, and 11 times at 1,
 | Obstacle | Measurement | What was tried, or is left |
 |---|---|---|
 | The slowest machine sets the last broker's p99 and the tail | Without a rebalance, that p99 is already 280 to 340 ms at 300 brokers, where the target needs 205 during one | Its work cannot be moved or repeated, since each broker needs the whole image. [Cheaper replay and thread priorities](../decisions/delivery/last-broker.md) are in. A broker that skips foreign partitions until a client asks is not built |
-| At 1,008 brokers, the requests wait for admission | They take 80% of the fastest rebalance while the machines are 43% idle. With eight in flight, they took as long: 2,090 ms | The window follows the 90th percentile of the brokers' delay, and a tenth of the machines were starved. A larger window was not run at that size |
+| At 1,008 brokers, the requests wait for admission | They take 80% of the fastest rebalance while the machines are 43% idle. With eight in flight, they took as long: 2,090 ms | The window follows the 90th percentile of the brokers' delay, and a tenth of the machines were starved. [The median now paces](../decisions/controller/slow-broker-pacing.md#towline-brokers) |
 | At 300 brokers, a request takes three times its limit | 37 ms, and 33 to 38 with a window six times as large. The rebalances then took 2,329, 4,383 and 1,808 ms, with a last-broker p99 of up to 1,656 | So the window stays. [The request's trace](../decisions/delivery/rebalance-path.md) has 25 ms of processing |
 | Replay costs more in a large image | 280 ms of CPU for each broker at 1.2 million partitions, against 96 at 120,000. Both include the probes | Its profile is flat, and mostly lookups in tries |
-| The controller thread has a steady load at 1,008 brokers | In its profile, heartbeats have 38% and the failure detector's periodic check 20% | `ApplyDelays` sorts every heartbeat's delay, which is 13%. A histogram is not built |
-| Small changes wait during a burst to stock brokers | With 1,000 simulated ones, their p99 [rose](release-0.4.0-one-machine.md) from 89 ms in 0.3.0 to 229. On 300 real ones, the median broker's p50 is 190 ms | Not bisected. The spaced rounds of replies are the first suspect |
-| Stock brokers pace a rebalance by the slowest of them | 12.0 s against stock's 10.0, and 11.5 s with compression, so the link is no longer the limit | [Ignoring the slowest](../decisions/delivery/busy-link.md) shortened it and raised the p99 |
+| The controller thread has a steady load at 1,008 brokers | In its profile, heartbeats have 38% and the failure detector's periodic check 20% | `ApplyDelays` sorts every heartbeat's delay, which is 13%. It now keeps a histogram |
+| Small changes wait during a burst to stock brokers | With 1,000 simulated ones, their p99 [rose](release-0.4.0-one-machine.md) from 89 ms in 0.3.0 to 229. On 300 real ones, the median broker's p50 is 190 ms | [The controller thread was saturated](../decisions/controller/saturated-controller-thread.md), and that p99 is now below 0.3.0's. The real brokers' p50 was not measured again |
+| Stock brokers pace a rebalance by the slowest of them | 12.0 s against stock's 10.0, and 11.5 s with compression, so the link is no longer the limit | [Ignoring the slowest](../decisions/delivery/busy-link.md) shortened it and raised the p99. [No design](../decisions/controller/slow-broker-pacing.md#stock-brokers) meets both targets in a model |
