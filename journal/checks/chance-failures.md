@@ -70,6 +70,9 @@ That was the only failure in four passes on 12 cores of a busy machine, with 6 t
 | 098e57f2 | The 51 that finished first, with `RandomFaultTest` and the long swap tests | Not counted |
 | 8e4c9db6 | All but 13, most of them long | 409 |
 
+A fifth pass ran all nine tests of `RandomFaultTest` at once on those cores, at 1e8e3609. `keepsEveryGuaranteeWhileTheMinimumIsrChanges` broke no rule, but compaction had removed none of its
+committed transactional records, which the test requires. The cleaner had run, and only 18 transactions had committed, so starvation is the likely cause. That is not proven.
+
 A cause that fails one run in a hundred would probably not show in so few passes.
 
 ## What can still fail
