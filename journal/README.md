@@ -191,6 +191,7 @@ time at which it was written. [docs/](../docs) describes today's product.
 
 - [Adapted reproductions](checks/adapted-reproductions.md)
 - [Independent check of the balancer](checks/balancer-0.4.0.md)
+- [Independent test of the controller's bounded steps](checks/bounded-steps.md)
 - [Tests that can fail by chance](checks/chance-failures.md)
 - [Tests that changed since 0.2.0](checks/changed-tests.md)
 - [Contradictions between the documents of 0.2.0](checks/contradictions.md)
